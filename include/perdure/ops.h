@@ -1,0 +1,116 @@
+/* The operations that servers offer.
+ *
+ * An operation and its outcome are each a list of numbers and a list of strings. Below,
+ * "(numbers; strings) -> (numbers; strings)" gives both. Errors are errno values.
+ */
+#ifndef PERDURE_OPS_H
+#define PERDURE_OPS_H
+
+enum {
+  /* Set in the code of an operation that changes nothing. It needs no commit and no record. */
+  PERDURE_OP_READ_BIT = 0x10000,
+  /* Set in the code of an operation that may wait for as long as it takes. */
+  PERDURE_OP_WAIT_BIT = 0x20000,
+
+  /* The strings of one operation or outcome hold at most this much together: else EMSGSIZE. */
+  PERDURE_BYTES_MAX = (1 << 20) + 8192,
+  PERDURE_NUMBERS_MAX = 16,
+  PERDURE_STRINGS_MAX = 4,
+  PERDURE_TAG_MAX = 64
+};
+
+/* Every server. Codes below 0x100 belong to the server kit. */
+enum {
+  /* Sent by the runtime. (; folder) -> (; kind of server), and opens the root. */
+  PERDURE_OP_ATTACH = 0x01 | PERDURE_OP_READ_BIT,
+  /* Sent by the runtime. Releases the handle's leases, and whatever else it holds. */
+  PERDURE_OP_CLOSE = 0x02,
+  /* Sent by the runtime, with no handle, and harmless to repeat: closes all of a process's. */
+  PERDURE_OP_END_PROCESS = 0x03,
+  /* () -> (incarnation, object) */
+  PERDURE_OP_PROBE = 0x04 | PERDURE_OP_READ_BIT,
+  /* (term in ns; name) -> (token). A name belongs to the handle's object. EAGAIN if it is held.
+   * Tokens rise across the whole server. */
+  PERDURE_OP_LEASE_ACQUIRE = 0x05,
+  /* (token) -> (). Starts a new term. ENOLCK if the lease has ended. */
+  PERDURE_OP_LEASE_RENEW = 0x06,
+  /* (token) -> (). ENOLCK if the lease has ended. */
+  PERDURE_OP_LEASE_RELEASE = 0x07
+};
+
+/* Storage.
+ *
+ * A path is relative to the handle's folder and holds no "..". The empty path is the handle's own
+ * object. The server follows no symbolic link: where it would have to, it answers ELOOP with
+ * (length of the path up to and including the link, which path: 0 or 1; the link's target).
+ *
+ * STAT stands for the numbers: inode, mode, links, size, and atime, mtime and ctime in ns.
+ */
+enum {
+  /* (open(2) flags, mode; path) -> (STAT), and opens a file or folder. */
+  PERDURE_OP_OPEN = 0x100,
+  /* (1 to follow a last link; path) -> (STAT) */
+  PERDURE_OP_STAT = 0x101 | PERDURE_OP_READ_BIT,
+  /* (offset, size) -> (size of the file; bytes) */
+  PERDURE_OP_READ = 0x102 | PERDURE_OP_READ_BIT,
+  /* (offset; bytes) -> (size of the file) */
+  PERDURE_OP_WRITE = 0x103,
+  /* (; bytes) -> (offset at which they landed) */
+  PERDURE_OP_APPEND = 0x104,
+  /* (size; path) -> () */
+  PERDURE_OP_TRUNCATE = 0x105,
+  /* (; name to start after) -> (1 if more follow; entries in name order). Each entry is a byte of
+   * DT_ type, an inode in 8 little-endian bytes, and a name that ends with a zero. */
+  PERDURE_OP_LIST = 0x106 | PERDURE_OP_READ_BIT,
+  /* (mode; path) -> () */
+  PERDURE_OP_MAKE_FOLDER = 0x107,
+  /* (1 for a folder; path) -> () */
+  PERDURE_OP_REMOVE = 0x108,
+  /* (renameat2(2) flags; from, to) -> () */
+  PERDURE_OP_RENAME = 0x109,
+  /* (; path, target) -> () */
+  PERDURE_OP_SYMLINK = 0x10a,
+  /* (; path) -> (; target) */
+  PERDURE_OP_READ_LINK = 0x10b | PERDURE_OP_READ_BIT,
+  /* (; existing path, new path) -> () */
+  PERDURE_OP_LINK = 0x10c,
+  /* (mode; path) -> () */
+  PERDURE_OP_SET_MODE = 0x10d,
+  /* (1 to follow a last link, atime, mtime; path) -> (). A time is in ns; INT64_MIN keeps it. */
+  PERDURE_OP_SET_TIMES = 0x10e,
+  /* () -> (bytes in all, bytes free) */
+  PERDURE_OP_SPACE = 0x10f | PERDURE_OP_READ_BIT
+};
+
+/* Queues. Message IDs rise across the whole server. */
+enum {
+  /* On the root. (; name) -> (), and opens the queue, making it if it is new. */
+  PERDURE_OP_OPEN_QUEUE = 0x200,
+  /* (; body) -> (message ID) */
+  PERDURE_OP_ENQUEUE = 0x201,
+  /* () -> (message ID; body). EAGAIN if the queue is empty. */
+  PERDURE_OP_DEQUEUE = 0x202,
+  PERDURE_OP_DEQUEUE_WAIT = 0x202 | PERDURE_OP_WAIT_BIT,
+  /* Like a dequeue, but the message returns to its place if the handle closes before an ack. */
+  PERDURE_OP_TAKE = 0x203,
+  PERDURE_OP_TAKE_WAIT = 0x203 | PERDURE_OP_WAIT_BIT,
+  /* (message ID) -> (). ENOENT unless this process has taken it. */
+  PERDURE_OP_ACK = 0x204,
+  /* () -> (messages waiting, messages taken) */
+  PERDURE_OP_QUEUE_LENGTH = 0x205 | PERDURE_OP_READ_BIT
+};
+
+/* Ledgers, all on the root. Money is whole cents. */
+enum {
+  /* (opening balance; account) -> (). EEXIST if it is open. */
+  PERDURE_OP_OPEN_ACCOUNT = 0x300,
+  /* (cents, above 0; from, to, memo) -> (entry ID, balance of from, balance of to).
+   * ENOENT for an unknown account, EDQUOT for an overdraft, EOVERFLOW past 63 bits. */
+  PERDURE_OP_TRANSFER = 0x301,
+  /* (; account) -> (cents) */
+  PERDURE_OP_BALANCE = 0x302 | PERDURE_OP_READ_BIT,
+  /* (entry ID to start after, most entries; account or "", process name or "") -> (; JSON array) */
+  PERDURE_OP_ENTRIES = 0x303 | PERDURE_OP_READ_BIT
+};
+
+#endif

@@ -1,0 +1,114 @@
+/* Calls from a durable program to servers and to its journal.
+ *
+ * There is nothing to retry and nothing to recover: across any crash, a call takes effect at most
+ * once and its outcome arrives once. A function returns 0 or more, or a negated errno value;
+ * -ENOSYS means that the program is not running under Perdure. Times are nanoseconds of running
+ * time, and a timeout of -1 never runs out.
+ */
+#ifndef PERDURE_PERDURE_H
+#define PERDURE_PERDURE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#include "perdure/ops.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+struct perdure_bytes {
+  const void* data;
+  size_t size;
+};
+
+struct perdure_request {
+  /* A descriptor from perdure_attach or from a result. */
+  int32_t handle;
+  uint32_t code;
+  uint32_t number_count;
+  uint32_t string_count;
+  int64_t numbers[PERDURE_NUMBERS_MAX];
+  struct perdure_bytes strings[PERDURE_STRINGS_MAX];
+  /* Optional: the caller's own name for the call, for the server's audit table. */
+  struct perdure_bytes tag;
+  /* Optional: the call fails with ENOLCK unless this lease is still held. */
+  uint64_t lease_token;
+  /* Above 0, or 0 for none. A timeout gives up the wait, not the call. */
+  int64_t timeout_ns;
+};
+
+enum {
+  /* Not the call's outcome: its timeout ran out. It is still in flight, and will report again. */
+  PERDURE_TIMED_OUT = 1,
+  /* With ESTALE: the write may have been applied to a volume that is now lost. */
+  PERDURE_EFFECT_UNKNOWN = 2
+};
+
+struct perdure_result {
+  int64_t call;
+  /* 0, or an errno value. */
+  int32_t error;
+  uint32_t flags;
+  /* The descriptor of the handle that the call opened, or -1. close(2) closes it. */
+  int32_t opened;
+  uint32_t number_count;
+  uint32_t string_count;
+  int64_t numbers[PERDURE_NUMBERS_MAX];
+  /* These and the message point into the buffer that the caller passed. */
+  struct perdure_bytes strings[PERDURE_STRINGS_MAX];
+  struct perdure_bytes message;
+};
+
+struct perdure_status {
+  int64_t running_ns;
+  /* How often the process has been resumed, and how long it has been away in all. */
+  uint64_t resumes;
+  int64_t away_ns;
+};
+
+/* Opens the root of a granted server. A handle polls as readable while a result waits on it. */
+int perdure_attach(const char* server);
+
+/* Starts `count` calls without waiting, and gives each one's number in `calls`, or a negated errno
+ * value if it was refused with no effect. Calls on one handle apply in the order started. */
+int perdure_start(const struct perdure_request* requests, size_t count, int64_t* calls);
+
+/* Waits for one call's result, for at most `timeout_ns` if that is above 0, else as its request
+ * said. -ERANGE, with the result kept and message.size set to the size needed, if `buffer` is too
+ * small. */
+int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* result, void* buffer,
+                   size_t buffer_size);
+
+/* Waits until any calls have results, the process has been resumed more than status->resumes times,
+ * or running time reaches `deadline_ns`. Updates `status`, and returns how many results it gave:
+ * as many as fit in `capacity` and `buffer`, oldest call first. -ERANGE if the first does not. */
+int perdure_collect(struct perdure_result* results, size_t capacity, void* buffer,
+                    size_t buffer_size, int64_t deadline_ns, struct perdure_status* status);
+
+/* The call's result becomes ECANCELED, unless the server has already run it. */
+int perdure_cancel(int64_t call);
+
+/* Appends to one of this process's journals, whole or not at all. Returns a call whose result,
+ * (the journal's new end), arrives once the bytes are durable. */
+int64_t perdure_journal_start(const char* stream, const void* data, size_t size);
+/* The same, and waits. Returns the journal's new end. */
+int64_t perdure_journal_append(const char* stream, const void* data, size_t size);
+/* Gives up the bytes before `offset`. Offsets do not shift. */
+int perdure_journal_trim(const char* stream, uint64_t offset);
+
+int perdure_get_status(struct perdure_status* status);
+
+/* Opens a descriptor, also found at /perdure/resumed, that is readable once the process has been
+ * resumed since it was opened or last read. A read gives a struct perdure_status. */
+int perdure_open_resumed(void);
+
+/* Sends one message of up to 64 KiB to the node's trace socket, if it has one. This alone bypasses
+ * the output gate and repeats during replay. It tells the program nothing. */
+void perdure_trace(const void* data, size_t size);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

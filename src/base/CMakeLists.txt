@@ -1,0 +1,2 @@
+perdure_library(base DEPENDS fmt::fmt spdlog::spdlog protobuf::libprotobuf-lite PkgConfig::xxhash
+                Threads::Threads)

@@ -1,0 +1,1 @@
+perdure_library(calls DEPENDS perdure::io)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/id.h"
+#include "base/time.h"
+#include "calls/call.pb.h"
+
+namespace perdure::calls {
+
+struct Caller {
+  ProcessId process;
+  /// For audits.
+  std::string name;
+  /// Servers refuse a shard's older ballots.
+  ShardId shard;
+  Ballot ballot;
+};
+
+/// One life of one process, as the call client sees it. Destroying it forgets the calls in flight,
+/// whose successors in the next life carry the same IDs; a callback may do so.
+///
+/// Whoever holds it has already applied the output gate: a request may leave at once. On each
+/// handle, requests are sent in the order given here.
+class Session {
+ public:
+  struct Events {
+    /// Once for each `send`, never inside it. On each handle, writes are answered in order.
+    std::function<void(CallId, Outcome)> on_outcome;
+    /// The server holds a different request under this ID, so the process has diverged.
+    std::function<void(CallId)> on_mismatch;
+    /// The server has seen a higher ballot for the shard: this life is a zombie.
+    std::function<void()> on_fenced;
+  };
+
+  virtual ~Session() = default;
+
+  /// Keeps at it, across any number of lost connections and server restarts, until it is answered.
+  virtual void send(CallId call, const std::string& server,
+                    std::shared_ptr<const Request> request) = 0;
+  /// Overtakes the handle's queue. The call is answered with ECANCELED or its original outcome.
+  virtual void cancel(CallId call) = 0;
+  /// The outcomes of this handle's writes up to `sequence` are committed in the log, so the server
+  /// may free their records; and the handle's high-water mark too if the last was its close.
+  virtual void settle(const std::string& server, HandleId handle, std::uint64_t sequence,
+                      bool closed) = 0;
+};
+
+/// A node's way to every server. Its connections are shared by all sessions.
+class Client {
+ public:
+  struct ServerState {
+    /// False if the name service has answered and has never heard of this name.
+    bool known = true;
+    /// When it last announced a new incarnation or its connection became ready. Time before that
+    /// was the runtime's own delay, and no timeout counts it.
+    Instant rebuilt_at;
+    /// Empty when connected. Otherwise why calls wait, such as "not registered".
+    std::string trouble;
+  };
+
+  virtual ~Client() = default;
+
+  [[nodiscard]] virtual std::unique_ptr<Session> open_session(Caller caller,
+                                                              Session::Events events) = 0;
+  /// Starts connecting now, because calls are about to follow.
+  virtual void prepare(const std::string& server) = 0;
+  [[nodiscard]] virtual ServerState state_of(const std::string& server) const = 0;
+};
+
+}  // namespace perdure::calls

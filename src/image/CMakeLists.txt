@@ -1,0 +1,1 @@
+perdure_library(image DEPENDS perdure::base)

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/id.h"
+#include "base/invariant.h"
+#include "base/result.h"
+
+namespace perdure::image {
+
+inline constexpr std::size_t blob_bytes_max = 8 << 20;
+
+/// Collects the bulk of one checkpoint while the process is paused. Compression comes later.
+///
+/// Checkpoints complete in order, or the life ends. So a blob that the previous snapshot added or
+/// kept may be kept by this one, and any that is not kept is gone for good.
+struct Snapshot {
+  std::vector<std::pair<BlobId, std::string>> added;
+  std::set<BlobId> kept;
+  std::set<FileId> files;
+
+  BlobId add_blob(std::string bytes) {
+    INVARIANT(bytes.size() <= blob_bytes_max);
+    return added.emplace_back(BlobId::random(), std::move(bytes)).first;
+  }
+  void keep_blob(BlobId id) { kept.insert(id); }
+  /// The image still maps or has open this pinned file.
+  void keep_file(FileId id) { files.insert(id); }
+};
+
+/// A file's content at the moment it was opened: a sealed memfd, shared by a node's processes.
+struct PinnedFile {
+  int fd = -1;
+  std::uint64_t size = 0;
+};
+
+/// What a checkpoint reaches, for a restore. Calls block, and are made off the loop.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  /// The bytes that were given to `add_blob`.
+  [[nodiscard]] virtual Result<std::string> blob(BlobId id) = 0;
+  [[nodiscard]] virtual Result<PinnedFile> file(FileId id) = 0;
+};
+
+}  // namespace perdure::image

@@ -1,0 +1,1 @@
+perdure_library(io DEPENDS perdure::base)

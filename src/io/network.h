@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/lifetime.h"
+#include "base/result.h"
+
+namespace perdure::io {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  /// From "HOST:PORT".
+  static Result<Address> parse(std::string_view text);
+  [[nodiscard]] std::string text() const;
+  friend auto operator<=>(const Address&, const Address&) = default;
+};
+
+inline constexpr std::size_t message_bytes_max = 32 << 20;
+
+/// An authenticated, encrypted connection that carries whole messages in order, or closes.
+/// Destroying it closes it and ends its callbacks; a callback may do so.
+///
+/// A machine that loses power closes nothing, so a Link to it just goes quiet. A protocol that must
+/// notice this sooner than TCP's keep-alive does has its own heartbeat.
+class Link {
+ public:
+  struct Events {
+    /// The view lasts until the callback returns.
+    std::function<void(std::string_view message)> on_message;
+    /// Called once, also when a dial fails.
+    std::function<void(const Error&)> on_close;
+    /// Optional: everything sent so far has been handed to the network.
+    std::function<void()> on_drained;
+  };
+
+  virtual ~Link() = default;
+
+  /// Call it before returning to the loop.
+  virtual void start(Events events) = 0;
+  /// Never blocks, and may precede the handshake. One turn's messages leave in one write.
+  virtual void send(std::string_view message) = 0;
+  /// What `send` has queued and the network has not yet taken. Senders bound it.
+  [[nodiscard]] virtual std::size_t backlog_bytes() const = 0;
+};
+
+/// A listening address, shared by a part's services. A service's name ends in its protocol's
+/// version, as in "store.log/1"; a dial to any other name is refused with a clear error.
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  [[nodiscard]] virtual Address address() const = 0;
+  virtual Hold serve(std::string service, std::function<void(std::unique_ptr<Link>)> accept) = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  [[nodiscard]] virtual std::unique_ptr<Link> dial(const Address& to, std::string_view service) = 0;
+  /// Port 0 picks a free one.
+  [[nodiscard]] virtual Result<std::unique_ptr<Port>> listen(const Address& at) = 0;
+};
+
+}  // namespace perdure::io

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/fd.h"
+#include "base/lifetime.h"
+#include "base/result.h"
+#include "image/snapshot.h"
+#include "io/loop.h"
+#include "outside/outside.h"
+#include "outside/spec.pb.h"
+
+namespace perdure::guest {
+class Launcher;
+}
+
+namespace perdure::kernel {
+
+struct Ending {
+  /// As a shell gives it: the exit code, or 128 plus the signal.
+  int status = 0;
+  /// Empty for a plain exit. Otherwise the cause, such as "SIGSEGV at 0x0".
+  std::string reason;
+};
+
+/// The Linux that one durable process sees: its threads, address spaces and descriptors.
+///
+/// It is a deterministic function of the program and of what Outside tells it. It never lets the
+/// program run by itself: its owner calls `proceed`, and so decides when to log, replay or save.
+class Kernel {
+ public:
+  enum class State {
+    ready,      ///< A thread can run. Call `proceed`.
+    executing,  ///< A thread is running on the host, until `on_stop`.
+    trapped,    ///< It made a system call or faulted. Call `step`.
+    blocked,    ///< Every thread waits. Call `wake` after each change in Outside, or `signal`.
+    ended,      ///< By the program's own doing.
+    lost,       ///< The host killed it or ran short. Restore it.
+  };
+
+  /// These two block, touch neither `outside` nor the loop, and are called on a Worker. A new
+  /// kernel is `blocked`, and loads the program at its first `wake`. A restored one is as saved.
+  /// `trace` is the lab's write-only socket, or empty.
+  static Result<std::unique_ptr<Kernel>> create(guest::Launcher& launcher,
+                                                outside::Outside& outside,
+                                                const outside::Spec& spec, Fd trace);
+  static Result<std::unique_ptr<Kernel>> restore(guest::Launcher& launcher,
+                                                 outside::Outside& outside,
+                                                 const outside::Spec& spec, Fd trace,
+                                                 std::string_view saved, image::Source& source);
+  /// Kills its host processes, and calls nothing in Outside. `on_stop` may do this.
+  virtual ~Kernel() = default;
+
+  /// First call on the loop. `on_stop` runs when `executing` ends, and when it becomes `lost`.
+  virtual void attach(io::Loop& loop, Task on_stop) = 0;
+
+  [[nodiscard]] virtual State state() const = 0;
+  virtual void proceed() = 0;
+  /// Stops an executing thread at whatever instruction it has reached: `on_stop` follows, with the
+  /// state `ready` or `trapped`. The program cannot tell.
+  virtual void interrupt() = 0;
+
+  /// While `trapped`: a hash of the call and its arguments, by which a divergence shows.
+  [[nodiscard]] virtual std::uint64_t trap_fingerprint() const = 0;
+  /// Serves the trap, and whatever waits on changes in Outside since the last step or wake.
+  virtual void step() = 0;
+  virtual void wake() = 0;
+  /// In any state: queues a signal, which the next `step`, `wake` or `preempt` acts on.
+  virtual void signal(int number) = 0;
+
+  /// True if the current thread keeps a signal or another thread waiting.
+  [[nodiscard]] virtual bool wants_preemption() const = 0;
+  /// While `ready`: acts on those, at this instruction. No replay can repeat that, so the owner
+  /// lets nothing out until it has a later checkpoint.
+  virtual void preempt() = 0;
+
+  /// While `ready` or `blocked`: returns the small state, and puts the bulk into `snapshot`.
+  /// It changes nothing that the program or Outside can see.
+  [[nodiscard]] virtual Result<std::string> save(image::Snapshot& snapshot) = 0;
+
+  /// While `ended` or `lost`.
+  [[nodiscard]] virtual Ending ending() const = 0;
+  /// What the host has charged to the program in this life.
+  [[nodiscard]] virtual Duration host_cpu_time() const = 0;
+  [[nodiscard]] virtual int host_pid() const = 0;
+};
+
+}  // namespace perdure::kernel

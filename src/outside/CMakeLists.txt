@@ -1,0 +1,1 @@
+perdure_library(outside DEPENDS perdure::calls perdure::image)

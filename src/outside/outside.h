@@ -1,0 +1,111 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/id.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "calls/call.pb.h"
+#include "image/snapshot.h"
+
+namespace perdure::outside {
+
+/// Calls that have been started and not yet forgotten, for each process.
+inline constexpr std::size_t calls_max = 4096;
+inline constexpr std::size_t append_bytes_max = 1 << 20;
+
+/// The streams of standard output and error. A journal's name holds no slash.
+inline constexpr std::string_view standard_output = "/stdout";
+inline constexpr std::string_view standard_error = "/stderr";
+
+struct Clocks {
+  /// CLOCK_MONOTONIC. It stands still while the process is down or catching up.
+  Duration running;
+  /// CLOCK_BOOTTIME: running time and all the time away.
+  Duration boot;
+  /// CLOCK_REALTIME.
+  Duration wall;
+};
+
+struct Resumes {
+  std::uint64_t count = 0;
+  /// In all.
+  Duration away{};
+};
+
+struct Answer {
+  calls::Outcome outcome;
+  /// The handle that the call opened. Whoever takes it must close it.
+  std::optional<HandleId> opened;
+  /// The host file that the call pinned.
+  std::optional<FileId> pinned;
+};
+
+/// The only way from an emulated kernel to anything that it cannot compute itself.
+///
+/// Every result comes from the image or the log, so a replay that makes the same calls gets the
+/// same results. The caller's duty is to be deterministic too: no host clock, no chance, no order
+/// that depends on a pointer or a hash table. Answers appear only between the kernel's steps.
+class Outside {
+ public:
+  virtual ~Outside() = default;
+
+  /// Each of these three costs a log entry.
+  virtual Clocks read_clocks() = 0;
+  virtual Duration read_cpu_time() = 0;
+  virtual std::string read_random(std::size_t count) = 0;
+
+  /// The clocks as of the latest log entry, for free. Good for testing a deadline or stamping a
+  /// file, but too old to start a sleep from.
+  [[nodiscard]] virtual Clocks last_clocks() const = 0;
+  /// Asks to be woken once running time reaches `deadline`. It replaces the previous request, and
+  /// is part of the image.
+  virtual void wake_at(std::optional<Duration> deadline) = 0;
+  [[nodiscard]] virtual Resumes resumes() const = 0;
+
+  // Whatever takes time is a call. Starting one fails with EAGAIN at `calls_max`.
+
+  /// Opens a server's root, or a folder under it. EACCES unless the Spec grants or mounts that.
+  virtual Result<CallId> attach(std::string_view server, std::string_view folder) = 0;
+  /// Calls on a handle apply in this order. One that is stale is answered with ESTALE.
+  virtual Result<CallId> call(HandleId handle, calls::Operation operation) = 0;
+  /// Looks at the host's files; host/query.h has the operations.
+  virtual Result<CallId> ask_host(calls::Operation operation) = 0;
+  /// Answers strings[0]: the next bytes of standard input, or none at its end. One at a time.
+  virtual Result<CallId> read_input() = 0;
+  /// Answers once everything appended so far, to any stream, is durable.
+  virtual Result<CallId> sync_streams() = 0;
+  /// Answers strings[0]: up to `size` bytes, at most 1 MiB; or ERANGE if they were trimmed.
+  virtual Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
+                                     std::size_t size) = 0;
+
+  /// Null until it is answered, then valid until `forget`.
+  [[nodiscard]] virtual const Answer* answer(CallId call) const = 0;
+  /// Starts the call's timeout afresh. It leaves out time away and the runtime's own delays.
+  virtual void set_timeout(CallId call, Duration allowance) = 0;
+  /// The timeout last set has run out. The call itself goes on.
+  [[nodiscard]] virtual bool timed_out(CallId call) const = 0;
+  /// Asks the server to answer ECANCELED if it has not yet run the call.
+  virtual void cancel(CallId call) = 0;
+  /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
+  virtual void forget(CallId call) = 0;
+  /// Closes the handle behind its calls, without waiting.
+  virtual void close(HandleId handle) = 0;
+
+  /// Valid for the executable, and for any file pinned since the last snapshot or kept by it.
+  [[nodiscard]] virtual image::PinnedFile pinned(FileId file) const = 0;
+
+  /// Appends whole or not at all, making the stream if it is new. Returns its new end.
+  virtual Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) = 0;
+  /// Gives up the bytes before `offset`. Offsets do not shift.
+  virtual Result<> trim(std::string_view stream, std::uint64_t offset) = 0;
+  [[nodiscard]] virtual std::optional<std::uint64_t> stream_end(std::string_view stream) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> journals() const = 0;
+
+  /// Tells the operator, not the program: "unsupported system call io_uring_setup", say.
+  virtual void report(std::string event) = 0;
+};
+
+}  // namespace perdure::outside

@@ -1,0 +1,1 @@
+perdure_library(store DEPENDS perdure::io)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "base/lifetime.h"
+#include "base/result.h"
+#include "store/admin.pb.h"
+
+namespace perdure::store {
+
+/// A record's place in its shard's log, from 1. The store's own records leave gaps.
+using LogIndex = Id<struct LogIndexTag>;
+
+inline constexpr std::size_t record_bytes_max = 8 << 20;
+inline constexpr std::size_t blob_bytes_max = 16 << 20;
+
+struct Record {
+  LogIndex index;
+  std::string payload;
+};
+
+/// Told of the shards that this node owns. No call arrives inside a call to the Store.
+class Owner {
+ public:
+  virtual ~Owner() = default;
+
+  /// This node is now the shard's one writer. `log` holds, in order, at least every record since
+  /// the last trim. All of it is committed, and every blob that it names is on this node.
+  virtual void on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) = 0;
+  virtual void on_committed(ShardId shard, LogIndex through) = 0;
+  /// Another writer may exist. Uncommitted records may or may not survive, as a prefix, and the
+  /// shard's pending callbacks are dropped.
+  virtual void on_lost(ShardId shard) = 0;
+  /// The site is being stopped on purpose.
+  virtual void on_quiesce(Task done) = 0;
+};
+
+/// A node's replicas. It never looks inside a record or a blob.
+///
+/// A blob lives as long as a Hold or an untrimmed record names it, and a replica accepts a record
+/// only while it durably holds the record's blobs. Calls that take a shard need it to be owned.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  /// Each of `blobs` has reached a quorum through `put_blob`, or is named by an untrimmed record.
+  virtual LogIndex append(ShardId shard, std::string payload, std::vector<BlobId> blobs) = 0;
+  /// Once everything appended so far is committed, the records before `keep_from` are not needed.
+  virtual void trim(ShardId shard, LogIndex keep_from) = 0;
+  /// Calls `done` once a quorum, asked after this call, still follows this owner.
+  virtual void confirm(ShardId shard, Task done) = 0;
+
+  /// Calls `done` once a quorum that includes this node has synced the blob, without delaying the
+  /// log. An ID always names the same bytes, so a node keeps one copy for all its shards. If
+  /// `may_exist`, replicas are asked before the bytes are sent.
+  virtual Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes,
+                        bool may_exist, Task done) = 0;
+  /// Blocks, and is safe on any thread. A blob that fails its checksum is fetched again from the
+  /// other replicas, so a later try may succeed.
+  [[nodiscard]] virtual Result<std::string> read_blob(BlobId id) = 0;
+
+  [[nodiscard]] virtual std::vector<ShardStatus> status() const = 0;
+};
+
+}  // namespace perdure::store

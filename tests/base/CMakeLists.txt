@@ -1,0 +1,1 @@
+perdure_tests(base DEPENDS perdure::base)
