@@ -1,0 +1,156 @@
+#pragma once
+
+// A workload file as plain data. workloads/fenwick.toml documents each key, and the defaults here
+// are its values. This header needs no library, so that the workload's program can include it.
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace perdure::lab {
+
+/// Lognormal and clipped at `cap`. `{ fixed = N }` is a median and cap of N with no spread.
+struct Distribution {
+  double median = 0;
+  double sigma = 0;
+  double cap = 0;
+  bool operator==(const Distribution&) const = default;
+};
+
+/// A count for each kind of server.
+struct PerKind {
+  int storage = 0;
+  int queue = 0;
+  int ledger = 0;
+  bool operator==(const PerKind&) const = default;
+};
+
+/// The size of a site. Its servers are named storage-0, queue-0, ledger-0 and so on.
+struct Scale {
+  int racks = 0;
+  int machines = 0;
+  int processes = 0;
+  PerKind servers;
+  bool operator==(const Scale&) const = default;
+};
+
+struct ProcessPlan {
+  double checkpoint_interval_s = 5;
+  PerKind handles{.storage = 10, .queue = 6, .ledger = 4};
+  double reopen_share = 0.01;
+  Distribution heap_kib{.median = 4096, .sigma = 0.8, .cap = 65536};
+  double heap_compressibility = 2.0;
+  double working_set_share = 0.25;
+  double dirty_kib_per_s = 51;
+  double cpu_share = 0.002;
+  double cpu_burst_ms = 2;
+  double journal_writes_per_s = 0.5;
+  Distribution journal_write_bytes{.median = 256, .sigma = 0, .cap = 256};
+  bool operator==(const ProcessPlan&) const = default;
+};
+
+/// Relative weights of the kinds of call. Their sum is above zero.
+struct Mix {
+  double read = 35;
+  double append = 20;
+  double overwrite = 8;
+  double create = 2;
+  double enqueue = 10;
+  double dequeue = 10;
+  double transfer = 10;
+  double lease = 5;
+  bool operator==(const Mix&) const = default;
+};
+
+struct CallPlan {
+  double per_process_per_s = 5;
+  int max_outstanding = 4;
+  Mix mix;
+  Distribution payload_bytes{.median = 512, .sigma = 1.2, .cap = 65536};
+  double blocking_dequeue_share = 0.5;
+  double blocking_dequeue_wait_s = 0.9;
+  double timeout_s = 2;
+  double server_zipf = 0.5;
+  double object_zipf = 0.99;
+  int objects_per_server = 200;
+  double max_server_calls_per_s = 2000;
+  bool operator==(const CallPlan&) const = default;
+};
+
+struct LeasePlan {
+  double term_s = 12;
+  double renew_every_s = 4;
+  bool operator==(const LeasePlan&) const = default;
+};
+
+enum class Action : std::uint8_t {
+  power_cut,
+  power_on,
+  pause,
+  unpause,
+  cut_off,
+  reconnect,
+  wipe_disk,
+  restore_old_disk,
+  restart_servers,
+  step_clock,
+};
+
+/// The unit that a step picks. `naming` is a names replica.
+enum class Target : std::uint8_t { site, rack, machine, servers, naming };
+
+/// At a power_on, this share of the servers starts late, each by a uniform draw up to `up_to_s`.
+struct LateServers {
+  double share = 0;
+  double up_to_s = 0;
+  bool operator==(const LateServers&) const = default;
+};
+
+struct Step {
+  /// Seconds after the end of the warm-up.
+  double at_s = 0;
+  Action action = Action::power_cut;
+  Target what = Target::site;
+  /// At most one of these is set. With neither, the step takes every candidate.
+  std::optional<double> share;
+  std::optional<int> count;
+  LateServers late_servers;
+  bool operator==(const Step&) const = default;
+};
+
+struct Scenario {
+  double warm_s = 30;
+  /// The least time under load after the warm-up.
+  double measure_s = 0;
+  /// In order of time.
+  std::vector<Step> steps;
+  bool operator==(const Scenario&) const = default;
+};
+
+struct Workload {
+  std::uint64_t seed = 20270104;
+  std::map<std::string, Scale, std::less<>> scales;
+  ProcessPlan process;
+  CallPlan calls;
+  LeasePlan leases;
+  std::map<std::string, Scenario, std::less<>> scenarios;
+  bool operator==(const Workload&) const = default;
+};
+
+/// One run: a workload at one of its scales, under one of its scenarios.
+struct Plan {
+  std::uint64_t seed = 0;
+  std::string scale_name;
+  Scale scale;
+  ProcessPlan process;
+  CallPlan calls;
+  LeasePlan leases;
+  std::string scenario_name;
+  Scenario scenario;
+  bool operator==(const Plan&) const = default;
+};
+
+}  // namespace perdure::lab
