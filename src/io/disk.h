@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+
+namespace perdure::io {
+
+/// An open file, which stays readable after it is removed. Calls block, and are safe on any thread.
+///
+/// Until `sync` returns, a power cut may keep any of the 512-byte sectors written and lose the rest.
+class File {
+ public:
+  virtual ~File() = default;
+
+  [[nodiscard]] virtual Result<std::uint64_t> size() = 0;
+  /// Returns fewer than `size` bytes only at the end of the file.
+  [[nodiscard]] virtual Result<std::string> read(std::uint64_t offset, std::size_t size) = 0;
+  /// A failure may leave a part of the bytes written.
+  [[nodiscard]] virtual Result<> write(std::uint64_t offset, std::string_view bytes) = 0;
+  /// Lengthens the file to `size` with zeros, and takes the space for them now.
+  [[nodiscard]] virtual Result<> reserve(std::uint64_t size) = 0;
+  /// After a failure the unsynced writes may be lost, even if they can be read and a later sync
+  /// succeeds.
+  [[nodiscard]] virtual Result<> sync() = 0;
+};
+
+/// One flat folder of files. Calls block, and are safe on any thread.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  [[nodiscard]] virtual Result<std::vector<std::string>> list() = 0;
+  [[nodiscard]] virtual Result<std::shared_ptr<File>> open(const std::string& name) = 0;
+  /// Fails with EEXIST if there is such a file.
+  [[nodiscard]] virtual Result<std::shared_ptr<File>> create(const std::string& name) = 0;
+  [[nodiscard]] virtual Result<> remove(const std::string& name) = 0;
+  /// Makes the creations and removals so far durable. Until then a power cut may undo any of them.
+  [[nodiscard]] virtual Result<> sync() = 0;
+};
+
+/// The host's folder `folder`, which is made if it is missing.
+[[nodiscard]] Result<std::unique_ptr<Disk>> open_disk(const Path& folder);
+
+}  // namespace perdure::io

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/disk.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "store/store.h"
+
+namespace perdure::store {
+
+struct Options {
+  NodeId self;
+  /// Where each node of the site listens, this one included.
+  std::map<NodeId, io::Address> nodes;
+  /// The size of a file of the write-ahead log.
+  std::uint64_t log_file_bytes = 8 << 20;
+  /// A file of blobs is closed once it reaches this size.
+  std::uint64_t blob_file_bytes = 32 << 20;
+};
+
+/// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.
+/// It blocks while it reads. The arguments must outlive the store, and `owner` is first called
+/// after this returns.
+///
+/// Shards are made through the service "store.admin/1" (admin.proto). A disk that holds another
+/// node's replicas, or a newer format, is refused.
+[[nodiscard]] Result<std::unique_ptr<Store>> open(io::Loop& loop, io::Network& network,
+                                                  io::Port& port, io::Disk& disk, Options options,
+                                                  Owner& owner);
+
+}  // namespace perdure::store
