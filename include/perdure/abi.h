@@ -1,0 +1,23 @@
+/* The system calls behind perdure.h, for a language that cannot link the C library.
+ *
+ * Each takes the arguments of the function of the same name. Linux has no call with any of these
+ * numbers, so outside Perdure they all fail with ENOSYS.
+ */
+#ifndef PERDURE_ABI_H
+#define PERDURE_ABI_H
+
+enum {
+  PERDURE_SYS_TRACE = 0x504400,
+  PERDURE_SYS_ATTACH = 0x504401,
+  PERDURE_SYS_START = 0x504402,
+  PERDURE_SYS_FINISH = 0x504403,
+  PERDURE_SYS_COLLECT = 0x504404,
+  PERDURE_SYS_CANCEL = 0x504405,
+  PERDURE_SYS_JOURNAL_START = 0x504406,
+  PERDURE_SYS_JOURNAL_APPEND = 0x504407,
+  PERDURE_SYS_JOURNAL_TRIM = 0x504408,
+  PERDURE_SYS_GET_STATUS = 0x504409,
+  PERDURE_SYS_OPEN_RESUMED = 0x50440a
+};
+
+#endif

@@ -1,0 +1,59 @@
+/* Each function is one system call, made directly: the library needs no libc and sets no errno. */
+#include "perdure/abi.h"
+#include "perdure/perdure.h"
+
+static long trap(long number, long a, long b, long c, long d, long e, long f) {
+  register long r10 __asm__("r10") = d;
+  register long r8 __asm__("r8") = e;
+  register long r9 __asm__("r9") = f;
+  long result;
+  __asm__ volatile("syscall"
+                   : "=a"(result)
+                   : "a"(number), "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+                   : "rcx", "r11", "memory");
+  return result;
+}
+
+int perdure_attach(const char* server) {
+  return (int)trap(PERDURE_SYS_ATTACH, (long)server, 0, 0, 0, 0, 0);
+}
+
+int perdure_start(const struct perdure_request* requests, size_t count, int64_t* calls) {
+  return (int)trap(PERDURE_SYS_START, (long)requests, (long)count, (long)calls, 0, 0, 0);
+}
+
+int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* result, void* buffer,
+                   size_t buffer_size) {
+  return (int)trap(PERDURE_SYS_FINISH, call, timeout_ns, (long)result, (long)buffer,
+                   (long)buffer_size, 0);
+}
+
+int perdure_collect(struct perdure_result* results, size_t capacity, void* buffer,
+                    size_t buffer_size, int64_t deadline_ns, struct perdure_status* status) {
+  return (int)trap(PERDURE_SYS_COLLECT, (long)results, (long)capacity, (long)buffer,
+                   (long)buffer_size, deadline_ns, (long)status);
+}
+
+int perdure_cancel(int64_t call) { return (int)trap(PERDURE_SYS_CANCEL, call, 0, 0, 0, 0, 0); }
+
+int64_t perdure_journal_start(const char* stream, const void* data, size_t size) {
+  return trap(PERDURE_SYS_JOURNAL_START, (long)stream, (long)data, (long)size, 0, 0, 0);
+}
+
+int64_t perdure_journal_append(const char* stream, const void* data, size_t size) {
+  return trap(PERDURE_SYS_JOURNAL_APPEND, (long)stream, (long)data, (long)size, 0, 0, 0);
+}
+
+int perdure_journal_trim(const char* stream, uint64_t offset) {
+  return (int)trap(PERDURE_SYS_JOURNAL_TRIM, (long)stream, (long)offset, 0, 0, 0, 0);
+}
+
+int perdure_get_status(struct perdure_status* status) {
+  return (int)trap(PERDURE_SYS_GET_STATUS, (long)status, 0, 0, 0, 0, 0);
+}
+
+int perdure_open_resumed(void) { return (int)trap(PERDURE_SYS_OPEN_RESUMED, 0, 0, 0, 0, 0, 0); }
+
+void perdure_trace(const void* data, size_t size) {
+  (void)trap(PERDURE_SYS_TRACE, (long)data, (long)size, 0, 0, 0, 0);
+}
