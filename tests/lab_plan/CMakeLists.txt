@@ -1,0 +1,1 @@
+perdure_tests(lab_plan DEPENDS perdure::lab_plan)
