@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "files/descriptor_table.h"
+#include "files/memo.h"
+#include "files/tracked_path.h"
+
+namespace perdure::files {
+
+/// What one process has of its own, besides descriptors. The Vfs makes it; fork(2) copies it.
+struct Context {
+  TrackedPath working_folder;
+  std::uint32_t umask = 0;
+  /// Where /proc/self/exe leads.
+  std::string executable;
+
+  [[nodiscard]] SavedContext save() const;
+};
+
+/// What /proc/self shows, and only the kernel knows.
+class ProcessView {
+ public:
+  virtual ~ProcessView() = default;
+
+  [[nodiscard]] virtual int pid() const = 0;
+  /// The text of /proc/self/maps.
+  [[nodiscard]] virtual std::string memory_map() const = 0;
+  /// The bytes of the address space that count toward Spec.memory_bytes_max.
+  [[nodiscard]] virtual std::uint64_t memory_bytes() const = 0;
+};
+
+/// The thread on whose behalf a file operation runs. It is made afresh for each run.
+struct Caller {
+  Memo& memo;
+  Context& context;
+  DescriptorTable& descriptors;
+  const ProcessView& process;
+
+  /// The file that had this number when the system call began, even if it has since been closed.
+  [[nodiscard]] Result<FileRef> file(int number) const;
+};
+
+}  // namespace perdure::files

@@ -1,0 +1,81 @@
+#include "files/descriptor_table.h"
+
+#include <algorithm>
+
+#include "files/saving.h"
+
+namespace perdure::files {
+
+Result<FileRef> DescriptorTable::get(int number) const {
+  const auto found = entries_.find(number);
+  if (found == entries_.end()) return fail(EBADF);
+  return found->second.file;
+}
+
+Result<int> DescriptorTable::next_free(int lowest) const {
+  int number = lowest;
+  for (auto used = entries_.lower_bound(lowest); used != entries_.end(); ++used, ++number) {
+    if (used->first != number) break;
+  }
+  if (number >= limit_) return fail(EMFILE);
+  return number;
+}
+
+Result<int> DescriptorTable::add(FileRef file, bool close_on_exec, int lowest) {
+  const int number = TRY(next_free(lowest));
+  TRY(put(number, std::move(file), close_on_exec));
+  return number;
+}
+
+Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
+  if (number < 0 || number >= limit_) return fail(EBADF);
+  entries_[number] = Entry{std::move(file), close_on_exec};
+  return {};
+}
+
+Result<FileRef> DescriptorTable::remove(int number) {
+  FileRef file = TRY(get(number));
+  entries_.erase(number);
+  return file;
+}
+
+Result<bool> DescriptorTable::close_on_exec(int number) const {
+  TRY(get(number));
+  return entries_.at(number).close_on_exec;
+}
+
+Result<> DescriptorTable::set_close_on_exec(int number, bool close) {
+  TRY(get(number));
+  entries_.at(number).close_on_exec = close;
+  return {};
+}
+
+void DescriptorTable::on_exec() {
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.close_on_exec; });
+}
+
+void DescriptorTable::set_limit(int limit) { limit_ = std::clamp(limit, 0, descriptors_max); }
+
+SavedTable DescriptorTable::save(Saver& saver) const {
+  SavedTable saved;
+  for (const auto& [number, entry] : entries_) {
+    SavedTable::Entry& saved_entry = *saved.add_entries();
+    saved_entry.set_number(number);
+    saved_entry.set_file(saver.add(*entry.file));
+    saved_entry.set_close_on_exec(entry.close_on_exec);
+  }
+  saved.set_limit(limit_);
+  return saved;
+}
+
+Result<> DescriptorTable::restore(const SavedTable& saved, Restorer& restorer) {
+  entries_.clear();
+  for (const auto& entry : saved.entries()) {
+    FileRef file = TRY(restorer.file(entry.file()));
+    entries_[entry.number()] = Entry{std::move(file), entry.close_on_exec()};
+  }
+  limit_ = saved.limit();
+  return {};
+}
+
+}  // namespace perdure::files

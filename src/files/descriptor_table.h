@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "files/file.h"
+#include "files/saved.pb.h"
+
+namespace perdure::files {
+
+/// The hard RLIMIT_NOFILE: every descriptor's number is below it.
+inline constexpr int descriptors_max = 65536;
+
+/// One process's descriptors. A copy shares the open files, as after fork(2).
+class DescriptorTable {
+ public:
+  struct Entry {
+    FileRef file;
+    bool close_on_exec = false;
+  };
+
+  /// EBADF if it is not open.
+  [[nodiscard]] Result<FileRef> get(int number) const;
+  /// The lowest free number from `lowest` on, or EMFILE.
+  [[nodiscard]] Result<int> next_free(int lowest = 0) const;
+  Result<int> add(FileRef file, bool close_on_exec, int lowest = 0);
+  /// Closes whatever had this number.
+  Result<> put(int number, FileRef file, bool close_on_exec);
+  Result<FileRef> remove(int number);
+
+  [[nodiscard]] Result<bool> close_on_exec(int number) const;
+  Result<> set_close_on_exec(int number, bool close);
+  /// Closes those marked close-on-exec.
+  void on_exec();
+
+  [[nodiscard]] const std::map<int, Entry>& entries() const { return entries_; }
+  /// The soft RLIMIT_NOFILE.
+  [[nodiscard]] int limit() const { return limit_; }
+  /// At most `descriptors_max`.
+  void set_limit(int limit);
+
+  [[nodiscard]] SavedTable save(Saver& saver) const;
+  Result<> restore(const SavedTable& saved, Restorer& restorer);
+
+ private:
+  std::map<int, Entry> entries_;
+  /// Programs loop up to the soft limit to close descriptors, so it starts lower than the hard one.
+  int limit_ = 4096;
+};
+
+}  // namespace perdure::files

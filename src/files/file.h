@@ -1,0 +1,121 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/id.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "files/memo.h"
+
+namespace perdure::files {
+
+/// The most that one File::read or File::write is asked to move. System calls loop for more.
+inline constexpr std::size_t transfer_bytes_max = 4 << 20;
+
+/// What stat(2) tells.
+struct Status {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint32_t mode = 0;
+  std::uint64_t links = 1;
+  /// Absent for the process's own user and group.
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  /// Which device a device file stands for.
+  std::uint64_t special_device = 0;
+  std::uint64_t size = 0;
+  std::uint32_t block_size = 4096;
+  Duration accessed{};
+  Duration modified{};
+  Duration changed{};
+};
+
+/// What chmod, truncate or utimes sets.
+struct Change {
+  std::optional<std::uint32_t> mode;
+  std::optional<std::uint64_t> size;
+  std::optional<Duration> accessed;
+  std::optional<Duration> modified;
+};
+
+/// Where to read or write. Absent for the file's own cursor, which then moves.
+using Offset = std::optional<std::uint64_t>;
+
+/// How mmap(2) and the loader get at a file's bytes.
+struct Mapping {
+  enum class Kind {
+    none,    ///< ENODEV.
+    pinned,  ///< Map Outside::pinned(file), and keep the file in each snapshot.
+    copy,    ///< Copy what `read` gives at an offset. Stores never reach the file.
+    zeros,   ///< As anonymous memory.
+  };
+  Kind kind = Kind::none;
+  FileId file;
+};
+
+/// An open file description, shared by descriptors and closed when the last owner lets go.
+///
+/// Operations block as memo.h describes, and one that blocks has had no effect. Callers check
+/// `readable` and `writable`. A destructor must not call Outside: see Vfs::release.
+class File {
+ public:
+  /// `flags` as for open(2). The access mode and status flags are kept.
+  explicit File(int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  virtual ~File() = default;
+
+  [[nodiscard]] int flags() const { return flags_; }
+  /// Takes the flags that F_SETFL may change.
+  void set_status_flags(int flags);
+  [[nodiscard]] bool readable() const;
+  [[nodiscard]] bool writable() const;
+
+  /// False for a stream, such as a pipe. It is never given an Offset, and one read(2) is one `read`.
+  [[nodiscard]] virtual bool seekable() const { return false; }
+  /// Up to `size` bytes. A seekable file gives fewer only at its end.
+  virtual Result<std::string> read(Memo& memo, std::size_t size, Offset at);
+  /// Takes some of the bytes, and says how many. The system call comes back with the rest.
+  virtual Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at);
+  virtual Result<std::uint64_t> seek(Memo& memo, std::int64_t offset, int whence);
+
+  /// By default, an anonymous inode.
+  virtual Result<Status> stat(Memo& memo);
+  virtual Result<> change(Memo& memo, const Change& change);
+  /// fsync(2).
+  virtual Result<> sync(Memo& memo);
+  /// At each close(2), which gives its error.
+  virtual Result<> flush(Memo& memo);
+  /// flock(2).
+  virtual Result<> lock(int operation);
+
+  /// The POLL bits that hold now. By default a file is always ready.
+  virtual int poll();
+  /// FIONREAD.
+  virtual Result<std::uint64_t> bytes_ready(Memo& memo);
+  [[nodiscard]] virtual Mapping mapping() const { return {}; }
+  /// As /proc/self/fd shows it.
+  [[nodiscard]] virtual std::string name() const;
+
+  /// Names its maker in a Restorer. It is stored in images, so it never changes.
+  [[nodiscard]] virtual std::string_view kind() const = 0;
+  /// Its state other than the flags.
+  [[nodiscard]] virtual std::string save(Saver& saver) const = 0;
+
+ protected:
+  /// For a stream with no input or no room: EAGAIN under O_NONBLOCK, and otherwise `waiting()`.
+  [[nodiscard]] std::unexpected<Error> not_ready() const;
+
+ private:
+  int flags_;
+};
+
+using FileRef = std::shared_ptr<File>;
+
+}  // namespace perdure::files

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "files/caller.h"
+#include "files/file.h"
+#include "files/saving.h"
+#include "outside/outside.h"
+#include "outside/spec.pb.h"
+
+namespace perdure::files {
+
+/// A path as a system call gives it.
+struct PathAt {
+  std::string_view text;
+  /// The descriptor of the folder from which a relative path starts.
+  int folder = AT_FDCWD;
+  /// Whether a link at its end is followed.
+  bool follow = true;
+};
+
+/// What statfs(2) tells.
+struct Space {
+  std::uint64_t magic = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t bytes_free = 0;
+  bool read_only = false;
+};
+
+/// The tree of files that one image sees: the host's, its private ones, made-up ones and mounts.
+///
+/// Operations block as memo.h describes. It must outlive its Files and Contexts, and so the tables
+/// and memos that hold them. Making, restoring and destroying it call nothing in Outside.
+class Vfs {
+ public:
+  /// Gives the bytes in the image's address spaces, which share a limit with its private files.
+  using MemoryGauge = std::function<std::uint64_t()>;
+
+  /// `spec` must outlive this.
+  Vfs(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes);
+  Vfs(const Vfs&) = delete;
+  Vfs& operator=(const Vfs&) = delete;
+  ~Vfs();
+
+  /// For the first process: the Spec's working folder and umask, and descriptors 0, 1 and 2.
+  [[nodiscard]] Context first_context();
+  [[nodiscard]] DescriptorTable first_descriptors();
+  /// The uploaded executable. This never blocks.
+  [[nodiscard]] FileRef open_executable();
+
+  /// Call at the end of each step and wake. It acts on answered writes, and on what was released.
+  void tidy();
+  /// For a File's destructor: the next `tidy` closes the handle, or forgets the call.
+  void release(HandleId handle);
+  void release(CallId call);
+  /// Blocks until the writes made so far on mounts are answered. Call it before an image ends.
+  Result<> drain(Memo& memo);
+  /// What /tmp and its like hold.
+  [[nodiscard]] std::uint64_t private_bytes() const;
+
+  /// A later run of the same system call gets the same File.
+  Result<FileRef> open(const Caller& caller, PathAt path, int flags, std::uint32_t mode = 0);
+  /// memfd_create(2).
+  Result<FileRef> open_unnamed(std::string_view name);
+  Result<Status> stat(const Caller& caller, PathAt path);
+  /// `mode` as for access(2).
+  Result<> access(const Caller& caller, PathAt path, int mode);
+  Result<std::string> read_link(const Caller& caller, PathAt path);
+  Result<Space> space(const Caller& caller, PathAt path);
+  Result<Space> space(const Caller& caller, const File& file);
+
+  Result<> change(const Caller& caller, PathAt path, const Change& change);
+  Result<> make_folder(const Caller& caller, PathAt path, std::uint32_t mode);
+  Result<> make_symlink(const Caller& caller, PathAt path, std::string_view target);
+  Result<> remove(const Caller& caller, PathAt path, bool folder);
+  /// `flags` as for renameat2(2).
+  Result<> rename(const Caller& caller, PathAt from, PathAt to, unsigned flags);
+  Result<> link(const Caller& caller, PathAt from, PathAt to);
+  /// chdir(2).
+  Result<> enter(const Caller& caller, PathAt path);
+
+  [[nodiscard]] outside::Outside& outside() const;
+  [[nodiscard]] const outside::Spec& spec() const;
+
+  /// Call after all tables and memos have been saved.
+  [[nodiscard]] SavedFiles save(Saver& saver);
+  /// Call on a new Vfs, before any table or memo is restored.
+  Result<> restore(Restorer& restorer);
+  [[nodiscard]] Context restore_context(const SavedContext& saved);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace perdure::files

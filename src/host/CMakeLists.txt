@@ -1,0 +1,1 @@
+perdure_library(host DEPENDS perdure::calls perdure::base)

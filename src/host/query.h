@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/file.h"
+#include "calls/call.pb.h"
+
+namespace perdure::host {
+
+/// What a process may ask about the host's files. Outcomes are stored in logs, so codes keep their
+/// meaning for good.
+///
+/// Every query has the strings (absolute path, covered paths) and the numbers (1 to follow a last
+/// link, argument). The covered paths, each ended by a zero, are where the process sees something
+/// other than the host. Links are followed within one query. If they lead to a covered path, the
+/// answer is EXDEV with (; the path to carry on with). A success has the path without links as its
+/// first string.
+///
+/// STAT stands for the numbers: inode, mode, links, size, atime, mtime and ctime in ns, uid, gid
+/// and device.
+enum Query : std::uint32_t {
+  /// -> (STAT)
+  query_stat = 1,
+  /// -> (STAT), and pins a regular file.
+  query_open = 2,
+  /// The argument is the mode of access(2).
+  query_access = 3,
+  /// -> (; path, target)
+  query_read_link = 4,
+  /// A third string is the name to start after. -> (1 if more follow; path, entries), with the
+  /// entries as in PERDURE_OP_LIST.
+  query_list = 5,
+};
+
+/// Whose eyes the host is seen with.
+struct Viewer {
+  /// Used if this process is root. Otherwise it looks with its own rights.
+  uid_t uid = 0;
+  gid_t gid = 0;
+  /// Folders and files, which need not be canonical, that the viewer can neither open nor enter.
+  std::vector<Path> hidden;
+};
+
+struct Reply {
+  calls::Outcome outcome;
+  /// After a successful `query_open` of a regular file: that file, open for reading.
+  Fd to_pin;
+};
+
+/// Blocks, changes nothing on the host, and may run on many threads at once. It opens only regular
+/// files and folders, and never enters the host's /proc, /sys or /dev.
+[[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer);
+
+}  // namespace perdure::host
