@@ -1,0 +1,47 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "site/context.h"
+#include "site/locate.h"
+
+namespace perdure::cli {
+
+struct Help {
+  std::string name;
+  std::string summary;
+  /// One or more command lines.
+  std::string example;
+};
+
+/// Gives the exit status. An error is printed to standard error, and exits with 1.
+using Action = std::function<Result<int>()>;
+
+/// Adds a command. Its options live in a shared_ptr that `action` captures.
+CLI::App& add_command(CLI::App& parent, const Help& help, Action action);
+
+/// Adds a command that only holds others, or returns it if it is there already.
+CLI::App& add_group(CLI::App& parent, const Help& help);
+
+/// --dir, PERDURE_DIR and --site.
+void add_site_options(CLI::App& command, site::Location& location);
+
+/// Finds the site and gets ready to talk to it.
+Result<site::Context> open_site(const site::Location& location);
+
+/// Which part a foreground command runs.
+struct PartChoice {
+  site::Location location;
+  std::string name;
+  std::string machine;
+};
+
+/// The site options, --name and --machine.
+void add_part_options(CLI::App& command, PartChoice& choice);
+
+/// Takes the folder and port of the one part of this kind that fits `choice`.
+Result<site::PartContext> open_part(const PartChoice& choice, site::Kind kind);
+
+}  // namespace perdure::cli

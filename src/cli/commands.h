@@ -1,0 +1,19 @@
+#pragma once
+
+// One function for each file of commands. main.cc calls them in the order that --help shows.
+
+namespace CLI {  // NOLINT(readability-identifier-naming)
+class App;
+}
+
+namespace perdure::cli {
+
+void add_site_commands(CLI::App& app);
+
+void add_part_commands(CLI::App& app);
+
+void add_server_commands(CLI::App& app);
+
+void add_doctor_command(CLI::App& app);
+
+}  // namespace perdure::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "store/admin.pb.h"
+
+namespace perdure::coordinator {
+
+inline constexpr std::size_t shards_per_node = 8;
+inline constexpr std::size_t members_max = 4;
+
+struct NodePlace {
+  NodeId id;
+  std::string machine;
+  std::string rack;
+};
+
+/// Where a new site's shards go, indexed by shard. The order of `nodes` does not matter.
+///
+/// Each shard has up to four members, one in each rack. A site with fewer than three racks cannot
+/// outlive one anyway, so there the members are only on different machines. Homes take turns, so
+/// consecutive shards are on different nodes. The shards of any one rack have their successors
+/// spread evenly over the other nodes.
+std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count);
+
+}  // namespace perdure::coordinator

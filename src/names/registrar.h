@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "names/names.pb.h"
+
+namespace perdure::names {
+
+/// One incarnation of a server.
+struct Registration {
+  std::string name;
+  std::string kind;
+  VolumeId volume;
+  /// From 1, and synced before it is registered.
+  std::uint64_t incarnation = 0;
+  std::uint64_t nonce = 0;
+  io::Address address;
+};
+
+/// Keeps a server in the table for as long as it exists, across any loss of replicas.
+class Registrar {
+ public:
+  struct Events {
+    /// The latest synced commit number. Asked at each registration, and every few seconds.
+    std::function<std::uint64_t()> commit;
+    /// Is this position on the server's lineage? If not, `on_refused` follows.
+    std::function<bool(const Position&)> on_lineage;
+    /// Optional. Called once, when the first replica has accepted.
+    std::function<void()> on_accepted;
+    /// The folder is empty, foreign, or restored from a backup, or another incarnation has taken
+    /// over. The server must stop, and say why. Called once; it may destroy the Registrar.
+    std::function<void(const Error&)> on_refused;
+  };
+
+  virtual ~Registrar() = default;
+};
+
+std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,
+                                           std::vector<io::Address> replicas,
+                                           Registration registration, Registrar::Events events);
+
+}  // namespace perdure::names

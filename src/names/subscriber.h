@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/loop.h"
+#include "io/network.h"
+#include "names/names.pb.h"
+
+namespace perdure::names {
+
+/// A copy of the table, kept current by two replicas at once, so that losing one delays nothing.
+/// An entry never goes back to an earlier (binding, incarnation), and is never forgotten.
+class Subscriber {
+ public:
+  /// Gets the names whose entries changed in one batch. It is also called, perhaps with none, when
+  /// the table becomes complete. It must not destroy the Subscriber.
+  using OnChange = std::function<void(const std::vector<std::string>& names)>;
+
+  virtual ~Subscriber() = default;
+
+  /// Null if nothing is known of the name. The entry lasts until the next return to the loop.
+  [[nodiscard]] virtual const Entry* find(const std::string& name) const = 0;
+  /// Once true, a name that `find` lacks has never been bound. A server that is merely down has an
+  /// entry that is not `running`.
+  [[nodiscard]] virtual bool complete() const = 0;
+};
+
+std::unique_ptr<Subscriber> subscribe(io::Loop& loop, io::Network& network,
+                                      std::vector<io::Address> replicas,
+                                      Subscriber::OnChange on_change);
+
+}  // namespace perdure::names

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <memory>
+
+#include "io/network.h"
+#include "net/keys.h"
+#include "net/loop.h"
+
+namespace perdure::net {
+
+/// The production io::Network: TCP under TLS 1.3, with a pre-shared site key. It must outlive its
+/// links and ports.
+///
+/// A link closes with ECONNREFUSED if nobody listens, EACCES if the peer has another key,
+/// EPROTONOSUPPORT if it lacks the service, ETIMEDOUT if it stays silent, and ECONNRESET if it
+/// leaves. What was sent before a link is destroyed still leaves, if the socket takes it at once.
+std::unique_ptr<io::Network> make_network(Loop& loop, const Keys& keys);
+
+}  // namespace perdure::net

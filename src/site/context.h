@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "control/store.h"
+#include "net/keys.h"
+#include "net/loop.h"
+#include "site/site.h"
+
+namespace perdure::site {
+
+/// What a command needs in order to talk to a site. Destroy it after all that uses it.
+struct Context {
+  Site site;
+  net::Keys keys;
+  std::unique_ptr<net::Loop> loop;
+  std::unique_ptr<io::Network> network;
+
+  /// Reads the key, and raises the limit on open files.
+  static Result<Context> open(Site site);
+
+  /// The site's etcd, or a folder beside site.toml if it has none.
+  [[nodiscard]] std::unique_ptr<control::Store> control_store() const;
+};
+
+/// The same for a part that runs in the foreground. It holds the lock on the part's folder.
+struct PartContext : Context {
+  Part part;
+  Fd lock;
+  /// Already listening, and named in part.json. Null for a coordinator and for etcd.
+  std::unique_ptr<io::Port> port;
+
+  /// Makes the part's folder, and fails if another process runs on it.
+  static Result<PartContext> open(Site site, Part part);
+
+  /// Runs the loop until it is stopped, which SIGTERM and SIGINT also do.
+  void run() const;
+};
+
+}  // namespace perdure::site

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file.h"
+#include "base/id.h"
+#include "io/network.h"
+
+namespace perdure::site {
+
+enum class Kind : std::uint8_t { node, names, coordinator, etcd, storage, queue, ledger };
+
+std::string_view name_of(Kind kind);
+std::optional<Kind> parse_kind(std::string_view name);
+inline bool is_server(Kind kind) { return kind >= Kind::storage; }
+
+struct Machine {
+  std::string name;
+  std::string rack;
+  std::string host;
+  std::uint16_t port = 0;
+  Path dir;
+  /// Empty, or the lab's SOCK_SEQPACKET socket.
+  Path trace_socket;
+};
+
+/// One OS process of a site.
+struct Part {
+  /// KIND-NUMBER.
+  std::string name;
+  Kind kind = Kind::node;
+  std::uint64_t number = 0;
+  Machine machine;
+  /// Its own folder.
+  Path dir;
+  /// The port is 0 for a server, which takes a fresh one at each start, and for a coordinator.
+  io::Address address;
+  /// For a storage server: empty, or existing files to serve in place of its own files/.
+  Path root;
+};
+
+/// What site.toml says, with every path made absolute.
+struct Site {
+  Path file;
+  Path key_file;
+  /// Servers keep an audit table of every effect.
+  bool audit = false;
+  std::size_t shard_count = 0;
+  std::vector<Machine> machines;
+  std::vector<Part> parts;
+
+  /// Null if there is none.
+  [[nodiscard]] const Part* find(std::string_view name) const;
+  [[nodiscard]] std::vector<Part> parts_of(Kind kind) const;
+  [[nodiscard]] std::vector<io::Address> addresses_of(Kind kind) const;
+  [[nodiscard]] std::map<NodeId, io::Address> node_addresses() const;
+};
+
+}  // namespace perdure::site
