@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/id.h"
 #include "base/result.h"
@@ -87,6 +88,9 @@ class Outside {
   virtual void set_timeout(CallId call, Duration allowance) = 0;
   /// The timeout last set has run out. The call itself goes on.
   [[nodiscard]] virtual bool timed_out(CallId call) const = 0;
+  /// The calls that have been answered or have timed out since this was last asked, so that nobody
+  /// need scan them all. It may name others too, and is not part of the image.
+  [[nodiscard]] virtual std::vector<CallId> take_news() = 0;
   /// Asks the server to answer ECANCELED if it has not yet run the call.
   virtual void cancel(CallId call) = 0;
   /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
