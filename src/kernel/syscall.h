@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "files/caller.h"
+#include "files/vfs.h"
 #include "outside/outside.h"
 
 namespace perdure::kernel {
@@ -23,9 +25,9 @@ using Reply = Result<std::int64_t>;
 
 /// One attempt at one system call, and the handler's view of the thread that made it.
 ///
-/// A handler that cannot finish yet fails with one of the "blocked" codes of src/files. It is then
+/// A handler that cannot finish yet fails with files::blocked() or files::waiting(). It is then
 /// run again from the top, with the same arguments, at each wake. So it must change nothing before
-/// it blocks, except what it notes in the thread's progress, which is part of the image.
+/// it blocks, except what it notes in the thread's Memo or Progress, which are in the image.
 class Syscall {
  public:
   Syscall(System& system, Thread& thread) : system_(system), thread_(thread) {}
@@ -36,6 +38,9 @@ class Syscall {
   [[nodiscard]] Thread& thread() const { return thread_; }
   [[nodiscard]] Process& process() const;
   [[nodiscard]] outside::Outside& outside() const;
+
+  [[nodiscard]] files::Vfs& vfs() const;
+  [[nodiscard]] files::Caller caller() const;
 
   /// Queues a signal for the calling thread, such as SIGPIPE.
   void raise(int signal) const;
