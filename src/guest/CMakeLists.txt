@@ -1,0 +1,1 @@
+perdure_library(guest DEPENDS perdure::base perdure::image)

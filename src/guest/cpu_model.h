@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+
+namespace perdure::guest {
+
+class SavedCpu;
+
+/// The CPU that a program sees: what `cpuid` answers, on every core and in every life.
+///
+/// It has the vendor, caches and XSAVE layout of the machine that the program started on, one core,
+/// and no feature beyond x86-64-v3 or whose result could not be replayed.
+class CpuModel {
+ public:
+  /// eax, ebx, ecx and edx.
+  using Answer = std::array<std::uint32_t, 4>;
+
+  [[nodiscard]] static const CpuModel& of_this_machine();
+  static Result<CpuModel> restore(const SavedCpu& saved);
+  void save(SavedCpu& saved) const;
+
+  [[nodiscard]] Answer cpuid(std::uint32_t leaf, std::uint32_t subleaf) const;
+  /// XCR0: the register sets that XSAVE covers. A program can read it without a trap.
+  [[nodiscard]] std::uint64_t xsave_features() const { return xsave_features_; }
+
+  /// ENOTSUP, naming what is missing, unless a program that has seen this CPU can run on `host`.
+  Result<> check_runs_on(const CpuModel& host) const;
+  /// ENOTSUP, naming what is missing, unless it has all of x86-64-v3.
+  Result<> check_baseline() const;
+
+ private:
+  struct Entry {
+    std::uint32_t leaf;
+    std::uint32_t subleaf;
+    Answer answer;
+  };
+
+  /// Whatever is not here is answered with zeros.
+  std::vector<Entry> entries_;
+  std::uint64_t xsave_features_ = 0;
+};
+
+}  // namespace perdure::guest

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/fd.h"
+#include "base/result.h"
+
+namespace perdure::guest {
+
+/// Starts and ends the host processes that programs run in. A node has one, which must outlive its
+/// address spaces. Any thread may call it.
+///
+/// The node must not ignore SIGCHLD, or wait for children that are not its own: a process ID names
+/// a stub only until this class reaps it.
+class Launcher {
+ public:
+  static Result<std::unique_ptr<Launcher>> create();
+
+  /// Starts a stub that holds these descriptors and no others. `trace` may be -1.
+  Result<pid_t> spawn(int channel, int trace, int shared_memory) const;
+  /// Kills it, and returns without waiting for its memory to be freed.
+  void dispose(pid_t pid);
+
+ private:
+  Launcher(Fd stub, Fd lifeline);
+  void reap(const std::stop_token& stop);
+
+  Fd stub_;
+  /// The only writing end of a pipe. When it closes, Linux kills every stub.
+  Fd lifeline_;
+
+  std::mutex mutex_;
+  std::condition_variable_any killed_changed_;
+  std::deque<pid_t> killed_;
+  std::jthread reaper_;
+};
+
+}  // namespace perdure::guest

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+/// What a node and its stubs agree on. Both come from one binary, so it needs no version.
+///
+/// They take turns. The stub fills the Mailbox and sends a byte on the channel; the node does the
+/// same in answer. The program shares the stub's address space and can do all that the stub can, so
+/// the node treats the mailbox as the program's own words.
+namespace perdure::stub {
+
+/// syscall(trace_call, data, size) sends one message to the trace socket, and returns 0.
+inline constexpr long trace_call = 0x7e00;
+inline constexpr std::size_t trace_bytes_max = 64 << 10;
+
+/// Below wherever Linux puts the stack and the vDSO. CMakeLists.txt links the stub here.
+inline constexpr std::uint64_t code_address = 0x6f00'0000'0000;
+inline constexpr std::uint64_t code_bytes_max = 0x10000;
+inline constexpr std::uint64_t shared_address = code_address + code_bytes_max;
+
+/// The stub's descriptors. `shared_fd` is closed once mapped, and `tracker_fd` takes its place.
+inline constexpr int channel_fd = 0;
+inline constexpr int lifeline_fd = 1;
+inline constexpr int trace_fd = 2;
+inline constexpr int shared_fd = 3;
+inline constexpr int tracker_fd = 3;
+/// Files to map arrive with the node's byte, are numbered from here, and last for that turn.
+inline constexpr int first_file_fd = 4;
+inline constexpr std::size_t files_per_turn_max = 32;
+
+/// SIGUSR1.
+inline constexpr int interrupt_signal = 10;
+
+/// Up to `rflags`, in the order of a Linux signal frame's `gregs`.
+struct Registers {
+  std::uint64_t r8, r9, r10, r11, r12, r13, r14, r15;
+  std::uint64_t rdi, rsi, rbp, rbx, rdx, rax, rcx, rsp, rip, rflags;
+  std::uint64_t fs_base, gs_base;
+
+  bool operator==(const Registers&) const = default;
+};
+
+/// One change to the pages from `address` to `address + size`. Whatever becomes writable is also
+/// registered for dirty tracking.
+struct Command {
+  enum class Kind : std::uint8_t {
+    map,      ///< Anonymous if `file` is -1, else that descriptor from offset `argument`.
+    unmap,    ///< Holes are fine.
+    protect,  ///< To `protection`.
+    discard,  ///< MADV_DONTNEED.
+    move,     ///< To address `argument`. Every page that moves becomes dirty.
+    grow,     ///< Extends the mapping that ends at `address`.
+  };
+
+  Kind kind;
+  std::uint8_t protection;
+  std::int32_t file;
+  std::uint64_t address;
+  std::uint64_t size;
+  std::uint64_t argument;
+};
+
+inline constexpr std::size_t commands_per_turn_max = 112;
+
+/// The stub exits with the step that the host refused, having put the errno value in the mailbox.
+enum class Step : std::uint8_t {
+  share_memory = 1,
+  leave_session,
+  tie_to_node,
+  drop_rights,
+  track_writes,
+  trap_cpuid,
+  trap_rdtsc,
+  catch_signals,
+  filter_calls,
+  talk_to_node,
+  change_memory,
+};
+
+struct Mailbox {
+  // From the node, before the stub starts.
+  std::uint32_t change_user;
+  std::uint32_t uid;
+  std::uint32_t gid;
+
+  // From the node, at each turn.
+  std::uint32_t command_count;
+  /// Whether to run the program after the commands, or to report back at once.
+  std::uint32_t resume;
+  /// An `interrupt_signal` without this is stale, or a stranger's.
+  std::uint32_t interrupt_wanted;
+
+  // From the stub, at each stop.
+  std::int32_t signal;
+  std::int32_t signal_code;
+  /// The address of a fault. For a system call, its AUDIT_ARCH value.
+  std::uint64_t signal_detail;
+  /// Where in `Shared::stack` Linux has put the program's XSAVE area, and takes it back from.
+  std::uint64_t xsave_offset;
+
+  // From the stub, as it exits.
+  Step failed_step;
+  std::int32_t failed_errno;
+
+  Registers registers;
+  Command commands[commands_per_turn_max];
+};
+
+/// The stub's signal stack is shared too, so vector registers are copied only when needed.
+struct Shared {
+  alignas(4096) Mailbox mailbox;
+  alignas(4096) char stack[16 << 10];
+};
+
+}  // namespace perdure::stub
