@@ -1,0 +1,36 @@
+#include "calls/protocol.h"
+
+namespace perdure::calls {
+namespace {
+
+template <typename Message>
+Message with_values(std::initializer_list<std::int64_t> numbers,
+                    std::initializer_list<std::string_view> strings) {
+  Message message;
+  message.mutable_numbers()->Add(numbers.begin(), numbers.end());
+  for (const auto text : strings) message.add_strings()->assign(text);
+  return message;
+}
+
+}  // namespace
+
+Operation make_operation(std::uint32_t code, std::initializer_list<std::int64_t> numbers,
+                         std::initializer_list<std::string_view> strings) {
+  auto operation = with_values<Operation>(numbers, strings);
+  operation.set_code(code);
+  return operation;
+}
+
+Outcome success(std::initializer_list<std::int64_t> numbers,
+                std::initializer_list<std::string_view> strings) {
+  return with_values<Outcome>(numbers, strings);
+}
+
+Outcome refusal(int error, std::string_view message) {
+  Outcome outcome;
+  outcome.set_error(error);
+  outcome.mutable_message()->assign(message);
+  return outcome;
+}
+
+}  // namespace perdure::calls

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+
+#include "base/id.h"
+#include "calls/call.pb.h"
+#include "perdure/ops.h"
+
+/// What both ends of a call agree on, beside the messages.
+namespace perdure::calls {
+
+inline constexpr std::string_view service_name = "calls/1";
+
+/// The calls that a client may send before the server's first word, and the least it ever grants.
+inline constexpr std::uint32_t credit_min = 32;
+
+/// The shard of a caller that has no log and one life, such as a command-line tool. No fence is
+/// kept for it.
+inline constexpr ShardId no_shard{UINT64_MAX};
+
+[[nodiscard]] inline bool is_read(const Operation& operation) {
+  return (operation.code() & PERDURE_OP_READ_BIT) != 0;
+}
+
+[[nodiscard]] inline bool may_wait(const Operation& operation) {
+  return (operation.code() & PERDURE_OP_WAIT_BIT) != 0;
+}
+
+/// The size of an Operation's or an Outcome's strings together.
+template <typename Message>
+[[nodiscard]] std::size_t string_bytes(const Message& message) {
+  std::size_t total = 0;
+  for (const auto& text : message.strings()) total += text.size();
+  return total;
+}
+
+[[nodiscard]] Operation make_operation(std::uint32_t code,
+                                       std::initializer_list<std::int64_t> numbers = {},
+                                       std::initializer_list<std::string_view> strings = {});
+
+[[nodiscard]] Outcome success(std::initializer_list<std::int64_t> numbers = {},
+                              std::initializer_list<std::string_view> strings = {});
+
+[[nodiscard]] Outcome refusal(int error, std::string_view message = {});
+
+}  // namespace perdure::calls

@@ -1,0 +1,1 @@
+perdure_library(kit DEPENDS perdure::calls SQLite::SQLite3 OpenSSL::Crypto)

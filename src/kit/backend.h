@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kit/audit.h"
+#include "kit/kit.pb.h"
+#include "kit/service.h"
+
+namespace perdure::kit {
+
+/// The kit's own progress, saved with every transaction that changes anything.
+struct Progress {
+  /// One higher for each completed write, and for each other event that an audit would list.
+  std::uint64_t position = 0;
+  /// How long the volume has been served in all. Leases run on it.
+  Duration running{};
+  std::uint64_t last_token = 0;
+};
+
+/// The newest speaker for a shard.
+struct Fence {
+  Ballot ballot;
+  std::uint64_t connection = 0;
+  friend auto operator<=>(const Fence&, const Fence&) = default;
+};
+
+/// A handle's high-water mark.
+struct Mark {
+  std::uint64_t sequence = 0;
+  bool closed = false;
+};
+
+struct Completion {
+  std::uint64_t fingerprint = 0;
+  Outcome outcome;
+};
+
+struct Lease {
+  std::uint64_t token = 0;
+  std::uint64_t object = 0;
+  std::string name;
+  Holder holder;
+  Duration term{};
+  /// In the volume's running time.
+  Duration expires{};
+};
+
+/// Where the kit keeps its records, in the same transactions as the author's data.
+///
+/// Failures are sticky: after one, reads find nothing, writes do nothing, and `commit` reports it.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual void begin() = 0;
+  [[nodiscard]] virtual bool has_changes() const = 0;
+  /// Durable on success. ENOSPC means that nothing was saved, and `roll_back` allows another try.
+  /// After any other failure the outcome is unknown, and the back end must not be used again.
+  virtual Result<> commit() = 0;
+  virtual void roll_back() = 0;
+
+  /// Brackets one operation, so that it can be undone alone.
+  virtual void begin_operation() = 0;
+  virtual void end_operation(bool keep) = 0;
+
+  /// Housekeeping between transactions, which no reply should wait for. It fails as `commit` does.
+  [[nodiscard]] virtual bool wants_upkeep() const = 0;
+  virtual Result<> upkeep() = 0;
+
+  /// Empty in a new folder.
+  virtual std::optional<Identity> identity() = 0;
+  virtual void save(const Identity& identity) = 0;
+  virtual Progress progress() = 0;
+  virtual void save(const Progress& progress) = 0;
+
+  /// The last position of an incarnation that has been succeeded, if it is on the lineage.
+  virtual std::optional<std::uint64_t> end_of(std::uint64_t incarnation, std::uint64_t nonce) = 0;
+  virtual void save_end(std::uint64_t incarnation, std::uint64_t nonce, std::uint64_t position) = 0;
+
+  virtual Fence fence(ShardId shard) = 0;
+  virtual void save(ShardId shard, Fence fence) = 0;
+
+  virtual Mark mark(const Holder& holder) = 0;
+  virtual std::optional<Completion> completion(const Holder& holder, std::uint64_t sequence) = 0;
+  /// Records the completion of write `mark.sequence`, and makes that the handle's mark.
+  virtual void complete(const Holder& holder, Mark mark, std::uint64_t fingerprint,
+                        const Outcome& outcome) = 0;
+  virtual void free_completions(const Holder& holder, std::uint64_t up_to) = 0;
+  /// These three free marks as well as completions.
+  virtual void free_handle(const Holder& holder) = 0;
+  virtual void free_process(ProcessId process) = 0;
+  virtual void free_all_handles() = 0;
+
+  virtual std::vector<Lease> leases() = 0;
+  virtual void save(const Lease& lease) = 0;
+  virtual void erase_lease(std::uint64_t token) = 0;
+
+  virtual void append(const AuditRow& row) = 0;
+};
+
+}  // namespace perdure::kit

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "kit/backend.h"
+#include "kit/service.h"
+#include "names/registrar.h"
+
+namespace perdure::kit {
+
+/// A kind of server, with its data open. sqlite/open.h makes one.
+struct Program {
+  /// "ledger", say. A folder made by another kind is refused.
+  std::string kind;
+  std::unique_ptr<Backend> backend;
+  /// Declared last, since it uses the back end's connection.
+  std::unique_ptr<Service> service;
+};
+
+using Register = std::function<std::unique_ptr<names::Registrar>(names::Registration,
+                                                                 names::Registrar::Events)>;
+
+/// Registers with these replicas of the name service.
+Register register_with(io::Loop& loop, io::Network& network, std::vector<io::Address> names);
+
+struct ServerOptions {
+  std::string name;
+  /// Keep a row for every effect: audit.h.
+  bool audit = false;
+  Register register_server;
+  /// Optional: the name service has accepted this incarnation.
+  std::function<void()> on_ready;
+  /// The server has stopped serving for good, and this says why. It may destroy the Server.
+  std::function<void(const Error&)> on_fatal;
+};
+
+/// Serves until it is destroyed.
+class Server {
+ public:
+  virtual ~Server() = default;
+};
+
+/// Syncs a new incarnation, on the calling thread, and then serves on `port` with one more thread.
+Result<std::unique_ptr<Server>> serve(io::Loop& loop, io::Port& port, Program program,
+                                      ServerOptions options);
+
+}  // namespace perdure::kit

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/id.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "calls/protocol.h"
+
+/// What a server's author writes. servers/ledger is the shortest example.
+namespace perdure::kit {
+
+using calls::Outcome;
+using calls::success;
+
+/// What a handle names. The numbers are the author's own; the kit only vouches that a caller got
+/// them from this volume.
+struct Object {
+  std::uint64_t id = 0;
+  std::uint64_t generation = 0;
+  std::uint32_t rights = 0;
+};
+
+/// One handle of one process.
+struct Holder {
+  ProcessId process;
+  HandleId handle;
+};
+
+/// The kit's side of the transaction in which a Service is called.
+class Context {
+ public:
+  virtual ~Context() = default;
+
+  /// Since 1970, and the same for a whole batch.
+  [[nodiscard]] virtual Duration wall_time() const = 0;
+  /// For Outcome.opened.
+  [[nodiscard]] virtual calls::Capability grant(const Object& object) = 0;
+  /// Tries again the calls that wait on this object, oldest first, until one has to wait on.
+  virtual void wake(std::uint64_t object) = 0;
+  /// Adds an audit row for an effect that no call asked for, such as "requeue".
+  virtual void note(std::string_view kind, const Holder& holder, std::uint64_t object,
+                    const Outcome& values) = 0;
+  /// A barrier: the batch commits, and `after_commit` runs, before any other call does.
+  virtual void end_batch() = 0;
+  /// Stops the server, with nothing in this batch committed or answered. For a failed sync.
+  virtual void halt(Error error) = 0;
+};
+
+/// One request, with its capability verified and its turn come.
+struct Call {
+  Context& context;
+  Holder holder;
+  std::string_view process_name;
+  std::uint64_t sequence = 0;
+  Object object;
+  const calls::Operation& operation;
+
+  /// Without PERDURE_OP_WAIT_BIT: waiting is the kit's business.
+  [[nodiscard]] std::uint32_t code() const { return operation.code() & ~PERDURE_OP_WAIT_BIT; }
+  /// An argument that the caller left out is 0, or empty.
+  [[nodiscard]] std::int64_t number(int index) const {
+    return index < operation.numbers_size() ? operation.numbers(index) : 0;
+  }
+  [[nodiscard]] std::string_view string(int index) const {
+    return index < operation.strings_size() ? operation.strings(index) : std::string_view();
+  }
+};
+
+/// A server's operations. The kit calls them one at a time, off its loop, so they may block.
+///
+/// Calls run in batches. A batch is one transaction of the back end, with one sync, and no reply
+/// leaves before that. Every method but `after_commit` and `after_rollback` runs inside it.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  /// Before the first call of each incarnation: makes tables, and redoes unfinished work.
+  virtual Result<> start(Context& context) = 0;
+  /// The root, or a folder under it.
+  virtual Result<Object> attach(Context& context, std::string_view folder) = 0;
+  /// Runs a write at most once, or a read. A failure, whether an Error or an Outcome with `error`
+  /// set, undoes this call's changes to the back end and no others. EAGAIN makes a call with
+  /// PERDURE_OP_WAIT_BIT wait for `Context::wake`.
+  virtual Result<Outcome> perform(const Call& call) = 0;
+
+  /// Lets go of what the handle holds. Called once, unless its process ends first.
+  virtual void close(Context& /*context*/, const Holder& /*holder*/, const Object& /*object*/) {}
+  /// Lets go of what any of the process's handles hold. It may be repeated.
+  virtual void end_process(Context& /*context*/, ProcessId /*process*/) {}
+  /// The same for every process, because the volume has a new ID and no handle to it is left.
+  virtual void end_all_processes(Context& /*context*/) {}
+
+  // The rest is for a server with data outside its back end, such as plain files.
+
+  /// Asked before each call but a batch's first. True puts this call off to the next batch.
+  [[nodiscard]] virtual bool must_follow_commit(const Call& /*call*/) { return false; }
+  /// The batch is synced, and its replies have not left. A failure stops the server.
+  virtual Result<> after_commit() { return {}; }
+  /// The batch found the disk full, and is undone. Its calls will come again.
+  virtual void after_rollback() {}
+  /// While this is true, `do_chores` is called about once a second, first in its batch.
+  [[nodiscard]] virtual bool has_chores() const { return false; }
+  /// A failure stops the server.
+  virtual Result<> do_chores(Context& /*context*/) { return {}; }
+};
+
+}  // namespace perdure::kit
