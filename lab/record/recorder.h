@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "lab/record/run.h"
+
+namespace perdure::lab {
+
+/// Counts of processes, for the fault injector to know when to go on. The checker does not use it.
+struct Progress {
+  /// Have opened their handles and begun to offer calls.
+  std::uint32_t started = 0;
+  /// Have started, and their newest life is still connected and, if it was restored, has caught up
+  /// and had a journal write acknowledged. One that was killed stops counting within a few ms.
+  std::uint32_t running = 0;
+  /// Were told to drain, and have every outcome.
+  std::uint32_t drained = 0;
+  /// Traced so far, repeats included.
+  std::uint64_t outcomes = 0;
+};
+
+/// Keeps what the processes trace, on threads of its own. It must live outside the faults: in the
+/// lab's own process, with its sockets and folder on no machine's disk.
+class Recorder {
+ public:
+  /// Listens on `sockets`, one for each of Run::machines and in that order. Each is the machine's
+  /// `trace_socket`, so at most 107 bytes long. Start it before any node.
+  static Result<std::unique_ptr<Recorder>> start(const Path& run_folder,
+                                                 const std::vector<Path>& sockets,
+                                                 std::uint32_t processes);
+  virtual ~Recorder() = default;
+
+  [[nodiscard]] virtual Progress progress() const = 0;
+  /// Reads what is still queued, and completes the files. Fails if anything could not be kept.
+  /// Call it after the last power cut, before the site is started again to read its journals.
+  virtual Result<> stop() = 0;
+};
+
+}  // namespace perdure::lab

@@ -1,0 +1,61 @@
+#include "lab/record/run.h"
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+
+namespace perdure::lab {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineRecord, name, rack, servers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, until)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkpoint_interval_s,
+                                   timeout_s, lease_term_s, cpu_burst_ms, deadline_s, caveats,
+                                   machines, faults, launches, usage, checkpoints, load, steady)
+
+namespace {
+
+constexpr int run_version = 1;
+
+Path run_file(const Path& folder) { return folder / "run.json"; }
+
+}  // namespace
+
+Time real_time() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::nanoseconds(now).count();
+}
+
+Result<> save_run(const Path& folder, const Run& run) {
+  nlohmann::json json = run;
+  json["version"] = run_version;
+  if (run.resume_from) json["resume_from"] = *run.resume_from;
+  if (run.return_from) json["return_from"] = *run.return_from;
+  return replace_file(run_file(folder), json.dump() + "\n", 0644);
+}
+
+Result<Run> load_run(const Path& folder) {
+  const Path file = run_file(folder);
+  const auto text = read_file(file);
+  if (!text) {
+    return fail(text.error().code, "{}. Name a folder that `perdure-lab run --out` has finished.",
+                text.error().message);
+  }
+  try {
+    const auto json = nlohmann::json::parse(*text);
+    if (json.at("version") != run_version) {
+      return fail(ENOTSUP, "{} has version {}: check it with the lab that recorded it",
+                  file.string(), json.at("version").dump());
+    }
+    auto run = json.get<Run>();
+    if (json.contains("resume_from")) run.resume_from = json["resume_from"].get<Time>();
+    if (json.contains("return_from")) run.return_from = json["return_from"].get<Time>();
+    return run;
+  } catch (const nlohmann::json::exception& problem) {
+    return fail(EINVAL, "{} is not a run's record: {}", file.string(), problem.what());
+  }
+}
+
+}  // namespace perdure::lab

@@ -1,0 +1,132 @@
+#pragma once
+
+// A run's folder holds all that the checker reads:
+//
+//   run.json                   the Run below, from the fault injector
+//   trace/                     what the processes traced, from the Recorder
+//   servers/NAME/0, 1, ...     a server's folder as each of its disks ended, the final one last
+//   journals/PROCESS/STREAM    from `perdure journal 'plan-*' --into journals`
+//   journals.jsonl             what that command printed
+//   result.json, plot.svg      written by the checker
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+
+namespace perdure::lab {
+
+/// Nanoseconds on the recorder's wall clock, which no fault steps.
+using Time = std::int64_t;
+inline constexpr Time never = std::numeric_limits<Time>::max();
+inline constexpr Time millisecond = 1'000'000;
+inline constexpr Time second = 1000 * millisecond;
+
+[[nodiscard]] Time real_time();
+[[nodiscard]] constexpr Time from_seconds(double seconds) {
+  return static_cast<Time>(seconds * second);
+}
+[[nodiscard]] constexpr double to_seconds(Time time) { return static_cast<double>(time) / second; }
+
+struct MachineRecord {
+  std::string name;
+  std::string rack;
+  /// The servers that it runs, such as "queue-3".
+  std::vector<std::string> servers;
+};
+
+/// One step that did harm. Whatever undoes it sets `end`, so victims that return at different
+/// times need a record each.
+struct FaultRecord {
+  /// "power_cut", "pause", "cut_off", "restart_servers", "wipe_disk", "restore_old_disk" or
+  /// "step_clock".
+  std::string kind;
+  /// Taken just before the first victim is touched.
+  Time start = 0;
+  /// When it was undone, or `start` for a step that takes no time.
+  Time end = never;
+  /// Victims that are whole machines, with their processes and servers.
+  std::vector<std::string> machines;
+  /// Victims that are single parts, such as "ledger-1" or "names-0".
+  std::vector<std::string> parts;
+};
+
+/// A server was started again, after a power cut or a restart.
+struct LaunchRecord {
+  std::string server;
+  Time time = 0;
+};
+
+/// What the host has charged so far. The figures use those taken inside Run::steady.
+struct UsageSample {
+  Time time = 0;
+  /// User and system time of all nodes, and of all the processes that they run.
+  double cpu_s = 0;
+  /// Their proportional set sizes added up, or 0 if not measured this time.
+  std::uint64_t pss_bytes = 0;
+};
+
+/// One `perdure ps --json`. These are the runtime's claims, which P3 tests.
+struct CheckpointSample {
+  /// Just before the command, and just after it.
+  Time asked = 0;
+  Time answered = 0;
+  /// By process index. Negative for one that is not running or has no checkpoint yet.
+  std::vector<double> ages_s;
+};
+
+struct Span {
+  Time from = 0;
+  Time until = never;
+};
+
+struct Run {
+  std::string scenario;
+  std::string scale;
+  std::uint64_t seed = 0;
+  std::uint32_t processes = 0;
+  double checkpoint_interval_s = 5;
+  double timeout_s = 2;
+  double lease_term_s = 12;
+  double cpu_burst_ms = 2;
+  /// How long P9 and P10 allow after the last fault's end. Fixed before the run.
+  double deadline_s = 30;
+  /// What this run could not do as it should, such as a true power cut. Copied to the result.
+  std::vector<std::string> caveats;
+
+  std::vector<MachineRecord> machines;
+  /// Not the last power cut, which follows the drain and only makes the final data.
+  std::vector<FaultRecord> faults;
+  std::vector<LaunchRecord> launches;
+  std::vector<UsageSample> usage;
+  std::vector<CheckpointSample> checkpoints;
+
+  /// From when every process had started until they were told to drain.
+  Span load;
+  /// Warm and free of faults: throughput, latency, CPU, memory and checkpoint age come from it.
+  Span steady;
+  /// When the clock of the time to resume starts. Its last condition needs 30 s of load after the
+  /// site has settled.
+  std::optional<Time> resume_from;
+  /// When a lost rack's power returned.
+  std::optional<Time> return_from;
+};
+
+Result<> save_run(const Path& folder, const Run& run);
+Result<Run> load_run(const Path& folder);
+
+inline Path trace_folder(const Path& folder) { return folder / "trace"; }
+inline Path journals_folder(const Path& folder) { return folder / "journals"; }
+inline Path journals_index(const Path& folder) { return folder / "journals.jsonl"; }
+
+/// Where to copy a server's whole folder: before each wipe or swap of its disk, and after the last
+/// power cut. `disk` counts that server's copies from 0.
+inline Path server_copy(const Path& folder, const std::string& server, int disk) {
+  return folder / "servers" / server / std::to_string(disk);
+}
+
+}  // namespace perdure::lab
