@@ -1,0 +1,125 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "lab/rig/wiring.h"
+
+namespace perdure::lab {
+namespace {
+
+/// Stations on the bridge are the machines, from 0, and the lab itself.
+constexpr int lab_station = -1;
+
+std::string address_of(int station) {
+  return fmt::format("10.77.{}.{}", (station + 250) / 250, (station + 250) % 250 + 1);
+}
+
+std::string hardware_address_of(int station) {
+  return fmt::format("02:77:00:00:{:02x}:{:02x}", (station + 1) / 256, (station + 1) % 256);
+}
+
+std::string port_of(int machine) { return fmt::format("port{}", machine); }
+
+Result<> run_ip(std::string_view commands) {
+  TRY(run_command({{"ip", "-batch", "-"}}, commands));
+  return {};
+}
+
+/// A namespace belongs to a thread, so a thread of its own leaves the caller's alone.
+Result<> on_own_thread(const std::function<Result<>()>& work) {
+  Result<> result;
+  std::thread([&] { result = work(); }).join();
+  return result;
+}
+
+class BridgeWiring final : public Wiring {
+ public:
+  explicit BridgeWiring(int machines) : namespaces_(machines) {}
+
+  Result<> build() {
+    return run_ip(fmt::format("link add switch address {} type bridge mcast_snooping 0\n{}",
+                              hardware_address_of(lab_station), set_up(lab_station, "switch")));
+  }
+
+  [[nodiscard]] std::string host(int machine) const override { return address_of(machine); }
+
+  Result<> plug(int machine) override {
+    const std::string port = port_of(machine);
+    TRY(on_own_thread([&]() -> Result<> {
+      if (::unshare(CLONE_NEWNET) != 0) return fail_errno("cannot make a network namespace");
+      namespaces_[machine] = TRY(open_file("/proc/thread-self/ns/net", O_RDONLY));
+      return run_ip(fmt::format("link add eth0 address {} type veth peer name {} netns {}\n{}",
+                                hardware_address_of(machine), port, ::getpid(),
+                                set_up(machine, "eth0")));
+    }));
+    TRY(run_ip(fmt::format("link set {0} addrgenmode none\nlink set {0} master switch up\n", port)));
+    // The kernel may take a second to notice a link, unless it is asked about both ends.
+    TRY(inside(machine, [] { return run_ip("link show eth0\n"); }));
+    return run_ip(fmt::format("link show {}\nlink show switch\n", port));
+  }
+
+  Result<> unplug(const Victims& victims) override {
+    std::string commands;
+    for (const int machine : victims) {
+      commands += fmt::format("link set {} group 1\n", port_of(machine));
+    }
+    if (!victims.empty()) TRY(run_ip(commands + "link delete group 1\n"));
+    for (const int machine : victims) namespaces_[machine] = {};
+    return {};
+  }
+
+  Result<> isolate(const std::vector<Victims>& islands) override {
+    std::string rules;
+    for (const Victims& island : islands) {
+      std::vector<std::string> ports;
+      for (const int machine : island) ports.push_back(port_of(machine));
+      rules += fmt::format(
+          "iifname {{ {0} }} oifname != {{ {0} }} drop\niifname != {{ {0} }} oifname {{ {0} }} drop\n",
+          fmt::to_string(fmt::join(ports, ", ")));
+    }
+    // One transaction: the table is made if need be, dropped, and made again with the new rules.
+    TRY(run_command({{"nft", "-f", "-"}},
+                    "table bridge lab\ndelete table bridge lab\ntable bridge lab {\nchain cuts {\n"
+                    "type filter hook forward priority 0\n" +
+                        rules + "}\n}\n"));
+    return {};
+  }
+
+  Result<> inside(int machine, const std::function<Result<>()>& work) override {
+    return on_own_thread([&]() -> Result<> {
+      if (::setns(namespaces_[machine].get(), CLONE_NEWNET) != 0) {
+        return fail_errno("cannot enter the network of machine {}", machine);
+      }
+      return work();
+    });
+  }
+
+ private:
+  /// Neighbours are fixed, since a failed ARP look-up would tell a sender that its peer is off.
+  [[nodiscard]] std::string set_up(int station, std::string_view device) const {
+    std::string commands = fmt::format(
+        "link set lo up\nlink set {0} addrgenmode none\naddress add {1}/16 dev {0}\n"
+        "link set {0} up\n",
+        device, address_of(station));
+    for (int other = lab_station; other < std::ssize(namespaces_); ++other) {
+      if (other == station) continue;
+      commands += fmt::format("neighbour add {} lladdr {} dev {} nud permanent\n",
+                              address_of(other), hardware_address_of(other), device);
+    }
+    return commands;
+  }
+
+  std::vector<Fd> namespaces_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& /*sandbox*/, int machines) {
+  auto wiring = std::make_unique<BridgeWiring>(machines);
+  TRY(wiring->build());
+  return wiring;
+}
+
+}  // namespace perdure::lab

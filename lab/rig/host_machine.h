@@ -1,0 +1,50 @@
+#pragma once
+
+#include "lab/rig/disk.h"
+#include "lab/rig/kept_job.h"
+#include "lab/rig/wiring.h"
+
+namespace perdure::lab {
+
+/// A machine on this host: a disk, a place on the wiring, and the processes below its keepers.
+class HostMachine final : public Machine {
+ public:
+  struct Setup {
+    int index = 0;
+    MachineSpec spec;
+    Path folder;
+    Path keeper;
+    /// Whether the machine must stand still while its disk is copied.
+    bool stops_for_copy = false;
+  };
+
+  HostMachine(Setup setup, std::unique_ptr<Disk> disk, Wiring& wiring)
+      : setup_(std::move(setup)), disk_(std::move(disk)), wiring_(wiring) {}
+
+  [[nodiscard]] std::string host() const override { return wiring_.host(setup_.index); }
+  [[nodiscard]] Path folder() const override { return setup_.folder; }
+  Result<> switch_on() override;
+  Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) override;
+  Result<> crash(int pid) override;
+  Result<> step_clock(std::chrono::seconds step) override;
+  Result<> keep_old_disk() override;
+  Result<> read_disk(const std::function<Result<>(const Path&)>& read) override;
+  Result<> wipe_disk() override { return disk_->wipe(); }
+  Result<> restore_old_disk() override { return disk_->restore_old(); }
+
+  [[nodiscard]] std::vector<pid_t> keepers() const;
+  [[nodiscard]] Disk& disk() { return *disk_; }
+  /// The last part of a power cut: kills every process, and detaches the disk.
+  Result<> switch_off();
+
+ private:
+  [[nodiscard]] Path clock_file() const { return setup_.folder.string() + ".clock"; }
+
+  Setup setup_;
+  std::unique_ptr<Disk> disk_;
+  Wiring& wiring_;
+  std::chrono::seconds clock_offset_{0};
+  std::vector<std::shared_ptr<KeptJob>> jobs_;
+};
+
+}  // namespace perdure::lab

@@ -1,0 +1,115 @@
+#include "lab/rig/host_rig.h"
+
+#include <numeric>
+
+#include "lab/rig/host_machine.h"
+#include "lab/rig/parallel.h"
+#include "lab/rig/processes.h"
+
+namespace perdure::lab {
+namespace {
+
+class HostRig final : public Rig {
+ public:
+  HostRig(Path folder, std::unique_ptr<Wiring> wiring, std::vector<std::string> shortcomings)
+      : folder_(std::move(folder)),
+        wiring_(std::move(wiring)),
+        shortcomings_(std::move(shortcomings)) {}
+
+  ~HostRig() override {
+    machines_.clear();
+    std::error_code ignored;
+    std::filesystem::remove_all(folder_, ignored);
+  }
+
+  Result<> add_machines(const Result<Sandbox>& sandbox, const std::vector<MachineSpec>& specs,
+                        const Path& keeper) {
+    machines_.resize(specs.size());
+    Victims all(specs.size());
+    std::iota(all.begin(), all.end(), 0);
+    return in_parallel(all, [&](int index) -> Result<> {
+      const MachineSpec& spec = specs[index];
+      const Path folder = folder_ / spec.name;
+      auto disk = TRY(sandbox ? make_image_disk(*sandbox, folder, spec.keeps_old_disk)
+                              : make_folder_disk(folder));
+      machines_[index] = std::make_unique<HostMachine>(
+          HostMachine::Setup{index, spec, folder, keeper, !sandbox}, std::move(disk), *wiring_);
+      return {};
+    });
+  }
+
+  Machine& machine(int index) override { return *machines_.at(index); }
+  [[nodiscard]] std::vector<std::string> shortcomings() const override { return shortcomings_; }
+
+  /// Nothing may run once a disk or link has failed, or it would react to that. And nothing may
+  /// die while its link is up, or the kernel would close its connections for it.
+  Result<Instant> cut_power(const Victims& victims) override {
+    const Instant struck = stop_descendants(keepers(victims));
+    TRY(in_parallel(victims, [&](int index) { return machines_[index]->disk().lose_power(); }));
+    TRY(wiring_->unplug(victims));
+    TRY(in_parallel(victims, [&](int index) { return machines_[index]->switch_off(); }));
+    return struck;
+  }
+
+  Result<Instant> pause(const Victims& victims) override {
+    return stop_descendants(keepers(victims));
+  }
+
+  Result<Instant> unpause(const Victims& victims) override {
+    return continue_descendants(keepers(victims));
+  }
+
+  Result<Instant> isolate(const std::vector<Victims>& islands) override {
+    TRY(wiring_->isolate(islands));
+    return std::chrono::steady_clock::now();
+  }
+
+  [[nodiscard]] std::vector<FamilyUsage> usage(std::span<const int> pids) const override {
+    const ProcessTree tree;
+    std::vector<FamilyUsage> usages;
+    for (const int pid : pids) usages.push_back(tree.usage(pid));
+    return usages;
+  }
+
+ private:
+  [[nodiscard]] std::vector<pid_t> keepers(const Victims& victims) const {
+    std::vector<pid_t> pids;
+    for (const int index : victims) {
+      std::ranges::copy(machines_[index]->keepers(), std::back_inserter(pids));
+    }
+    return pids;
+  }
+
+  Path folder_;
+  std::unique_ptr<Wiring> wiring_;
+  std::vector<std::string> shortcomings_;
+  std::vector<std::unique_ptr<HostMachine>> machines_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
+                                           const std::vector<MachineSpec>& machines,
+                                           const Path& folder, const Path& keeper) {
+  const int count = static_cast<int>(machines.size());
+  if (count > host_machines_max) {
+    return fail(E2BIG, "one host holds at most {} machines, not {}; choose a smaller scale",
+                host_machines_max, count);
+  }
+  if (std::filesystem::exists(folder)) return fail(EEXIST, "{} is in the way", folder.string());
+  TRY(make_folders(folder));
+
+  std::vector<std::string> shortcomings;
+  if (!sandbox) {
+    shortcomings.push_back(fmt::format(
+        "without root ({}), a power cut is only a SIGKILL: it keeps unsynced writes, leaves caches "
+        "warm and resets connections, and a machine stands still while its old disk is copied",
+        sandbox.error().message));
+  }
+  auto wiring = TRY(sandbox ? make_bridge_wiring(*sandbox, count) : make_loopback_wiring());
+  auto rig = std::make_unique<HostRig>(folder, std::move(wiring), std::move(shortcomings));
+  TRY(rig->add_machines(sandbox, machines, keeper));
+  return rig;
+}
+
+}  // namespace perdure::lab

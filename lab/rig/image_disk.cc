@@ -1,0 +1,127 @@
+#include <fcntl.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+
+#include <mutex>
+
+#include "lab/rig/command.h"
+#include "lab/rig/disk.h"
+
+namespace perdure::lab {
+namespace {
+
+/// Images are sparse, so only what is written takes room.
+constexpr off_t disk_bytes = off_t{64} << 30;
+
+// From <linux/ext4.h> and <linux/fs.h>. Debian 12 lacks the first, and the second clashes with
+// <sys/mount.h>.
+constexpr unsigned long shutdown_request = _IOR('X', 125, std::uint32_t);
+constexpr std::uint32_t without_flushing_the_log = 2;
+constexpr unsigned long clone_request = _IOW(0x94, 9, int);
+
+Result<Fd> make_sparse_file(const Path& path, off_t size) {
+  ::unlink(path.c_str());
+  Fd file = TRY(open_file(path, O_RDWR | O_CREAT | O_EXCL));
+  if (::ftruncate(file.get(), size) != 0) return fail_errno("cannot size {}", path.string());
+  return file;
+}
+
+/// The device clears itself once it is neither open nor mounted. It bypasses the host's cache.
+Result<std::pair<Path, Fd>> attach_loop_device(const Fd& image) {
+  static std::mutex one_at_a_time;
+  const std::scoped_lock lock(one_at_a_time);
+  const Fd control = TRY(open_file("/dev/loop-control", O_RDWR));
+  for (;;) {
+    const int number = ::ioctl(control.get(), LOOP_CTL_GET_FREE);
+    if (number < 0) return fail_errno("cannot get a loop device");
+    const Path path = fmt::format("/dev/loop{}", number);
+    Fd device = TRY(open_file(path, O_RDWR));
+    loop_config config{.fd = static_cast<std::uint32_t>(image.get()), .block_size = 4096};
+    config.info.lo_flags = LO_FLAGS_AUTOCLEAR | LO_FLAGS_DIRECT_IO;
+    if (::ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) return std::pair(path, std::move(device));
+    // EBUSY: another program took this one first.
+    if (errno != EBUSY) return fail_errno("cannot set up {}", path.string());
+  }
+}
+
+Result<> mount_image(const Path& image, const char* type, const Path& folder) {
+  TRY(make_folders(folder));
+  const auto [path, device] = TRY(attach_loop_device(TRY(open_file(image, O_RDWR))));
+  if (::mount(path.c_str(), folder.c_str(), type, MS_NOATIME, nullptr) != 0) {
+    return fail_errno("cannot mount {} as {}", image.string(), type);
+  }
+  return {};
+}
+
+/// Atomic with respect to writes to `from`, so the copy is what a power cut would have left.
+Result<> clone_file(const Path& from, const Path& to) {
+  const Fd source = TRY(open_file(from, O_RDONLY));
+  const Fd copy = TRY(make_sparse_file(to, 0));
+  if (::ioctl(copy.get(), clone_request, source.get()) != 0) {
+    return fail_errno("cannot clone {}", from.string());
+  }
+  return {};
+}
+
+class ImageDisk final : public Disk {
+ public:
+  explicit ImageDisk(const Path& folder) : folder_(folder), image_(folder.string() + ".img") {}
+
+  ~ImageDisk() override {
+    ::umount2(folder_.c_str(), MNT_DETACH);
+    ::umount2(pool().c_str(), MNT_DETACH);
+  }
+
+  /// Moves the image onto a file system that can clone it, which the host's may not.
+  Result<> use_pool() {
+    TRY(make_sparse_file(image_, 3 * disk_bytes));
+    TRY(run_command({{"mkfs.xfs", "-q", "-K", "-s", "size=4096", "-l", "size=64m", image_}}));
+    TRY(mount_image(image_, "xfs", pool()));
+    image_ = pool() / "now.img";
+    return {};
+  }
+
+  Result<> attach() override { return mount_image(image_, "ext4", folder_); }
+
+  Result<> lose_power() override {
+    const Fd root = TRY(open_file(folder_, O_RDONLY | O_DIRECTORY));
+    if (::ioctl(root.get(), shutdown_request, &without_flushing_the_log) != 0) {
+      return fail_errno("cannot cut the power of {}", folder_.string());
+    }
+    return {};
+  }
+
+  Result<> detach() override {
+    if (::umount2(folder_.c_str(), 0) == 0) return {};
+    return fail_errno("cannot unmount {}", folder_.string());
+  }
+
+  Result<> wipe() override {
+    TRY(make_sparse_file(image_, disk_bytes));
+    TRY(run_command({{"mkfs.ext4", "-q", "-b", "4096", "-i", "65536", "-J", "size=128", "-E",
+                      "nodiscard,assume_storage_prezeroed=1", image_}}));
+    return {};
+  }
+
+  Result<> keep_old() override { return clone_file(image_, pool() / "old.img"); }
+  Result<> restore_old() override { return clone_file(pool() / "old.img", image_); }
+
+ private:
+  [[nodiscard]] Path pool() const { return folder_.string() + ".pool"; }
+
+  Path folder_;
+  Path image_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> make_image_disk(const Sandbox& /*sandbox*/, const Path& folder,
+                                              bool keeps_old) {
+  auto disk = std::make_unique<ImageDisk>(folder);
+  if (keeps_old) TRY(disk->use_pool());
+  TRY(disk->wipe());
+  return disk;
+}
+
+}  // namespace perdure::lab

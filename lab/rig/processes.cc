@@ -1,0 +1,104 @@
+#include "lab/rig/processes.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <ctime>
+#include <ranges>
+#include <unordered_set>
+
+namespace perdure::lab {
+namespace {
+
+/// The entries of a folder of /proc that are numbers. A process may end at any moment, so here
+/// and below a failure means only that there is nothing to see.
+std::vector<pid_t> numbers_in(const Path& folder) {
+  std::vector<pid_t> numbers;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator entry(folder, gone), end; entry != end;
+       entry.increment(gone)) {
+    const pid_t number = std::atoi(entry->path().filename().c_str());
+    if (number > 0) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+std::string proc_file(pid_t pid, std::string_view name) {
+  return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
+
+std::uint64_t number_after(const std::string& text, std::string_view label) {
+  const std::size_t found = text.find(label);
+  return found == std::string::npos ? 0 : std::atoll(text.c_str() + found + label.size());
+}
+
+pid_t parent_of(pid_t pid) {
+  // "PID (NAME) STATE PARENT ...", where the name may hold anything.
+  const std::string stat = proc_file(pid, "stat");
+  const std::size_t name_end = stat.rfind(") ");
+  return name_end == std::string::npos ? 0 : std::atoi(stat.c_str() + name_end + 3);
+}
+
+void add_usage(pid_t pid, Usage& usage) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (pid <= 0 || ::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &used) != 0) {
+    return;
+  }
+  usage.processes += 1;
+  usage.cpu += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+  usage.memory_bytes += 1024 * (number_after(proc_file(pid, "smaps_rollup"), "\nPss:") +
+                                number_after(proc_file(pid, "status"), "\nVmPTE:"));
+}
+
+}  // namespace
+
+ProcessTree::ProcessTree() {
+  for (const pid_t pid : numbers_in("/proc")) {
+    if (const pid_t parent = parent_of(pid); parent > 0) children_.emplace(parent, pid);
+  }
+}
+
+std::vector<pid_t> ProcessTree::descendants(std::span<const pid_t> roots) const {
+  std::vector<pid_t> found(roots.begin(), roots.end());
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    const auto [first, last] = children_.equal_range(found[next]);
+    for (auto child = first; child != last; ++child) found.push_back(child->second);
+  }
+  found.erase(found.begin(), found.begin() + std::ssize(roots));
+  return found;
+}
+
+FamilyUsage ProcessTree::usage(pid_t head) const {
+  FamilyUsage usage;
+  add_usage(head, usage.head);
+  for (const pid_t pid : descendants({&head, 1})) add_usage(pid, usage.descendants);
+  return usage;
+}
+
+Instant stop_descendants(std::span<const pid_t> roots) {
+  // Each thread gets its own signal. One sent to the process would wait for its main thread to
+  // leave a sync, while the other threads ran on.
+  std::unordered_set<pid_t> stopped;
+  std::optional<Instant> first;
+  for (;;) {
+    std::vector<std::pair<pid_t, pid_t>> threads;
+    for (const pid_t pid : ProcessTree().descendants(roots)) {
+      for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
+        if (stopped.insert(thread).second) threads.emplace_back(pid, thread);
+      }
+    }
+    if (!first) first = std::chrono::steady_clock::now();
+    if (threads.empty()) return *first;
+    for (const auto& [pid, thread] : threads) ::tgkill(pid, thread, SIGSTOP);
+  }
+}
+
+Instant continue_descendants(std::span<const pid_t> roots) {
+  std::vector<pid_t> pids = ProcessTree().descendants(roots);
+  std::ranges::reverse(pids);
+  for (const pid_t pid : pids) ::kill(pid, SIGCONT);
+  return std::chrono::steady_clock::now();
+}
+
+}  // namespace perdure::lab

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "lab/rig/rig.h"
+
+namespace perdure::lab {
+
+/// Who is whose child on this host, as /proc gave it at construction.
+class ProcessTree {
+ public:
+  ProcessTree();
+
+  /// Parents come before their children. The roots themselves are left out.
+  [[nodiscard]] std::vector<pid_t> descendants(std::span<const pid_t> roots) const;
+  [[nodiscard]] FamilyUsage usage(pid_t head) const;
+
+ private:
+  std::unordered_multimap<pid_t, pid_t> children_;
+};
+
+/// Stops every thread below `roots`, those born meanwhile too. Returns when the first one stopped.
+Instant stop_descendants(std::span<const pid_t> roots);
+/// Children go first, so that no parent finds one of its own stopped. Returns when the last went.
+Instant continue_descendants(std::span<const pid_t> roots);
+
+}  // namespace perdure::lab

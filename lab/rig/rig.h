@@ -1,0 +1,100 @@
+#pragma once
+
+// What a scenario needs of the machines under a site. Nothing here knows about Perdure.
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "lab/rig/command.h"
+
+namespace perdure::lab {
+
+/// Places in a Rig's list of machines.
+using Victims = std::vector<int>;
+
+/// A command that stands ready on a machine, so that starting it costs the lab nothing.
+class Job {
+ public:
+  virtual ~Job() = default;
+  /// Does nothing if the machine has lost power since the job was prepared.
+  virtual void start() = 0;
+  /// Fails if the command does. Whatever the command left running stays on the machine.
+  virtual Result<> wait(Duration limit) = 0;
+};
+
+/// What some processes have used so far.
+struct Usage {
+  int processes = 0;
+  Duration cpu{};
+  /// Shared pages are split among their users. Page tables count.
+  std::uint64_t memory_bytes = 0;
+};
+
+/// The usage of one process, and of all that descend from it.
+struct FamilyUsage {
+  Usage head;
+  Usage descendants;
+};
+
+/// One machine, which starts out off and with an empty disk. Its folder can be read only while it
+/// is on, or through `read_disk`.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  [[nodiscard]] virtual std::string host() const = 0;
+  /// Where the machine's programs find its disk.
+  [[nodiscard]] virtual Path folder() const = 0;
+
+  /// Mounts the disk and connects the network. Nothing runs yet.
+  virtual Result<> switch_on() = 0;
+  /// The command's output is appended to `log`, which no fault touches.
+  virtual Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) = 0;
+  /// Kills one of the machine's processes, and waits until it has gone.
+  virtual Result<> crash(int pid) = 0;
+  /// Needs MachineSpec::steps_clock. The step outlasts a power cut.
+  virtual Result<> step_clock(std::chrono::seconds step) = 0;
+  /// Keeps the disk as a power cut now would leave it. Needs MachineSpec::keeps_old_disk.
+  virtual Result<> keep_old_disk() = 0;
+
+  // These need the machine to be off.
+  virtual Result<> read_disk(const std::function<Result<>(const Path& folder)>& read) = 0;
+  virtual Result<> wipe_disk() = 0;
+  virtual Result<> restore_old_disk() = 0;
+};
+
+/// What a scenario will ask of a machine. Only those that need these pay for them.
+struct MachineSpec {
+  std::string name;
+  bool steps_clock = false;
+  bool keeps_old_disk = false;
+};
+
+/// A set of machines, and the faults that strike several at once. Each fault returns the instant
+/// at which it struck. Only `usage` may be called from another thread.
+class Rig {
+ public:
+  virtual ~Rig() = default;
+
+  [[nodiscard]] virtual Machine& machine(int index) = 0;
+  /// In plain words, each way in which this rig's faults are milder than real ones.
+  [[nodiscard]] virtual std::vector<std::string> shortcomings() const = 0;
+
+  /// The victims go silent, lose their unsynced writes and caches, and are then off.
+  virtual Result<Instant> cut_power(const Victims& victims) = 0;
+  virtual Result<Instant> pause(const Victims& victims) = 0;
+  virtual Result<Instant> unpause(const Victims& victims) = 0;
+  /// From now on, the machines of each island reach only each other. Replaces the last call.
+  virtual Result<Instant> isolate(const std::vector<Victims>& islands) = 0;
+
+  /// For each of `pids`, in order. One that has ended has used nothing.
+  [[nodiscard]] virtual std::vector<FamilyUsage> usage(std::span<const int> pids) const = 0;
+};
+
+}  // namespace perdure::lab

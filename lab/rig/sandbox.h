@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace perdure::lab {
+
+/// Proof that this process has mount, network and process namespaces of its own. Whatever it
+/// mounts, wires or starts there is unseen by the host, and goes when it ends, even by SIGKILL.
+class Sandbox {
+ public:
+  /// Forks, and returns in the child. The parent only waits, and exits with the child's code.
+  /// Call before any thread starts. Without the rights, it fails and changes nothing.
+  static Result<Sandbox> enter();
+
+ private:
+  Sandbox() = default;
+};
+
+}  // namespace perdure::lab

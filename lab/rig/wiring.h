@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "lab/rig/rig.h"
+#include "lab/rig/sandbox.h"
+
+namespace perdure::lab {
+
+/// The network between the machines of one host. The lab itself reaches all that are plugged in.
+class Wiring {
+ public:
+  virtual ~Wiring() = default;
+
+  [[nodiscard]] virtual std::string host(int machine) const = 0;
+  /// Gives the machine a network stack with no memory of its last one. Several threads may call
+  /// this at once, for different machines.
+  virtual Result<> plug(int machine) = 0;
+  /// Afterwards, packets to and from the victims vanish.
+  virtual Result<> unplug(const Victims& victims) = 0;
+  /// As Rig::isolate.
+  virtual Result<> isolate(const std::vector<Victims>& islands) = 0;
+  /// Runs `work` so that the children it starts belong to the machine's network.
+  virtual Result<> inside(int machine, const std::function<Result<>()>& work) = 0;
+};
+
+/// Linux's limit on the ports of a bridge.
+constexpr int host_machines_max = 1023;
+
+/// A network namespace for each machine, joined by a bridge inside the sandbox.
+Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& sandbox, int machines);
+
+/// A loopback address for each machine. It needs no rights, and cannot unplug or isolate.
+std::unique_ptr<Wiring> make_loopback_wiring();
+
+}  // namespace perdure::lab
