@@ -50,6 +50,8 @@ struct Site {
   Path key_file;
   /// Servers keep an audit table of every effect.
   bool audit = false;
+  /// `run` made it, and starts it when it is needed.
+  bool personal = false;
   std::size_t shard_count = 0;
   std::vector<Machine> machines;
   std::vector<Part> parts;

@@ -1,0 +1,1 @@
+perdure_library(names DEPENDS perdure::io)

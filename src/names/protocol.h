@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+
+namespace perdure::names {
+
+inline constexpr std::string_view register_service = "names.register/1";
+inline constexpr std::string_view table_service = "names.table/1";
+inline constexpr std::string_view peer_service = "names.peer/1";
+
+/// Each client keeps this many replicas, so that losing one costs no time.
+inline constexpr std::size_t replicas_per_client = 2;
+inline constexpr std::size_t replicas_max = 15;
+
+inline constexpr Duration table_heartbeat = 1s;
+inline constexpr Duration server_heartbeat = 5s;
+/// A link that misses this many heartbeats is given up.
+inline constexpr int missed_heartbeats_max = 4;
+
+}  // namespace perdure::names

@@ -1,0 +1,91 @@
+#include "names/registrar.h"
+
+#include "names/protocol.h"
+#include "names/uplinks.h"
+
+namespace perdure::names {
+namespace {
+
+class ServerRegistrar final : public Registrar {
+ public:
+  ServerRegistrar(io::Loop& loop, io::Network& network, std::vector<io::Address> replicas,
+                  Registration registration, Events events)
+      : loop_(loop),
+        registration_(std::move(registration)),
+        events_(std::move(events)),
+        uplinks_(loop, network, std::move(replicas), register_service, server_heartbeat,
+                 {.greeting = [this] { return announcement(); },
+                  .on_message = std::bind_front(&ServerRegistrar::on_reply, this)}) {
+    schedule_progress();
+  }
+
+ private:
+  [[nodiscard]] std::string announcement() const {
+    FromServer message;
+    Entry& entry = *message.mutable_announce();
+    entry.set_name(registration_.name);
+    entry.set_kind(registration_.kind);
+    entry.set_volume(registration_.volume.bytes());
+    entry.set_address(registration_.address.text());
+    entry.mutable_position()->set_incarnation(registration_.incarnation);
+    entry.mutable_position()->set_nonce(registration_.nonce);
+    entry.mutable_position()->set_commit(events_.commit());
+    return message.SerializeAsString();
+  }
+
+  void schedule_progress() {
+    progress_timer_ = loop_.after(server_heartbeat, [this] {
+      FromServer message;
+      message.set_progress(events_.commit());
+      uplinks_.send_to_all(message.SerializeAsString());
+      schedule_progress();
+    });
+  }
+
+  void on_reply(std::size_t slot, std::string_view bytes) {
+    ToServer reply;
+    if (refused_ || !reply.ParseFromArray(bytes.data(), bytes.size())) return;
+    if (reply.has_challenge()) answer(slot, reply.challenge());
+    if (reply.has_refused()) refuse(reply.refused());
+    if (reply.accepted() && events_.on_accepted) std::exchange(events_.on_accepted, nullptr)();
+  }
+
+  void answer(std::size_t slot, const Position& challenge) {
+    if (!events_.on_lineage(challenge)) {
+      refuse(fmt::format(
+          "the folder of {0} lacks commit {1} of incarnation {2}, so it is a backup or a clone. Put "
+          "the current folder back, or accept the loss with `perdure server rebind {0}`",
+          registration_.name, challenge.commit(), challenge.incarnation()));
+      return;
+    }
+    FromServer message;
+    *message.mutable_vouch() = challenge;
+    uplinks_.send(slot, message.SerializeAsString());
+  }
+
+  void refuse(std::string reason) {
+    refused_ = true;
+    loop_.post(lifetime_.guard([on_refused = events_.on_refused, reason = std::move(reason)] {
+      on_refused({ESTALE, reason});
+    }));
+  }
+
+  io::Loop& loop_;
+  Registration registration_;
+  Events events_;
+  bool refused_ = false;
+  Uplinks uplinks_;
+  Hold progress_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,
+                                           std::vector<io::Address> replicas,
+                                           Registration registration, Registrar::Events events) {
+  return std::make_unique<ServerRegistrar>(loop, network, std::move(replicas),
+                                           std::move(registration), std::move(events));
+}
+
+}  // namespace perdure::names

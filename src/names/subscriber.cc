@@ -1,0 +1,55 @@
+#include "names/subscriber.h"
+
+#include "names/protocol.h"
+#include "names/table.h"
+#include "names/uplinks.h"
+
+namespace perdure::names {
+namespace {
+
+class TableSubscriber final : public Subscriber {
+ public:
+  TableSubscriber(io::Loop& loop, io::Network& network, std::vector<io::Address> replicas,
+                  OnChange on_change)
+      : on_change_(std::move(on_change)),
+        uplinks_(loop, network, std::move(replicas), table_service, table_heartbeat,
+                 {.on_message = std::bind_front(&TableSubscriber::on_batch, this),
+                  .on_lost = std::bind_front(&TableSubscriber::on_lost, this)}) {}
+
+  [[nodiscard]] const Entry* find(const std::string& name) const override {
+    return table_.find(name);
+  }
+  [[nodiscard]] bool complete() const override { return complete_; }
+
+ private:
+  void on_batch(std::size_t slot, std::string_view message) {
+    Batch batch;
+    if (!batch.ParseFromArray(message.data(), message.size())) return;
+    for (const Entry& entry : batch.entries()) table_.merge(entry, slot);
+    const bool became_complete = batch.complete() && !std::exchange(complete_, true);
+    if (became_complete || table_.has_changes()) on_change_(table_.take_changes());
+  }
+
+  void on_lost(std::size_t slot) {
+    // With no replica to ask, the last that was heard is still the best guess.
+    if (!uplinks_.connected()) return;
+    table_.forget(slot);
+    if (table_.has_changes()) on_change_(table_.take_changes());
+  }
+
+  OnChange on_change_;
+  Table table_;
+  bool complete_ = false;
+  Uplinks uplinks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Subscriber> subscribe(io::Loop& loop, io::Network& network,
+                                      std::vector<io::Address> replicas,
+                                      Subscriber::OnChange on_change) {
+  return std::make_unique<TableSubscriber>(loop, network, std::move(replicas),
+                                           std::move(on_change));
+}
+
+}  // namespace perdure::names

@@ -1,0 +1,66 @@
+#include "names/table.h"
+
+#include <tuple>
+
+namespace perdure::names {
+namespace {
+
+/// The nonce only breaks a tie between clones, so that every table picks the same one.
+auto age_of(const Entry& entry) {
+  return std::tuple(entry.binding(), entry.position().incarnation(), entry.position().nonce());
+}
+
+}  // namespace
+
+Table::Row* Table::absorb(const Entry& entry) {
+  const auto [place, is_new] = rows_.try_emplace(entry.name());
+  Row& row = place->second;
+  if (is_new || age_of(entry) > age_of(row.entry)) {
+    row = {.entry = entry};
+    row.entry.set_running(false);
+    changed_.insert(entry.name());
+  }
+  if (age_of(entry) < age_of(row.entry)) return nullptr;
+
+  if (row.entry.address().empty() && !entry.address().empty()) {
+    row.entry.set_address(entry.address());
+    changed_.insert(entry.name());
+  }
+  if (entry.position().commit() > row.entry.position().commit()) {
+    *row.entry.mutable_position() = entry.position();
+  }
+  return &row;
+}
+
+void Table::set_witnesses(Row& row, std::uint32_t witnesses) {
+  row.witnesses = witnesses;
+  if (row.entry.running() == (witnesses != 0)) return;
+  row.entry.set_running(witnesses != 0);
+  changed_.insert(row.entry.name());
+}
+
+void Table::merge(const Entry& entry, Source source) {
+  Row* row = absorb(entry);
+  if (row == nullptr) return;
+  const std::uint32_t bit = 1U << source;
+  set_witnesses(*row, entry.running() ? row->witnesses | bit : row->witnesses & ~bit);
+}
+
+void Table::learn(const Entry& entry) { absorb(entry); }
+
+void Table::forget(Source source) {
+  for (auto& [name, row] : rows_) set_witnesses(row, row.witnesses & ~(1U << source));
+}
+
+const Entry* Table::find(const std::string& name) const {
+  const auto found = rows_.find(name);
+  return found == rows_.end() ? nullptr : &found->second.entry;
+}
+
+std::vector<std::string> Table::take_changes() {
+  std::vector<std::string> names(changed_.begin(), changed_.end());
+  changed_.clear();
+  return names;
+}
+
+}  // namespace perdure::names

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "names/names.pb.h"
+
+namespace perdure::names {
+
+[[nodiscard]] inline bool same_incarnation(const Position& a, const Position& b) {
+  return a.incarnation() == b.incarnation() && a.nonce() == b.nonce();
+}
+
+/// The latest entry for each name, gathered from several sources in any order. An entry is running
+/// while any source says so of that incarnation.
+class Table {
+ public:
+  /// Below 32.
+  using Source = std::size_t;
+
+  struct Row {
+    Entry entry;
+    /// A bit for each source that says that it runs.
+    std::uint32_t witnesses = 0;
+  };
+
+  /// What the source now says of one name.
+  void merge(const Entry& entry, Source source);
+  /// The same for a source that knows nothing of what runs.
+  void learn(const Entry& entry);
+  /// The source no longer vouches for anything.
+  void forget(Source source);
+
+  [[nodiscard]] const Entry* find(const std::string& name) const;
+  [[nodiscard]] const std::map<std::string, Row>& rows() const { return rows_; }
+  /// The names changed since the last call. A later commit alone is no change.
+  [[nodiscard]] std::vector<std::string> take_changes();
+  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+
+ private:
+  /// Null if the entry is out of date.
+  Row* absorb(const Entry& entry);
+  void set_witnesses(Row& row, std::uint32_t witnesses);
+
+  std::map<std::string, Row> rows_;
+  std::set<std::string> changed_;
+};
+
+}  // namespace perdure::names

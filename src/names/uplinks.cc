@@ -1,0 +1,91 @@
+#include "names/uplinks.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "names/protocol.h"
+
+namespace perdure::names {
+namespace {
+
+constexpr Duration first_answer_wait = 3s;
+constexpr Duration pause_min = 10ms;
+constexpr Duration pause_max = 1s;
+
+/// In proportion to the outage so far, so that backing off adds little to it.
+Duration pause_after(Duration outage, std::uint64_t random) {
+  const Duration pause = std::clamp(outage / 16, pause_min, pause_max);
+  return pause / 2 + Duration(random % pause.count());
+}
+
+}  // namespace
+
+Uplinks::Uplinks(io::Loop& loop, io::Network& network, std::vector<io::Address> replicas,
+                 std::string_view service, Duration heartbeat, Events events)
+    : loop_(loop),
+      network_(network),
+      replicas_(std::move(replicas)),
+      service_(service),
+      heartbeat_(heartbeat),
+      events_(std::move(events)),
+      slots_(std::min(replicas_per_client, replicas_.size())) {
+  const auto first = static_cast<std::uint32_t>(loop_.random());
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
+    slots_[index].replica = (first + index) % replicas_.size();
+    slots_[index].lost_at = loop_.now();
+    slots_[index].timer = loop_.after(0s, [this, index] { dial(index); });
+  }
+}
+
+void Uplinks::send(std::size_t slot, std::string_view message) {
+  if (slots_[slot].link) slots_[slot].link->send(message);
+}
+
+void Uplinks::send_to_all(std::string_view message) {
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) send(slot, message);
+}
+
+bool Uplinks::connected() const {
+  return std::ranges::any_of(slots_, [](const Slot& slot) { return !slot.lost_at; });
+}
+
+void Uplinks::dial(std::size_t index) {
+  Slot& slot = slots_[index];
+  slot.link = network_.dial(replicas_[slot.replica], service_);
+  slot.link->start({.on_message =
+                        [this, index](std::string_view message) {
+                          slots_[index].lost_at.reset();
+                          allow_silence(index, heartbeat_ * missed_heartbeats_max);
+                          events_.on_message(index, message);
+                        },
+                    .on_close =
+                        [this, index](const Error& error) {
+                          const bool lasting =
+                              error.code == EACCES || error.code == EPROTONOSUPPORT;
+                          if (lasting && !std::exchange(warned_, true)) {
+                            spdlog::warn("names replica {}", error.message);
+                          }
+                          move_on(index);
+                        }});
+  if (events_.greeting) slot.link->send(events_.greeting());
+  allow_silence(index, first_answer_wait);
+}
+
+void Uplinks::allow_silence(std::size_t index, Duration limit) {
+  slots_[index].timer = loop_.after(limit, [this, index] { move_on(index); });
+}
+
+void Uplinks::move_on(std::size_t index) {
+  Slot& slot = slots_[index];
+  slot.link.reset();
+  if (!slot.lost_at) slot.lost_at = loop_.now();
+  do {
+    slot.replica = (slot.replica + 1) % replicas_.size();
+  } while (std::ranges::count(slots_, slot.replica, &Slot::replica) > 1);
+  slot.timer = loop_.after(pause_after(loop_.now() - *slot.lost_at, loop_.random()),
+                           [this, index] { dial(index); });
+  if (events_.on_lost) events_.on_lost(index);
+}
+
+}  // namespace perdure::names

@@ -1,0 +1,1 @@
+perdure_library(net DEPENDS perdure::io Boost::headers OpenSSL::SSL)

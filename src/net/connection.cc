@@ -1,0 +1,148 @@
+#include "net/connection.h"
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/invariant.h"
+#include "net/socket.h"
+
+namespace perdure::net {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+constexpr std::uint32_t refusal_bit = 1U << 31;
+constexpr Duration handshake_time_max = 10s;
+constexpr std::size_t tls_record_bytes = 16 << 10;
+/// A long backlog is encrypted this much at a time, so that it is not held twice.
+constexpr std::size_t write_bytes_max = 256 << 10;
+
+}  // namespace
+
+auto Connection::callback(Step step) {
+  return [weak = weak_from_this(), step](auto&&...) {
+    const auto self = weak.lock();
+    if (!self || self->closed_) return;
+    if (const auto stepped = (*self.*step)(); !stepped) self->end(stepped.error());
+  };
+}
+
+void Connection::open(const TlsContext& tls, Result<Fd> socket, Side side) {
+  const Error error = socket ? Error{ETIMEDOUT, "no answer"} : socket.error();
+  deadline_ = loop_.after(socket ? handshake_time_max : 0s,
+                          [this, error] { shared_from_this()->end(error); });
+  if (!socket) return;
+  tls_.emplace(tls, socket->get(), side);
+  socket_.emplace(loop_.asio(), socket->release());
+  if (side == Side::client) {
+    socket_->async_wait(Socket::wait_write, callback(&Connection::on_connected));
+  } else {
+    socket_->async_wait(Socket::wait_read, callback(&Connection::on_readable));
+  }
+}
+
+void Connection::send(std::string_view message) {
+  INVARIANT(message.size() <= io::message_bytes_max);
+  queue(message.size(), message);
+}
+
+void Connection::refuse(std::string_view reason) { queue(reason.size() | refusal_bit, reason); }
+
+void Connection::queue(std::uint32_t header, std::string_view bytes) {
+  if (closed_) return;
+  outgoing_.push({reinterpret_cast<const char*>(&header), sizeof header});
+  outgoing_.push(bytes);
+  owes_drained_ = true;
+  if (flush_due_ || !tls_ || !tls_->established()) return;
+  flush_due_ = true;
+  loop_.post(callback(&Connection::on_writable));
+}
+
+std::size_t Connection::backlog_bytes() const {
+  return outgoing_.size() + (tls_ ? tls_->unsent_bytes() : 0);
+}
+
+void Connection::close() {
+  if (std::exchange(closed_, true)) return;
+  // This also tells a peer whose handshake failed why.
+  if (tls_) std::ignore = push_to_socket();
+  deadline_ = {};
+  outgoing_ = {};
+  tls_.reset();
+  socket_.reset();
+}
+
+void Connection::end(const Error& error) {
+  if (closed_) return;
+  close();
+  if (events_.on_close) events_.on_close({error.code, peer_ + ": " + error.message});
+}
+
+Result<> Connection::on_connected() {
+  TRY(connect_result(socket_->native_handle()));
+  return on_readable();
+}
+
+Result<> Connection::on_readable() {
+  std::array<char, tls_record_bytes> buffer;
+  tls_->on_readable();
+  while (const std::size_t size = TRY(tls_->read(buffer))) {
+    const std::string_view bytes(buffer.data(), size);
+    if (incoming_.empty()) {
+      incoming_.push(bytes.substr(TRY(deliver(bytes))));
+    } else {
+      incoming_.push(bytes);
+      incoming_.pop(TRY(deliver(incoming_.view())));
+    }
+    if (closed_) return {};
+  }
+  socket_->async_wait(Socket::wait_read, callback(&Connection::on_readable));
+  if (tls_->established()) deadline_ = {};
+  return flush_due_ ? Result<>{} : flush();
+}
+
+Result<std::size_t> Connection::deliver(std::string_view bytes) {
+  std::size_t used = 0;
+  std::uint32_t header = 0;
+  while (!closed_ && bytes.size() - used >= sizeof header) {
+    std::memcpy(&header, &bytes[used], sizeof header);
+    const std::size_t size = header & ~refusal_bit;
+    if (size > io::message_bytes_max) return fail(EMSGSIZE, "a message is over the size limit");
+    const std::string_view message = bytes.substr(used + sizeof header, size);
+    if (message.size() < size) break;
+    if ((header & refusal_bit) != 0) return fail(EPROTONOSUPPORT, "{}", message);
+    used += sizeof header + size;
+    if (events_.on_message) events_.on_message(message);
+  }
+  return used;
+}
+
+Result<> Connection::on_writable() {
+  flush_due_ = false;
+  return flush();
+}
+
+Result<> Connection::push_to_socket() {
+  do {
+    if (tls_->established() && !outgoing_.empty() && tls_->unsent_bytes() < write_bytes_max) {
+      const std::string_view piece = outgoing_.view().substr(0, write_bytes_max);
+      tls_->write(piece);
+      outgoing_.pop(piece.size());
+    }
+    TRY(tls_->flush());
+  } while (tls_->established() && !outgoing_.empty() && tls_->unsent_bytes() == 0);
+  return {};
+}
+
+Result<> Connection::flush() {
+  TRY(push_to_socket());
+  if (tls_->unsent_bytes() > 0) {
+    flush_due_ = true;
+    socket_->async_wait(Socket::wait_write, callback(&Connection::on_writable));
+  } else if (outgoing_.empty() && std::exchange(owes_drained_, false) && events_.on_drained) {
+    events_.on_drained();
+  }
+  return {};
+}
+
+}  // namespace perdure::net

@@ -1,0 +1,136 @@
+#include "net/network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <unordered_map>
+
+#include "base/invariant.h"
+#include "net/connection.h"
+#include "net/socket.h"
+
+namespace perdure::net {
+namespace {
+
+class TlsLink final : public io::Link {
+ public:
+  explicit TlsLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  ~TlsLink() override { connection_->close(); }
+
+  void start(Events events) override { connection_->set_events(std::move(events)); }
+  void send(std::string_view message) override { connection_->send(message); }
+  [[nodiscard]] std::size_t backlog_bytes() const override { return connection_->backlog_bytes(); }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+/// Keeps each new connection until its first message has named a service.
+class TlsPort final : public io::Port {
+ public:
+  TlsPort(Loop& loop, const TlsContext& tls, Fd listener)
+      : loop_(loop), tls_(tls), listener_(std::move(listener)) {
+    wait_for_callers();
+  }
+
+  [[nodiscard]] io::Address address() const override { return address_; }
+
+  Hold serve(std::string service, std::function<void(std::unique_ptr<io::Link>)> accept) override {
+    INVARIANT(services_.emplace(service, std::move(accept)).second);
+    return Hold(lifetime_.guard([this, service] { services_.erase(service); }));
+  }
+
+ private:
+  static constexpr int accepts_per_turn_max = 64;
+
+  void wait_for_callers() {
+    waiting_ = loop_.watch(listener_.get(), [this] { accept_callers(); });
+  }
+
+  void accept_callers() {
+    for (int i = 0; i < accepts_per_turn_max; ++i) {
+      Fd socket(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket) {
+        greet(std::move(socket));
+      } else if (errno == EAGAIN) {
+        return;
+      } else if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
+        spdlog::warn("{}", fail_errno("cannot accept a connection").error().message);
+        waiting_ = loop_.after(1s, [this] { wait_for_callers(); });
+        return;
+      }
+    }
+  }
+
+  void greet(Fd socket) {
+    auto connection = std::make_shared<Connection>(loop_, "caller");
+    Connection* caller = connection.get();
+    callers_.emplace(caller, std::move(connection));
+    caller->set_events(
+        {.on_message = [this, caller](std::string_view service) { route(caller, service); },
+         .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+    caller->open(tls_, std::move(socket), Side::server);
+  }
+
+  void route(Connection* caller, std::string_view service) {
+    const auto found = services_.find(service);
+    if (found == services_.end()) {
+      // The caller hangs up. If we did, a reset could overtake the reason.
+      caller->set_events({.on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+      caller->refuse(fmt::format(
+          "it does not serve {}; it is another kind of part, or another version of Perdure",
+          service));
+      return;
+    }
+    caller->set_events({});
+    auto link = std::make_unique<TlsLink>(std::move(callers_.extract(caller).mapped()));
+    // A copy, because it may drop its own Hold.
+    const auto accept = found->second;
+    accept(std::move(link));
+  }
+
+  Loop& loop_;
+  const TlsContext& tls_;
+  Fd listener_;
+  io::Address address_ = bound_address(listener_.get());
+  Hold waiting_;
+  std::map<std::string, std::function<void(std::unique_ptr<io::Link>)>, std::less<>> services_;
+  std::unordered_map<Connection*, std::shared_ptr<Connection>> callers_;
+  Lifetime lifetime_;
+};
+
+class TlsNetwork final : public io::Network {
+ public:
+  TlsNetwork(Loop& loop, const Keys& keys) : loop_(loop), tls_(keys) {}
+
+  std::unique_ptr<io::Link> dial(const io::Address& to, std::string_view service) override {
+    auto connection = std::make_shared<Connection>(loop_, to.text());
+    connection->open(tls_, connect(to), Side::client);
+    connection->send(service);
+    return std::make_unique<TlsLink>(std::move(connection));
+  }
+
+  Result<std::unique_ptr<io::Port>> listen(const io::Address& at) override {
+    Fd listener = TRY(open_listener(at));
+    return std::make_unique<TlsPort>(loop_, tls_, std::move(listener));
+  }
+
+ private:
+  Result<Fd> connect(const io::Address& to) {
+    if (!hosts_.contains(to.host)) hosts_.emplace(to.host, TRY(resolve(to.host)));
+    return start_connecting(hosts_.at(to.host), to.port);
+  }
+
+  Loop& loop_;
+  TlsContext tls_;
+  /// Each host is looked up once, because a look-up stalls the loop.
+  std::unordered_map<std::string, Endpoint> hosts_;
+};
+
+}  // namespace
+
+std::unique_ptr<io::Network> make_network(Loop& loop, const Keys& keys) {
+  return std::make_unique<TlsNetwork>(loop, keys);
+}
+
+}  // namespace perdure::net

@@ -1,0 +1,96 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+#include <cstring>
+#include <limits>
+
+#include "base/invariant.h"
+
+namespace perdure::net {
+namespace {
+
+/// A silent peer is given up after this long, whether or not anything is being sent to it.
+constexpr int silence_ms_max = 30'000;
+constexpr int first_probe_s = 15;
+constexpr int probe_gap_s = 5;
+
+sockaddr* raw(Endpoint& endpoint) { return reinterpret_cast<sockaddr*>(&endpoint.address); }
+
+in_port_t& port_of(Endpoint& endpoint) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  return reinterpret_cast<sockaddr_in*>(&endpoint.address)->sin_port;
+}
+
+void set_option(const Fd& socket, int level, int name, int value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Result<Fd> open_socket(const Endpoint& endpoint) {
+  Fd socket(::socket(endpoint.address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return fail_errno("cannot open a socket");
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, first_probe_s);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, probe_gap_s);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, silence_ms_max);
+  return socket;
+}
+
+}  // namespace
+
+Result<Endpoint> resolve(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
+    return fail(EHOSTUNREACH, "cannot find the host '{}': {}", host, ::gai_strerror(error));
+  }
+  Endpoint endpoint{.size = found->ai_addrlen};
+  std::memcpy(&endpoint.address, found->ai_addr, found->ai_addrlen);
+  ::freeaddrinfo(found);
+  return endpoint;
+}
+
+Result<Fd> start_connecting(Endpoint host, std::uint16_t port) {
+  port_of(host) = htons(port);
+  Fd socket = TRY(open_socket(host));
+  if (::connect(socket.get(), raw(host), host.size) != 0 && errno != EINPROGRESS) {
+    return fail_errno("cannot connect");
+  }
+  return socket;
+}
+
+Result<> connect_result(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error == 0) return {};
+  return fail(error, "cannot connect: {}", std::generic_category().message(error));
+}
+
+Result<Fd> open_listener(const io::Address& at) {
+  Endpoint endpoint = TRY(resolve(at.host));
+  port_of(endpoint) = htons(at.port);
+  Fd socket = TRY(open_socket(endpoint));
+  // A fixed port must be taken again at once, despite the last run's closing connections.
+  if (at.port != 0) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), raw(endpoint), endpoint.size) != 0 ||
+      ::listen(socket.get(), std::numeric_limits<int>::max()) != 0) {
+    return fail_errno("cannot listen on {}", at.text());
+  }
+  return socket;
+}
+
+io::Address bound_address(int socket) {
+  Endpoint endpoint{.size = sizeof(sockaddr_storage)};
+  std::array<char, NI_MAXHOST> host{};
+  INVARIANT(::getsockname(socket, raw(endpoint), &endpoint.size) == 0);
+  INVARIANT(::getnameinfo(raw(endpoint), endpoint.size, host.data(), host.size(), nullptr, 0,
+                          NI_NUMERICHOST) == 0);
+  return {.host = host.data(), .port = ntohs(port_of(endpoint))};
+}
+
+}  // namespace perdure::net

@@ -1,0 +1,1 @@
+perdure_tests(net DEPENDS perdure::net)

@@ -1,0 +1,143 @@
+#include "net/network.h"
+
+#include <gmock/gmock.h>
+
+#include "net/socket.h"
+#include "tests/base/scratch_folder.h"
+
+namespace perdure::net {
+namespace {
+
+using ::testing::HasSubstr;
+
+Key key_of(char filler) { return Key(std::string(Key::secret_bytes, filler)); }
+
+/// An echo server that holds keys 'a' and 'b'.
+class Links : public ::testing::Test {
+ protected:
+  void accept(std::unique_ptr<io::Link> link) {
+    link->start({.on_message = [raw = link.get()](std::string_view text) { raw->send(text); },
+                 .on_close = [](const Error&) {}});
+    accepted.push_back(std::move(link));
+  }
+
+  /// Sends the messages, and gathers as many replies.
+  Result<std::vector<std::string>> echo(const Keys& keys, const std::vector<std::string>& messages,
+                                        std::string_view service = "echo/1") {
+    const auto client = make_network(loop, keys);
+    Result<std::vector<std::string>> replies;
+    auto link = client->dial(address, service);
+    link->start({.on_message =
+                     [&](std::string_view text) {
+                       replies->emplace_back(text);
+                       if (replies->size() < messages.size()) return;
+                       link.reset();
+                       loop.stop();
+                     },
+                 .on_close =
+                     [&](const Error& error) {
+                       replies = std::unexpected(error);
+                       loop.stop();
+                     }});
+    for (const auto& message : messages) link->send(message);
+    loop.run();
+    return replies;
+  }
+
+  Loop loop;
+  std::unique_ptr<io::Network> server = make_network(loop, {key_of('a'), key_of('b')});
+  std::unique_ptr<io::Port> port = server->listen({"127.0.0.1", 0}).value();
+  io::Address address = port->address();
+  std::vector<std::unique_ptr<io::Link>> accepted;
+  Hold serving = port->serve("echo/1", [this](auto link) { accept(std::move(link)); });
+};
+
+TEST_F(Links, MessagesOfEverySizeArriveWholeAndInOrder) {
+  std::vector<std::string> messages{"", "x", random_bytes(io::message_bytes_max)};
+  for (std::size_t size = 1; size < 300'000; size += size / 16 + 1) {
+    messages.push_back(random_bytes(size));
+  }
+
+  EXPECT_TRUE(echo({key_of('a')}, messages).value() == messages);
+}
+
+TEST_F(Links, EitherOfTwoOverlappingKeysIsAccepted) {
+  EXPECT_TRUE(echo({key_of('b'), key_of('c')}, {"hello"}));
+}
+
+TEST_F(Links, APeerWithAnotherKeyReachesNoService) {
+  EXPECT_EQ(echo({key_of('c')}, {"hello"}).error().code, EACCES);
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(Links, APeerThatSpeaksPlainTextIsDropped) {
+  const Fd socket = start_connecting(resolve(address.host).value(), address.port).value();
+  const Hold send = loop.after(
+      1ms, [&] { ASSERT_TRUE(write_all(socket.get(), std::string("\6\0\0\0echo/1", 10))); });
+  const Hold watch = loop.watch(socket.get(), [&] {
+    char byte = 0;
+    if (::read(socket.get(), &byte, 1) <= 0) loop.stop();
+  });
+
+  loop.run();
+
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(Links, AnUnknownServiceIsRefusedByName) {
+  const Error error = echo({key_of('a')}, {"hello"}, "echo/2").error();
+
+  EXPECT_EQ(error.code, EPROTONOSUPPORT);
+  EXPECT_THAT(error.message, HasSubstr("echo/2"));
+}
+
+TEST_F(Links, ADialToAClosedPortNamesTheAddress) {
+  port.reset();
+
+  const Error error = echo({key_of('a')}, {"hello"}).error();
+
+  EXPECT_EQ(error.code, ECONNREFUSED);
+  EXPECT_THAT(error.message, HasSubstr(address.text()));
+}
+
+TEST_F(Links, ALastMessageLeavesBeforeTheLinkCloses) {
+  const Hold farewell = port->serve("bye/1", [](auto link) { link->send("goodbye"); });
+
+  EXPECT_EQ(echo({key_of('a')}, {"hello"}, "bye/1").value().front(), "goodbye");
+}
+
+TEST_F(Links, ABacklogIsCountedUntilItHasDrained) {
+  const auto link = server->dial(address, "echo/1");
+  link->start({.on_message = [](std::string_view) {},
+               .on_close = [](const Error& error) { FAIL() << error.message; },
+               .on_drained = [&] { loop.stop(); }});
+  link->send(std::string(8 << 20, 'x'));
+  EXPECT_GE(link->backlog_bytes(), 8 << 20);
+
+  loop.run();
+
+  EXPECT_EQ(link->backlog_bytes(), 0);
+}
+
+TEST(KeyFile, IsMadeOnceAndSurvivesAnEditor) {
+  const testing::ScratchFolder scratch;
+  const Path file = scratch.path() / "key";
+  ASSERT_TRUE(make_key_file(file));
+  const std::string first = read_keys(file).value().front().derive("test");
+  const std::string digits = read_file(file).value().substr(0, 64);
+
+  ASSERT_TRUE(replace_file(file, "\xEF\xBB\xBF" + digits + "\r\n\r\n"));
+  ASSERT_TRUE(make_key_file(file));
+
+  EXPECT_EQ(read_keys(file).value().front().derive("test"), first);
+}
+
+TEST(KeyFile, AShortKeyIsRefused) {
+  const testing::ScratchFolder scratch;
+  ASSERT_TRUE(replace_file(scratch.path() / "key", "c0ffee\n"));
+
+  EXPECT_THAT(read_keys(scratch.path() / "key").error().message, HasSubstr("64 hexadecimal"));
+}
+
+}  // namespace
+}  // namespace perdure::net
