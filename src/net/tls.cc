@@ -69,8 +69,6 @@ TlsContext::TlsContext(const Keys& keys) {
   SSL_CTX_set_app_data(context_, &credentials_);
   SSL_CTX_set_psk_use_session_callback(context_, present_key);
   SSL_CTX_set_psk_find_session_callback(context_, find_key);
-  // No certificate is held or trusted, so the key is the only way through a handshake.
-  SSL_CTX_set_verify(context_, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
@@ -86,6 +84,8 @@ TlsStream::TlsStream(const TlsContext& context, int socket, Side side)
   BIO* bio = make_bio(this);
   SSL_set_bio(ssl_, bio, bio);
   if (side == Side::client) {
+    // No certificate is held or trusted, so the key is the only way through a handshake.
+    SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(ssl_);
   } else {
     SSL_set_accept_state(ssl_);
