@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "files/mounts/write_behind.h"
+#include "files/tree/file_system.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// A folder of a storage server. Nothing is cached: every operation is a call, made after the
+/// image's earlier writes have been answered.
+class Mount final : public FileSystem {
+ public:
+  /// `index` is its place in Spec.mounts.
+  Mount(Services& services, WriteBehind& writes, int index);
+
+  [[nodiscard]] int index() const { return index_; }
+  [[nodiscard]] WriteBehind& writes() const { return writes_; }
+
+  /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
+  Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
+  [[nodiscard]] Result<Status> status_from(const calls::Outcome& outcome) const;
+  /// The calls that make a change to the file at `path`.
+  [[nodiscard]] static std::vector<calls::Operation> operations_for(const Change& change,
+                                                                    std::string_view path,
+                                                                    bool follow);
+
+  [[nodiscard]] SavedVfs::Mount save() const;
+  void restore(const SavedVfs::Mount& saved);
+
+  Result<Status> stat(Place& place) override;
+  Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
+  Result<Space> space(Memo& memo) override;
+  Result<std::string> read_link(Place& place) override;
+  Result<> change(Place& place, const Change& change) override;
+  Result<> make_folder(Place& place, std::uint32_t mode) override;
+  Result<> make_symlink(Place& place, std::string_view target) override;
+  Result<> remove(Place& place, bool folder) override;
+  Result<> rename(Place& from, Place& to, unsigned flags) override;
+  Result<> link(Place& from, Place& to) override;
+
+ private:
+  /// A place as the server is told it.
+  struct Route {
+    Place* place;
+    /// An open folder, or else the root.
+    std::optional<HandleId> start;
+    std::string_view path;
+  };
+  struct Reply {
+    Key key;
+    const calls::Outcome* outcome;
+  };
+
+  [[nodiscard]] const outside::Mount& spec() const { return services_.spec.mounts(index_); }
+  [[nodiscard]] Route route_to(Place& place, bool may_use_anchor = true) const;
+  /// Makes a call that names one or two paths, and follows up a link in either.
+  Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
+  Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
+  Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
+  Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
+  Result<HandleId> attached_root();
+
+  Services& services_;
+  WriteBehind& writes_;
+  int index_;
+  std::uint64_t device_;
+  std::optional<HandleId> root_;
+  /// Shared by all the threads that wait for the root.
+  std::optional<CallId> attaching_;
+};
+
+}  // namespace perdure::files

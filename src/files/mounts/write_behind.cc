@@ -1,0 +1,136 @@
+#include "files/mounts/write_behind.h"
+
+#include <algorithm>
+#include <system_error>
+
+namespace perdure::files {
+
+Result<> WriteBehind::wait_for_room(std::size_t size) {
+  reap();
+  for (const Write& write : in_flight_) size += write.size;
+  if (in_flight_.size() >= writes_behind_max || size > bytes_behind_max) return blocked();
+  return {};
+}
+
+Result<> WriteBehind::start(Target target, calls::Operation write, bool moves_cursor) {
+  const std::size_t size = write.strings(0).size();
+  const Result<CallId> call = outside_.call(target.handle, std::move(write));
+  if (!call && call.error().code == EAGAIN) return blocked();
+  in_flight_.push_back({TRY(call), target, size, moves_cursor});
+  writers_.try_emplace(target.handle);
+  return {};
+}
+
+template <typename Matches>
+Result<> WriteBehind::wait_for_earlier(Memo& memo, Key mark, Matches matches) {
+  reap();
+  const CallId newest = in_flight_.empty() ? CallId{} : in_flight_.back().call;
+  const CallId last{memo.first(mark, newest.value())};
+  const auto awaited = [&](const Write& write) { return write.call <= last && matches(write); };
+  if (std::ranges::any_of(in_flight_, awaited)) return blocked();
+  return {};
+}
+
+Result<> WriteBehind::wait_for_all(Memo& memo) {
+  return wait_for_earlier(memo, Key("all writes"), [](const Write&) { return true; });
+}
+
+Result<> WriteBehind::wait_for_others(Memo& memo, Target target) {
+  return wait_for_earlier(memo, Key("others' writes"), [&](const Write& write) {
+    return write.target.inode == target.inode && write.target.handle != target.handle;
+  });
+}
+
+Result<> WriteBehind::wait_for_own(Memo& memo, HandleId handle) {
+  return wait_for_earlier(memo, Key("own writes", handle.value()),
+                          [&](const Write& write) { return write.target.handle == handle; });
+}
+
+Result<> WriteBehind::take_error(HandleId handle) {
+  const auto writer = writers_.find(handle);
+  if (writer == writers_.end() || writer->second.error == 0) return {};
+  return fail(std::exchange(writer->second.error, 0));
+}
+
+Result<std::optional<std::uint64_t>> WriteBehind::take_cursor(HandleId handle) {
+  const auto writer = writers_.find(handle);
+  if (writer == writers_.end()) return std::nullopt;
+  reap();
+  const auto moves_it = [&](const Write& write) {
+    return write.moves_cursor && write.target.handle == handle;
+  };
+  if (std::ranges::any_of(in_flight_, moves_it)) return blocked();
+  return std::exchange(writer->second.cursor, std::nullopt);
+}
+
+void WriteBehind::reap() {
+  std::erase_if(in_flight_, [&](const Write& write) {
+    const outside::Answer* answer = outside_.answer(write.call);
+    if (answer == nullptr) return false;
+    finish(write, answer->outcome);
+    outside_.forget(write.call);
+    return true;
+  });
+}
+
+void WriteBehind::finish(const Write& write, const calls::Outcome& outcome) {
+  const auto found = writers_.find(write.target.handle);
+  if (found == writers_.end()) {
+    report(outcome.error());
+    return;
+  }
+  Writer& writer = found->second;
+  if (writer.error == 0) writer.error = outcome.error();
+  if (write.moves_cursor && outcome.error() == 0 && !outcome.numbers().empty()) {
+    writer.cursor = outcome.numbers(0) + write.size;
+  }
+}
+
+void WriteBehind::on_closed(HandleId handle) {
+  if (const auto writer = writers_.extract(handle)) report(writer.mapped().error);
+}
+
+void WriteBehind::report_errors() {
+  for (auto& [handle, writer] : writers_) report(std::exchange(writer.error, 0));
+}
+
+void WriteBehind::report(int error) {
+  if (error == 0) return;
+  outside_.report(
+      fmt::format("a write on a mount failed, and no fsync or close told the program: {}",
+                  std::generic_category().message(error)));
+}
+
+SavedWrites WriteBehind::save() const {
+  SavedWrites saved;
+  for (const Write& write : in_flight_) {
+    SavedWrites::Write& saved_write = *saved.add_in_flight();
+    saved_write.set_call(write.call.value());
+    saved_write.set_handle(write.target.handle.value());
+    saved_write.set_inode(write.target.inode);
+    saved_write.set_size(write.size);
+    saved_write.set_moves_cursor(write.moves_cursor);
+  }
+  for (const auto& [handle, writer] : writers_) {
+    SavedWrites::Writer& saved_writer = *saved.add_writers();
+    saved_writer.set_handle(handle.value());
+    saved_writer.set_error(writer.error);
+    if (writer.cursor) saved_writer.set_cursor(*writer.cursor);
+  }
+  return saved;
+}
+
+void WriteBehind::restore(const SavedWrites& saved) {
+  for (const SavedWrites::Write& write : saved.in_flight()) {
+    in_flight_.push_back({CallId{write.call()},
+                          {HandleId{write.handle()}, write.inode()},
+                          write.size(),
+                          write.moves_cursor()});
+  }
+  for (const SavedWrites::Writer& writer : saved.writers()) {
+    writers_[HandleId{writer.handle()}] = {
+        writer.error(), writer.has_cursor() ? std::optional(writer.cursor()) : std::nullopt};
+  }
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "files/memo.h"
+#include "files/state.pb.h"
+#include "outside/outside.h"
+
+namespace perdure::files {
+
+/// The most writes on mounts, and bytes in them, that an image has in flight.
+inline constexpr std::size_t writes_behind_max = 256;
+inline constexpr std::size_t bytes_behind_max = 8 << 20;
+
+/// The writes on mounts that have returned to the program, but have not been answered.
+///
+/// A server keeps the order of one handle's calls only. To keep the program's order, whatever could
+/// see a write through another handle waits for it here first. "Earlier" below means started before
+/// the system call first waited, so that another thread's writing cannot hold it up for ever.
+class WriteBehind {
+ public:
+  /// The handle that writes or reads, and the inode that it has open.
+  struct Target {
+    HandleId handle;
+    std::uint64_t inode = 0;
+  };
+
+  explicit WriteBehind(outside::Outside& outside) : outside_(outside) {}
+
+  /// Blocks until another write of this size may start.
+  Result<> wait_for_room(std::size_t size);
+  /// If `moves_cursor`, it is an append whose end `take_cursor` will give.
+  Result<> start(Target target, calls::Operation write, bool moves_cursor);
+
+  Result<> wait_for_all(Memo& memo);
+  /// For the earlier writes on this handle.
+  Result<> wait_for_own(Memo& memo, HandleId handle);
+  /// For the earlier writes to this inode on other handles.
+  Result<> wait_for_others(Memo& memo, Target target);
+
+  /// The first failure of the handle's writes since this was last called.
+  Result<> take_error(HandleId handle);
+  /// Blocks while the handle has appends in flight. Gives where the last one ended, once.
+  Result<std::optional<std::uint64_t>> take_cursor(HandleId handle);
+
+  /// Acts on the answers that have come.
+  void reap();
+  /// From now on the handle's failures can only be reported to the operator.
+  void on_closed(HandleId handle);
+  /// Reports the failures that the program has not been given.
+  void report_errors();
+
+  [[nodiscard]] SavedWrites save() const;
+  void restore(const SavedWrites& saved);
+
+ private:
+  struct Write {
+    CallId call;
+    Target target;
+    std::uint64_t size = 0;
+    bool moves_cursor = false;
+  };
+  /// An open handle that has written.
+  struct Writer {
+    int error = 0;
+    std::optional<std::uint64_t> cursor;
+  };
+
+  template <typename Matches>
+  Result<> wait_for_earlier(Memo& memo, Key mark, Matches matches);
+  void finish(const Write& write, const calls::Outcome& outcome);
+  void report(int error);
+
+  outside::Outside& outside_;
+  /// Oldest first.
+  std::vector<Write> in_flight_;
+  std::map<HandleId, Writer> writers_;
+};
+
+}  // namespace perdure::files

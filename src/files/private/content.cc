@@ -1,0 +1,77 @@
+#include "files/private/content.h"
+
+#include <algorithm>
+
+namespace perdure::files {
+namespace {
+
+/// The part of a range that lies in one chunk.
+struct Span {
+  std::uint64_t index;
+  std::size_t start;
+  std::size_t size;
+  /// The bytes of the range before it.
+  std::size_t done;
+};
+
+template <typename Visit>
+void for_each_span(std::uint64_t offset, std::size_t size, Visit visit) {
+  for (std::size_t done = 0; done < size;) {
+    const std::size_t start = (offset + done) % Content::chunk_bytes;
+    const Span span{(offset + done) / Content::chunk_bytes, start,
+                    std::min(size - done, Content::chunk_bytes - start), done};
+    visit(span);
+    done += span.size;
+  }
+}
+
+}  // namespace
+
+Content::Content(Chunks chunks) : chunks_(std::move(chunks)) {
+  for (const auto& [index, chunk] : chunks_) held_bytes_ += chunk.bytes.size();
+}
+
+std::string Content::read(std::uint64_t offset, std::size_t size) const {
+  std::string bytes(size, '\0');
+  for_each_span(offset, size, [&](const Span& span) {
+    const auto chunk = chunks_.find(span.index);
+    if (chunk == chunks_.end() || span.start >= chunk->second.bytes.size()) return;
+    chunk->second.bytes.copy(bytes.data() + span.done, span.size, span.start);
+  });
+  return bytes;
+}
+
+std::uint64_t Content::growth(std::uint64_t offset, std::size_t size) const {
+  std::uint64_t growth = 0;
+  for_each_span(offset, size, [&](const Span& span) {
+    const auto chunk = chunks_.find(span.index);
+    const std::size_t held = chunk == chunks_.end() ? 0 : chunk->second.bytes.size();
+    growth += std::max(held, span.start + span.size) - held;
+  });
+  return growth;
+}
+
+void Content::write(std::uint64_t offset, std::string_view bytes) {
+  held_bytes_ += growth(offset, bytes.size());
+  for_each_span(offset, bytes.size(), [&](const Span& span) {
+    Chunk& chunk = chunks_[span.index];
+    chunk.bytes.resize(std::max(chunk.bytes.size(), span.start + span.size));
+    bytes.copy(chunk.bytes.data() + span.start, span.size, span.done);
+    chunk.saved.reset();
+  });
+}
+
+void Content::cut(std::uint64_t size) {
+  for (auto chunk = chunks_.lower_bound(size / chunk_bytes); chunk != chunks_.end();) {
+    std::string& bytes = chunk->second.bytes;
+    const std::size_t kept = chunk->first == size / chunk_bytes
+                                 ? std::min<std::size_t>(bytes.size(), size % chunk_bytes)
+                                 : 0;
+    held_bytes_ -= bytes.size() - kept;
+    // A saved copy stays true, since it is only read as far as the chunk's size.
+    bytes.resize(kept);
+    chunk = kept == 0 ? chunks_.erase(chunk) : std::next(chunk);
+  }
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,128 @@
+#include "files/private/inodes.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "files/tree/status.h"
+
+namespace perdure::files {
+namespace {
+
+/// A folder's own "." is a link to it, which goes with its name.
+std::uint64_t links_per_name(const Inode& inode) { return S_ISDIR(inode.status.mode) ? 2 : 1; }
+
+void stamp(Inode& inode, Duration now) { inode.status.modified = inode.status.changed = now; }
+
+}  // namespace
+
+Inodes::Inodes(Services& services, Vfs::MemoryGauge memory_bytes)
+    : services_(services), memory_bytes_(std::move(memory_bytes)) {
+  make(S_IFDIR | 0755, {}).value()->status.links = 2;
+}
+
+Inode* Inodes::find(std::uint64_t number) {
+  const auto found = inodes_.find(number);
+  return found == inodes_.end() ? nullptr : &found->second;
+}
+
+Inode* Inodes::child(const Inode& folder, std::string_view name) {
+  const auto found = folder.names.find(name);
+  return found == folder.names.end() ? nullptr : find(found->second);
+}
+
+Result<> Inodes::check_room_for_name() const {
+  if (inodes_.size() >= private_inodes_max || name_count_ >= private_inodes_max) {
+    return fail(ENOSPC);
+  }
+  return {};
+}
+
+Result<Inode*> Inodes::make(std::uint32_t mode, Duration now) {
+  TRY(check_room_for_name());
+  Inode& inode = inodes_[next_number_];
+  inode.status = {
+      .device = private_device, .inode = next_number_++, .mode = mode, .links = 0, .accessed = now};
+  stamp(inode, now);
+  ++revision_;
+  return &inode;
+}
+
+void Inodes::link(Inode& folder, std::string_view name, Inode& inode, Duration now) {
+  INVARIANT(folder.names.emplace(name, inode.status.inode).second);
+  inode.status.links += links_per_name(inode);
+  inode.status.changed = now;
+  inode.linkable = false;
+  folder.status.links += links_per_name(inode) - 1;
+  stamp(folder, now);
+  ++name_count_;
+  ++revision_;
+}
+
+void Inodes::unlink(Inode& folder, std::string_view name, Duration now) {
+  Inode& inode = *child(folder, name);
+  folder.names.erase(folder.names.find(name));
+  inode.status.links -= links_per_name(inode);
+  inode.status.changed = now;
+  folder.status.links -= links_per_name(inode) - 1;
+  stamp(folder, now);
+  --name_count_;
+  ++revision_;
+}
+
+void Inodes::collect(Inode& inode) {
+  if (inode.status.links > 0 || inode.opens > 0) return;
+  held_bytes_ -= inode.content.held_bytes();
+  inodes_.erase(std::uint64_t{inode.status.inode});
+  ++revision_;
+}
+
+std::uint64_t Inodes::free_bytes() const {
+  const std::uint64_t limit = services_.memory_bytes_max();
+  return limit - std::min(limit, held_bytes_ + memory_bytes_());
+}
+
+Result<> Inodes::write(Inode& inode, std::uint64_t offset, std::string_view bytes) {
+  if (offset > INT64_MAX - bytes.size()) return fail(EFBIG);
+  const std::uint64_t growth = inode.content.growth(offset, bytes.size());
+  if (growth > 0 && growth > free_bytes()) return fail(ENOSPC);
+  inode.content.write(offset, bytes);
+  held_bytes_ += growth;
+  inode.status.size = std::max(inode.status.size, offset + bytes.size());
+  stamp(inode, services_.now());
+  ++revision_;
+  return {};
+}
+
+Result<> Inodes::change(Inode& inode, const Change& change) {
+  Status& status = inode.status;
+  const Duration now = services_.now();
+  if (change.size) {
+    if (!S_ISREG(status.mode)) return fail(S_ISDIR(status.mode) ? EISDIR : EINVAL);
+    held_bytes_ -= inode.content.held_bytes();
+    inode.content.cut(*change.size);
+    held_bytes_ += inode.content.held_bytes();
+    status.size = *change.size;
+    status.modified = now;
+  }
+  if (change.mode) status.mode = (status.mode & S_IFMT) | (*change.mode & ALLPERMS);
+  status.accessed = change.accessed.value_or(status.accessed);
+  status.modified = change.modified.value_or(status.modified);
+  status.changed = now;
+  ++revision_;
+  return {};
+}
+
+Result<> Inodes::restore(InodeMap inodes, std::uint64_t next_number) {
+  if (!inodes.contains(root_number)) return fail(EBADMSG, "the checkpoint's /tmp has no root");
+  inodes_ = std::move(inodes);
+  next_number_ = next_number;
+  name_count_ = held_bytes_ = 0;
+  for (const auto& [number, inode] : inodes_) {
+    name_count_ += inode.names.size();
+    held_bytes_ += inode.content.held_bytes();
+  }
+  return {};
+}
+
+}  // namespace perdure::files

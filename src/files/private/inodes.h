@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "files/private/content.h"
+#include "files/tree/services.h"
+#include "files/vfs.h"
+
+namespace perdure::files {
+
+/// The most private files, folders and links that an image may have, and the most names for them.
+inline constexpr std::size_t private_inodes_max = 100'000;
+
+struct Inode {
+  Status status;
+  /// Of a regular file.
+  Content content;
+  /// Of a link.
+  std::string target;
+  /// Of a folder: the numbers of its inodes.
+  std::map<std::string, std::uint64_t, std::less<>> names;
+  /// It was opened with O_TMPFILE, and may be given its first name.
+  bool linkable = false;
+
+  // The open files keep these, so they are not saved.
+  std::size_t opens = 0;
+  std::size_t shared_locks = 0;
+  std::size_t exclusive_locks = 0;
+};
+
+using InodeMap = std::map<std::uint64_t, Inode>;
+
+/// The private files of an image. Every change passes through here, to be counted and stamped.
+/// An inode lasts until it has no name and is not open.
+class Inodes {
+ public:
+  Inodes(Services& services, Vfs::MemoryGauge memory_bytes);
+
+  [[nodiscard]] Inode& root() { return inodes_.at(root_number); }
+  /// Null if there is none.
+  [[nodiscard]] Inode* find(std::uint64_t number);
+  [[nodiscard]] Inode* child(const Inode& folder, std::string_view name);
+
+  /// The caller must link it or open it.
+  Result<Inode*> make(std::uint32_t mode, Duration now);
+  /// ENOSPC if there can be no more inodes or names.
+  [[nodiscard]] Result<> check_room_for_name() const;
+  void link(Inode& folder, std::string_view name, Inode& inode, Duration now);
+  /// Takes the name away. Follow it with `link` or `collect`.
+  void unlink(Inode& folder, std::string_view name, Duration now);
+  /// Frees the inode if it has no name and is not open.
+  void collect(Inode& inode);
+
+  Result<> write(Inode& inode, std::uint64_t offset, std::string_view bytes);
+  Result<> change(Inode& inode, const Change& change);
+
+  [[nodiscard]] std::uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] std::uint64_t free_bytes() const;
+
+  /// Rises with every change.
+  [[nodiscard]] std::uint64_t revision() const { return revision_; }
+  [[nodiscard]] InodeMap& all() { return inodes_; }
+  [[nodiscard]] std::uint64_t next_number() const { return next_number_; }
+  Result<> restore(InodeMap inodes, std::uint64_t next_number);
+
+ private:
+  static constexpr std::uint64_t root_number = 1;
+
+  Services& services_;
+  Vfs::MemoryGauge memory_bytes_;
+  InodeMap inodes_;
+  std::uint64_t next_number_ = root_number;
+  std::uint64_t name_count_ = 0;
+  std::uint64_t held_bytes_ = 0;
+  std::uint64_t revision_ = 0;
+};
+
+}  // namespace perdure::files

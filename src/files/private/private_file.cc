@@ -1,0 +1,108 @@
+#include "files/private/private_file.h"
+
+#include <dirent.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "files/tree/status.h"
+
+namespace perdure::files {
+namespace {
+
+constexpr std::string_view private_kind = "private";
+constexpr std::size_t page_entries_max = 256;
+
+}  // namespace
+
+PrivateFile::PrivateFile(Opening opening, Inodes& inodes, Inode& inode)
+    : NamedFile(std::move(opening)), inodes_(inodes), inode_(inode) {
+  ++inode_.opens;
+}
+
+PrivateFile::~PrivateFile() {
+  set_lock(0);
+  --inode_.opens;
+  inodes_.collect(inode_);
+}
+
+Result<FileRef> PrivateFile::open(Opening opening, Inodes& inodes, Inode& inode) {
+  TRY(check_existing(inode.status, opening.flags));
+  TRY(check_owner_access(inode.status, access_needed(opening.flags)));
+  if ((opening.flags & O_TRUNC) != 0) TRY(inodes.change(inode, {.size = 0}));
+  return std::make_shared<PrivateFile>(std::move(opening), inodes, inode);
+}
+
+void PrivateFile::add_kind(Restorer& restorer, Services& services, Inodes& inodes) {
+  NamedFile::add_kind(
+      restorer, services, private_kind,
+      [&inodes](Opening opening, const auto& saved) -> Result<std::shared_ptr<NamedFile>> {
+        Inode* inode = inodes.find(opening.status.inode);
+        if (inode == nullptr) return fail(EBADMSG, "the checkpoint's /tmp lacks an open file");
+        auto file = std::make_shared<PrivateFile>(std::move(opening), inodes, *inode);
+        file->set_lock(saved.lock());
+        return file;
+      });
+}
+
+Result<FileRef> PrivateFile::reopen(int flags) {
+  return open({services(), flags, path().text(), inode_.status, true}, inodes_, inode_);
+}
+
+Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at) {
+  const bool appends = (flags() & O_APPEND) != 0;
+  const std::uint64_t offset = appends ? inode_.status.size : at.value_or(cursor());
+  TRY(inodes_.write(inode_, offset, bytes));
+  if (!at) set_cursor(offset + bytes.size());
+  return bytes.size();
+}
+
+Result<> PrivateFile::change(Memo&, const Change& change) { return inodes_.change(inode_, change); }
+
+Result<> PrivateFile::lock(int operation) {
+  // As in Linux, a lock that is converted is given up first.
+  set_lock(0);
+  const int wanted = operation & (LOCK_SH | LOCK_EX);
+  if (wanted == 0) return {};
+  if (inode_.exclusive_locks > 0 || (wanted == LOCK_EX && inode_.shared_locks > 0)) {
+    return (operation & LOCK_NB) != 0 ? fail(EWOULDBLOCK) : waiting();
+  }
+  set_lock(wanted);
+  return {};
+}
+
+void PrivateFile::set_lock(int lock) {
+  const auto holders = [&](int kind) -> std::size_t& {
+    return kind == LOCK_SH ? inode_.shared_locks : inode_.exclusive_locks;
+  };
+  if (lock_ != 0) --holders(lock_);
+  lock_ = lock;
+  if (lock_ != 0) ++holders(lock_);
+}
+
+Mapping PrivateFile::mapping() const {
+  return {is_folder() ? Mapping::Kind::none : Mapping::Kind::copy};
+}
+
+std::string_view PrivateFile::kind() const { return private_kind; }
+
+Result<std::string> PrivateFile::read_at(Memo&, std::uint64_t offset, std::size_t size) {
+  const std::uint64_t end = inode_.status.size;
+  return inode_.content.read(offset, std::min<std::uint64_t>(size, end - std::min(end, offset)));
+}
+
+Result<Page> PrivateFile::list(Memo&, const std::string& after) {
+  Page page;
+  auto name = inode_.names.upper_bound(after);
+  for (; name != inode_.names.end() && page.entries.size() < page_entries_max; ++name) {
+    const std::uint32_t mode = inodes_.find(name->second)->status.mode;
+    page.entries.push_back({name->first, static_cast<std::uint8_t>(IFTODT(mode)), name->second});
+  }
+  page.more = name != inode_.names.end();
+  return page;
+}
+
+void PrivateFile::save_own(SavedNamedFile& saved, Saver&) const { saved.set_lock(lock_); }
+
+}  // namespace perdure::files

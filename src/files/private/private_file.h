@@ -1,0 +1,42 @@
+#pragma once
+
+#include "files/private/inodes.h"
+#include "files/tree/named_file.h"
+
+namespace perdure::files {
+
+/// An open private file or folder. It keeps its inode alive.
+class PrivateFile final : public NamedFile {
+ public:
+  PrivateFile(Opening opening, Inodes& inodes, Inode& inode);
+  PrivateFile(const PrivateFile&) = delete;
+  PrivateFile& operator=(const PrivateFile&) = delete;
+  ~PrivateFile() override;
+
+  /// Opens an inode that exists, with the checks and the truncation of open(2).
+  static Result<FileRef> open(Opening opening, Inodes& inodes, Inode& inode);
+  static void add_kind(Restorer& restorer, Services& services, Inodes& inodes);
+
+  [[nodiscard]] Inode& inode() const { return inode_; }
+
+  Result<FileRef> reopen(int flags) override;
+  Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
+  Result<Status> stat(Memo&) override { return inode_.status; }
+  Result<> change(Memo& memo, const Change& change) override;
+  Result<> lock(int operation) override;
+  [[nodiscard]] Mapping mapping() const override;
+  [[nodiscard]] std::string_view kind() const override;
+
+ private:
+  Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override;
+  Result<Page> list(Memo& memo, const std::string& after) override;
+  void save_own(SavedNamedFile& saved, Saver& saver) const override;
+  void set_lock(int lock);
+
+  Inodes& inodes_;
+  Inode& inode_;
+  /// LOCK_SH, LOCK_EX or 0.
+  int lock_ = 0;
+};
+
+}  // namespace perdure::files

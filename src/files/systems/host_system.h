@@ -1,0 +1,44 @@
+#pragma once
+
+#include "files/tree/file_system.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// The host's files, read-only. Each operation is one query, and an open pins the file's content.
+class HostSystem final : public FileSystem {
+ public:
+  explicit HostSystem(Services& services) : services_(services) {}
+
+  void add_kinds(Restorer& restorer);
+
+  Result<Status> stat(Place& place) override;
+  Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
+  Result<Space> space(Memo& memo) override;
+  Result<> access(Place& place, int mode) override;
+  Result<std::string> read_link(Place& place) override;
+
+ private:
+  Result<const outside::Answer*> ask(Place& place, std::uint32_t query, int argument = 0);
+
+  Services& services_;
+};
+
+/// The one file that was uploaded, at the path that it had.
+class ExecutableSystem final : public FileSystem {
+ public:
+  explicit ExecutableSystem(Services& services) : services_(services) {}
+
+  [[nodiscard]] FileRef open_executable(int flags) const;
+
+  Result<Status> stat(Place& place) override;
+  Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
+  Result<Space> space(Memo& memo) override;
+
+ private:
+  [[nodiscard]] Status status() const;
+
+  Services& services_;
+};
+
+}  // namespace perdure::files

@@ -1,0 +1,104 @@
+#include "files/systems/journal_system.h"
+
+#include <dirent.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "files/systems/streams.h"
+#include "files/tree/named_file.h"
+#include "files/tree/status.h"
+
+namespace perdure::files {
+namespace {
+
+constexpr std::string_view journal_kind = "journal";
+
+/// Empty for the folder itself.
+std::string_view stream_of(std::string_view path) {
+  return path.substr(std::min(path.size(), journal_folder.size() + 1));
+}
+
+Result<Status> journal_status(const outside::Outside& outside, std::string_view stream) {
+  if (stream.empty()) return made_up_status(journal_device, stream, S_IFDIR | 0700);
+  const std::string_view name = stream.substr(0, stream.find('/'));
+  const std::optional<std::uint64_t> end = outside.stream_end(name);
+  if (!end) return fail(ENOENT);
+  if (name != stream) return fail(ENOTDIR);
+  Status status = made_up_status(journal_device, stream, S_IFREG | 0600);
+  status.size = *end;
+  return status;
+}
+
+class JournalFile final : public NamedFile {
+ public:
+  using NamedFile::NamedFile;
+
+  /// Every write appends, wherever it asks to go.
+  Result<std::size_t> write(Memo&, std::string_view bytes, Offset at) override {
+    const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes));
+    if (!at) set_cursor(outside().stream_end(stream()).value_or(0));
+    return size;
+  }
+
+  Result<Status> stat(Memo&) override { return journal_status(outside(), stream()); }
+  Result<> change(Memo&, const Change&) override { return fail(EPERM); }
+  Result<> sync(Memo& memo) override { return sync_streams(outside(), memo); }
+  Result<> lock(int) override { return fail(ENOLCK); }
+  [[nodiscard]] std::string_view kind() const override { return journal_kind; }
+
+ private:
+  [[nodiscard]] outside::Outside& outside() const { return services().outside; }
+  [[nodiscard]] std::string_view stream() const { return stream_of(path().text()); }
+
+  Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override {
+    const std::uint64_t end = memo.first(Key("journal end", stream()), TRY(stat(memo)).size);
+    size = std::min<std::uint64_t>(size, end - std::min(end, offset));
+    return read_in_pieces(offset, size, [&](std::uint64_t start, std::size_t piece) {
+      return memo.ask(Key("read journal", stream(), start, piece),
+                      [&] { return outside().read_stream(stream(), start, piece); });
+    });
+  }
+
+  Result<Page> list(Memo&, const std::string&) override {
+    Page page;
+    for (std::string& name : outside().journals()) {
+      const std::uint64_t inode = made_up_status(journal_device, name, 0).inode;
+      page.entries.push_back({std::move(name), DT_REG, inode});
+    }
+    return page;
+  }
+
+  void save_own(SavedNamedFile&, Saver&) const override {}
+};
+
+}  // namespace
+
+void JournalSystem::add_kinds(Restorer& restorer) {
+  NamedFile::add_kind(restorer, services_, journal_kind, [](Opening opening, const auto&) {
+    return std::make_shared<JournalFile>(std::move(opening));
+  });
+}
+
+Result<Status> JournalSystem::stat(Place& place) {
+  return journal_status(services_.outside, stream_of(place.path));
+}
+
+Result<FileRef> JournalSystem::open(Place& place, int flags, std::uint32_t) {
+  if ((flags & O_TMPFILE) == O_TMPFILE) return fail(EOPNOTSUPP);
+  const std::string_view stream = stream_of(place.path);
+  const Result<Status> old = stat(place);
+  if (!old && (flags & O_CREAT) != 0 && !stream.contains('/')) {
+    TRY(append_to_stream(services_.outside, stream, ""));
+  } else {
+    TRY(check_existing(TRY(old), flags));
+    // As on a file that chattr(1) has made append-only.
+    if ((flags & O_TRUNC) != 0 && old->size > 0) return fail(EPERM);
+  }
+  return std::make_shared<JournalFile>(Opening{services_, flags, place.path, TRY(stat(place))});
+}
+
+Result<Space> JournalSystem::space(Memo&) { return Space{.magic = RAMFS_MAGIC}; }
+
+}  // namespace perdure::files

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "files/descriptor_table.h"
+#include "files/saving.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// Standard input, output and error, as descriptors 0, 1 and 2. They look like pipes.
+[[nodiscard]] DescriptorTable open_standard_streams(Services& services);
+void add_stream_kinds(Restorer& restorer, Services& services);
+
+/// Appends as much of `bytes` as a stream takes at once, and returns how much that is.
+Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view stream,
+                                     std::string_view bytes);
+/// Blocks until all that has been appended is durable.
+Result<> sync_streams(outside::Outside& outside, Memo& memo);
+
+}  // namespace perdure::files

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "calls/call.pb.h"
+#include "files/state.pb.h"
+#include "host/entries.h"
+
+namespace perdure::files {
+
+/// A run of a folder's entries, in name order.
+struct Page {
+  std::vector<host::Entry> entries;
+  bool more = false;
+};
+
+/// Reads the outcome of a listing, whose last string holds the entries.
+[[nodiscard]] Result<Page> parse_page(const calls::Outcome& outcome);
+
+/// An open folder's place among its entries. It goes by name, so that entries which stay are each
+/// given once, whatever is added or removed meanwhile.
+class Listing {
+ public:
+  /// Gives the page that follows a name, and may block.
+  using Fetch = std::function<Result<Page>(const std::string& after)>;
+
+  /// The next entry, or null at the end. `extra` are listed whether or not `fetch` gives them.
+  Result<const host::Entry*> peek(const Fetch& fetch, std::uint64_t own_inode,
+                                  const std::function<std::vector<host::Entry>()>& extra);
+  /// After a `peek` that gave an entry.
+  void advance() { entries_.pop_front(); }
+  /// Starts afresh, and leaves out the first `count` entries.
+  void rewind(std::uint64_t count);
+
+  [[nodiscard]] SavedListing save() const;
+  Result<> restore(const SavedListing& saved);
+
+ private:
+  void take(Page page, std::vector<host::Entry> extra);
+
+  std::deque<host::Entry> entries_;
+  std::string after_;
+  bool started_ = false;
+  bool finished_ = false;
+  std::uint64_t to_skip_ = 0;
+};
+
+}  // namespace perdure::files

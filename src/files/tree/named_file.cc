@@ -1,0 +1,128 @@
+#include "files/tree/named_file.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "files/tree/status.h"
+
+namespace perdure::files {
+
+NamedFile::NamedFile(Opening opening)
+    : File(opening.flags),
+      services_(opening.services),
+      path_(services_.paths, std::move(opening.path), opening.removed),
+      status_(opening.status) {}
+
+bool NamedFile::is_folder() const { return S_ISDIR(status_.mode); }
+
+Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
+  if (!is_folder()) return fail(ENOTDIR);
+  if (path_.removed()) return fail(ENOENT);
+  if (!listing_) listing_ = std::make_unique<Listing>();
+  return listing_->peek([&](const std::string& after) { return list(memo, after); }, status_.inode,
+                        [&] { return services_.mounts.entries_in(path_.text()); });
+}
+
+std::uint64_t NamedFile::skip_entry() {
+  listing_->advance();
+  return ++cursor_;
+}
+
+Result<FileRef> NamedFile::reopen(int) { return fail(ENOENT); }
+
+Result<std::string> NamedFile::read(Memo& memo, std::size_t size, Offset at) {
+  if (is_folder()) return fail(EISDIR);
+  if (at) return read_at(memo, *at, size);
+  TRY(settle_cursor(memo));
+  std::string bytes = TRY(read_at(memo, cursor_, size));
+  cursor_ += bytes.size();
+  return bytes;
+}
+
+Result<std::uint64_t> NamedFile::seek_origin(Memo& memo, int whence) {
+  if (whence == SEEK_SET) return 0;
+  if (whence == SEEK_CUR) return cursor_;
+  if (is_folder() || whence < 0 || whence > SEEK_HOLE) return fail(EINVAL);
+  return TRY(stat(memo)).size;
+}
+
+Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whence) {
+  TRY(settle_cursor(memo));
+  const auto origin = static_cast<std::int64_t>(TRY(seek_origin(memo, whence)));
+  std::int64_t target = 0;
+  if (whence == SEEK_DATA || whence == SEEK_HOLE) {
+    // Like any file system that keeps no record of holes, we show only the one at the end.
+    if (offset < 0 || offset >= origin) return fail(ENXIO);
+    target = whence == SEEK_DATA ? offset : origin;
+  } else if (__builtin_add_overflow(origin, offset, &target) || target < 0) {
+    return fail(EINVAL);
+  }
+
+  if (is_folder() && (static_cast<std::uint64_t>(target) != cursor_ || target == 0)) {
+    listing_ = std::make_unique<Listing>();
+    listing_->rewind(target);
+  }
+  cursor_ = target;
+  return cursor_;
+}
+
+Result<std::uint64_t> NamedFile::bytes_ready(Memo& memo) {
+  if (is_folder()) return fail(ENOTTY);
+  TRY(settle_cursor(memo));
+  const std::uint64_t size = TRY(stat(memo)).size;
+  return size - std::min(size, cursor_);
+}
+
+std::string NamedFile::name() const {
+  return path_.removed() ? path_.text() + " (deleted)" : path_.text();
+}
+
+Result<std::string> NamedFile::read_in_pieces(std::uint64_t offset, std::size_t size,
+                                              const AskPiece& ask) {
+  std::vector<Result<const outside::Answer*>> answers;
+  for (std::size_t done = 0; done < size; done += piece_bytes_max) {
+    answers.push_back(ask(offset + done, std::min(piece_bytes_max, size - done)));
+  }
+  for (const auto& answer : answers) TRY(answer);
+
+  std::string bytes;
+  for (const auto& answer : answers) {
+    const calls::Outcome& outcome = *TRY(outcome_of(**answer));
+    if (outcome.strings().empty()) break;
+    bytes.append(outcome.strings(0), 0, size - bytes.size());
+    if (outcome.strings(0).size() < piece_bytes_max) break;
+  }
+  return bytes;
+}
+
+std::string NamedFile::save(Saver& saver) const {
+  SavedNamedFile saved;
+  *saved.mutable_path() = path_.save();
+  *saved.mutable_status() = save_status(status_);
+  saved.set_cursor(cursor_);
+  if (listing_) *saved.mutable_listing() = listing_->save();
+  save_own(saved, saver);
+  return saved.SerializeAsString();
+}
+
+void NamedFile::add_kind(Restorer& restorer, Services& services, std::string_view kind,
+                         Maker maker) {
+  restorer.add_kind(
+      kind, [&services, maker = std::move(maker)](const SavedFile& outer) -> Result<FileRef> {
+        const auto saved = TRY(parse_saved<SavedNamedFile>(outer.state()));
+        const std::shared_ptr<NamedFile> file =
+            TRY(maker({services, outer.flags(), saved.path().text(), restore_status(saved.status()),
+                       saved.path().removed()},
+                      saved));
+        file->cursor_ = saved.cursor();
+        if (saved.has_listing()) {
+          file->listing_ = std::make_unique<Listing>();
+          TRY(file->listing_->restore(saved.listing()));
+        }
+        return file;
+      });
+}
+
+}  // namespace perdure::files

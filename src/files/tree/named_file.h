@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "files/file.h"
+#include "files/saving.h"
+#include "files/state.pb.h"
+#include "files/tree/listing.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// What every file system knows of a file that it has opened.
+struct Opening {
+  Services& services;
+  int flags = 0;
+  std::string path;
+  Status status;
+  /// The path never led to it, or no longer does.
+  bool removed = false;
+};
+
+/// A regular file or a folder in the tree: it has a path and a cursor.
+class NamedFile : public File {
+ public:
+  explicit NamedFile(Opening opening);
+
+  [[nodiscard]] const TrackedPath& path() const { return path_; }
+  [[nodiscard]] bool is_folder() const;
+
+  /// Of a folder: the entry at the cursor, or null at the end.
+  Result<const host::Entry*> peek_entry(Memo& memo);
+  /// Moves past that entry, and returns the new cursor.
+  std::uint64_t skip_entry();
+  /// Opens it afresh although its path has gone, as /proc/self/fd does.
+  virtual Result<FileRef> reopen(int flags);
+
+  [[nodiscard]] bool seekable() const final { return true; }
+  Result<std::string> read(Memo& memo, std::size_t size, Offset at) final;
+  Result<std::uint64_t> seek(Memo& memo, std::int64_t offset, int whence) final;
+  Result<std::uint64_t> bytes_ready(Memo& memo) final;
+  [[nodiscard]] std::string name() const final;
+  [[nodiscard]] std::string save(Saver& saver) const final;
+
+  // By default it never changes, so nothing can conflict with a lock.
+  Result<Status> stat(Memo&) override { return status_; }
+  Result<> change(Memo&, const Change&) override { return fail(EROFS); }
+  Result<> sync(Memo&) override { return {}; }
+  Result<> lock(int) override { return {}; }
+
+  using Maker = std::function<Result<std::shared_ptr<NamedFile>>(Opening, const SavedNamedFile&)>;
+  /// `maker` restores what is the kind's own.
+  static void add_kind(Restorer& restorer, Services& services, std::string_view kind, Maker maker);
+
+ protected:
+  virtual Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) = 0;
+  virtual Result<Page> list(Memo& memo, const std::string& after) = 0;
+  virtual void save_own(SavedNamedFile& saved, Saver& saver) const = 0;
+  /// Brings the cursor up to date before it is used.
+  virtual Result<> settle_cursor(Memo&) { return {}; }
+
+  /// For `read_at`: starts calls for all the pieces at once, and joins their bytes.
+  using AskPiece = std::function<Result<const outside::Answer*>(std::uint64_t, std::size_t)>;
+  static Result<std::string> read_in_pieces(std::uint64_t offset, std::size_t size,
+                                            const AskPiece& ask);
+
+  [[nodiscard]] Services& services() const { return services_; }
+  /// As it was when the file was opened.
+  [[nodiscard]] const Status& first_status() const { return status_; }
+  [[nodiscard]] std::uint64_t cursor() const { return cursor_; }
+  void set_cursor(std::uint64_t cursor) { cursor_ = cursor; }
+
+ private:
+  Result<std::uint64_t> seek_origin(Memo& memo, int whence);
+
+  Services& services_;
+  TrackedPath path_;
+  Status status_;
+  /// In a folder, it counts entries.
+  std::uint64_t cursor_ = 0;
+  /// Null until a folder is read or sought in.
+  std::unique_ptr<Listing> listing_;
+};
+
+/// The most that one call to a server or a stream moves.
+inline constexpr std::size_t piece_bytes_max = 1 << 20;
+
+}  // namespace perdure::files

@@ -1,0 +1,142 @@
+// How a Vfs is put together, tidied, saved and restored. vfs_paths.cc has its operations.
+#include "files/vfs.h"
+
+#include <array>
+
+#include "files/mounts/mounted_file.h"
+#include "files/systems/devices.h"
+#include "files/systems/streams.h"
+#include "files/tree/fixed_file.h"
+#include "files/vfs_parts.h"
+
+namespace perdure::files {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::array private_folders{"/tmp", "/var/tmp", "/dev/shm"};
+constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
+
+}  // namespace
+
+Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
+    : services{outside, spec}, writes(outside), private_files(services, std::move(memory_bytes)) {
+  for (int index = 0; index < spec.mounts_size(); ++index) {
+    mounts.push_back(std::make_unique<Mount>(services, writes, index));
+  }
+  lay_out_tree();
+  prepare_private_folders();
+}
+
+/// Where two are at the very same path, the later one wins.
+void Vfs::Parts::lay_out_tree() {
+  MountTable& table = services.mounts;
+  table.add("/", host);
+  for (const char* path : made_up_folders) table.add(path, made_up);
+  for (const char* path : private_folders) table.add(path, private_files);
+  table.add(std::string(journal_folder), journals);
+  for (const auto& mount : mounts) table.add(services.spec.mounts(mount->index()).path(), *mount);
+  if (const std::string& path = services.spec.executable_path(); path.size() > 1) {
+    table.add(path, executable, false);
+  }
+}
+
+/// The private folders above a mount point are real, so that files can be made in them.
+void Vfs::Parts::prepare_private_folders() {
+  for (const char* path : private_folders) private_files.prepare_folder(path, 01777);
+  const auto prepare = [&](std::string_view path) {
+    if (&services.mounts.system_at(path) == &private_files) private_files.prepare_folder(path, 0755);
+  };
+  for (const std::string_view point : services.mounts.points()) {
+    prepare(point.substr(0, point.rfind('/')));
+  }
+  prepare(services.spec.working_folder());
+}
+
+Vfs::Vfs(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
+    : parts_(std::make_unique<Parts>(outside, spec, std::move(memory_bytes))) {}
+
+Vfs::~Vfs() = default;
+
+outside::Outside& Vfs::outside() const { return parts_->services.outside; }
+const outside::Spec& Vfs::spec() const { return parts_->services.spec; }
+std::uint64_t Vfs::private_bytes() const { return parts_->private_files.held_bytes(); }
+
+Context Vfs::first_context() {
+  const std::string& folder = spec().working_folder();
+  return {TrackedPath(parts_->services.paths, folder.empty() ? "/" : folder), spec().umask(),
+          spec().executable_path()};
+}
+
+DescriptorTable Vfs::first_descriptors() { return open_standard_streams(parts_->services); }
+FileRef Vfs::open_executable() { return parts_->executable.open_executable(O_RDONLY); }
+
+Result<FileRef> Vfs::open_unnamed(std::string_view name) {
+  return parts_->private_files.open_unnamed(fmt::format("/memfd:{}", name), O_RDWR | O_EXCL, 0777);
+}
+
+void Vfs::release(HandleId handle) { parts_->services.released_handles.push_back(handle); }
+void Vfs::release(CallId call) { parts_->services.released_calls.push_back(call); }
+
+void Vfs::tidy() {
+  Services& services = parts_->services;
+  parts_->writes.reap();
+  for (const CallId call : std::exchange(services.released_calls, {})) outside().forget(call);
+  for (const HandleId handle : std::exchange(services.released_handles, {})) {
+    parts_->writes.on_closed(handle);
+    outside().close(handle);
+  }
+}
+
+Result<> Vfs::drain(Memo& memo) {
+  TRY(parts_->writes.wait_for_all(memo));
+  parts_->writes.report_errors();
+  return {};
+}
+
+SavedFiles Vfs::save(Saver& saver) {
+  SavedVfs state;
+  for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();
+  *state.mutable_writes() = parts_->writes.save();
+  const Services& services = parts_->services;
+  for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
+  for (const CallId id : services.released_calls) state.add_released_calls(id.value());
+  *state.mutable_private_files() = parts_->private_files.save(saver.snapshot());
+
+  SavedFiles saved = saver.take();
+  saved.set_version(format_version);
+  saved.set_vfs(state.SerializeAsString());
+  return saved;
+}
+
+Result<> Vfs::restore(Restorer& restorer) {
+  const SavedFiles& saved = restorer.saved();
+  if (saved.version() != format_version) {
+    return fail(ENOTSUP, "the checkpoint's files are in format {}, not {}: upgrade Perdure",
+                saved.version(), format_version);
+  }
+  const auto state = TRY(parse_saved<SavedVfs>(saved.vfs()));
+  if (state.mounts_size() != spec().mounts_size()) {
+    return fail(EBADMSG, "the checkpoint's mounts are not those of the process");
+  }
+  for (const auto& mount : parts_->mounts) mount->restore(state.mounts(mount->index()));
+  parts_->writes.restore(state.writes());
+  for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
+  for (const std::uint64_t call : state.released_calls()) release(CallId{call});
+
+  Services& services = parts_->services;
+  add_stream_kinds(restorer, services);
+  add_device_kinds(restorer, services);
+  FixedFile::add_kind(restorer, services);
+  MountedFile::add_kind(restorer, services, parts_->mounts);
+  parts_->host.add_kinds(restorer);
+  parts_->journals.add_kinds(restorer);
+  return parts_->private_files.restore(state.private_files(), restorer);
+}
+
+Context Vfs::restore_context(const SavedContext& saved) {
+  const SavedPath& folder = saved.working_folder();
+  return {TrackedPath(parts_->services.paths, folder.text(), folder.removed()), saved.umask(),
+          saved.executable()};
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "files/mounts/mount.h"
+#include "files/private/private_system.h"
+#include "files/systems/host_system.h"
+#include "files/systems/journal_system.h"
+#include "files/systems/made_up_system.h"
+#include "files/vfs.h"
+
+namespace perdure::files {
+
+/// The file systems of one image, put together as its Spec says. Only the Vfs includes this.
+struct Vfs::Parts {
+  Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes);
+
+  Services services;
+  WriteBehind writes;
+  HostSystem host{services};
+  ExecutableSystem executable{services};
+  MadeUpSystem made_up{services};
+  JournalSystem journals{services};
+  PrivateSystem private_files;
+  /// In the order of Spec.mounts.
+  std::vector<std::unique_ptr<Mount>> mounts;
+
+ private:
+  void lay_out_tree();
+  void prepare_private_folders();
+};
+
+}  // namespace perdure::files

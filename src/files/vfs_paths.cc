@@ -1,0 +1,248 @@
+// The operations on paths: the rules that hold in every file system, and at the seams between them.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "files/tree/fixed_file.h"
+#include "files/tree/status.h"
+#include "files/tree/walk.h"
+#include "files/vfs_parts.h"
+
+namespace perdure::files {
+namespace {
+
+/// A final slash or dot asks for the folder behind a link.
+PathAt following_to_folder(PathAt path) {
+  path.follow = path.follow || path.text.ends_with('/') || path.text.ends_with("/.");
+  return path;
+}
+
+PathAt not_following(PathAt path) {
+  path.follow = false;
+  return path;
+}
+
+bool ends_in_dots(const Walk& walk) { return walk.last_name() == "." || walk.last_name() == ".."; }
+
+Result<Status> checked_stat(const Walk& walk, Place& place) {
+  const Status status = TRY(walk.stat(place));
+  if (walk.wants_folder() && !S_ISDIR(status.mode)) return fail(ENOTDIR);
+  return status;
+}
+
+/// Mount points, and the folders above them, can be neither made nor taken away.
+bool is_fixed(const MountTable& mounts, const Place& place) {
+  return mounts.is_point(place.path) || mounts.is_above_a_point(place.path);
+}
+
+/// Like Walk::run, for two paths that must be in one file system.
+template <typename Operation>
+Result<> run_both(Walk& from, Walk& to, Operation operation) {
+  for (bool settled = false;;) {
+    Place source = TRY(from.locate());
+    Place target = TRY(to.locate());
+    if (&source.system != &target.system && !settled) {
+      // Links may yet bring them together.
+      TRY(from.settle_parent());
+      TRY(to.settle_parent());
+      settled = true;
+      continue;
+    }
+    Result<> result = operation(source, target);
+    if (result || result.error().code != redirected_code) return result;
+    settled = false;
+  }
+}
+
+Result<FileRef> open_at(Services& services, const Walk& walk, Place& place, int flags,
+                        std::uint32_t mode) {
+  if ((flags & O_PATH) != 0) {
+    const Status status = TRY(checked_stat(walk, place));
+    if ((flags & O_DIRECTORY) != 0 && !S_ISDIR(status.mode)) return fail(ENOTDIR);
+    return std::make_shared<FixedFile>(Opening{services, flags, place.path, status});
+  }
+  if (walk.wants_folder()) {
+    if ((flags & O_CREAT) != 0) return fail(EISDIR);
+    flags |= O_DIRECTORY;
+  }
+  if ((flags & O_CREAT) != 0 && services.mounts.is_above_a_point(place.path)) {
+    return fail((flags & O_EXCL) != 0 ? EEXIST : EISDIR);
+  }
+  Result<FileRef> file = place.system.open(place, flags, mode);
+  if (file || !walk.stands_in(place, file.error())) return file;
+
+  const Status status = TRY(walk.stat(place));
+  TRY(check_existing(status, flags));
+  return std::make_shared<FixedFile>(Opening{services, flags, place.path, status});
+}
+
+}  // namespace
+
+Result<FileRef> Vfs::open(const Caller& caller, PathAt path, int flags, std::uint32_t mode) {
+  const Key key("opened", path.text, path.folder, flags);
+  if (FileRef file = caller.memo.held(key)) return file;
+
+  if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW;
+  const bool creates = (flags & O_CREAT) != 0;
+  const bool unnamed = (flags & O_TMPFILE) == O_TMPFILE;
+  if (creates && (flags & O_DIRECTORY) != 0) return fail(EINVAL);
+  if (unnamed && (flags & O_ACCMODE) == O_RDONLY) return fail(EINVAL);
+  if (creates || unnamed) mode &= ~caller.memo.first(Key("umask"), caller.context.umask);
+  mode = creates || unnamed ? mode & ALLPERMS : 0;
+
+  path.follow = path.follow && (flags & O_NOFOLLOW) == 0 && !(creates && (flags & O_EXCL) != 0);
+  path = following_to_folder(path);
+  if (path.follow) flags &= ~O_NOFOLLOW;
+  Walk walk(parts_->services.mounts, caller, "open", path);
+  FileRef file = TRY(
+      walk.run([&](Place& place) { return open_at(parts_->services, walk, place, flags, mode); }));
+  caller.memo.hold(key, file);
+  return file;
+}
+
+Result<Status> Vfs::stat(const Caller& caller, PathAt path) {
+  Walk walk(parts_->services.mounts, caller, "stat", following_to_folder(path));
+  return walk.run([&](Place& place) { return checked_stat(walk, place); });
+}
+
+Result<> Vfs::access(const Caller& caller, PathAt path, int mode) {
+  Walk walk(parts_->services.mounts, caller, "access", following_to_folder(path));
+  return walk.run([&](Place& place) -> Result<> {
+    if (walk.wants_folder()) TRY(checked_stat(walk, place));
+    Result<> allowed = place.system.access(place, mode);
+    if (allowed || (mode & W_OK) != 0 || !walk.stands_in(place, allowed.error())) return allowed;
+    return {};
+  });
+}
+
+Result<std::string> Vfs::read_link(const Caller& caller, PathAt path) {
+  Walk walk(parts_->services.mounts, caller, "read link", not_following(path));
+  if (walk.wants_folder()) {
+    TRY(stat(caller, path));
+    return fail(EINVAL);
+  }
+  return walk.run([&](Place& place) {
+    Result<std::string> target = place.system.read_link(place);
+    return target || !walk.stands_in(place, target.error()) ? target : fail(EINVAL);
+  });
+}
+
+Result<Space> Vfs::space(const Caller& caller, PathAt path) {
+  Walk walk(parts_->services.mounts, caller, "space", path);
+  return walk.run([&](Place& place) -> Result<Space> {
+    TRY(checked_stat(walk, place));
+    return place.system.space(caller.memo);
+  });
+}
+
+Result<Space> Vfs::space(const Caller& caller, const File& file) {
+  const auto* named = dynamic_cast<const NamedFile*>(&file);
+  if (named == nullptr) return parts_->made_up.space(caller.memo);
+  return parts_->services.mounts.system_at(named->path().text()).space(caller.memo);
+}
+
+Result<> Vfs::change(const Caller& caller, PathAt path, const Change& change) {
+  Walk walk(parts_->services.mounts, caller, "change", following_to_folder(path));
+  return walk.run([&](Place& place) -> Result<> {
+    if (walk.wants_folder()) TRY(checked_stat(walk, place));
+    return place.system.change(place, change);
+  });
+}
+
+Result<> Vfs::make_folder(const Caller& caller, PathAt path, std::uint32_t mode) {
+  const MountTable& mounts = parts_->services.mounts;
+  mode &= (ACCESSPERMS | S_ISVTX) & ~caller.memo.first(Key("umask"), caller.context.umask);
+  Walk walk(mounts, caller, "make folder", not_following(path));
+  if (ends_in_dots(walk)) {
+    TRY(stat(caller, path));
+    return fail(EEXIST);
+  }
+  return walk.run([&](Place& place) -> Result<> {
+    if (is_fixed(mounts, place)) return fail(EEXIST);
+    return place.system.make_folder(place, mode);
+  });
+}
+
+Result<> Vfs::make_symlink(const Caller& caller, PathAt path, std::string_view target) {
+  if (target.empty()) return fail(ENOENT);
+  const MountTable& mounts = parts_->services.mounts;
+  Walk walk(mounts, caller, "make link", not_following(path));
+  return walk.run([&](Place& place) -> Result<> {
+    if (walk.wants_folder()) TRY(walk.stat(place));
+    if (walk.wants_folder() || is_fixed(mounts, place)) return fail(EEXIST);
+    return place.system.make_symlink(place, target);
+  });
+}
+
+Result<> Vfs::remove(const Caller& caller, PathAt path, bool folder) {
+  Services& services = parts_->services;
+  Walk walk(services.mounts, caller, "remove", not_following(path));
+  if (ends_in_dots(walk)) {
+    TRY(stat(caller, path));
+    if (!folder) return fail(EISDIR);
+    return fail(walk.last_name() == "." ? EINVAL : ENOTEMPTY);
+  }
+  return walk.run([&](Place& place) -> Result<> {
+    if (walk.wants_folder() && !folder) TRY(checked_stat(walk, place));
+    if (is_fixed(services.mounts, place)) return fail(EBUSY);
+    TRY(place.system.remove(place, folder));
+    services.paths.on_remove(place.path);
+    return {};
+  });
+}
+
+Result<> Vfs::rename(const Caller& caller, PathAt from, PathAt to, unsigned flags) {
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) return fail(EINVAL);
+  Services& services = parts_->services;
+  Walk source_walk(services.mounts, caller, "rename from", not_following(from));
+  Walk target_walk(services.mounts, caller, "rename to", not_following(to));
+  return run_both(source_walk, target_walk, [&](Place& source, Place& target) -> Result<> {
+    if (ends_in_dots(source_walk) || ends_in_dots(target_walk) ||
+        is_fixed(services.mounts, source) || is_fixed(services.mounts, target)) {
+      return fail(EBUSY);
+    }
+    if (&source.system != &target.system) return fail(EXDEV);
+    if (source_walk.wants_folder() || target_walk.wants_folder()) {
+      if (!S_ISDIR(TRY(source_walk.stat(source)).mode)) return fail(ENOTDIR);
+    }
+    TRY(source.system.rename(source, target, flags));
+    if (flags == RENAME_EXCHANGE) {
+      services.paths.on_exchange(source.path, target.path);
+    } else {
+      services.paths.on_rename(source.path, target.path);
+    }
+    return {};
+  });
+}
+
+Result<> Vfs::link(const Caller& caller, PathAt from, PathAt to) {
+  const MountTable& mounts = parts_->services.mounts;
+  Walk source_walk(mounts, caller, "link from", following_to_folder(from));
+  Walk target_walk(mounts, caller, "link to", not_following(to));
+  return run_both(source_walk, target_walk, [&](Place& source, Place& target) -> Result<> {
+    // No file system follows a link at the end of the source, so that is done here.
+    if (source.follow) TRY(checked_stat(source_walk, source));
+    if (target_walk.wants_folder()) TRY(target_walk.stat(target));
+    if (target_walk.wants_folder() || is_fixed(mounts, target)) return fail(EEXIST);
+    if (source.open_file) return target.system.link_open_file(*source.open_file, target);
+    if (&source.system != &target.system) return fail(EXDEV);
+    return source.system.link(source, target);
+  });
+}
+
+Result<> Vfs::enter(const Caller& caller, PathAt path) {
+  Walk walk(parts_->services.mounts, caller, "enter", path);
+  return walk.run([&](Place& place) -> Result<> {
+    const Status status = TRY(walk.stat(place));
+    if (!S_ISDIR(status.mode)) return fail(ENOTDIR);
+    if (place.open_file) return fail(ENOENT);
+    const Result<> allowed =
+        status.uid ? place.system.access(place, X_OK) : check_owner_access(status, X_OK);
+    if (!allowed && !walk.stands_in(place, allowed.error())) return allowed;
+    caller.context.working_folder = TrackedPath(parts_->services.paths, place.path);
+    return {};
+  });
+}
+
+}  // namespace perdure::files

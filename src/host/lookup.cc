@@ -1,0 +1,117 @@
+#include "host/lookup.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <climits>
+#include <deque>
+
+#include "host/paths.h"
+
+namespace perdure::host {
+namespace {
+
+/// Catches these file systems wherever they are mounted, as in a container's root.
+bool shows_host_internals(int fd) {
+  struct statfs system {};
+  return ::fstatfs(fd, &system) != 0 || system.f_type == PROC_SUPER_MAGIC ||
+         system.f_type == SYSFS_MAGIC;
+}
+
+class Lookup {
+ public:
+  explicit Lookup(const Bounds& bounds) : bounds_(bounds) {}
+
+  Result<Found> run(std::string_view path, bool follow) {
+    TRY(go_to(path));
+    while (!names_.empty()) {
+      if (heads_for_covered_path()) return Found{.path = path_ahead(names_.end())};
+      const std::string name = std::move(names_.front());
+      names_.pop_front();
+      Found next = TRY(open_child(name));
+      if (S_ISLNK(next.status.st_mode) && (follow || !names_.empty())) {
+        if (++links_ > links_max) return fail(ELOOP);
+        TRY(go_to(TRY(link_target(next))));
+      } else {
+        here_ = std::move(next);
+      }
+    }
+    if (here_.path.empty()) here_.path = "/";
+    return std::move(here_);
+  }
+
+ private:
+  using Names = std::deque<std::string>;
+
+  /// Puts the names of `path` ahead of those that remain.
+  Result<> go_to(std::string_view path) {
+    if (path.starts_with('/')) {
+      here_ = Found{.fd = Fd(::open("/", O_PATH | O_CLOEXEC))};
+      if (!here_.fd || ::fstat(here_.fd.get(), &here_.status) != 0) return fail(errno);
+    }
+    std::vector<std::string_view> names = split(path, '/');
+    std::erase(names, ".");
+    names_.insert(names_.begin(), names.begin(), names.end());
+    return {};
+  }
+
+  [[nodiscard]] std::string path_ahead(const Names::const_iterator& end) const {
+    std::string path = here_.path;
+    for (auto name = names_.begin(); name != end; ++name) path.append("/").append(*name);
+    return path;
+  }
+
+  /// Looks ahead by name, since the folders above a covered path need not exist or be open to us.
+  [[nodiscard]] bool heads_for_covered_path() const {
+    const std::string path = path_ahead(std::ranges::find(names_, ".."));
+    const auto covers = [&](std::string_view folder) { return is_within(path, folder); };
+    return std::ranges::any_of(bounds_.covered, covers) || covers("/proc") || covers("/sys") ||
+           covers("/dev");
+  }
+
+  [[nodiscard]] Result<Found> open_child(const std::string& name) const {
+    if (bounds_.hides(here_.status)) return fail(EACCES);
+    Found child;
+    child.fd = Fd(::openat(here_.fd.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!child.fd || ::fstat(child.fd.get(), &child.status) != 0) return fail(errno);
+
+    const mode_t mode = child.status.st_mode;
+    if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return fail(ENOENT);
+    if (child.status.st_dev != here_.status.st_dev && shows_host_internals(child.fd.get())) {
+      return fail(EACCES);
+    }
+    child.path = name == ".." ? here_.path.substr(0, here_.path.rfind('/'))
+                              : fmt::format("{}/{}", here_.path, name);
+    return child;
+  }
+
+  const Bounds& bounds_;
+  /// The root's path is empty here.
+  Found here_;
+  Names names_;
+  int links_ = 0;
+};
+
+}  // namespace
+
+bool Bounds::hides(const struct stat& status) const {
+  return std::ranges::find(hidden, std::pair(status.st_dev, status.st_ino)) != hidden.end();
+}
+
+Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds) {
+  if (!path.starts_with('/') || path.contains('\0')) return fail(EINVAL);
+  return Lookup(bounds).run(path, follow);
+}
+
+Result<std::string> link_target(const Found& link) {
+  if (!S_ISLNK(link.status.st_mode)) return fail(EINVAL);
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = ::readlinkat(link.fd.get(), "", target.data(), target.size());
+  if (size < 0) return fail(errno);
+  target.resize(size);
+  return target;
+}
+
+}  // namespace perdure::host

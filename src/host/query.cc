@@ -1,0 +1,137 @@
+#include "host/query.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "host/entries.h"
+#include "host/lookup.h"
+#include "host/paths.h"
+#include "host/rights.h"
+
+namespace perdure::host {
+namespace {
+
+/// A listing is sent in pages of about this size.
+constexpr std::size_t page_bytes = 128 << 10;
+
+std::int64_t nanoseconds(const timespec& time) {
+  constexpr std::int64_t seconds_max = INT64_MAX / 1'000'000'000 - 1;
+  return std::clamp(time.tv_sec, -seconds_max, seconds_max) * 1'000'000'000 + time.tv_nsec;
+}
+
+void add_status(calls::Outcome& outcome, const struct stat& status) {
+  const auto add = [&](auto... numbers) { (outcome.add_numbers(numbers), ...); };
+  add(status.st_ino, status.st_mode, status.st_nlink, status.st_size, nanoseconds(status.st_atim),
+      nanoseconds(status.st_mtim), nanoseconds(status.st_ctim), status.st_uid, status.st_gid,
+      status.st_dev);
+}
+
+/// Opens the very file that was found, with the thread's rights.
+Result<Fd> open_found(const Found& found) {
+  if (S_ISLNK(found.status.st_mode)) return fail(ELOOP);
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", found.fd.get());
+  // Without O_NONBLOCK, another process's lease on the file could hold the thread up.
+  Fd fd(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!fd) return fail(errno);
+  return fd;
+}
+
+Result<std::vector<Entry>> entries_after(const Found& found, std::string_view after) {
+  if (!S_ISDIR(found.status.st_mode)) return fail(ENOTDIR);
+  Fd fd = TRY(open_found(found));
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::fdopendir(fd.get()), ::closedir);
+  if (!folder) return fail(errno);
+  std::ignore = fd.release();
+
+  std::vector<Entry> entries;
+  for (;;) {
+    errno = 0;
+    const dirent* entry = ::readdir(folder.get());
+    if (entry == nullptr) break;
+    const std::string_view name = entry->d_name;
+    const int type = entry->d_type;
+    const bool shown = type == DT_REG || type == DT_DIR || type == DT_LNK || type == DT_UNKNOWN;
+    if (shown && name > after && name != "." && name != "..") {
+      entries.push_back({std::string(name), entry->d_type, entry->d_ino});
+    }
+  }
+  if (errno != 0) return fail(errno);
+  std::ranges::sort(entries, {}, &Entry::name);
+  return entries;
+}
+
+Result<> add_page(calls::Outcome& outcome, const Found& found, std::string_view after) {
+  const std::vector<Entry> entries = TRY(entries_after(found, after));
+  std::string& page = *outcome.add_strings();
+  auto entry = entries.begin();
+  for (; entry != entries.end() && page.size() < page_bytes; ++entry) append_entry(page, *entry);
+  outcome.add_numbers(entry != entries.end() ? 1 : 0);
+  return {};
+}
+
+Result<> describe(const calls::Operation& query, const Found& found, Reply& reply) {
+  switch (query.code()) {
+    case query_open: {
+      Fd fd = TRY(open_found(found));
+      if (S_ISREG(found.status.st_mode)) reply.to_pin = std::move(fd);
+      add_status(reply.outcome, found.status);
+      return {};
+    }
+    case query_stat:
+      add_status(reply.outcome, found.status);
+      return {};
+    case query_access: {
+      const int mode = static_cast<int>(query.numbers(1));
+      if (::faccessat(found.fd.get(), "", mode, AT_EMPTY_PATH | AT_EACCESS) != 0) {
+        return fail(errno);
+      }
+      return {};
+    }
+    case query_read_link:
+      reply.outcome.add_strings(TRY(link_target(found)));
+      return {};
+    case query_list:
+      return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
+    default:
+      return fail(ENOSYS, "unknown host query {}", query.code());
+  }
+}
+
+Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer) {
+  if (query.strings_size() < 2 || query.numbers_size() < 2) {
+    return fail(EINVAL, "a host query needs two strings and two numbers");
+  }
+  Bounds bounds{.covered = split(query.strings(1), '\0')};
+  for (const Path& path : viewer.hidden) {
+    struct stat status {};
+    if (::stat(path.c_str(), &status) == 0) bounds.hidden.emplace_back(status.st_dev, status.st_ino);
+  }
+
+  const Hold rights = TRY(assume_rights(viewer.uid, viewer.gid));
+  const Found found = TRY(look_up(query.strings(0), query.numbers(0) != 0, bounds));
+  Reply reply;
+  reply.outcome.add_strings(found.path);
+  if (!found.fd) {
+    reply.outcome.set_error(EXDEV);
+    return reply;
+  }
+  if (bounds.hides(found.status) && query.code() != query_stat) return fail(EACCES);
+  TRY(describe(query, found, reply));
+  return reply;
+}
+
+}  // namespace
+
+Reply answer(const calls::Operation& query, const Viewer& viewer) {
+  Result<Reply> reply = try_to_answer(query, viewer);
+  if (reply) return std::move(*reply);
+  Reply refusal;
+  refusal.outcome.set_error(reply.error().code);
+  refusal.outcome.set_message(reply.error().message);
+  return refusal;
+}
+
+}  // namespace perdure::host
