@@ -35,7 +35,7 @@ Result<Status> File::stat(Memo&) { return Status{.inode = 1, .mode = S_IRUSR | S
 Result<> File::change(Memo&, const Change& change) { return fail(change.size ? EINVAL : EPERM); }
 Result<> File::sync(Memo&) { return fail(EINVAL); }
 Result<> File::flush(Memo&) { return {}; }
-Result<> File::lock(int) { return fail(ENOLCK); }
+Result<> File::lock(int) { return {}; }
 int File::poll() { return POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM; }
 Result<std::uint64_t> File::bytes_ready(Memo&) { return fail(ENOTTY); }
 std::string File::name() const { return fmt::format("anon_inode:[{}]", kind()); }

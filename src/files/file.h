@@ -92,7 +92,9 @@ class File {
   virtual Result<> sync(Memo& memo);
   /// At each close(2), which gives its error.
   virtual Result<> flush(Memo& memo);
-  /// flock(2).
+  /// False if a lock on it would not hold against every other process, so that each gets ENOLCK.
+  [[nodiscard]] virtual bool lockable() const { return false; }
+  /// flock(2), on a lockable file. By default the file never changes, so no lock conflicts.
   virtual Result<> lock(int operation);
 
   /// The POLL bits that hold now. By default a file is always ready.

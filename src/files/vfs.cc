@@ -87,6 +87,11 @@ void Vfs::tidy() {
   }
 }
 
+Result<> Vfs::sync(Memo& memo) {
+  TRY(parts_->writes.wait_for_all(memo));
+  return sync_streams(outside(), memo);
+}
+
 Result<> Vfs::drain(Memo& memo) {
   TRY(parts_->writes.wait_for_all(memo));
   parts_->writes.report_errors();

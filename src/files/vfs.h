@@ -59,7 +59,10 @@ class Vfs {
   /// For a File's destructor: the next `tidy` closes the handle, or forgets the call.
   void release(HandleId handle);
   void release(CallId call);
-  /// Blocks until the writes made so far on mounts are answered. Call it before an image ends.
+  /// sync(2): blocks until all that has been written to mounts and streams is durable.
+  Result<> sync(Memo& memo);
+  /// Call before an image ends. It blocks until the writes on mounts are answered, and reports
+  /// the failures that the program was never given.
   Result<> drain(Memo& memo);
   /// What /tmp and its like hold.
   [[nodiscard]] std::uint64_t private_bytes() const;

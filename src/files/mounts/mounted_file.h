@@ -29,7 +29,7 @@ class MountedFile final : public NamedFile {
   Result<> change(Memo& memo, const Change& change) override;
   Result<> sync(Memo& memo) override;
   Result<> flush(Memo& memo) override;
-  Result<> lock(int) override { return fail(ENOLCK); }
+  [[nodiscard]] bool lockable() const override { return false; }
   [[nodiscard]] Mapping mapping() const override;
   [[nodiscard]] std::string_view kind() const override;
 

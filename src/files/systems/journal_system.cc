@@ -45,7 +45,7 @@ class JournalFile final : public NamedFile {
   Result<Status> stat(Memo&) override { return journal_status(outside(), stream()); }
   Result<> change(Memo&, const Change&) override { return fail(EPERM); }
   Result<> sync(Memo& memo) override { return sync_streams(outside(), memo); }
-  Result<> lock(int) override { return fail(ENOLCK); }
+  [[nodiscard]] bool lockable() const override { return false; }
   [[nodiscard]] std::string_view kind() const override { return journal_kind; }
 
  private:

@@ -32,6 +32,10 @@ class Listing {
   /// The next entry, or null at the end. `extra` are listed whether or not `fetch` gives them.
   Result<const host::Entry*> peek(const Fetch& fetch, std::uint64_t own_inode,
                                   const std::function<std::vector<host::Entry>()>& extra);
+  /// The next entry if it has been fetched, or else null.
+  [[nodiscard]] const host::Entry* at_hand() const {
+    return entries_.empty() ? nullptr : &entries_.front();
+  }
   /// After a `peek` that gave an entry.
   void advance() { entries_.pop_front(); }
   /// Starts afresh, and leaves out the first `count` entries.

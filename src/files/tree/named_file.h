@@ -32,6 +32,8 @@ class NamedFile : public File {
 
   /// Of a folder: the entry at the cursor, or null at the end.
   Result<const host::Entry*> peek_entry(Memo& memo);
+  /// After a `peek_entry`: the entry at the cursor if that needs no call, or else null.
+  [[nodiscard]] const host::Entry* entry_at_hand() const { return listing_->at_hand(); }
   /// Moves past that entry, and returns the new cursor.
   std::uint64_t skip_entry();
   /// Opens it afresh although its path has gone, as /proc/self/fd does.
@@ -44,11 +46,11 @@ class NamedFile : public File {
   [[nodiscard]] std::string name() const final;
   [[nodiscard]] std::string save(Saver& saver) const final;
 
-  // By default it never changes, so nothing can conflict with a lock.
+  // By default it never changes.
   Result<Status> stat(Memo&) override { return status_; }
   Result<> change(Memo&, const Change&) override { return fail(EROFS); }
   Result<> sync(Memo&) override { return {}; }
-  Result<> lock(int) override { return {}; }
+  [[nodiscard]] bool lockable() const override { return true; }
 
   using Maker = std::function<Result<std::shared_ptr<NamedFile>>(Opening, const SavedNamedFile&)>;
   /// `maker` restores what is the kind's own.

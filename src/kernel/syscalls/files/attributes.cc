@@ -1,0 +1,174 @@
+// Changing a file's mode, owner, times and size, and the extended attributes that none has.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <utime.h>
+
+#include <algorithm>
+#include <array>
+
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/calls.h"
+
+namespace perdure::kernel {
+namespace {
+
+using files::Change;
+using files::FileRef;
+using Times = std::array<timespec, 2>;
+
+constexpr Times times_now{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
+
+Reply change_path(Syscall& call, int folder, Address address, int flags, const Change& change) {
+  const PathArgument path = TRY(read_path(call, folder, address, flags));
+  return zero_or_error(call.vfs().change(call.caller(), path.at(), change));
+}
+
+Reply change_file(Syscall& call, int descriptor, const Change& change) {
+  return zero_or_error(TRY(opened_file(call, descriptor))->change(call.caller().memo, change));
+}
+
+Reply sys_fchmodat(Syscall& call, int folder, Address path, std::uint32_t mode) {
+  return change_path(call, folder, path, 0, {.mode = mode & ALLPERMS});
+}
+
+Reply sys_chmod(Syscall& call, Address path, std::uint32_t mode) {
+  return sys_fchmodat(call, AT_FDCWD, path, mode);
+}
+
+Reply sys_fchmod(Syscall& call, int descriptor, std::uint32_t mode) {
+  return change_file(call, descriptor, {.mode = mode & ALLPERMS});
+}
+
+/// A process has one user and one group, so the only change of owner that it may make is none.
+Reply keep_owner(Syscall& call, const files::Status& status, uid_t uid, gid_t gid) {
+  const outside::Spec& spec = call.vfs().spec();
+  const bool same_user = uid == static_cast<uid_t>(-1) || uid == status.uid.value_or(spec.uid());
+  const bool same_group = gid == static_cast<gid_t>(-1) || gid == status.gid.value_or(spec.gid());
+  return same_user && same_group ? Reply(0) : fail(EPERM);
+}
+
+Reply sys_fchownat(Syscall& call, int folder, Address address, uid_t uid, gid_t gid, int flags) {
+  const PathArgument path = TRY(read_path(call, folder, address, flags));
+  return keep_owner(call, TRY(call.vfs().stat(call.caller(), path.at())), uid, gid);
+}
+
+Reply sys_chown(Syscall& call, Address path, uid_t uid, gid_t gid) {
+  return sys_fchownat(call, AT_FDCWD, path, uid, gid, 0);
+}
+
+Reply sys_lchown(Syscall& call, Address path, uid_t uid, gid_t gid) {
+  return sys_fchownat(call, AT_FDCWD, path, uid, gid, AT_SYMLINK_NOFOLLOW);
+}
+
+Reply sys_fchown(Syscall& call, int descriptor, uid_t uid, gid_t gid) {
+  return keep_owner(call, TRY(TRY(opened_file(call, descriptor))->stat(call.caller().memo)), uid,
+                    gid);
+}
+
+/// Times beyond 292 years from 1970 are clamped, as on any file system with a limited range.
+Result<std::optional<Duration>> time_to_set(Syscall& call, const timespec& time) {
+  if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
+  if (time.tv_nsec == UTIME_NOW) {
+    const Duration now = call.outside().last_clocks().wall;
+    return Duration(call.caller().memo.first(files::Key("now"), now.count()));
+  }
+  if (time.tv_nsec < 0 || time.tv_nsec >= std::nano::den) return fail(EINVAL);
+  constexpr std::int64_t seconds_max = INT64_MAX / std::nano::den - 1;
+  return std::chrono::seconds(std::clamp(time.tv_sec, -seconds_max, seconds_max)) +
+         Duration(time.tv_nsec);
+}
+
+Reply set_times(Syscall& call, int folder, Address path, const Times& times, int flags) {
+  const auto accessed = TRY(time_to_set(call, times[0]));
+  const auto modified = TRY(time_to_set(call, times[1]));
+  if (!accessed && !modified) return 0;
+  const Change change{.accessed = accessed, .modified = modified};
+  if (path == 0 && folder != AT_FDCWD) return change_file(call, folder, change);
+  return change_path(call, folder, path, flags, change);
+}
+
+Reply sys_utimensat(Syscall& call, int folder, Address path, Address times, int flags) {
+  return set_times(call, folder, path, times == 0 ? times_now : TRY(call.read<Times>(times)), flags);
+}
+
+Reply sys_futimesat(Syscall& call, int folder, Address path, Address address) {
+  if (address == 0) return set_times(call, folder, path, times_now, 0);
+  const auto given = TRY(call.read<std::array<timeval, 2>>(address));
+  Times times{};
+  for (std::size_t i = 0; i < times.size(); ++i) {
+    if (given[i].tv_usec < 0 || given[i].tv_usec >= std::micro::den) return fail(EINVAL);
+    times[i] = {given[i].tv_sec, given[i].tv_usec * 1000};
+  }
+  return set_times(call, folder, path, times, 0);
+}
+
+Reply sys_utimes(Syscall& call, Address path, Address times) {
+  return sys_futimesat(call, AT_FDCWD, path, times);
+}
+
+Reply sys_utime(Syscall& call, Address path, Address address) {
+  if (address == 0) return sys_utimes(call, path, 0);
+  const auto given = TRY(call.read<utimbuf>(address));
+  return set_times(call, AT_FDCWD, path, {{{given.actime, 0}, {given.modtime, 0}}}, 0);
+}
+
+Reply sys_truncate(Syscall& call, Address path, std::int64_t size) {
+  if (size < 0) return fail(EINVAL);
+  return change_path(call, AT_FDCWD, path, 0, {.size = size});
+}
+
+Reply sys_ftruncate(Syscall& call, int descriptor, std::int64_t size) {
+  if (size < 0 || !TRY(opened_file(call, descriptor))->writable()) return fail(EINVAL);
+  return change_file(call, descriptor, {.size = size});
+}
+
+/// Extends the file, but reserves nothing. It writes the last byte, since a truncation could cut
+/// off what another process has just added.
+Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset,
+                    std::int64_t size) {
+  const FileRef file = TRY(opened_file(call, descriptor));
+  if (offset < 0 || size <= 0) return fail(EINVAL);
+  if (!file->writable()) return fail(EBADF);
+  if (!file->seekable()) return fail(ESPIPE);
+  if (mode != 0 || (file->flags() & O_APPEND) != 0) return fail(EOPNOTSUPP);
+  if (offset > INT64_MAX - size) return fail(EFBIG);
+
+  files::Memo& memo = call.caller().memo;
+  const std::uint64_t end = offset + size;
+  if (TRY(file->stat(memo)).size < end) TRY(file->write(memo, std::string(1, '\0'), end - 1));
+  return 0;
+}
+
+void refuse_extended_attributes(Table& table) {
+  const std::initializer_list<std::pair<std::uint64_t, std::string_view>> calls{
+      {SYS_getxattr, "getxattr"},         {SYS_lgetxattr, "lgetxattr"},
+      {SYS_fgetxattr, "fgetxattr"},       {SYS_setxattr, "setxattr"},
+      {SYS_lsetxattr, "lsetxattr"},       {SYS_fsetxattr, "fsetxattr"},
+      {SYS_listxattr, "listxattr"},       {SYS_llistxattr, "llistxattr"},
+      {SYS_flistxattr, "flistxattr"},     {SYS_removexattr, "removexattr"},
+      {SYS_lremovexattr, "lremovexattr"}, {SYS_fremovexattr, "fremovexattr"}};
+  for (const auto& [number, name] : calls) table.add_constant(number, name, -ENOTSUP);
+}
+
+}  // namespace
+
+void add_file_attribute_calls(Table& table) {
+  table.add(SYS_chmod, "chmod", sys_chmod);
+  table.add(SYS_fchmod, "fchmod", sys_fchmod);
+  table.add(SYS_fchmodat, "fchmodat", sys_fchmodat);
+  table.add(SYS_chown, "chown", sys_chown);
+  table.add(SYS_lchown, "lchown", sys_lchown);
+  table.add(SYS_fchown, "fchown", sys_fchown);
+  table.add(SYS_fchownat, "fchownat", sys_fchownat);
+  table.add(SYS_utime, "utime", sys_utime);
+  table.add(SYS_utimes, "utimes", sys_utimes);
+  table.add(SYS_futimesat, "futimesat", sys_futimesat);
+  table.add(SYS_utimensat, "utimensat", sys_utimensat);
+  table.add(SYS_truncate, "truncate", sys_truncate);
+  table.add(SYS_ftruncate, "ftruncate", sys_ftruncate);
+  table.add(SYS_fallocate, "fallocate", sys_fallocate);
+  refuse_extended_attributes(table);
+}
+
+}  // namespace perdure::kernel

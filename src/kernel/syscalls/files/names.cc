@@ -1,0 +1,148 @@
+// Opening, making, moving and removing names, and the working folder.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/calls.h"
+
+namespace perdure::kernel {
+namespace {
+
+Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint32_t mode) {
+  const files::Caller caller = call.caller();
+  const PathArgument path = TRY(read_path(call, folder, address));
+  // Nothing is made or truncated if there is no number for it.
+  TRY(caller.descriptors.next_free());
+  files::FileRef file = TRY(call.vfs().open(caller, path.at(), flags, mode));
+  return caller.descriptors.add(std::move(file), (flags & O_CLOEXEC) != 0);
+}
+
+/// The register for the mode holds one only under some flags, so it is no parameter.
+Reply sys_openat(Syscall& call, int folder, Address path, int flags) {
+  return open_path(call, folder, path, flags, call.argument(3));
+}
+
+Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode) {
+  if ((mode & S_IFMT) != 0 && !S_ISREG(mode)) return fail(EPERM);
+  const PathArgument path = TRY(read_path(call, folder, address));
+  TRY(call.vfs().open(call.caller(), path.at(), O_CREAT | O_EXCL | O_WRONLY, mode));
+  return 0;
+}
+
+Reply sys_mkdirat(Syscall& call, int folder, Address address, std::uint32_t mode) {
+  const PathArgument path = TRY(read_path(call, folder, address));
+  return zero_or_error(call.vfs().make_folder(call.caller(), path.at(), mode));
+}
+
+Reply sys_unlinkat(Syscall& call, int folder, Address address, int flags) {
+  if ((flags & ~AT_REMOVEDIR) != 0) return fail(EINVAL);
+  const PathArgument path = TRY(read_path(call, folder, address));
+  return zero_or_error(call.vfs().remove(call.caller(), path.at(), flags != 0));
+}
+
+Reply sys_renameat2(Syscall& call, int from_folder, Address from, int to_folder, Address to,
+                    unsigned flags) {
+  const PathArgument source = TRY(read_path(call, from_folder, from));
+  const PathArgument target = TRY(read_path(call, to_folder, to));
+  return zero_or_error(call.vfs().rename(call.caller(), source.at(), target.at(), flags));
+}
+
+Reply sys_linkat(Syscall& call, int from_folder, Address from, int to_folder, Address to,
+                 int flags) {
+  if ((flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) != 0) return fail(EINVAL);
+  const int following = (flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW;
+  const PathArgument source =
+      TRY(read_path(call, from_folder, from, following | (flags & AT_EMPTY_PATH)));
+  const PathArgument target = TRY(read_path(call, to_folder, to));
+  return zero_or_error(call.vfs().link(call.caller(), source.at(), target.at()));
+}
+
+Reply sys_symlinkat(Syscall& call, Address target, int folder, Address address) {
+  const std::string text = TRY(read_path(call, AT_FDCWD, target)).text;
+  const PathArgument path = TRY(read_path(call, folder, address));
+  return zero_or_error(call.vfs().make_symlink(call.caller(), path.at(), text));
+}
+
+Reply sys_chdir(Syscall& call, Address address) {
+  const PathArgument path = TRY(read_path(call, AT_FDCWD, address));
+  return zero_or_error(call.vfs().enter(call.caller(), path.at()));
+}
+
+Reply sys_fchdir(Syscall& call, int descriptor) {
+  TRY(call.caller().file(descriptor));
+  return zero_or_error(call.vfs().enter(call.caller(), {".", descriptor}));
+}
+
+Reply sys_getcwd(Syscall& call, Address buffer, std::uint64_t size) {
+  const files::TrackedPath& folder = call.caller().context.working_folder;
+  if (folder.removed()) return fail(ENOENT);
+  const std::string text = folder.text() + '\0';
+  if (text.size() > size) return fail(ERANGE);
+  TRY(call.write_bytes(buffer, text));
+  return text.size();
+}
+
+Reply sys_umask(Syscall& call, std::uint32_t mask) {
+  return std::exchange(call.caller().context.umask, mask & ACCESSPERMS);
+}
+
+// The older forms, which start from the working folder.
+
+Reply sys_open(Syscall& call, Address path, int flags) {
+  return open_path(call, AT_FDCWD, path, flags, call.argument(2));
+}
+Reply sys_creat(Syscall& call, Address path, std::uint32_t mode) {
+  return open_path(call, AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+}
+Reply sys_mknod(Syscall& call, Address path, std::uint32_t mode) {
+  return sys_mknodat(call, AT_FDCWD, path, mode);
+}
+Reply sys_mkdir(Syscall& call, Address path, std::uint32_t mode) {
+  return sys_mkdirat(call, AT_FDCWD, path, mode);
+}
+Reply sys_unlink(Syscall& call, Address path) { return sys_unlinkat(call, AT_FDCWD, path, 0); }
+Reply sys_rmdir(Syscall& call, Address path) {
+  return sys_unlinkat(call, AT_FDCWD, path, AT_REMOVEDIR);
+}
+Reply sys_renameat(Syscall& call, int from_folder, Address from, int to_folder, Address to) {
+  return sys_renameat2(call, from_folder, from, to_folder, to, 0);
+}
+Reply sys_rename(Syscall& call, Address from, Address to) {
+  return sys_renameat(call, AT_FDCWD, from, AT_FDCWD, to);
+}
+Reply sys_link(Syscall& call, Address from, Address to) {
+  return sys_linkat(call, AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+Reply sys_symlink(Syscall& call, Address target, Address path) {
+  return sys_symlinkat(call, target, AT_FDCWD, path);
+}
+
+}  // namespace
+
+void add_file_name_calls(Table& table) {
+  table.add(SYS_open, "open", sys_open);
+  table.add(SYS_openat, "openat", sys_openat);
+  table.add(SYS_creat, "creat", sys_creat);
+  // Its callers fall back on openat.
+  table.add_constant(SYS_openat2, "openat2", -ENOSYS);
+  table.add(SYS_mknod, "mknod", sys_mknod);
+  table.add(SYS_mknodat, "mknodat", sys_mknodat);
+  table.add(SYS_mkdir, "mkdir", sys_mkdir);
+  table.add(SYS_mkdirat, "mkdirat", sys_mkdirat);
+  table.add(SYS_unlink, "unlink", sys_unlink);
+  table.add(SYS_unlinkat, "unlinkat", sys_unlinkat);
+  table.add(SYS_rmdir, "rmdir", sys_rmdir);
+  table.add(SYS_rename, "rename", sys_rename);
+  table.add(SYS_renameat, "renameat", sys_renameat);
+  table.add(SYS_renameat2, "renameat2", sys_renameat2);
+  table.add(SYS_link, "link", sys_link);
+  table.add(SYS_linkat, "linkat", sys_linkat);
+  table.add(SYS_symlink, "symlink", sys_symlink);
+  table.add(SYS_symlinkat, "symlinkat", sys_symlinkat);
+  table.add(SYS_chdir, "chdir", sys_chdir);
+  table.add(SYS_fchdir, "fchdir", sys_fchdir);
+  table.add(SYS_getcwd, "getcwd", sys_getcwd);
+  table.add(SYS_umask, "umask", sys_umask);
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,261 @@
+// Moving bytes: read, write, their vector and positioned forms, and copies between files.
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+
+#include "files/tree/named_file.h"
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/calls.h"
+
+namespace perdure::kernel {
+namespace {
+
+using files::File;
+using files::FileRef;
+using files::Memo;
+using files::Offset;
+
+/// Linux moves no more than this in one call.
+constexpr std::uint64_t call_bytes_max = 0x7ffff000;
+
+/// The program's buffers, as one run of bytes.
+class Buffers {
+ public:
+  struct Range {
+    Address address;
+    std::uint64_t size;
+  };
+
+  Buffers(Syscall& call, std::vector<Range> ranges) : call_(call), ranges_(std::move(ranges)) {
+    for (Range& range : ranges_) {
+      range.size = std::min(range.size, call_bytes_max - size_);
+      size_ += range.size;
+    }
+  }
+
+  static Result<Buffers> from_vector(Syscall& call, Address vector, std::uint64_t count) {
+    if (count > IOV_MAX) return fail(EINVAL);
+    std::vector<Range> ranges = TRY(call.read_array<Range>(vector, count));
+    if (std::ranges::any_of(ranges, [](Range range) { return range.size > INT64_MAX; })) {
+      return fail(EINVAL);
+    }
+    return Buffers(call, std::move(ranges));
+  }
+
+  [[nodiscard]] std::uint64_t size() const { return size_; }
+
+  [[nodiscard]] Result<std::string> gather(std::uint64_t start, std::size_t size) const {
+    std::string bytes(size, '\0');
+    TRY(visit(start, size, [&](Address address, std::size_t done, std::size_t part) {
+      return call_.read_into(address, {bytes.data() + done, part});
+    }));
+    return bytes;
+  }
+
+  [[nodiscard]] Result<> scatter(std::uint64_t start, std::string_view bytes) const {
+    return visit(start, bytes.size(), [&](Address address, std::size_t done, std::size_t part) {
+      return call_.write_bytes(address, bytes.substr(done, part));
+    });
+  }
+
+ private:
+  template <typename Visitor>
+  Result<> visit(std::uint64_t start, std::size_t size, Visitor visitor) const {
+    std::size_t done = 0;
+    for (const Range& range : ranges_) {
+      const std::uint64_t skipped = std::min(start, range.size);
+      const std::size_t part = std::min(range.size - skipped, size - done);
+      if (part > 0) TRY(visitor(range.address + skipped, done, part));
+      start -= skipped;
+      done += part;
+    }
+    return {};
+  }
+
+  Syscall& call_;
+  std::vector<Range> ranges_;
+  std::uint64_t size_ = 0;
+};
+
+Offset advanced(Offset at, std::uint64_t by) { return at ? Offset(*at + by) : at; }
+
+Result<> check_offset(const File& file, Offset at) {
+  if (at && *at > INT64_MAX) return fail(EINVAL);
+  if (at && !file.seekable()) return fail(ESPIPE);
+  return {};
+}
+
+/// A failure after some bytes have moved gives their count instead.
+Reply cut_short(const Memo& memo, Error error) {
+  if (memo.progress() > 0 && !files::must_run_again(error)) return memo.progress();
+  return std::unexpected(std::move(error));
+}
+
+Result<> read_pieces(File& file, Memo& memo, const Buffers& buffers, Offset at) {
+  while (memo.progress() < buffers.size()) {
+    const std::size_t wanted = std::min(buffers.size() - memo.progress(), files::transfer_bytes_max);
+    const std::string bytes = TRY(file.read(memo, wanted, advanced(at, memo.progress())));
+    TRY(buffers.scatter(memo.progress(), bytes));
+    memo.advance(bytes.size());
+    memo.forget_calls();
+    if (bytes.size() < wanted || !file.seekable()) break;
+  }
+  return {};
+}
+
+Reply read_buffers(Syscall& call, int descriptor, const Buffers& buffers, Offset at) {
+  const FileRef file = TRY(call.caller().file(descriptor));
+  TRY(check_offset(*file, at));
+  if (!file->readable()) return fail(EBADF);
+  Memo& memo = call.caller().memo;
+  const Result<> done = read_pieces(*file, memo, buffers, at);
+  return done ? memo.progress() : cut_short(memo, done.error());
+}
+
+Result<std::size_t> write_piece(Syscall& call, File& file, std::string_view bytes, Offset at) {
+  Result<std::size_t> written = file.write(call.caller().memo, bytes, at);
+  if (!written && written.error().code == EPIPE) call.raise(SIGPIPE);
+  return written;
+}
+
+Result<> write_pieces(Syscall& call, File& file, const Buffers& buffers, Offset at) {
+  Memo& memo = call.caller().memo;
+  while (memo.progress() < buffers.size()) {
+    const std::size_t size = std::min(buffers.size() - memo.progress(), files::piece_bytes_max);
+    const std::string bytes = TRY(buffers.gather(memo.progress(), size));
+    const std::size_t written = TRY(write_piece(call, file, bytes, advanced(at, memo.progress())));
+    if (written == 0) break;
+    memo.advance(written);
+  }
+  return {};
+}
+
+Reply write_buffers(Syscall& call, int descriptor, const Buffers& buffers, Offset at) {
+  const FileRef file = TRY(call.caller().file(descriptor));
+  TRY(check_offset(*file, at));
+  if (!file->writable()) return fail(EBADF);
+  Memo& memo = call.caller().memo;
+  const Result<> done = write_pieces(call, *file, buffers, at);
+  if (!done) return cut_short(memo, done.error());
+  const bool is_named = dynamic_cast<files::NamedFile*>(file.get()) != nullptr;
+  if ((file->flags() & O_DSYNC) != 0 && is_named) TRY(file->sync(memo));
+  return memo.progress();
+}
+
+using Mover = Reply (*)(Syscall&, int, const Buffers&, Offset);
+
+template <Mover move>
+Reply plain(Syscall& call, int descriptor, Address buffer, std::uint64_t size) {
+  return move(call, descriptor, Buffers(call, {{buffer, size}}), std::nullopt);
+}
+
+template <Mover move>
+Reply positioned(Syscall& call, int descriptor, Address buffer, std::uint64_t size,
+                 std::uint64_t offset) {
+  return move(call, descriptor, Buffers(call, {{buffer, size}}), offset);
+}
+
+template <Mover move>
+Reply vectored(Syscall& call, int descriptor, Address vector, std::uint32_t count) {
+  return move(call, descriptor, TRY(Buffers::from_vector(call, vector, count)), std::nullopt);
+}
+
+template <Mover move>
+Reply positioned_vectored(Syscall& call, int descriptor, Address vector, std::uint32_t count,
+                          std::uint64_t offset) {
+  return move(call, descriptor, TRY(Buffers::from_vector(call, vector, count)), offset);
+}
+
+template <Mover move>
+Reply flagged(Syscall& call, int descriptor, Address vector, std::uint32_t count,
+              std::int64_t offset, std::uint64_t /*high half, unused on x86-64*/, int flags) {
+  if ((flags & ~RWF_HIPRI) != 0) return fail(EOPNOTSUPP);
+  if (offset == -1) return vectored<move>(call, descriptor, vector, count);
+  return positioned_vectored<move>(call, descriptor, vector, count, offset);
+}
+
+/// One end of a copy: a file, and its offset in the program's memory or else its cursor.
+struct CopyEnd {
+  FileRef file;
+  Address offset_address = 0;
+
+  [[nodiscard]] bool is_regular() const {
+    const auto* named = dynamic_cast<const files::NamedFile*>(file.get());
+    return named != nullptr && !named->is_folder();
+  }
+
+  [[nodiscard]] Result<Offset> offset(Syscall& call) const {
+    if (offset_address == 0) return std::nullopt;
+    const Offset at = TRY(call.read<std::uint64_t>(offset_address));
+    TRY(check_offset(*file, at));
+    return at;
+  }
+};
+
+/// Copies one piece, as these calls may. The source's cursor moves only once the write is done.
+Reply copy_piece(Syscall& call, const CopyEnd& from, const CopyEnd& to, std::uint64_t size) {
+  if (!from.file->readable() || !to.file->writable()) return fail(EBADF);
+  if (!from.is_regular()) return fail(EINVAL);
+  Memo& memo = call.caller().memo;
+  const Offset source = TRY(from.offset(call));
+  const Offset target = TRY(to.offset(call));
+  const std::uint64_t start = source ? *source : TRY(from.file->seek(memo, 0, SEEK_CUR));
+
+  const std::string bytes =
+      TRY(from.file->read(memo, std::min(size, files::piece_bytes_max), start));
+  if (bytes.empty()) return 0;
+  const std::size_t written = TRY(write_piece(call, *to.file, bytes, target));
+
+  if (source) {
+    TRY(call.write(from.offset_address, start + written));
+  } else {
+    TRY(from.file->seek(memo, static_cast<std::int64_t>(start + written), SEEK_SET));
+  }
+  if (target) TRY(call.write(to.offset_address, *target + written));
+  return written;
+}
+
+/// Linux refuses to copy to an appending file. We also leave out a synchronous one, whose callers
+/// then fall back on write(2).
+bool takes_copies(const File& file) { return (file.flags() & (O_APPEND | O_DSYNC)) == 0; }
+
+Reply sys_sendfile(Syscall& call, int to, int from, Address offset, std::uint64_t size) {
+  const CopyEnd source{TRY(opened_file(call, from)), offset};
+  const CopyEnd target{TRY(opened_file(call, to))};
+  if (!takes_copies(*target.file)) return fail(EINVAL);
+  return copy_piece(call, source, target, size);
+}
+
+Reply sys_copy_file_range(Syscall& call, int from, Address from_offset, int to, Address to_offset,
+                          std::uint64_t size, unsigned flags) {
+  const CopyEnd source{TRY(opened_file(call, from)), from_offset};
+  const CopyEnd target{TRY(opened_file(call, to)), to_offset};
+  if (flags != 0 || !target.is_regular()) return fail(EINVAL);
+  if ((target.file->flags() & O_APPEND) != 0) return fail(EBADF);
+  if (!takes_copies(*target.file)) return fail(EINVAL);
+  return copy_piece(call, source, target, size);
+}
+
+}  // namespace
+
+void add_file_transfer_calls(Table& table) {
+  table.add(SYS_read, "read", plain<read_buffers>);
+  table.add(SYS_write, "write", plain<write_buffers>);
+  table.add(SYS_pread64, "pread64", positioned<read_buffers>);
+  table.add(SYS_pwrite64, "pwrite64", positioned<write_buffers>);
+  table.add(SYS_readv, "readv", vectored<read_buffers>);
+  table.add(SYS_writev, "writev", vectored<write_buffers>);
+  table.add(SYS_preadv, "preadv", positioned_vectored<read_buffers>);
+  table.add(SYS_pwritev, "pwritev", positioned_vectored<write_buffers>);
+  table.add(SYS_preadv2, "preadv2", flagged<read_buffers>);
+  table.add(SYS_pwritev2, "pwritev2", flagged<write_buffers>);
+  table.add(SYS_sendfile, "sendfile", sys_sendfile);
+  table.add(SYS_copy_file_range, "copy_file_range", sys_copy_file_range);
+  // As on a file system that cannot splice. Programs then read and write.
+  table.add_constant(SYS_splice, "splice", -EINVAL);
+}
+
+}  // namespace perdure::kernel
