@@ -11,6 +11,7 @@
 #include "guest/cpu_model.h"
 #include "guest/launcher.h"
 #include "guest/memory.h"
+#include "guest/vector_area.h"
 #include "image/snapshot.h"
 #include "stub/abi.h"
 
@@ -111,6 +112,7 @@ class AddressSpace {
   std::unique_ptr<HostProcess> host_;
   CpuModel cpu_;
   Memory memory_;
+  VectorArea vectors_;
   Registers registers_{};
   bool interrupt_wanted_ = false;
   bool timestamp_has_core_ = false;

@@ -39,6 +39,10 @@ class CpuModel {
     Answer answer;
   };
 
+  void add_identity();
+  void add_caches();
+  void add_xsave_layout();
+
   /// Whatever is not here is answered with zeros.
   std::vector<Entry> entries_;
   std::uint64_t xsave_features_ = 0;

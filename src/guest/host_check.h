@@ -14,7 +14,7 @@ struct HostCheck {
 };
 
 /// Whether this kernel and CPU can run programs, found by starting a stub and trying each feature
-/// on it. Takes a few milliseconds.
+/// on it. The list ends at the first that fails. Takes a few milliseconds.
 [[nodiscard]] std::vector<HostCheck> check_host();
 
 }  // namespace perdure::guest

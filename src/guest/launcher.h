@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <condition_variable>
 #include <deque>
 #include <memory>

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -94,6 +93,9 @@ class Memory {
 
  private:
   [[nodiscard]] Result<Address> place(const Mapping& mapping, std::uint64_t size) const;
+  Result<Address> clear_remap_target(Range old, Address address, std::uint64_t size);
+  [[nodiscard]] Result<Address> find_remap_target(Range old, std::uint64_t size,
+                                                  bool may_move) const;
   [[nodiscard]] Result<> check_room() const;
   void release(Range range);
   void move(Range from, Address to);

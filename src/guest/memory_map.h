@@ -49,6 +49,7 @@ class MemoryMap {
  public:
   /// Keyed by start.
   [[nodiscard]] const std::map<Address, Region>& regions() const { return regions_; }
+  [[nodiscard]] std::uint64_t mapped_bytes() const { return mapped_bytes_; }
   /// The region that holds `address`, or null.
   [[nodiscard]] const Region* find(Address address) const;
   /// The regions that overlap `range`, each cut to fit it.
@@ -70,6 +71,7 @@ class MemoryMap {
   void join_at(Address address);
 
   std::map<Address, Region> regions_;
+  std::uint64_t mapped_bytes_ = 0;
 };
 
 }  // namespace perdure::guest

@@ -10,8 +10,7 @@
 /// the node treats the mailbox as the program's own words.
 namespace perdure::stub {
 
-/// syscall(trace_call, data, size) sends one message to the trace socket, and returns 0.
-inline constexpr long trace_call = 0x7e00;
+/// The stub serves PERDURE_SYS_TRACE itself, and drops a message longer than this.
 inline constexpr std::size_t trace_bytes_max = 64 << 10;
 
 /// Below wherever Linux puts the stack and the vDSO. CMakeLists.txt links the stub here.
@@ -66,7 +65,6 @@ inline constexpr std::size_t commands_per_turn_max = 112;
 /// The stub exits with the step that the host refused, having put the errno value in the mailbox.
 enum class Step : std::uint8_t {
   share_memory = 1,
-  leave_session,
   tie_to_node,
   drop_rights,
   track_writes,

@@ -1,0 +1,147 @@
+#include "guest/elf_file.h"
+
+#include <elf.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+
+#include "base/file.h"
+
+namespace perdure::guest {
+namespace {
+
+/// As in Linux.
+constexpr std::size_t headers_bytes_max = 64 << 10;
+/// Far above any real program, and low enough that a displaced one still fits in user memory.
+constexpr std::uint64_t span_bytes_max = 1ULL << 43;
+constexpr std::uint64_t alignment_max = 1 << 30;
+
+std::unexpected<Error> damaged(std::string_view how) {
+  return fail(ENOEXEC, "it is a damaged ELF file: {}. Build or copy it again", how);
+}
+
+bool holds(const image::PinnedFile& file, std::uint64_t offset, std::uint64_t size) {
+  return offset <= file.size && size <= file.size - offset;
+}
+
+std::string name_of_machine(int machine) {
+  switch (machine) {
+    case EM_AARCH64:
+      return "ARM64";
+    case EM_RISCV:
+      return "RISC-V";
+    case EM_PPC64:
+      return "POWER";
+    default:
+      return fmt::format("ELF machine type {}", machine);
+  }
+}
+
+Result<Elf64_Ehdr> read_header(const image::PinnedFile& file) {
+  constexpr std::string_view way_out = "Perdure runs programs built for x86-64";
+  Elf64_Ehdr header{};
+  const std::string bytes = TRY(read_at(file.fd, 0, sizeof header));
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof header);
+
+  if (!bytes.starts_with(ELFMAG)) return fail(ENOEXEC, "it is not an ELF executable");
+  if (header.e_ident[EI_CLASS] == ELFCLASS32) {
+    return fail(ENOEXEC, "it is a 32-bit program. {}", way_out);
+  }
+  if (bytes.size() < sizeof header) return damaged("it is cut short");
+  if (header.e_ident[EI_DATA] != ELFDATA2LSB) {
+    return fail(ENOEXEC, "it is built for a big-endian machine. {}", way_out);
+  }
+  if (header.e_machine != EM_X86_64) {
+    return fail(ENOEXEC, "it is built for {}. {}", name_of_machine(header.e_machine), way_out);
+  }
+  if (header.e_type != ET_EXEC && header.e_type != ET_DYN) {
+    return fail(ENOEXEC, "it is an object or core file, not an executable. Link it first");
+  }
+  return header;
+}
+
+Result<std::vector<Elf64_Phdr>> read_program_headers(const image::PinnedFile& file,
+                                                     const Elf64_Ehdr& header) {
+  const std::size_t size = header.e_phnum * sizeof(Elf64_Phdr);
+  if (header.e_phentsize != sizeof(Elf64_Phdr) || size == 0 || size > headers_bytes_max) {
+    return damaged("its program headers have the wrong size");
+  }
+  if (!holds(file, header.e_phoff, size)) return damaged("it is cut short");
+  const std::string bytes = TRY(read_at(file.fd, header.e_phoff, size));
+  std::vector<Elf64_Phdr> headers(header.e_phnum);
+  bytes.copy(reinterpret_cast<char*>(headers.data()), size);
+  return headers;
+}
+
+Result<std::string> read_interpreter(const image::PinnedFile& file, const Elf64_Phdr& header) {
+  if (header.p_filesz > PATH_MAX || !holds(file, header.p_offset, header.p_filesz)) {
+    return damaged("its interpreter's name is too long or cut short");
+  }
+  std::string path = TRY(read_at(file.fd, header.p_offset, header.p_filesz));
+  const std::size_t end = path.find('\0');
+  if (end == 0 || end == std::string::npos) return damaged("it does not name its interpreter");
+  path.resize(end);
+  return path;
+}
+
+Result<ElfFile::Segment> check_segment(const image::PinnedFile& file, const Elf64_Phdr& header) {
+  if (header.p_filesz > 0 && !holds(file, header.p_offset, header.p_filesz)) {
+    return damaged("it is cut short");
+  }
+  if (header.p_filesz > header.p_memsz) return damaged("a segment is smaller than its contents");
+  if (header.p_filesz > 0 && header.p_offset % page_bytes != header.p_vaddr % page_bytes) {
+    return damaged("a segment is misaligned");
+  }
+  if (header.p_vaddr > placement_top || header.p_memsz > placement_top - header.p_vaddr) {
+    return damaged("a segment lies outside user memory");
+  }
+  const int protection = ((header.p_flags & PF_R) != 0 ? PROT_READ : 0) |
+                         ((header.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
+                         ((header.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
+  return ElfFile::Segment{header.p_vaddr, header.p_memsz, header.p_offset, header.p_filesz,
+                          protection};
+}
+
+Result<Range> check_span(const ElfFile& elf) {
+  if (elf.segments.empty()) return damaged("it has nothing to load");
+  Range span{user_range.end, 0};
+  for (const ElfFile::Segment& segment : elf.segments) {
+    span.start = std::min(span.start, page_floor(segment.address));
+    span.end = std::max(span.end, page_ceil(segment.address + segment.memory_size));
+  }
+  if (span.size() > span_bytes_max ||
+      (!elf.position_independent && span.start < user_range.start)) {
+    return damaged("a segment lies outside user memory");
+  }
+  return span;
+}
+
+}  // namespace
+
+Result<ElfFile> ElfFile::parse(const image::PinnedFile& file) {
+  const Elf64_Ehdr header = TRY(read_header(file));
+  ElfFile elf{.position_independent = header.e_type == ET_DYN,
+              .entry = header.e_entry,
+              .header_count = header.e_phnum};
+
+  const std::vector<Elf64_Phdr> parts = TRY(read_program_headers(file, header));
+  for (const Elf64_Phdr& part : parts) {
+    if (part.p_type == PT_INTERP) elf.interpreter = TRY(read_interpreter(file, part));
+    if (part.p_type == PT_GNU_STACK) elf.executable_stack = (part.p_flags & PF_X) != 0;
+    if (part.p_type != PT_LOAD || part.p_memsz == 0) continue;
+
+    elf.segments.push_back(TRY(check_segment(file, part)));
+    if (std::has_single_bit(part.p_align)) {
+      elf.alignment = std::clamp(part.p_align, elf.alignment, alignment_max);
+    }
+    if (header.e_phoff - part.p_offset < part.p_filesz) {
+      elf.headers_address = part.p_vaddr + (header.e_phoff - part.p_offset);
+    }
+  }
+  elf.span = TRY(check_span(elf));
+  return elf;
+}
+
+}  // namespace perdure::guest

@@ -1,0 +1,256 @@
+#include "guest/host_process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+#include <csignal>
+#include <cstring>
+
+#include "base/invariant.h"
+#include "guest/address_space.h"
+
+namespace perdure::guest {
+namespace {
+
+/// Starting happens off the loop, and competes with every other restore.
+constexpr Duration start_patience = 60s;
+/// A flush stalls the loop, but giving up costs a restore.
+constexpr Duration flush_patience = 5s;
+constexpr Duration poll_interval = 100ms;
+constexpr std::uint32_t nobody = 65534;
+/// Linux moves at most 2 GiB in one call.
+constexpr std::uint64_t transfer_bytes_max = 1 << 30;
+
+struct Refusal {
+  std::string_view what;
+  std::string_view remedy;
+};
+
+Refusal explain(stub::Step step) {
+  switch (step) {
+    case stub::Step::drop_rights:
+      return {"to change to the program's user", "Give the node CAP_SETUID and CAP_SETGID"};
+    case stub::Step::track_writes:
+      return {"userfaultfd write protection",
+              "Use Linux 6.7 or later with CONFIG_USERFAULTFD, and in a container allow the "
+              "userfaultfd system call"};
+    case stub::Step::trap_cpuid:
+      return {"cpuid faulting",
+              "Use a machine that lists cpuid_fault in /proc/cpuinfo: Intel since Ivy Bridge, or "
+              "AMD since Zen 4 with Linux 6.17"};
+    case stub::Step::trap_rdtsc:
+      return {"to trap rdtsc", "Use a kernel that has PR_SET_TSC"};
+    case stub::Step::filter_calls:
+      return {"a seccomp filter", "Use a kernel with CONFIG_SECCOMP_FILTER"};
+    case stub::Step::change_memory:
+      return {"a change to the program's memory",
+              "Check free memory, ulimit -v, vm.max_map_count and vm.overcommit_memory"};
+    default:
+      return {"one of the stub's system calls", "Check the host's limits and security policy"};
+  }
+}
+
+/// Sealed, since a file cut short would fault the node.
+Result<Fd> make_shared_file() {
+  Fd file(::memfd_create("perdure-mailbox", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ::ftruncate(file.get(), sizeof(stub::Shared)) != 0 ||
+      ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
+    return fail_errno("cannot make memory to share with a host process");
+  }
+  return file;
+}
+
+}  // namespace
+
+void HostProcess::Unmap::operator()(stub::Shared* shared) const {
+  ::munmap(shared, sizeof *shared);
+}
+
+Result<std::unique_ptr<HostProcess>> HostProcess::start(Launcher& launcher,
+                                                        const HostOptions& options) {
+  const Fd shared_file = TRY(make_shared_file());
+  void* address = ::mmap(nullptr, sizeof(stub::Shared), PROT_READ | PROT_WRITE, MAP_SHARED,
+                         shared_file.get(), 0);
+  if (address == MAP_FAILED) return fail_errno("cannot share memory with a host process");
+  SharedMapping shared(static_cast<stub::Shared*>(address));
+  shared->mailbox.change_user = ::geteuid() == 0 ? 1 : 0;
+  shared->mailbox.uid = options.uid != 0 ? options.uid : nobody;
+  shared->mailbox.gid = options.gid != 0 ? options.gid : nobody;
+
+  // On a stream socket, each read would also wake the other side for nothing.
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return fail_errno("cannot make a channel to a host process");
+  }
+  Fd ours(ends[0]);
+  Fd theirs(ends[1]);
+  if (options.trace >= 0 && ::fcntl(options.trace, F_SETFL, 0) != 0) {
+    return fail_errno("cannot make the trace socket blocking");
+  }
+  const pid_t pid = TRY(launcher.spawn(theirs.get(), options.trace, shared_file.get()));
+  theirs = Fd();
+
+  std::unique_ptr<HostProcess> process(
+      new HostProcess(launcher, pid, std::move(ours), std::move(shared)));
+  if (!process->await_stop(start_patience)) return std::unexpected(*process->lost_);
+  return process;
+}
+
+HostProcess::HostProcess(Launcher& launcher, pid_t pid, Fd channel, SharedMapping shared)
+    : launcher_(launcher), pid_(pid), channel_(std::move(channel)), shared_(std::move(shared)) {}
+
+HostProcess::~HostProcess() { launcher_.dispose(pid_); }
+
+void HostProcess::queue(stub::Command command, int file) {
+  if (command_count_ == stub::commands_per_turn_max || files_.size() == stub::files_per_turn_max) {
+    std::ignore = flush();
+  }
+  if (lost_) return;
+  INVARIANT(!running_);
+
+  command.file = -1;
+  if (file >= 0) {
+    command.file = stub::first_file_fd + static_cast<int>(files_.size());
+    if (!files_.emplace_back(::fcntl(file, F_DUPFD_CLOEXEC, 0))) {
+      lose(fail_errno("cannot hand a file to the host process").error());
+    }
+  }
+  shared_->mailbox.commands[command_count_++] = command;
+}
+
+Result<> HostProcess::flush() {
+  if (lost_) return lose(*lost_);
+  INVARIANT(!running_);
+  if (command_count_ == 0) return {};
+  give_turn(false);
+  return await_stop(flush_patience);
+}
+
+void HostProcess::resume(const stub::Registers& registers) {
+  if (lost_) return;
+  INVARIANT(!running_);
+  shared_->mailbox.registers = registers;
+  shared_->mailbox.interrupt_wanted = 0;
+  give_turn(true);
+}
+
+void HostProcess::interrupt() {
+  std::atomic_ref(shared_->mailbox.interrupt_wanted).store(1);
+  if (::kill(pid_, stub::interrupt_signal) != 0) {
+    lose(fail_errno("cannot interrupt the host process").error());
+  }
+}
+
+void HostProcess::give_turn(bool resume) {
+  shared_->mailbox.command_count = std::exchange(command_count_, 0);
+  shared_->mailbox.resume = resume ? 1 : 0;
+  running_ = true;
+
+  char byte = 0;
+  iovec part{&byte, 1};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(stub::files_per_turn_max * sizeof(int))> control{};
+  const std::vector<Fd> files = std::exchange(files_, {});
+  if (!files.empty()) {
+    message.msg_control = control.data();
+    message.msg_controllen = CMSG_SPACE(files.size() * sizeof(int));
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {CMSG_LEN(files.size() * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    for (std::size_t i = 0; i < files.size(); ++i) {
+      const int number = files[i].get();
+      std::memcpy(CMSG_DATA(header) + i * sizeof number, &number, sizeof number);
+    }
+  }
+  if (::sendmsg(channel_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) return;
+  const bool gone = errno == EPIPE || errno == ECONNRESET;
+  lose(gone ? cause_of_exit() : fail_errno("cannot wake the host process").error());
+}
+
+bool HostProcess::take_stop() {
+  if (lost_) return false;
+  char byte = 0;
+  const ssize_t received = ::recv(channel_.get(), &byte, 1, MSG_DONTWAIT);
+  if (received < 0 && errno == EAGAIN) return false;
+  if (received <= 0) {
+    lose(cause_of_exit());
+  } else if (!running_) {
+    lose_to_tampering();
+  }
+  running_ = false;
+  return !lost_;
+}
+
+/// Counts its own polls rather than the clock, so that a freeze of the whole machine is not held
+/// against the stub.
+Result<> HostProcess::await_stop(Duration patience) {
+  const auto interval_ms = std::chrono::ceil<std::chrono::milliseconds>(poll_interval).count();
+  for (Duration waited = 0s; waited < patience && !lost_;) {
+    pollfd readable{.fd = channel_.get(), .events = POLLIN};
+    if (::poll(&readable, 1, static_cast<int>(interval_ms)) == 0) waited += poll_interval;
+    if (take_stop()) return {};
+  }
+  return lose({ETIMEDOUT, "the host process has stopped answering"});
+}
+
+Error HostProcess::cause_of_exit() const {
+  const int code = shared_->mailbox.failed_errno;
+  if (code <= 0) return {ESRCH, "the host killed the process"};
+  const Refusal refusal = explain(shared_->mailbox.failed_step);
+  return {code, fmt::format("the host refused {}: {}. {}", refusal.what,
+                            std::generic_category().message(code), refusal.remedy)};
+}
+
+std::unexpected<Error> HostProcess::lose(Error cause) {
+  if (!lost_) {
+    lost_ = std::move(cause);
+    running_ = false;
+    ::kill(pid_, SIGKILL);
+    ::shutdown(channel_.get(), SHUT_RDWR);
+  }
+  return std::unexpected(Error{ESRCH, lost_->message});
+}
+
+template <typename Transfer>
+Result<> HostProcess::transfer(Transfer call, std::span<const image::Range> ranges, char* bytes) {
+  TRY(flush());
+  std::array<iovec, IOV_MAX> remote;
+  std::uint64_t done_of_first = 0;
+  while (!ranges.empty()) {
+    std::size_t count = 0;
+    std::uint64_t size = 0;
+    while (!ranges.empty() && count < remote.size() && size < transfer_bytes_max) {
+      const image::Range& range = ranges.front();
+      const std::uint64_t piece = std::min(range.size() - done_of_first, transfer_bytes_max - size);
+      remote[count++] = {reinterpret_cast<void*>(range.start + done_of_first), piece};
+      size += piece;
+      done_of_first = done_of_first + piece == range.size() ? 0 : done_of_first + piece;
+      if (done_of_first == 0) ranges = ranges.subspan(1);
+    }
+
+    const iovec local{bytes, size};
+    const ssize_t moved = call(pid_, &local, 1, remote.data(), count, 0);
+    if (moved >= 0 && static_cast<std::uint64_t>(moved) != size) errno = EFAULT;
+    if (static_cast<std::uint64_t>(moved) != size) {
+      return lose(errno == ESRCH ? cause_of_exit()
+                                 : fail_errno("cannot reach the program's memory").error());
+    }
+    bytes += size;
+  }
+  return {};
+}
+
+Result<> HostProcess::read(std::span<const image::Range> ranges, char* into) {
+  return transfer(::process_vm_readv, ranges, into);
+}
+
+Result<> HostProcess::write(std::span<const image::Range> ranges, const char* from) {
+  return transfer(::process_vm_writev, ranges, const_cast<char*>(from));
+}
+
+}  // namespace perdure::guest

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "guest/launcher.h"
+#include "image/pages.h"
+#include "stub/abi.h"
+
+namespace perdure::guest {
+
+struct HostOptions;
+
+/// The node's end of one stub: its process, its channel and the memory that they share.
+///
+/// Any failure makes it lost for good: the process is killed, the channel becomes readable, and
+/// every later call does nothing or fails with ESRCH.
+class HostProcess {
+ public:
+  /// Blocks until the stub has shut itself in and made its first stop.
+  static Result<std::unique_ptr<HostProcess>> start(Launcher& launcher, const HostOptions& options);
+  ~HostProcess();
+
+  /// For the stub's next turn. `file` is the descriptor that a map command shows, or -1.
+  void queue(stub::Command command, int file = -1);
+  /// Waits, for a bounded time, until the stub has run what is queued.
+  Result<> flush();
+
+  void resume(const stub::Registers& registers);
+  void interrupt();
+  /// Never blocks. True once after each resume, when the program has stopped.
+  [[nodiscard]] bool take_stop();
+  [[nodiscard]] bool running() const { return running_; }
+
+  /// The program can write to this, even now. Copy a value, and then check it.
+  [[nodiscard]] stub::Shared& shared() const { return *shared_; }
+
+  /// The bytes of `ranges` lie end to end. The caller has checked that the pages allow it.
+  Result<> read(std::span<const image::Range> ranges, char* into);
+  Result<> write(std::span<const image::Range> ranges, const char* from);
+
+  /// Keeps the first cause. Returns it with the code ESRCH.
+  std::unexpected<Error> lose(Error cause);
+  std::unexpected<Error> lose_to_tampering() {
+    return lose({EPROTO, "the program has tampered with its stub"});
+  }
+  [[nodiscard]] const std::optional<Error>& lost() const { return lost_; }
+
+  [[nodiscard]] int channel() const { return channel_.get(); }
+  [[nodiscard]] pid_t pid() const { return pid_; }
+
+ private:
+  struct Unmap {
+    void operator()(stub::Shared* shared) const;
+  };
+  using SharedMapping = std::unique_ptr<stub::Shared, Unmap>;
+
+  HostProcess(Launcher& launcher, pid_t pid, Fd channel, SharedMapping shared);
+  void give_turn(bool resume);
+  Result<> await_stop(Duration patience);
+  [[nodiscard]] Error cause_of_exit() const;
+  template <typename Transfer>
+  Result<> transfer(Transfer call, std::span<const image::Range> ranges, char* bytes);
+
+  Launcher& launcher_;
+  pid_t pid_;
+  Fd channel_;
+  SharedMapping shared_;
+  std::uint32_t command_count_ = 0;
+  /// Copies of the descriptors that the queued commands map.
+  std::vector<Fd> files_;
+  /// Whether the stub has the turn.
+  bool running_ = true;
+  std::optional<Error> lost_;
+};
+
+}  // namespace perdure::guest

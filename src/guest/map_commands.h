@@ -1,0 +1,38 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include "guest/host_process.h"
+#include "guest/memory_map.h"
+
+/// Asks the stub to make the host's mappings match the map.
+namespace perdure::guest {
+
+/// A page that allows anything can be read, so that machines with protection keys, which could
+/// forbid it, behave as the others do.
+[[nodiscard]] inline std::uint8_t host_protection(int protection) {
+  return protection == PROT_NONE ? PROT_NONE : protection | PROT_READ;
+}
+
+inline void queue_change(HostProcess& host, stub::Command::Kind kind, Range range) {
+  host.queue({.kind = kind, .address = range.start, .size = range.size()});
+}
+
+inline void queue_protect(HostProcess& host, Range range, int protection) {
+  host.queue({.kind = stub::Command::Kind::protect,
+              .protection = host_protection(protection),
+              .address = range.start,
+              .size = range.size()});
+}
+
+/// `file` is the descriptor of the region's file, or -1.
+inline void queue_map(HostProcess& host, const Region& region, int file) {
+  host.queue({.kind = stub::Command::Kind::map,
+              .protection = host_protection(region.protection),
+              .address = region.range.start,
+              .size = region.range.size(),
+              .argument = region.file ? region.file->offset : 0},
+             file);
+}
+
+}  // namespace perdure::guest

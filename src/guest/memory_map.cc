@@ -1,0 +1,105 @@
+#include "guest/memory_map.h"
+
+#include <algorithm>
+
+namespace perdure::guest {
+namespace {
+
+Region cut(Region region, Range to_fit) {
+  const Range range{std::max(region.range.start, to_fit.start),
+                    std::min(region.range.end, to_fit.end)};
+  if (region.file) region.file->offset += range.start - region.range.start;
+  region.range = range;
+  return region;
+}
+
+}  // namespace
+
+const Region* MemoryMap::find(Address address) const {
+  const auto entry = first_ending_after(address);
+  return entry != regions_.end() && entry->first <= address ? &entry->second : nullptr;
+}
+
+std::vector<Region> MemoryMap::within(Range range) const {
+  std::vector<Region> found;
+  if (range.size() == 0) return found;
+  for (auto entry = first_ending_after(range.start);
+       entry != regions_.end() && entry->first < range.end; ++entry) {
+    found.push_back(cut(entry->second, range));
+  }
+  return found;
+}
+
+bool MemoryMap::is_free(Range range) const {
+  const auto entry = first_ending_after(range.start);
+  return entry == regions_.end() || entry->first >= range.end;
+}
+
+bool MemoryMap::is_mapped(Range range) const {
+  for (Address next = range.start; next < range.end;) {
+    const Region* region = find(next);
+    if (region == nullptr) return false;
+    next = region->range.end;
+  }
+  return true;
+}
+
+std::optional<Address> MemoryMap::find_free(std::uint64_t size, Range bounds) const {
+  Address top = bounds.end;
+  for (auto below = std::make_reverse_iterator(regions_.lower_bound(top));; ++below) {
+    const Address bottom =
+        below == regions_.rend() ? bounds.start : std::max(bounds.start, below->second.range.end);
+    if (top > bottom && top - bottom >= size) return top - size;
+    if (bottom == bounds.start) return std::nullopt;
+    top = below->first;
+  }
+}
+
+void MemoryMap::insert(Region region) {
+  const Range range = region.range;
+  erase(range);
+  regions_.emplace(range.start, region);
+  mapped_bytes_ += range.size();
+  join_at(range.end);
+  join_at(range.start);
+}
+
+void MemoryMap::erase(Range range) {
+  if (range.size() == 0) return;
+  split_at(range.start);
+  split_at(range.end);
+  auto entry = regions_.lower_bound(range.start);
+  while (entry != regions_.end() && entry->first < range.end) {
+    mapped_bytes_ -= entry->second.range.size();
+    entry = regions_.erase(entry);
+  }
+}
+
+MemoryMap::Iterator MemoryMap::first_ending_after(Address address) const {
+  const auto after = regions_.upper_bound(address);
+  if (after == regions_.begin()) return after;
+  const auto before = std::prev(after);
+  return before->second.range.end > address ? before : after;
+}
+
+void MemoryMap::split_at(Address address) {
+  const Region* region = find(address);
+  if (region == nullptr || region->range.start == address) return;
+  regions_.emplace(address, cut(*region, {address, region->range.end}));
+  regions_.at(region->range.start).range.end = address;
+}
+
+void MemoryMap::join_at(Address address) {
+  const auto upper = regions_.find(address);
+  if (upper == regions_.end() || upper == regions_.begin()) return;
+  Region& lower = std::prev(upper)->second;
+  if (lower.range.end != address) return;
+
+  Region joined = lower;
+  joined.range.end = upper->second.range.end;
+  if (cut(joined, upper->second.range) != upper->second) return;
+  lower = joined;
+  regions_.erase(upper);
+}
+
+}  // namespace perdure::guest

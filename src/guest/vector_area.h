@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace perdure::guest {
+
+class HostProcess;
+
+/// The XSAVE area in a stopped stub's signal frame, from which Linux loads the program's x87, SSE
+/// and AVX registers when it resumes.
+class VectorArea {
+ public:
+  /// Learns the area's shape, so no program may have run yet.
+  explicit VectorArea(HostProcess& host);
+
+  [[nodiscard]] std::string get() const;
+  Result<> set(std::string_view state);
+  void reset();
+
+ private:
+  [[nodiscard]] char* locate() const;
+  /// Fills in the bytes that belong to Linux rather than to the CPU.
+  void mark_as_frame(char* area) const;
+
+  HostProcess& host_;
+  /// The frame's `struct _fpx_sw_bytes`, as far as it is in use.
+  struct {
+    std::uint32_t magic;
+    std::uint32_t size_with_closing_magic;
+    std::uint64_t features;
+    std::uint32_t size;
+    std::uint32_t padding[7];
+  } shape_{};
+  std::uint32_t mxcsr_mask_ = 0;
+};
+
+}  // namespace perdure::guest

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <cstdint>
+
+#include "stub/abi.h"
+
+/// The stub's only way to the host. It has no C library.
+namespace perdure::stub {
+
+/// With no reservation, so that address space costs nothing until it is touched.
+inline constexpr int file_map_flags = MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE;
+inline constexpr int anonymous_map_flags = file_map_flags | MAP_ANONYMOUS;
+
+inline Shared& shared() { return *reinterpret_cast<Shared*>(shared_address); }
+
+/// Returns a negated errno value on failure.
+inline long system_call(long number, std::uint64_t a = 0, std::uint64_t b = 0, std::uint64_t c = 0,
+                        std::uint64_t d = 0, std::uint64_t e = 0, std::uint64_t f = 0) {
+  register std::uint64_t r10 asm("r10") = d;
+  register std::uint64_t r8 asm("r8") = e;
+  register std::uint64_t r9 asm("r9") = f;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+               : "rcx", "r11", "memory");
+  return number;
+}
+
+template <typename T>
+std::uint64_t address_of(T* pointer) {
+  return reinterpret_cast<std::uint64_t>(pointer);
+}
+
+[[noreturn]] inline void exit_with(int status) {
+  system_call(SYS_exit_group, status);
+  __builtin_unreachable();
+}
+
+/// Exits, telling the node why, if `result` is a failure.
+inline void require(Step step, long result) {
+  if (result >= 0) return;
+  shared().mailbox.failed_step = step;
+  shared().mailbox.failed_errno = static_cast<std::int32_t>(-result);
+  exit_with(1);
+}
+
+}  // namespace perdure::stub

@@ -1,0 +1,110 @@
+// The stub's first moments: it shuts itself in, and stops for the node to load a program.
+
+#include <asm/prctl.h>
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include "stub/filter.h"
+#include "stub/trap.h"
+
+asm(".text\n"
+    ".globl _start\n"
+    "_start: call perdure_stub_main\n"
+    "perdure_stub_return: mov $15, %eax\n"  // rt_sigreturn
+    "syscall");
+
+extern "C" [[gnu::visibility("hidden")]] void perdure_stub_return();
+
+namespace perdure::stub {
+namespace {
+
+// From Linux headers newer than Debian 12's, or that clash with glibc's.
+constexpr std::uint64_t uffd_feature_wp_async = 1 << 15;
+constexpr std::uint64_t sa_restorer = 0x04000000;
+struct SignalAction {
+  void (*handler)(int, siginfo_t*, void*);
+  std::uint64_t flags;
+  void (*restorer)();
+  std::uint64_t mask;
+};
+
+void share_memory() {
+  const long result = system_call(SYS_mmap, shared_address, sizeof(Shared), PROT_READ | PROT_WRITE,
+                                  MAP_SHARED | MAP_FIXED_NOREPLACE, shared_fd);
+  if (result < 0) exit_with(1);
+  require(Step::share_memory, system_call(SYS_close_range, shared_fd, ~0U));
+}
+
+/// Has Linux send SIGKILL when the node's end of the lifeline closes. PR_SET_PDEATHSIG would send
+/// it when the thread that spawned the stub ends.
+void tie_to_node() {
+  require(Step::tie_to_node,
+          system_call(SYS_fcntl, lifeline_fd, F_SETOWN, system_call(SYS_getpid)));
+  require(Step::tie_to_node, system_call(SYS_fcntl, lifeline_fd, F_SETSIG, SIGKILL));
+  require(Step::tie_to_node, system_call(SYS_fcntl, lifeline_fd, F_SETFL, O_ASYNC));
+}
+
+void drop_rights() {
+  const Mailbox& mailbox = shared().mailbox;
+  if (mailbox.change_user != 0) {
+    require(Step::drop_rights, system_call(SYS_setgroups, 0));
+    require(Step::drop_rights, system_call(SYS_setgid, mailbox.gid));
+    require(Step::drop_rights, system_call(SYS_setuid, mailbox.uid));
+  }
+  const rlimit no_core{0, 0};
+  require(Step::drop_rights, system_call(SYS_setrlimit, RLIMIT_CORE, address_of(&no_core)));
+  require(Step::drop_rights, system_call(SYS_chdir, address_of("/")));
+  require(Step::drop_rights, system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1));
+}
+
+/// Linux resolves these write faults by itself, so nobody ever reads the descriptor. It is the
+/// lowest free one, which is `tracker_fd`.
+void track_writes() {
+  require(Step::track_writes, system_call(SYS_userfaultfd, O_NONBLOCK | UFFD_USER_MODE_ONLY));
+  uffdio_api api{.api = UFFD_API, .features = uffd_feature_wp_async};
+  require(Step::track_writes, system_call(SYS_ioctl, tracker_fd, UFFDIO_API, address_of(&api)));
+}
+
+/// Every other signal stays blocked for good.
+void catch_signals() {
+  const stack_t stack{.ss_sp = shared().stack, .ss_size = sizeof(Shared::stack)};
+  require(Step::catch_signals, system_call(SYS_sigaltstack, address_of(&stack)));
+
+  const SignalAction action{on_signal, SA_SIGINFO | SA_ONSTACK | sa_restorer, perdure_stub_return,
+                            ~0ULL};
+  std::uint64_t blocked = ~0ULL;
+  for (const int number : {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, interrupt_signal}) {
+    require(Step::catch_signals,
+            system_call(SYS_rt_sigaction, number, address_of(&action), 0, sizeof blocked));
+    blocked &= ~(1ULL << (number - 1));
+  }
+  require(Step::catch_signals,
+          system_call(SYS_rt_sigprocmask, SIG_SETMASK, address_of(&blocked), 0, sizeof blocked));
+}
+
+void filter_calls() {
+  static constexpr Filter filter;
+  const sock_fprog program = filter.program();
+  require(Step::filter_calls,
+          system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, address_of(&program)));
+}
+
+}  // namespace
+
+extern "C" [[noreturn]] void perdure_stub_main() {
+  system_call(SYS_prctl, PR_SET_NAME, address_of("perdure-guest"));
+  share_memory();
+  tie_to_node();
+  drop_rights();
+  track_writes();
+  catch_signals();
+  require(Step::trap_cpuid, system_call(SYS_arch_prctl, ARCH_SET_CPUID, 0));
+  require(Step::trap_rdtsc, system_call(SYS_prctl, PR_SET_TSC, PR_TSC_SIGSEGV));
+  filter_calls();
+  // The first stop. The node unmaps this stack and the vDSO, and never comes back here.
+  system_call(SYS_getpid);
+  exit_with(1);
+}
+
+}  // namespace perdure::stub

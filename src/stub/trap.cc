@@ -1,0 +1,138 @@
+#include "stub/trap.h"
+
+#include <linux/audit.h>
+#include <linux/ioctl.h>
+#include <linux/userfaultfd.h>
+#include <sys/socket.h>
+#include <ucontext.h>
+
+#include <cerrno>
+
+#include "perdure/abi.h"
+#include "stub/linux.h"
+
+namespace perdure::stub {
+namespace {
+
+constexpr std::uint64_t page_bytes = 4096;
+constexpr std::size_t frame_registers_bytes = offsetof(Registers, fs_base);
+
+void change(long result) { require(Step::change_memory, result); }
+
+void track(std::uint64_t address, std::uint64_t size) {
+  uffdio_register request{.range = {address, size}, .mode = UFFDIO_REGISTER_MODE_WP};
+  change(system_call(SYS_ioctl, tracker_fd, UFFDIO_REGISTER, address_of(&request)));
+}
+
+/// Tracking turns off Linux's mapping of neighbouring file pages, so code is left untracked.
+void track_if_writable(const Command& command) {
+  if ((command.protection & PROT_WRITE) != 0) track(command.address, command.size);
+}
+
+void move(std::uint64_t from, std::uint64_t size, std::uint64_t to) {
+  // Some kernels carry write protection along and some drop it, so it is cleared first. Only what
+  // is registered can be unregistered.
+  track(from, size);
+  const uffdio_range range{from, size};
+  change(system_call(SYS_ioctl, tracker_fd, UFFDIO_UNREGISTER, address_of(&range)));
+
+  // The host may hold the range as several mappings, and before 6.17 moves only one at a time.
+  std::uint64_t piece = size;
+  for (std::uint64_t done = 0; done < size;) {
+    const long result = system_call(SYS_mremap, from + done, piece, piece,
+                                    MREMAP_MAYMOVE | MREMAP_FIXED, to + done);
+    if (result == -EFAULT && piece > page_bytes) {
+      piece = piece / page_bytes / 2 * page_bytes;
+      continue;
+    }
+    change(result);
+    done += piece;
+    piece = size - done;
+  }
+  track(to, size);
+}
+
+void run(const Command& command) {
+  switch (command.kind) {
+    case Command::Kind::map:
+      change(system_call(SYS_mmap, command.address, command.size, command.protection,
+                         command.file < 0 ? anonymous_map_flags : file_map_flags, command.file,
+                         command.argument));
+      return track_if_writable(command);
+    case Command::Kind::unmap:
+      return change(system_call(SYS_munmap, command.address, command.size));
+    case Command::Kind::protect:
+      change(system_call(SYS_mprotect, command.address, command.size, command.protection));
+      return track_if_writable(command);
+    case Command::Kind::discard:
+      return change(system_call(SYS_madvise, command.address, command.size, MADV_DONTNEED));
+    case Command::Kind::move:
+      return move(command.address, command.size, command.argument);
+    case Command::Kind::grow:
+      return change(system_call(SYS_mremap, command.address - page_bytes, page_bytes,
+                                page_bytes + command.size));
+  }
+}
+
+/// Hands the node its turn, and then does what it asks.
+void exchange_turns(const Mailbox& mailbox) {
+  char byte = 0;
+  require(Step::talk_to_node,
+          system_call(SYS_sendto, channel_fd, address_of(&byte), 1, MSG_NOSIGNAL));
+
+  iovec part{&byte, 1};
+  alignas(cmsghdr) char files[CMSG_SPACE(files_per_turn_max * sizeof(int))];
+  msghdr message{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = files, .msg_controllen = sizeof files};
+  const long received = system_call(SYS_recvmsg, channel_fd, address_of(&message));
+  require(Step::talk_to_node, received);
+  if (received == 0) exit_with(0);
+
+  for (std::uint32_t i = 0; i < mailbox.command_count; ++i) run(mailbox.commands[i]);
+  if (message.msg_controllen != 0) change(system_call(SYS_close_range, first_file_fd, ~0U));
+}
+
+void stop_for_node(int number, const siginfo_t& info, mcontext_t& frame) {
+  Mailbox& mailbox = shared().mailbox;
+  Registers& registers = mailbox.registers;
+  mailbox.signal = number;
+  mailbox.signal_code = info.si_code;
+  mailbox.signal_detail = number == SIGSYS ? info.si_arch : address_of(info.si_addr);
+  mailbox.xsave_offset = address_of(frame.fpregs) - address_of(shared().stack);
+  __builtin_memcpy(&registers, frame.gregs, frame_registers_bytes);
+  asm volatile("rdfsbase %0; rdgsbase %1" : "=r"(registers.fs_base), "=r"(registers.gs_base));
+
+  do {
+    exchange_turns(mailbox);
+  } while (mailbox.resume == 0);
+
+  __builtin_memcpy(frame.gregs, &registers, frame_registers_bytes);
+  asm volatile("wrfsbase %0; wrgsbase %1" : : "r"(registers.fs_base), "r"(registers.gs_base));
+}
+
+/// Waits while the socket is full, so that the record has no gaps. The outcome stays hidden, since
+/// replay could not repeat it.
+void serve_trace(mcontext_t& frame) {
+  const auto size = static_cast<std::uint64_t>(frame.gregs[REG_RSI]);
+  if (size > 0 && size <= trace_bytes_max) {
+    system_call(SYS_sendto, trace_fd, frame.gregs[REG_RDI], size, MSG_NOSIGNAL);
+  }
+  frame.gregs[REG_RAX] = 0;
+}
+
+}  // namespace
+
+void on_signal(int number, siginfo_t* info, void* context) {
+  mcontext_t& frame = static_cast<ucontext_t*>(context)->uc_mcontext;
+  if (number == interrupt_signal) {
+    if (__atomic_load_n(&shared().mailbox.interrupt_wanted, __ATOMIC_ACQUIRE) == 0) return;
+  } else if (info->si_code <= 0) {
+    return;  // Another process sent it.
+  } else if (number == SIGSYS && info->si_arch == AUDIT_ARCH_X86_64 &&
+             info->si_syscall == PERDURE_SYS_TRACE) {
+    return serve_trace(frame);
+  }
+  stop_for_node(number, *info, frame);
+}
+
+}  // namespace perdure::stub
