@@ -1,1 +1,1 @@
-perdure_library(calls DEPENDS perdure::io)
+perdure_library(calls DEPENDS perdure::names)

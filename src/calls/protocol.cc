@@ -1,5 +1,9 @@
 #include "calls/protocol.h"
 
+#include <fmt/core.h>
+
+#include <cerrno>
+
 namespace perdure::calls {
 namespace {
 
@@ -30,6 +34,14 @@ Outcome refusal(int error, std::string_view message) {
   Outcome outcome;
   outcome.set_error(error);
   outcome.mutable_message()->assign(message);
+  return outcome;
+}
+
+Outcome stale(std::string_view server, const Operation& operation) {
+  Outcome outcome = refusal(
+      ESTALE, fmt::format("{} has been rebound or retired, so its handles are void", server));
+  // Even a write that this life has not sent may have been sent by an earlier one.
+  outcome.set_effect_unknown(!is_read(operation));
   return outcome;
 }
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/id.h"
-#include "calls/call.pb.h"
+#include "calls/wire.pb.h"
 #include "perdure/ops.h"
 
 /// What both ends of a call agree on, beside the messages.
@@ -29,6 +29,10 @@ inline constexpr ShardId no_shard{UINT64_MAX};
   return (operation.code() & PERDURE_OP_WAIT_BIT) != 0;
 }
 
+[[nodiscard]] inline bool is_ping(const ToServer& message) {
+  return message.cancels().empty() && message.calls().empty() && message.settles().empty();
+}
+
 /// The size of an Operation's or an Outcome's strings together.
 template <typename Message>
 [[nodiscard]] std::size_t string_bytes(const Message& message) {
@@ -45,5 +49,8 @@ template <typename Message>
                               std::initializer_list<std::string_view> strings = {});
 
 [[nodiscard]] Outcome refusal(int error, std::string_view message = {});
+
+/// The outcome of an operation on a volume that is no longer the server's.
+[[nodiscard]] Outcome stale(std::string_view server, const Operation& operation);
 
 }  // namespace perdure::calls

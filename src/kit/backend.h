@@ -8,6 +8,7 @@
 #include "kit/audit.h"
 #include "kit/kit.pb.h"
 #include "kit/service.h"
+#include "names/names.pb.h"
 
 namespace perdure::kit {
 
@@ -56,6 +57,8 @@ class Backend {
   virtual ~Backend() = default;
 
   virtual void begin() = 0;
+  /// The transaction's failure so far, if any.
+  virtual Result<> status() const = 0;
   [[nodiscard]] virtual bool has_changes() const = 0;
   /// Durable on success. ENOSPC means that nothing was saved, and `roll_back` allows another try.
   /// After any other failure the outcome is unknown, and the back end must not be used again.
@@ -76,9 +79,9 @@ class Backend {
   virtual Progress progress() = 0;
   virtual void save(const Progress& progress) = 0;
 
-  /// The last position of an incarnation that has been succeeded, if it is on the lineage.
-  virtual std::optional<std::uint64_t> end_of(std::uint64_t incarnation, std::uint64_t nonce) = 0;
-  virtual void save_end(std::uint64_t incarnation, std::uint64_t nonce, std::uint64_t position) = 0;
+  /// The last position of each incarnation before the one in `identity`.
+  virtual std::vector<names::Position> lineage() = 0;
+  virtual void extend_lineage(const names::Position& end) = 0;
 
   virtual Fence fence(ShardId shard) = 0;
   virtual void save(ShardId shard, Fence fence) = 0;

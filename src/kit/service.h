@@ -27,6 +27,7 @@ struct Object {
 struct Holder {
   ProcessId process;
   HandleId handle;
+  friend auto operator<=>(const Holder&, const Holder&) = default;
 };
 
 /// The kit's side of the transaction in which a Service is called.
@@ -68,6 +69,11 @@ struct Call {
     return index < operation.strings_size() ? operation.strings(index) : std::string_view();
   }
 };
+
+/// The failure for a code that a server does not offer on the call's object.
+[[nodiscard]] inline std::unexpected<Error> unsupported(const Call& call) {
+  return fail(EOPNOTSUPP, "this handle has no operation {:#x}", call.operation.code());
+}
 
 /// A server's operations. The kit calls them one at a time, off its loop, so they may block.
 ///

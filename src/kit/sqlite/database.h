@@ -94,6 +94,8 @@ class Database {
 
   /// The first failure since the last `roll_back`. ENOSPC means a full disk.
   Result<> status() const;
+  /// Fails as a statement would, because a stored value makes no sense.
+  void report_damage();
 
   /// Makes the tables of `owner` if it has none, and refuses them if their version is another.
   Result<> declare(std::string_view owner, std::int64_t version, const char* schema);

@@ -1,0 +1,124 @@
+#include "calls/ordered_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace perdure::calls {
+
+OrderedSession::OrderedSession(io::Loop& loop, FindChannel find_channel, Caller caller,
+                               Events events)
+    : loop_(loop),
+      find_channel_(std::move(find_channel)),
+      caller_(std::move(caller)),
+      events_(std::make_shared<const Events>(std::move(events))) {}
+
+OrderedSession::~OrderedSession() {
+  for (const auto& [call, pending] : pending_) {
+    if (pending.ticket) pending.channel->outbox().withdraw(*pending.ticket);
+  }
+}
+
+void OrderedSession::send(CallId call, const std::string& server,
+                          std::shared_ptr<const Request> request) {
+  Channel* channel = &find_channel_(server);
+  const HandleId handle{request->handle()};
+  const Operation& operation = request->operation();
+  INVARIANT(pending_.try_emplace(call, Pending{channel, std::move(request)}).second);
+
+  if (operation.code() == PERDURE_OP_END_PROCESS) {
+    for (const auto& [other, pending] : pending_) {
+      if (pending.channel == channel) cancel_if_waiting(other);
+    }
+    endings_.push_back(call);
+    release_endings();
+  } else if (const auto line = lines_.find(handle); line != lines_.end()) {
+    // A close must not wait for ever, nor take a message that nobody will read.
+    if (operation.code() == PERDURE_OP_CLOSE) {
+      for (const CallId ahead : line->second) cancel_if_waiting(ahead);
+    }
+    line->second.push_back(call);
+  } else {
+    if (may_wait(operation)) lines_[handle].push_back(call);
+    release(call);
+  }
+}
+
+void OrderedSession::release(CallId call) {
+  Pending& pending = pending_.at(call);
+  pending.ticket = pending.channel->outbox().add({this, call, pending.request, pending.cancelled});
+}
+
+void OrderedSession::cancel_if_waiting(CallId call) {
+  if (may_wait(pending_.at(call).request->operation())) cancel(call);
+}
+
+void OrderedSession::cancel(CallId call) {
+  const auto found = pending_.find(call);
+  if (found == pending_.end() || std::exchange(found->second.cancelled, true)) return;
+  const Pending& pending = found->second;
+  if (!is_read(pending.request->operation())) {
+    if (pending.ticket) pending.channel->outbox().cancel(*pending.ticket);
+    return;
+  }
+  // A read has no effect, so it ends without the server's word.
+  loop_.post(lifetime_.guard([this, call] {
+    const auto read = pending_.find(call);
+    if (read == pending_.end()) return;
+    if (read->second.ticket) read->second.channel->outbox().withdraw(*read->second.ticket);
+    Answer answer;
+    *answer.mutable_outcome() = refusal(ECANCELED);
+    on_answer(call, std::move(answer));
+  }));
+}
+
+void OrderedSession::settle(const std::string& server, HandleId handle, std::uint64_t sequence,
+                            bool closed) {
+  find_channel_(server).outbox().settle(caller_, handle, sequence, closed);
+}
+
+void OrderedSession::on_answer(CallId call, Answer answer) {
+  const HandleId handle{pending_.extract(call).mapped().request->handle()};
+  const auto events = events_;
+  // After either of these, nothing that was held back may leave.
+  if (answer.kind() == Answer::FENCED || answer.kind() == Answer::MISMATCH) {
+    lines_.clear();
+    endings_.clear();
+    return answer.kind() == Answer::FENCED ? events->on_fenced() : events->on_mismatch(call);
+  }
+  advance(handle, call);
+  release_endings();
+  events->on_outcome(call, std::move(*answer.mutable_outcome()));
+}
+
+void OrderedSession::advance(HandleId handle, CallId answered) {
+  const auto found = lines_.find(handle);
+  if (found == lines_.end()) return;
+  std::list<CallId>& line = found->second;
+  if (line.front() != answered) {
+    line.remove(answered);
+    return;
+  }
+  for (line.pop_front(); !line.empty(); line.pop_front()) {
+    release(line.front());
+    if (may_wait(pending_.at(line.front()).request->operation())) return;
+  }
+  lines_.erase(found);
+}
+
+// Once an ending's outcome is committed, the server frees the process's records. Being answered
+// last, it is committed last, so no call can be sent again after its record has gone.
+void OrderedSession::release_endings() {
+  std::erase_if(endings_, [this](CallId ending) {
+    const Channel* channel = pending_.at(ending).channel;
+    const bool behind_others = std::ranges::any_of(pending_, [&](const auto& other) {
+      return other.second.channel == channel &&
+             other.second.request->operation().code() != PERDURE_OP_END_PROCESS;
+    });
+    if (!behind_others) release(ending);
+    return !behind_others;
+  });
+}
+
+}  // namespace perdure::calls

@@ -1,0 +1,16 @@
+#include "kit/audit.h"
+
+#include "base/hash.h"
+
+namespace perdure::kit {
+
+Digest digest_of(std::string_view bytes) {
+  constexpr std::size_t head_bytes = 64;
+  Digest digest;
+  digest.set_size(bytes.size());
+  digest.set_hash(hash64(bytes));
+  digest.mutable_head()->assign(bytes.substr(0, head_bytes));
+  return digest;
+}
+
+}  // namespace perdure::kit

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "kit/core/history.h"
+#include "kit/core/leases.h"
+#include "kit/core/records.h"
+#include "kit/core/sealer.h"
+#include "kit/core/waiters.h"
+
+namespace perdure::kit {
+
+/// The state of a volume that is being served.
+struct Volume {
+  Volume(Backend& backend, Identity identity, bool audit, Instant started);
+
+  Backend& backend;
+  Identity identity;
+  Sealer sealer;
+  Records records;
+  History history;
+  Leases leases;
+  Waiters waiters;
+};
+
+/// Takes one call at a time through the kit's checks to its operation, and records its completion.
+class Executor final : public Context {
+ public:
+  /// It is to be tried again when its object changes.
+  struct Waits {
+    Holder holder;
+  };
+  /// It is to be tried again in the next batch.
+  struct PutOff {};
+  /// It proves that the volume has lost writes.
+  struct Disproves {
+    std::string evidence;
+  };
+  using Fate = std::variant<calls::Answer, Waits, PutOff, Disproves>;
+
+  Executor(Volume& volume, Service& service) : volume_(volume), service_(service) {}
+
+  void begin_batch();
+  Fate execute(const Arrival& arrival);
+  [[nodiscard]] bool batch_ended() const { return batch_ended_ || halted_; }
+  [[nodiscard]] const std::optional<Error>& halted() const { return halted_; }
+
+  [[nodiscard]] Duration wall_time() const override { return volume_.history.wall_time(); }
+  [[nodiscard]] calls::Capability grant(const Object& object) override;
+  void wake(std::uint64_t object) override { volume_.waiters.wake(object); }
+  void note(std::string_view kind, const Holder& holder, std::uint64_t object,
+            const Outcome& values) override;
+  void end_batch() override { batch_ended_ = true; }
+  void halt(Error error) override { halted_ = std::move(error); }
+
+ private:
+  Fate execute_without_handle(const Call& call);
+  Fate execute_in_order(Call call, const calls::Call& sent);
+  [[nodiscard]] bool must_put_off(const Call& call);
+  Outcome attempt(const Call& call);
+  Result<Outcome> perform(const Call& call);
+  Result<Outcome> attach(const Call& call);
+
+  Volume& volume_;
+  Service& service_;
+  bool first_in_batch_ = true;
+  bool batch_ended_ = false;
+  std::optional<Error> halted_;
+};
+
+}  // namespace perdure::kit

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "kit/backend.h"
+
+namespace perdure::kit {
+
+/// Numbers the events of a volume, keeps its clocks, and writes its audit rows.
+class History {
+ public:
+  /// Running time carries on from where it was last saved, as of `started`.
+  History(Backend& backend, std::uint64_t incarnation, bool audit, Instant started);
+
+  void set_time(Instant now, Duration wall_time);
+  [[nodiscard]] Duration running_time() const { return progress_.running; }
+  [[nodiscard]] Duration wall_time() const { return wall_time_; }
+  /// The running time that a crash now would take back.
+  [[nodiscard]] Duration unsaved_time() const { return progress_.running - saved_.running; }
+  [[nodiscard]] std::uint64_t saved_position() const { return saved_.position; }
+
+  std::uint64_t next_token() { return ++progress_.last_token; }
+  /// For a new volume ID: its tokens must be above any that a lost disk gave out.
+  void skip_lost_tokens();
+
+  void record(std::string_view kind, const Call& call, const Outcome& outcome);
+  /// A note waits for `flush_notes`, so that it follows the row of the call that caused it.
+  void note(std::string_view kind, const Holder& holder, std::uint64_t object,
+            const Outcome& values, std::uint64_t lease_token = 0);
+  void flush_notes();
+  void discard_notes() { notes_.clear(); }
+
+  void save() { backend_.save(progress_); }
+  void on_saved() { saved_ = progress_; }
+  void on_rolled_back();
+
+ private:
+  void append(AuditRow row);
+
+  Backend& backend_;
+  std::uint64_t incarnation_;
+  bool audit_;
+  Progress saved_;
+  Progress progress_;
+  /// When running time would have been 0, had the volume never been down.
+  Instant origin_;
+  Duration wall_time_{};
+  std::vector<AuditRow> notes_;
+};
+
+}  // namespace perdure::kit

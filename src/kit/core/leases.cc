@@ -1,0 +1,104 @@
+#include "kit/core/leases.h"
+
+namespace perdure::kit {
+
+Leases::Leases(Backend& backend, History& history) : backend_(backend), history_(history) {
+  load();
+}
+
+void Leases::load() {
+  while (!leases_.empty()) forget(leases_.begin()->first);
+  for (Lease& lease : backend_.leases()) remember(std::move(lease));
+}
+
+Result<Outcome> Leases::acquire(const Call& call) {
+  const Duration term{call.number(0)};
+  std::string name(call.string(0));
+  if (term <= Duration{} || term > term_max) {
+    return fail(EINVAL, "a lease's term must be above 0 and at most {} hours", term_max / 1h);
+  }
+  if (name.size() > name_bytes_max) {
+    return fail(ENAMETOOLONG, "a lease's name holds at most {} bytes", name_bytes_max);
+  }
+  if (names_.contains({call.object.id, name})) return fail(EAGAIN, "the lease is held");
+  if (leases_.size() >= count_max) {
+    return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
+  }
+  const Token token = history_.next_token();
+  Lease lease{token, call.object.id, std::move(name), call.holder, term,
+              history_.running_time() + term};
+  backend_.save(lease);
+  remember(std::move(lease));
+  return success({static_cast<std::int64_t>(token)});
+}
+
+Result<Outcome> Leases::renew(const Call& call) {
+  Lease lease = forget(TRY(own_token(call)));
+  lease.expires = history_.running_time() + lease.term;
+  backend_.save(lease);
+  remember(std::move(lease));
+  return success();
+}
+
+Result<Outcome> Leases::release(const Call& call) {
+  backend_.erase_lease(forget(TRY(own_token(call))).token);
+  return success();
+}
+
+Result<Leases::Token> Leases::own_token(const Call& call) const {
+  const auto found = leases_.find(call.number(0));
+  if (found == leases_.end() || found->second.holder.process != call.holder.process) {
+    return fail(ENOLCK, "the lease has ended, or is another process's");
+  }
+  return found->first;
+}
+
+void Leases::expire() {
+  while (!by_expiry_.empty() && by_expiry_.begin()->first <= history_.running_time()) {
+    end(by_expiry_.begin()->second, audit_kind::lease_expired);
+  }
+}
+
+std::optional<Duration> Leases::next_expiry() const {
+  if (by_expiry_.empty()) return std::nullopt;
+  return by_expiry_.begin()->first;
+}
+
+void Leases::drop_process(ProcessId process) {
+  drop_between({process, HandleId{0}}, {process, HandleId{UINT64_MAX}});
+}
+
+void Leases::drop_between(const Holder& first, const Holder& last) {
+  for (auto next = by_holder_.lower_bound({first, 0});
+       next != by_holder_.end() && next->first <= last;) {
+    end((next++)->second, audit_kind::lease_dropped);
+  }
+}
+
+void Leases::drop_all() {
+  while (!leases_.empty()) end(leases_.begin()->first, audit_kind::lease_dropped);
+}
+
+void Leases::end(Token token, std::string_view why) {
+  const Lease lease = forget(token);
+  backend_.erase_lease(token);
+  history_.note(why, lease.holder, lease.object, success({}, {lease.name}), token);
+}
+
+void Leases::remember(Lease lease) {
+  const Token token = lease.token;
+  names_.emplace(lease.object, lease.name);
+  by_expiry_.emplace(lease.expires, token);
+  by_holder_.emplace(lease.holder, token);
+  leases_.emplace(token, std::move(lease));
+}
+
+Lease Leases::forget(Token token) {
+  Lease lease = std::move(leases_.extract(token).mapped());
+  names_.erase({lease.object, lease.name});
+  by_expiry_.erase({lease.expires, token});
+  by_holder_.erase({lease.holder, token});
+  return lease;
+}
+
+}  // namespace perdure::kit

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "kit/core/history.h"
+
+namespace perdure::kit {
+
+/// The leases in force, in memory and in the back end alike. Terms run on History's running time.
+class Leases {
+ public:
+  static constexpr std::size_t name_bytes_max = 1024;
+  static constexpr Duration term_max = 24h;
+  static constexpr std::size_t count_max = 1'000'000;
+
+  Leases(Backend& backend, History& history);
+
+  /// Reads them again from the back end, after a roll-back.
+  void load();
+
+  /// These three change nothing when they fail.
+  Result<Outcome> acquire(const Call& call);
+  Result<Outcome> renew(const Call& call);
+  Result<Outcome> release(const Call& call);
+
+  /// Call it at the start of each batch: nothing else looks at a lease's time.
+  void expire();
+  [[nodiscard]] bool is_held(std::uint64_t token) const { return leases_.contains(token); }
+  [[nodiscard]] std::optional<Duration> next_expiry() const;
+
+  void drop_handle(const Holder& holder) { drop_between(holder, holder); }
+  void drop_process(ProcessId process);
+  void drop_all();
+
+ private:
+  using Token = std::uint64_t;
+
+  Result<Token> own_token(const Call& call) const;
+  void drop_between(const Holder& first, const Holder& last);
+  void end(Token token, std::string_view why);
+  void remember(Lease lease);
+  Lease forget(Token token);
+
+  Backend& backend_;
+  History& history_;
+  std::map<Token, Lease> leases_;
+  std::set<std::pair<std::uint64_t, std::string>> names_;
+  std::set<std::pair<Duration, Token>> by_expiry_;
+  std::set<std::pair<Holder, Token>> by_holder_;
+};
+
+}  // namespace perdure::kit

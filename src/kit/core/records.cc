@@ -1,0 +1,86 @@
+#include "kit/core/records.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/hash.h"
+
+namespace perdure::kit {
+namespace {
+
+/// Stored in completion records, so changing it is a change of format.
+std::uint64_t fingerprint_of(const calls::Request& request) {
+  const calls::Operation& operation = request.operation();
+  std::uint64_t hash = hash64(operation.code(), request.capability().object());
+  hash = hash64(operation.lease_token(), hash64(operation.tag(), hash));
+  hash = hash64(operation.numbers_size(), hash);
+  for (const std::int64_t number : operation.numbers()) hash = hash64(number, hash);
+  for (const std::string& text : operation.strings()) hash = hash64(text, hash64(text.size(), hash));
+  return hash;
+}
+
+}  // namespace
+
+bool Records::pass_fence(const calls::Origin& origin, std::uint64_t connection) {
+  const ShardId shard{origin.shard()};
+  if (shard == calls::no_shard) return true;
+  auto found = fences_.find(shard);
+  if (found == fences_.end()) {
+    const Fence saved = backend_.fence(shard);
+    if (!backend_.status()) return false;
+    found = fences_.emplace(shard, saved).first;
+  }
+  const Fence speaker{Ballot{origin.ballot()}, connection};
+  if (speaker > found->second) {
+    found->second = speaker;
+    unsaved_fences_.insert(shard);
+  }
+  return speaker == found->second;
+}
+
+Records::Verdict Records::judge(const Holder& holder, const calls::Request& request) {
+  const Mark mark = backend_.mark(holder);
+  const bool is_read = calls::is_read(request.operation());
+  const std::uint64_t turn = is_read ? mark.sequence : mark.sequence + 1;
+  if (request.sequence() == turn) return Run{mark.closed};
+  if (request.sequence() > turn) return Gap{mark.sequence};
+  // A later write left only after this read's result was committed, so nobody should ask again.
+  if (is_read) return Mismatch{};
+  auto completion = backend_.completion(holder, request.sequence());
+  if (!completion || completion->fingerprint != fingerprint_of(request)) return Mismatch{};
+  return Repeat{std::move(completion->outcome)};
+}
+
+void Records::complete(const Holder& holder, const calls::Request& request, Run run,
+                       const Outcome& outcome) {
+  const bool closed = run.handle_closed || request.operation().code() == PERDURE_OP_CLOSE;
+  backend_.complete(holder, {request.sequence(), closed}, fingerprint_of(request), outcome);
+}
+
+void Records::settle(const calls::Settle& settle, std::uint64_t connection) {
+  const auto process = ProcessId::parse(settle.process());
+  if (!process) return;
+  // What is committed stays committed, so even a fenced node's word for it is good.
+  pass_fence(settle.origin(), connection);
+  const Holder holder{*process, HandleId{settle.handle()}};
+  if (!settle.closed()) {
+    std::uint64_t& up_to = unsaved_settles_[holder];
+    up_to = std::max(up_to, settle.sequence());
+  } else if (holder.handle == HandleId{}) {
+    backend_.free_process(holder.process);
+  } else {
+    backend_.free_handle(holder);
+  }
+}
+
+void Records::save_deferred() {
+  for (const ShardId shard : unsaved_fences_) backend_.save(shard, fences_.at(shard));
+  for (const auto& [holder, up_to] : unsaved_settles_) backend_.free_completions(holder, up_to);
+}
+
+void Records::on_saved() {
+  unsaved_fences_.clear();
+  unsaved_settles_.clear();
+}
+
+}  // namespace perdure::kit

@@ -1,0 +1,31 @@
+#include "kit/sqlite/open.h"
+
+#include <utility>
+
+#include "kit/core/identity.h"
+#include "kit/sqlite/sqlite_backend.h"
+
+namespace perdure::kit::sqlite {
+namespace {
+
+Result<std::unique_ptr<Database>> open_database(const Path& folder) {
+  TRY(make_folders(folder));
+  return Database::open(database_file(folder), Database::Mode::read_write);
+}
+
+}  // namespace
+
+Result<Program> open_program(const Path& folder, std::string kind,
+                             const MakeService& make_service) {
+  auto database = TRY(open_database(folder));
+  Database& shared = *database;
+  auto backend = TRY(make_backend(std::move(database)));
+  return Program{std::move(kind), std::move(backend), make_service(shared)};
+}
+
+Result<VolumeId> renew_volume(const Path& folder) {
+  const auto backend = TRY(make_backend(TRY(open_database(folder))));
+  return kit::renew_volume(*backend);
+}
+
+}  // namespace perdure::kit::sqlite
