@@ -1,1 +1,1 @@
-perdure_library(calls DEPENDS perdure::names)
+perdure_library(calls DEPENDS perdure::names perdure::net)

@@ -36,7 +36,7 @@ void Channel::announce(const names::Entry& entry) {
   if (!same_volume) seen_.Clear();
   if (!same_server) {
     disconnect();
-    known_alive_ = false;
+    unreachable_ = false;
     last_failure_.clear();
     rebuilt_at_ = loop_.now();
   }
@@ -100,9 +100,9 @@ void Channel::answer_stale_calls() {
 }
 
 // A server that is not running gets no traffic: its return will be pushed. But `running` is false
-// for a live one too while the name service restarts, so our own knowledge overrules it.
+// for a live one too while the name service restarts, so it is believed only after one try.
 bool Channel::may_dial() const {
-  return !retry_ && !entry_.address().empty() && (entry_.running() || known_alive_);
+  return !retry_ && !entry_.address().empty() && (entry_.running() || !unreachable_);
 }
 
 void Channel::dial(bool force_settles) {
@@ -133,7 +133,7 @@ void Channel::on_message(std::string_view bytes) {
   seen_ = message.position();
   quiet_ticks_ = 0;
   if (!std::exchange(ready_, true)) {
-    known_alive_ = true;
+    unreachable_ = false;
     prepared_ = false;
     rebuilt_at_ = loop_.now();
   }
@@ -161,7 +161,7 @@ void Channel::disconnect() {
 
 void Channel::on_failure(const Error& error) {
   last_failure_ = fmt::format("no connection to {}: {}", entry_.address(), error.message);
-  if (error.code == ECONNREFUSED) known_alive_ = false;
+  unreachable_ = !ready_;
   prepared_ = false;
   disconnect();
   back_off_ = std::clamp(back_off_ * 2, back_off_min, back_off_max);
@@ -187,7 +187,7 @@ std::string Channel::trouble() const {
   if (ready_) return {};
   if (is_retired()) return "retired";
   if (entry_.position().incarnation() == 0) return "not registered";
-  if (!entry_.running() && !known_alive_) return "not running";
+  if (entry_.address().empty() || (!entry_.running() && unreachable_)) return "not running";
   return last_failure_.empty() ? "connecting" : last_failure_;
 }
 

@@ -57,8 +57,8 @@ class Channel {
   std::uint64_t connections_ = 0;
   /// The server has accepted this link's hello.
   bool ready_ = false;
-  /// The announced incarnation has answered us, and has not been found gone since.
-  bool known_alive_ = false;
+  /// The last dial to the announced incarnation came to nothing.
+  bool unreachable_ = false;
   /// Connect even with nothing to send.
   bool prepared_ = false;
   bool flush_posted_ = false;

@@ -15,7 +15,8 @@ namespace perdure::calls {
 /// A Session over the client's channels.
 ///
 /// Calls are pipelined, except that those behind a call that may wait stay here until it is
-/// answered. So a server holds at most one waiting call for each handle, and needs no credit for it.
+/// answered. So a server holds at most one waiting call for each handle, and needs no credit for
+/// it.
 class OrderedSession final : public Session, private Sender {
  public:
   using FindChannel = std::function<Channel&(const std::string& server)>;

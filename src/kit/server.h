@@ -23,8 +23,8 @@ struct Program {
   std::unique_ptr<Service> service;
 };
 
-using Register = std::function<std::unique_ptr<names::Registrar>(names::Registration,
-                                                                 names::Registrar::Events)>;
+using Register =
+    std::function<std::unique_ptr<names::Registrar>(names::Registration, names::Registrar::Events)>;
 
 /// Registers with these replicas of the name service.
 Register register_with(io::Loop& loop, io::Network& network, std::vector<io::Address> names);

@@ -95,8 +95,8 @@ void Front::send(std::map<ConnectionId, calls::ToClient> replies) {
 
 void Front::reply(Connection& connection, calls::ToClient message) {
   *message.mutable_position() = lineage_.current();
-  message.set_credit(std::clamp<std::size_t>(credit_in_all / connections_.size(),
-                                             calls::credit_min, credit_max));
+  message.set_credit(
+      std::clamp<std::size_t>(credit_in_all / connections_.size(), calls::credit_min, credit_max));
   connection.link->send(message.SerializeAsString());
 }
 

@@ -25,8 +25,8 @@ Result<Outcome> Leases::acquire(const Call& call) {
     return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
   }
   const Token token = history_.next_token();
-  Lease lease{token, call.object.id, std::move(name), call.holder, term,
-              history_.running_time() + term};
+  Lease lease{token,       call.object.id, std::move(name),
+              call.holder, term,           history_.running_time() + term};
   backend_.save(lease);
   remember(std::move(lease));
   return success({static_cast<std::int64_t>(token)});

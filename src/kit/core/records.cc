@@ -15,7 +15,8 @@ std::uint64_t fingerprint_of(const calls::Request& request) {
   hash = hash64(operation.lease_token(), hash64(operation.tag(), hash));
   hash = hash64(operation.numbers_size(), hash);
   for (const std::int64_t number : operation.numbers()) hash = hash64(number, hash);
-  for (const std::string& text : operation.strings()) hash = hash64(text, hash64(text.size(), hash));
+  for (const std::string& text : operation.strings())
+    hash = hash64(text, hash64(text.size(), hash));
   return hash;
 }
 

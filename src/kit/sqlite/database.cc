@@ -66,9 +66,9 @@ Database::~Database() {
 
 void Database::check(int code) {
   if (code == SQLITE_OK || code == SQLITE_DONE || failure_) return;
-  failure_ = Error{code == SQLITE_FULL ? ENOSPC : EIO,
-                   fmt::format("{}: {} (SQLite error {})", file_.string(),
-                               sqlite3_errmsg(connection_), code)};
+  failure_ = Error{
+      code == SQLITE_FULL ? ENOSPC : EIO,
+      fmt::format("{}: {} (SQLite error {})", file_.string(), sqlite3_errmsg(connection_), code)};
 }
 
 Result<> Database::status() const {
@@ -166,8 +166,8 @@ bool Database::wants_checkpoint() const { return log_pages_ >= log_pages_max; }
 Result<> Database::checkpoint() {
   TRY(status());
   log_pages_ = 0;
-  const int code = sqlite3_wal_checkpoint_v2(connection_, nullptr, SQLITE_CHECKPOINT_PASSIVE,
-                                             nullptr, nullptr);
+  const int code =
+      sqlite3_wal_checkpoint_v2(connection_, nullptr, SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
   if (code != SQLITE_BUSY) check(code);
   return status();
 }

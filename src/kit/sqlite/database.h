@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/file.h"
@@ -59,10 +60,10 @@ class Database {
     if (statement == nullptr) return;
     [[maybe_unused]] int index = 0;
     (bind(statement, ++index, args), ...);
-    while (step(statement)) {
-      index = 0;
-      std::apply(visit, std::tuple<Columns...>{column<Columns>(statement, index++)...});
-    }
+    const auto visit_row = [&]<int... places>(std::integer_sequence<int, places...>) {
+      visit(column<Columns>(statement, places)...);
+    };
+    while (step(statement)) visit_row(std::make_integer_sequence<int, sizeof...(Columns)>());
   }
 
   template <typename... Columns, typename... Args>
@@ -77,8 +78,7 @@ class Database {
   template <typename... Columns, typename... Args>
   std::optional<std::tuple<Columns...>> row(std::string_view sql, const Args&... args) {
     std::optional<std::tuple<Columns...>> found;
-    each<Columns...>(
-        sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
+    each<Columns...>(sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
     return found;
   }
 

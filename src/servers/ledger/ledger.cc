@@ -78,7 +78,8 @@ class Ledger final : public kit::Service {
   Result<std::int64_t> balance_of(std::string_view account) {
     const auto cents =
         db_.value<std::int64_t>("SELECT balance FROM accounts WHERE name = ?", account);
-    if (!cents) return fail(ENOENT, "no account is named '{}'", account.substr(0, account_bytes_max));
+    if (!cents)
+      return fail(ENOENT, "no account is named '{}'", account.substr(0, account_bytes_max));
     return *cents;
   }
 

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/result.h"
+#include "calls/client.h"
+#include "net/loop.h"
+
+namespace perdure::calls {
+
+/// One call at a time, for command-line tools. It runs the loop while it waits.
+///
+/// It is a process with one life and no log. Each write still runs at most once, across lost
+/// connections and server restarts. A server's refusal comes back as an Error.
+class BlockingClient {
+ public:
+  /// `name` goes into audits. A call fails with ETIMEDOUT once its server has been out of reach
+  /// for `patience`, and so does every later one.
+  BlockingClient(net::Loop& loop, Client& client, std::string name, Duration patience = 10s);
+  /// Calls `end`.
+  ~BlockingClient();
+
+  /// Opens a server's root or a folder under it. A server of another `kind` is an error.
+  Result<HandleId> attach(const std::string& server, std::string_view kind,
+                          std::string_view folder = {});
+  Result<Outcome> call(HandleId handle, Operation operation);
+  /// The same, but a refusal is an Outcome too, for those that carry values.
+  Result<Outcome> outcome_of(HandleId handle, Operation operation);
+  /// For an operation that opens a handle.
+  Result<HandleId> open(HandleId handle, Operation operation);
+  Result<> close(HandleId handle);
+  /// Asks that the call under way end with ECANCELED. For a timer or a signal on the loop.
+  void cancel();
+  /// Closes every handle, and frees the servers' records of this process.
+  Result<> end();
+
+ private:
+  struct Handle {
+    std::string server;
+    Capability capability;
+    std::uint64_t sequence = 0;
+  };
+
+  Result<Outcome> exchange(const std::string& server, Request request);
+  Result<Outcome> exchange_without_handle(const std::string& server, Operation operation);
+  void watch(const std::string& server, Instant since, bool is_write);
+  void finish(Result<Outcome> result);
+  HandleId adopt(std::string server, Capability capability);
+
+  net::Loop& loop_;
+  Client& client_;
+  Duration patience_;
+  ProcessId process_ = ProcessId::random();
+  std::unique_ptr<Session> session_;
+  std::map<HandleId, Handle> handles_;
+  std::set<std::string> written_to_;
+  HandleId last_handle_;
+  CallId last_call_;
+  std::optional<Result<Outcome>> result_;
+  /// Why a call was given up, after which sequence numbers cannot be trusted.
+  std::optional<Error> broken_;
+  Hold watch_;
+};
+
+}  // namespace perdure::calls
