@@ -77,7 +77,8 @@ class File {
   [[nodiscard]] bool readable() const;
   [[nodiscard]] bool writable() const;
 
-  /// False for a stream, such as a pipe. It is never given an Offset, and one read(2) is one `read`.
+  /// False for a stream, such as a pipe. It is never given an Offset, and one read(2) is one
+  /// `read`.
   [[nodiscard]] virtual bool seekable() const { return false; }
   /// Up to `size` bytes. A seekable file gives fewer only at its end.
   virtual Result<std::string> read(Memo& memo, std::size_t size, Offset at);

@@ -44,7 +44,8 @@ void Vfs::Parts::lay_out_tree() {
 void Vfs::Parts::prepare_private_folders() {
   for (const char* path : private_folders) private_files.prepare_folder(path, 01777);
   const auto prepare = [&](std::string_view path) {
-    if (&services.mounts.system_at(path) == &private_files) private_files.prepare_folder(path, 0755);
+    if (&services.mounts.system_at(path) == &private_files)
+      private_files.prepare_folder(path, 0755);
   };
   for (const std::string_view point : services.mounts.points()) {
     prepare(point.substr(0, point.rfind('/')));

@@ -203,8 +203,9 @@ Result<> Vfs::rename(const Caller& caller, PathAt from, PathAt to, unsigned flag
       return fail(EBUSY);
     }
     if (&source.system != &target.system) return fail(EXDEV);
-    if (source_walk.wants_folder() || target_walk.wants_folder()) {
-      if (!S_ISDIR(TRY(source_walk.stat(source)).mode)) return fail(ENOTDIR);
+    if (source_walk.wants_folder()) TRY(checked_stat(source_walk, source));
+    if (target_walk.wants_folder()) {
+      TRY(checked_stat(target_walk, flags == RENAME_EXCHANGE ? target : source));
     }
     TRY(source.system.rename(source, target, flags));
     if (flags == RENAME_EXCHANGE) {

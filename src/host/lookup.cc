@@ -15,7 +15,7 @@ namespace {
 
 /// Catches these file systems wherever they are mounted, as in a container's root.
 bool shows_host_internals(int fd) {
-  struct statfs system {};
+  struct statfs system{};
   return ::fstatfs(fd, &system) != 0 || system.f_type == PROC_SUPER_MAGIC ||
          system.f_type == SYSFS_MAGIC;
 }

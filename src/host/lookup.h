@@ -27,7 +27,7 @@ struct Found {
   std::string path;
   /// Opened with O_PATH: a regular file, a folder or a link.
   Fd fd;
-  struct stat status {};
+  struct stat status{};
 };
 
 /// Resolves an absolute path one name at a time, so that every step is checked against `bounds`

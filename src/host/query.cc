@@ -106,8 +106,9 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
   }
   Bounds bounds{.covered = split(query.strings(1), '\0')};
   for (const Path& path : viewer.hidden) {
-    struct stat status {};
-    if (::stat(path.c_str(), &status) == 0) bounds.hidden.emplace_back(status.st_dev, status.st_ino);
+    struct stat status{};
+    if (::stat(path.c_str(), &status) == 0)
+      bounds.hidden.emplace_back(status.st_dev, status.st_ino);
   }
 
   const Hold rights = TRY(assume_rights(viewer.uid, viewer.gid));

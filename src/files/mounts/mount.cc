@@ -11,8 +11,7 @@
 namespace perdure::files {
 namespace {
 
-constexpr int flags_for_server =
-    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_DIRECTORY | O_NOFOLLOW;
+constexpr int flags_for_server = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_DIRECTORY | O_NOFOLLOW;
 /// Programs size their buffers by this, and each read is a round trip.
 constexpr std::uint32_t block_bytes = 128 << 10;
 
@@ -143,9 +142,8 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     return fail(EOPNOTSUPP);
   }
   const Route route = route_to(place);
-  const Reply reply =
-      TRY(ask({route}, make_operation(PERDURE_OP_OPEN, {flags & flags_for_server, mode},
-                                      {route.path})));
+  const Reply reply = TRY(ask(
+      {route}, make_operation(PERDURE_OP_OPEN, {flags & flags_for_server, mode}, {route.path})));
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
   return std::make_shared<MountedFile>(Opening{services_, flags, place.path, status}, *this,
@@ -174,12 +172,13 @@ std::vector<calls::Operation> Mount::operations_for(const Change& change, std::s
     const auto size = static_cast<std::int64_t>(*change.size);
     operations.push_back(make_operation(PERDURE_OP_TRUNCATE, {size}, {path}));
   }
-  if (change.mode) operations.push_back(make_operation(PERDURE_OP_SET_MODE, {*change.mode}, {path}));
+  if (change.mode)
+    operations.push_back(make_operation(PERDURE_OP_SET_MODE, {*change.mode}, {path}));
   if (change.accessed || change.modified) {
     const auto time = [](std::optional<Duration> time) { return time ? time->count() : INT64_MIN; };
-    operations.push_back(make_operation(
-        PERDURE_OP_SET_TIMES, {follow ? 1 : 0, time(change.accessed), time(change.modified)},
-        {path}));
+    operations.push_back(
+        make_operation(PERDURE_OP_SET_TIMES,
+                       {follow ? 1 : 0, time(change.accessed), time(change.modified)}, {path}));
   }
   return operations;
 }

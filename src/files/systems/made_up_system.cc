@@ -96,7 +96,8 @@ Result<MadeUpSystem::Node> MadeUpSystem::find(Place& place) const {
 std::string MadeUpSystem::text_of(const Caller& caller, const Node& node) const {
   if (node.descriptor) return node.descriptor->name();
   if (node.made_up.type == S_IFDIR) return entries_of(caller, node);
-  return node.made_up.text({caller, services_.spec, services_.outside, services_.memory_bytes_max()});
+  return node.made_up.text(
+      {caller, services_.spec, services_.outside, services_.memory_bytes_max()});
 }
 
 std::string MadeUpSystem::entries_of(const Caller& caller, const Node& folder) {
@@ -104,8 +105,8 @@ std::string MadeUpSystem::entries_of(const Caller& caller, const Node& folder) {
   std::string list;
   const auto add = [&](std::string name, const std::string& key, std::uint32_t type) {
     const Status status = Node{key, {type}}.status();
-    host::append_entry(list,
-                       {std::move(name), static_cast<std::uint8_t>(IFTODT(status.mode)), status.inode});
+    host::append_entry(
+        list, {std::move(name), static_cast<std::uint8_t>(IFTODT(status.mode)), status.inode});
   };
   if (prefix == descriptors_folder) {
     for (const auto& [number, entry] : caller.descriptors.entries()) {

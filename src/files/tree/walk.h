@@ -12,8 +12,9 @@ namespace perdure::files {
 /// The resolution of one path, across file systems and across runs of its system call.
 ///
 /// A file system is given the whole path at once, and answers either for its end or with the first
-/// link in it. So a path costs one call unless it holds links or "..". The walk is kept in the memo,
-/// so that a later run comes back to the same call, whatever other threads have changed meanwhile.
+/// link in it. So a path costs one call unless it holds links or "..". The walk is kept in the
+/// memo, so that a later run comes back to the same call, whatever other threads have changed
+/// meanwhile.
 class Walk {
  public:
   /// `purpose` tells this walk from others of the same system call.

@@ -89,7 +89,8 @@ Reply set_times(Syscall& call, int folder, Address path, const Times& times, int
 }
 
 Reply sys_utimensat(Syscall& call, int folder, Address path, Address times, int flags) {
-  return set_times(call, folder, path, times == 0 ? times_now : TRY(call.read<Times>(times)), flags);
+  return set_times(call, folder, path, times == 0 ? times_now : TRY(call.read<Times>(times)),
+                   flags);
 }
 
 Reply sys_futimesat(Syscall& call, int folder, Address path, Address address) {

@@ -111,7 +111,8 @@ Reply lock_records(Syscall& call, const File& file, int command, Address address
     lock.l_type = F_UNLCK;
     return zero_or_error(call.write(address, lock));
   }
-  if ((lock.l_type == F_RDLCK && !file.readable()) || (lock.l_type == F_WRLCK && !file.writable())) {
+  if ((lock.l_type == F_RDLCK && !file.readable()) ||
+      (lock.l_type == F_WRLCK && !file.writable())) {
     return fail(EBADF);
   }
   return 0;
@@ -133,7 +134,8 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_SETFD:
       return zero_or_error(table.set_close_on_exec(descriptor, (number & FD_CLOEXEC) != 0));
     case F_GETFL:
-      return file->flags() | (file->seekable() && (file->flags() & O_PATH) == 0 ? large_file_flag : 0);
+      return file->flags() |
+             (file->seekable() && (file->flags() & O_PATH) == 0 ? large_file_flag : 0);
     case F_SETFL:
       TRY(opened_file(call, descriptor))->set_status_flags(number);
       return 0;

@@ -43,7 +43,7 @@ std::uint64_t sectors_of(const Status& status) {
 
 Reply write_stat(Syscall& call, Address address, const Status& status) {
   const outside::Spec& spec = call.vfs().spec();
-  struct stat out {};
+  struct stat out{};
   out.st_dev = status.device;
   out.st_ino = status.inode;
   out.st_mode = status.mode;
@@ -79,7 +79,7 @@ Reply sys_statx(Syscall& call, int folder, Address path, int flags, unsigned /*m
                 Address address) {
   const Status status = TRY(stat_path(call, folder, path, flags & ~AT_STATX_SYNC_TYPE));
   const outside::Spec& spec = call.vfs().spec();
-  struct statx out {};
+  struct statx out{};
   out.stx_mask = STATX_BASIC_STATS;
   out.stx_dev_major = major(status.device);
   out.stx_dev_minor = minor(status.device);
@@ -100,7 +100,7 @@ Reply sys_statx(Syscall& call, int folder, Address path, int flags, unsigned /*m
 }
 
 Reply write_statfs(Syscall& call, Address address, const files::Space& space) {
-  struct statfs out {};
+  struct statfs out{};
   out.f_type = static_cast<std::int64_t>(space.magic);
   out.f_bsize = out.f_frsize = block_bytes;
   out.f_blocks = space.bytes / block_bytes;

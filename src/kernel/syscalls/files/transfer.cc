@@ -96,7 +96,8 @@ Reply cut_short(const Memo& memo, Error error) {
 
 Result<> read_pieces(File& file, Memo& memo, const Buffers& buffers, Offset at) {
   while (memo.progress() < buffers.size()) {
-    const std::size_t wanted = std::min(buffers.size() - memo.progress(), files::transfer_bytes_max);
+    const std::size_t wanted =
+        std::min(buffers.size() - memo.progress(), files::transfer_bytes_max);
     const std::string bytes = TRY(file.read(memo, wanted, advanced(at, memo.progress())));
     TRY(buffers.scatter(memo.progress(), bytes));
     memo.advance(bytes.size());

@@ -1,0 +1,1 @@
+perdure_tests(files DEPENDS perdure::files)

@@ -1,0 +1,133 @@
+#include "tests/files/fake_outside.h"
+
+#include <sys/mman.h>
+
+#include "base/hash.h"
+
+namespace perdure::testing {
+namespace {
+
+outside::Answer answer_with(std::string bytes) {
+  outside::Answer answer;
+  answer.outcome.add_strings(std::move(bytes));
+  return answer;
+}
+
+}  // namespace
+
+CallId FakeOutside::start(HandleId queue, std::function<outside::Answer()> run) {
+  last_call_ = last_call_.next();
+  answers_[last_call_];
+  queues_[queue].push_back({last_call_, std::move(run)});
+  return last_call_;
+}
+
+bool FakeOutside::answer_one() {
+  if (queues_.empty()) return false;
+  const auto queue = std::next(queues_.begin(), static_cast<long>(chance_() % queues_.size()));
+  const Pending pending = std::move(queue->second.front());
+  queue->second.pop_front();
+  if (queue->second.empty()) queues_.erase(queue);
+
+  outside::Answer answer = pending.run();
+  if (answers_.contains(pending.call)) {
+    answers_[pending.call] = std::move(answer);
+    news_.push_back(pending.call);
+  } else if (answer.opened) {
+    storage.close(*answer.opened);
+  }
+  return true;
+}
+
+FileId FakeOutside::pin(std::string_view content) {
+  const FileId id{hash64(content), content.size()};
+  if (!pinned_.contains(id)) {
+    pinned_[id] = Fd(::memfd_create("pinned", MFD_CLOEXEC));
+    INVARIANT(write_all(pinned_[id].get(), content).has_value());
+  }
+  return id;
+}
+
+image::PinnedFile FakeOutside::pinned(FileId file) const {
+  return {pinned_.at(file).get(), file.low};
+}
+
+std::string FakeOutside::read_random(std::size_t count) {
+  std::string bytes(count, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(chance_());
+  return bytes;
+}
+
+Result<CallId> FakeOutside::attach(std::string_view, std::string_view folder) {
+  return start({}, [this, folder = std::string(folder)] { return storage.attach(folder); });
+}
+
+Result<CallId> FakeOutside::call(HandleId handle, calls::Operation operation) {
+  return start(handle, [this, handle, operation = std::move(operation)] {
+    return storage.run(handle, operation);
+  });
+}
+
+void FakeOutside::close(HandleId handle) {
+  forget(start(handle, [this, handle] {
+    storage.close(handle);
+    return outside::Answer{};
+  }));
+}
+
+Result<CallId> FakeOutside::ask_host(calls::Operation operation) {
+  return start({}, [this, operation = std::move(operation)] {
+    host::Reply reply = host::answer(operation, viewer);
+    outside::Answer answer{std::move(reply.outcome)};
+    if (reply.to_pin) answer.pinned = pin(read_all(reply.to_pin.get()).value());
+    return answer;
+  });
+}
+
+Result<CallId> FakeOutside::read_input() {
+  return start({}, [this] {
+    if (input.empty()) return outside::Answer{};
+    outside::Answer answer = answer_with(input.front());
+    input.pop_front();
+    return answer;
+  });
+}
+
+Result<CallId> FakeOutside::sync_streams() {
+  return start({}, [this] {
+    ++syncs;
+    return outside::Answer{};
+  });
+}
+
+Result<CallId> FakeOutside::read_stream(std::string_view stream, std::uint64_t offset,
+                                        std::size_t size) {
+  return start({}, [this, stream = std::string(stream), offset, size] {
+    return answer_with(streams.at(stream).substr(offset, size));
+  });
+}
+
+const outside::Answer* FakeOutside::answer(CallId call) const {
+  const std::optional<outside::Answer>& answer = answers_.at(call);
+  return answer ? &*answer : nullptr;
+}
+
+Result<std::uint64_t> FakeOutside::append(std::string_view stream, std::string_view bytes) {
+  if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
+  return streams[std::string(stream)].append(bytes).size();
+}
+
+std::optional<std::uint64_t> FakeOutside::stream_end(std::string_view stream) const {
+  const auto found = streams.find(stream);
+  return found == streams.end() ? std::nullopt : std::optional(found->second.size());
+}
+
+std::vector<std::string> FakeOutside::journals() const {
+  std::vector<std::string> names;
+  for (const auto& [name, bytes] : streams) {
+    if (!name.contains('/')) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace perdure::testing

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/query.h"
+#include "outside/outside.h"
+#include "tests/files/fake_storage.h"
+
+namespace perdure::testing {
+
+/// An Outside that outlives crashes. Calls are answered one at a time, when the test says, in a
+/// seeded order that keeps only what the real one promises: each handle's own order.
+class FakeOutside final : public outside::Outside {
+ public:
+  FakeOutside(Path storage_root, std::uint64_t seed)
+      : storage(std::move(storage_root)), chance_(seed) {}
+
+  /// False if no call is in flight.
+  bool answer_one();
+  FileId pin(std::string_view content);
+  [[nodiscard]] std::size_t calls_started() const { return last_call_.value(); }
+  [[nodiscard]] std::size_t calls_remembered() const { return answers_.size(); }
+
+  FakeStorage storage;
+  host::Viewer viewer{::geteuid(), ::getegid()};
+  std::map<std::string, std::string, std::less<>> streams;
+  /// What `read_input` gives, piece by piece.
+  std::deque<std::string> input;
+  std::vector<std::string> reports;
+  outside::Resumes resumes_so_far;
+  std::size_t syncs = 0;
+
+  outside::Clocks read_clocks() override { return last_clocks(); }
+  Duration read_cpu_time() override { return {}; }
+  std::string read_random(std::size_t count) override;
+  [[nodiscard]] outside::Clocks last_clocks() const override { return {1s, 1s, 1'700'000'000s}; }
+  void wake_at(std::optional<Duration>) override {}
+  [[nodiscard]] outside::Resumes resumes() const override { return resumes_so_far; }
+
+  Result<CallId> attach(std::string_view server, std::string_view folder) override;
+  Result<CallId> call(HandleId handle, calls::Operation operation) override;
+  Result<CallId> ask_host(calls::Operation operation) override;
+  Result<CallId> read_input() override;
+  Result<CallId> sync_streams() override;
+  Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
+                             std::size_t size) override;
+
+  [[nodiscard]] const outside::Answer* answer(CallId call) const override;
+  void set_timeout(CallId, Duration) override {}
+  [[nodiscard]] bool timed_out(CallId) const override { return false; }
+  [[nodiscard]] std::vector<CallId> take_news() override { return std::exchange(news_, {}); }
+  void cancel(CallId) override {}
+  void forget(CallId call) override { INVARIANT(answers_.erase(call) == 1); }
+  void close(HandleId handle) override;
+  [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+
+  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
+  Result<> trim(std::string_view, std::uint64_t) override { return fail(ENOSYS); }
+  [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
+  [[nodiscard]] std::vector<std::string> journals() const override;
+  void report(std::string event) override { reports.push_back(std::move(event)); }
+
+ private:
+  struct Pending {
+    CallId call;
+    std::function<outside::Answer()> run;
+  };
+
+  /// Calls with no handle share the queue of handle 0.
+  CallId start(HandleId queue, std::function<outside::Answer()> run);
+
+  std::mt19937_64 chance_;
+  CallId last_call_;
+  std::map<HandleId, std::deque<Pending>> queues_;
+  std::map<CallId, std::optional<outside::Answer>> answers_;
+  std::vector<CallId> news_;
+  std::map<FileId, Fd> pinned_;
+};
+
+}  // namespace perdure::testing

@@ -1,0 +1,203 @@
+#include "tests/files/fake_storage.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cstdio>
+#include <set>
+
+#include "host/entries.h"
+#include "perdure/ops.h"
+
+namespace perdure::testing {
+namespace {
+
+using calls::Operation;
+using calls::Outcome;
+
+/// Small, so that a listing takes several pages.
+constexpr std::size_t page_entries = 3;
+
+Result<> check(long result) { return result < 0 ? fail(errno) : Result<>{}; }
+
+/// The final slash of a folder's path gets past the link in /proc, even if links are not followed.
+std::string full_path(int fd, const std::string& path) {
+  const std::string own = fmt::format("/proc/self/fd/{}", fd);
+  return std::filesystem::is_directory(own) ? own + "/" + path : own;
+}
+
+bool follows_last_link(const Operation& operation) {
+  switch (operation.code()) {
+    case PERDURE_OP_OPEN:
+      return (operation.numbers(0) & O_NOFOLLOW) == 0 &&
+             (operation.numbers(0) & (O_CREAT | O_EXCL)) != (O_CREAT | O_EXCL);
+    case PERDURE_OP_STAT:
+    case PERDURE_OP_SET_TIMES:
+      return operation.numbers(0) != 0;
+    default:
+      return operation.code() == PERDURE_OP_TRUNCATE || operation.code() == PERDURE_OP_SET_MODE;
+  }
+}
+
+int count_paths(std::uint32_t code) {
+  const std::set<std::uint32_t> pathless{PERDURE_OP_READ, PERDURE_OP_WRITE, PERDURE_OP_APPEND,
+                                         PERDURE_OP_LIST, PERDURE_OP_SPACE};
+  if (pathless.contains(code)) return 0;
+  return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
+}
+
+Result<> refuse_links(int fd, const Operation& operation, Outcome& outcome) {
+  for (int which = 0; which < count_paths(operation.code()); ++which) {
+    const std::string& path = operation.strings(which);
+    INVARIANT(!path.starts_with('/') && !("/" + path + "/").contains("/../"));
+    for (std::size_t end = 1; end <= path.size(); ++end) {
+      if (end < path.size() ? path[end] != '/' : !follows_last_link(operation)) continue;
+      std::error_code no_link;
+      const Path target =
+          std::filesystem::read_symlink(full_path(fd, path.substr(0, end)), no_link);
+      if (no_link) continue;
+      outcome.add_numbers(static_cast<std::int64_t>(end));
+      outcome.add_numbers(which);
+      outcome.add_strings(target.string());
+      return fail(ELOOP);
+    }
+  }
+  return {};
+}
+
+Result<> add_status(int fd, const std::string& path, Outcome& outcome) {
+  struct stat status{};
+  TRY(check(::fstatat(fd, path.c_str(), &status, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW)));
+  const auto ns = [](timespec time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
+  const auto add = [&](auto... numbers) { (outcome.add_numbers(numbers), ...); };
+  add(status.st_ino, status.st_mode, status.st_nlink, status.st_size, ns(status.st_atim),
+      ns(status.st_mtim), ns(status.st_ctim));
+  return {};
+}
+
+void add_page(int fd, const std::string& after, Outcome& outcome) {
+  std::map<std::string, struct stat> found;
+  for (const auto& entry : std::filesystem::directory_iterator(full_path(fd, ""))) {
+    if (entry.path().filename() > after)
+      ::lstat(entry.path().c_str(), &found[entry.path().filename()]);
+  }
+  outcome.add_numbers(found.size() > page_entries ? 1 : 0);
+  std::string& page = *outcome.add_strings();
+  for (std::size_t count = 0; const auto& [name, status] : found) {
+    if (++count > page_entries) break;
+    host::append_entry(page,
+                       {name, static_cast<std::uint8_t>(IFTODT(status.st_mode)), status.st_ino});
+  }
+}
+
+Result<> set_times(int fd, const Operation& operation) {
+  const auto time = [&](int index) {
+    const std::int64_t ns = operation.numbers(index);
+    return ns == INT64_MIN ? timespec{0, UTIME_OMIT}
+                           : timespec{ns / 1'000'000'000, ns % 1'000'000'000};
+  };
+  const std::array times{time(1), time(2)};
+  const std::string& path = operation.strings(0);
+  if (path.empty()) return check(::futimens(fd, times.data()));
+  return check(::utimensat(fd, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW));
+}
+
+Result<> change_names(int fd, const Operation& operation) {
+  const auto path = [&](int index) { return full_path(fd, operation.strings(index)); };
+  const std::int64_t number = operation.numbers().empty() ? 0 : operation.numbers(0);
+  switch (operation.code()) {
+    case PERDURE_OP_TRUNCATE:
+      return check(::truncate(path(0).c_str(), number));
+    case PERDURE_OP_MAKE_FOLDER:
+      return check(::mkdir(path(0).c_str(), number));
+    case PERDURE_OP_REMOVE:
+      return check(::unlinkat(AT_FDCWD, path(0).c_str(), number != 0 ? AT_REMOVEDIR : 0));
+    case PERDURE_OP_RENAME:
+      return check(::renameat2(AT_FDCWD, path(0).c_str(), AT_FDCWD, path(1).c_str(), number));
+    case PERDURE_OP_SYMLINK:
+      return check(::symlink(operation.strings(1).c_str(), path(0).c_str()));
+    case PERDURE_OP_LINK:
+      return check(::link(path(0).c_str(), path(1).c_str()));
+    case PERDURE_OP_SET_MODE:
+      return check(::chmod(path(0).c_str(), number));
+    case PERDURE_OP_SET_TIMES:
+      return set_times(fd, operation);
+    default:
+      return fail(ENOSYS);
+  }
+}
+
+}  // namespace
+
+Result<> FakeStorage::keep(int fd, outside::Answer& answer) {
+  TRY(check(fd));
+  last_handle_ = last_handle_.next();
+  handles_[last_handle_] = Fd(fd);
+  answer.opened = last_handle_;
+  answer.outcome.mutable_opened();
+  return add_status(fd, "", answer.outcome);
+}
+
+outside::Answer FakeStorage::attach(std::string_view folder) {
+  outside::Answer answer;
+  const Result<> kept = keep(::open((root_ / folder).c_str(), O_DIRECTORY | O_CLOEXEC), answer);
+  if (!kept) answer.outcome.set_error(kept.error().code);
+  return answer;
+}
+
+outside::Answer FakeStorage::run(HandleId handle, const Operation& operation) {
+  outside::Answer answer;
+  const Fd& fd = handles_.at(handle);
+  const Result<> served = fd ? serve(fd.get(), operation, answer) : fail(ESTALE);
+  if (!served) answer.outcome.set_error(served.error().code);
+  return answer;
+}
+
+Result<> FakeStorage::serve(int fd, const Operation& operation, outside::Answer& answer) {
+  Outcome& outcome = answer.outcome;
+  TRY(refuse_links(fd, operation, outcome));
+  const std::int64_t size = ::lseek(fd, 0, SEEK_END);
+  switch (operation.code()) {
+    case PERDURE_OP_OPEN:
+      return keep(::open(full_path(fd, operation.strings(0)).c_str(),
+                         static_cast<int>(operation.numbers(0)) | O_CLOEXEC, operation.numbers(1)),
+                  answer);
+    case PERDURE_OP_STAT:
+      return add_status(fd, operation.strings(0), outcome);
+    case PERDURE_OP_READ:
+      INVARIANT(operation.numbers(1) <= PERDURE_BYTES_MAX);
+      outcome.add_numbers(size);
+      outcome.add_strings(TRY(read_at(fd, operation.numbers(0), operation.numbers(1))));
+      return {};
+    case PERDURE_OP_WRITE:
+    case PERDURE_OP_APPEND:
+      INVARIANT(operation.strings(0).size() <= PERDURE_BYTES_MAX);
+      if (write_error_ != 0) return fail(write_error_);
+      outcome.add_numbers(size);
+      return write_at(fd, operation.numbers().empty() ? size : operation.numbers(0),
+                      operation.strings(0));
+    case PERDURE_OP_LIST:
+      add_page(fd, operation.strings(0), outcome);
+      return {};
+    case PERDURE_OP_READ_LINK: {
+      std::error_code error;
+      outcome.add_strings(
+          std::filesystem::read_symlink(full_path(fd, operation.strings(0)), error));
+      return error ? fail(error.value()) : Result<>{};
+    }
+    case PERDURE_OP_SPACE:
+      outcome.add_numbers(1 << 30);
+      outcome.add_numbers(1 << 29);
+      return {};
+    default:
+      return change_names(fd, operation);
+  }
+}
+
+void FakeStorage::make_handles_stale() {
+  for (auto& [handle, fd] : handles_) fd = Fd();
+}
+
+}  // namespace perdure::testing

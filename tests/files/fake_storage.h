@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/fd.h"
+#include "base/file.h"
+#include "outside/outside.h"
+
+namespace perdure::testing {
+
+/// The storage operations of ops.h, done straight on a folder of the host.
+class FakeStorage {
+ public:
+  explicit FakeStorage(Path root) : root_(std::move(root)) {}
+
+  outside::Answer attach(std::string_view folder);
+  outside::Answer run(HandleId handle, const calls::Operation& operation);
+  void close(HandleId handle) { INVARIANT(handles_.erase(handle) == 1); }
+
+  /// As when the server is bound to another volume.
+  void make_handles_stale();
+  void fail_writes_with(int error) { write_error_ = error; }
+  [[nodiscard]] std::size_t open_handles() const { return handles_.size(); }
+
+ private:
+  Result<> serve(int fd, const calls::Operation& operation, outside::Answer& answer);
+  Result<> keep(int fd, outside::Answer& answer);
+
+  Path root_;
+  /// A stale handle has no descriptor.
+  std::map<HandleId, Fd> handles_;
+  HandleId last_handle_;
+  int write_error_ = 0;
+};
+
+}  // namespace perdure::testing

@@ -1,0 +1,208 @@
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "files/mounts/write_behind.h"
+#include "tests/files/process.h"
+
+namespace perdure::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+TEST(Mount, AWriteReturnsBeforeItsAnswerAndCloseWaitsForIt) {
+  Process process({"/data"});
+  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
+
+  ASSERT_TRUE(process.write(file, "route"));
+  EXPECT_EQ(read_file(process.shared() / "f").value(), "");
+  ASSERT_TRUE(process.close(file));
+
+  EXPECT_EQ(read_file(process.shared() / "f").value(), "route");
+}
+
+TEST(Mount, AFailedWriteIsGivenOnceByTheNextWriteSyncOrClose) {
+  Process process({"/data"});
+  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
+  process.outside.storage.fail_writes_with(ENOSPC);
+
+  ASSERT_TRUE(process.write(file, "one"));
+  EXPECT_EQ(error_of(process.sync(file)), ENOSPC);
+  EXPECT_EQ(error_of(process.sync(file)), 0);
+  ASSERT_TRUE(process.write(file, "two"));
+  process.answer_all();
+  EXPECT_EQ(error_of(process.write(file, "three")), ENOSPC);
+  ASSERT_TRUE(process.write(file, "four"));
+  EXPECT_EQ(error_of(process.close(file)), ENOSPC);
+  EXPECT_THAT(process.outside.reports, ElementsAre());
+}
+
+TEST(Mount, AFailedWriteThatTheProgramNeverAsksAboutIsReported) {
+  Process process({"/data"});
+  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
+  process.outside.storage.fail_writes_with(ENOSPC);
+  ASSERT_TRUE(process.write(file, "lost"));
+
+  ASSERT_TRUE(process.run([&](const auto& caller) { return process.vfs().drain(caller.memo); }));
+
+  EXPECT_THAT(process.outside.reports, ElementsAre(HasSubstr("No space left")));
+}
+
+TEST(Mount, WritesInFlightAreBounded) {
+  Process process({"/data"});
+  process.crashes_at_each_step = false;
+  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
+
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(process.write(file, "x"));
+  EXPECT_EQ(process.outside.calls_remembered(), files::writes_behind_max);
+
+  ASSERT_TRUE(process.write(file, std::string(20 << 20, 'y')));
+  EXPECT_GE(std::filesystem::file_size(process.shared() / "f") + files::bytes_behind_max, 20 << 20);
+}
+
+TEST(Mount, BigTransfersAreSplitAndJoined) {
+  Process process({"/data"});
+  const std::string bytes = process.outside.read_random((3 << 20) + 5);
+
+  ASSERT_TRUE(process.write_whole("/data/f", bytes));
+
+  EXPECT_TRUE(process.read_whole("/data/f").value() == bytes);
+}
+
+TEST(Mount, AnAppendLandsAfterAnotherWritersBytes) {
+  Process process({"/data"});
+  const int file = process.open("/data/f", O_WRONLY | O_CREAT | O_APPEND).value();
+  ASSERT_TRUE(write_all(open_file(process.shared() / "f", O_WRONLY)->get(), "theirs "));
+
+  ASSERT_TRUE(process.write(file, "ours"));
+
+  EXPECT_EQ(process.seek(file, 0, SEEK_CUR).value(), 11);
+  EXPECT_EQ(read_file(process.shared() / "f").value(), "theirs ours");
+}
+
+TEST(Mount, AStaleFileStaysStaleButCanBeOpenedAgain) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.write_whole("/data/f", "kept"));
+  const int old = process.open("/data/f", O_RDONLY).value();
+
+  process.outside.storage.make_handles_stale();
+
+  EXPECT_EQ(error_of(process.read(old, 4)), ESTALE);
+  EXPECT_EQ(process.read_whole("/data/f").value(), "kept");
+  EXPECT_EQ(error_of(process.read(old, 4)), ESTALE);
+}
+
+TEST(Mount, NothingIsLeftOpenOrRememberedOnceFilesAreClosed) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.write_whole("/data/f", "text"));
+  ASSERT_TRUE(process.list("/data"));
+  ASSERT_FALSE(process.open("/data/missing", O_RDONLY));
+
+  process.answer_all();
+
+  EXPECT_EQ(process.outside.storage.open_handles(), 1) << "the root";
+  EXPECT_EQ(process.outside.calls_remembered(), 0);
+}
+
+TEST(Mount, APathWithoutLinksTakesOneCall) {
+  Process process({"/data"});
+  std::filesystem::create_directories(process.shared() / "a/b/c");
+  ASSERT_TRUE(process.stat("/data"));
+  const std::size_t before = process.outside.calls_started();
+
+  ASSERT_TRUE(process.open("/data/a/b/c/f", O_WRONLY | O_CREAT));
+
+  EXPECT_EQ(process.outside.calls_started(), before + 1);
+}
+
+TEST(Mount, ACallInFlightIsNotRepeatedWhenAnotherThreadChangesTheWorkingFolder) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.make_folder("/data/other"));
+  ASSERT_TRUE(process.enter("/data"));
+  const auto make = [&](const auto& caller) {
+    return process.vfs().make_folder(caller, {"new"}, 0777);
+  };
+  ASSERT_EQ(error_of(process.try_on_other_thread(make)), files::blocked_code);
+
+  ASSERT_TRUE(process.enter("other"));
+  process.answer_all();
+
+  EXPECT_TRUE(process.try_on_other_thread(make));
+  EXPECT_THAT(process.list("/data").value(), ElementsAre("new", "other"));
+  EXPECT_THAT(process.list("/data/other").value(), ElementsAre());
+}
+
+TEST(Mount, AnOpenFolderIsStillItselfAfterSomeoneElseRenamesIt) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.make_folder("/data/in"));
+  const int folder = process.open("/data/in", O_RDONLY | O_DIRECTORY).value();
+  std::filesystem::rename(process.shared() / "in", process.shared() / "out");
+  std::filesystem::create_directory(process.shared() / "in");
+
+  ASSERT_TRUE(process.open("f", O_WRONLY | O_CREAT, folder));
+
+  EXPECT_TRUE(std::filesystem::exists(process.shared() / "out/f"));
+}
+
+TEST(Mount, NeitherDotsNorLinksReachTheServersFilesAboveIt) {
+  Process process({"/tmp/data"});
+  ASSERT_TRUE(replace_file(process.scratch.path() / "note", "the server's"));
+  ASSERT_TRUE(process.write_whole("/tmp/note", "the process's"));
+  ASSERT_TRUE(process.make_symlink("/tmp/data/relative", "../note"));
+  ASSERT_TRUE(process.make_symlink("/tmp/data/absolute", process.scratch.path() / "note"));
+
+  EXPECT_EQ(process.read_whole("/tmp/data/../note").value(), "the process's");
+  EXPECT_EQ(process.read_whole("/tmp/data/relative").value(), "the process's");
+  EXPECT_EQ(error_of(process.read_whole("/tmp/data/absolute")), ENOENT);
+}
+
+TEST(Mount, ARenameWorksThroughALinkInAnotherFileSystemButNotIntoOne) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.write_whole("/data/f", "text"));
+  ASSERT_TRUE(process.make_symlink("/tmp/way", "/data"));
+
+  EXPECT_EQ(error_of(process.rename("/data/f", "/tmp/g")), EXDEV);
+  EXPECT_EQ(error_of(process.rename("/data/f", "/tmp/way/g")), 0);
+  EXPECT_THAT(process.list("/data").value(), ElementsAre("g"));
+}
+
+TEST(Mount, TheFoldersAboveItExistThoughTheHostLacksThem) {
+  Process process({"/absent/on/host"});
+  ASSERT_TRUE(process.write_whole("/absent/on/host/f", "text"));
+
+  EXPECT_TRUE(S_ISDIR(process.stat("/absent/on")->mode));
+  EXPECT_THAT(process.list("/").value(), Contains("absent").Times(1));
+  EXPECT_THAT(process.list("/absent").value(), ElementsAre("on"));
+  EXPECT_EQ(error_of(process.make_folder("/absent/on")), EEXIST);
+  EXPECT_EQ(error_of(process.remove("/absent/on/host", true)), EBUSY);
+  EXPECT_EQ(error_of(process.read_link("/absent")), EINVAL);
+  ASSERT_TRUE(process.enter("/absent/on"));
+  EXPECT_EQ(process.read_whole("../on/host/f").value(), "text");
+}
+
+TEST(Mount, UnderTmpItLeavesTheRestOfTmpPrivate) {
+  Process process({"/tmp/a/b"});
+
+  ASSERT_TRUE(process.write_whole("/tmp/a/private", "1"));
+  ASSERT_TRUE(process.write_whole("/tmp/a/b/mounted", "2"));
+
+  EXPECT_THAT(process.list("/tmp/a").value(), ElementsAre("b", "private"));
+  EXPECT_EQ(read_file(process.shared() / "mounted").value(), "2");
+  EXPECT_EQ(error_of(process.rename("/tmp/a", "/tmp/c")), EBUSY);
+}
+
+TEST(Mount, AtTheRootItLeavesOurOwnFoldersInPlace) {
+  Process process({"/"});
+
+  ASSERT_TRUE(process.write_whole("/f", "mounted"));
+  ASSERT_TRUE(process.write_whole("/tmp/g", "private"));
+
+  EXPECT_EQ(process.read_whole("/tmp/../f").value(), "mounted");
+  EXPECT_FALSE(std::filesystem::exists(process.shared() / "tmp"));
+  EXPECT_THAT(process.list("/").value(),
+              ElementsAre("dev", "f", "no", "perdure", "proc", "sys", "tmp", "var"));
+}
+
+}  // namespace
+}  // namespace perdure::testing

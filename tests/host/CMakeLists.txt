@@ -1,0 +1,1 @@
+perdure_tests(host DEPENDS perdure::host)

@@ -1,0 +1,125 @@
+#include "host/query.h"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "host/entries.h"
+#include "tests/base/scratch_folder.h"
+
+namespace perdure::host {
+namespace {
+
+namespace fs = std::filesystem;
+
+class HostQuery : public ::testing::Test {
+ protected:
+  [[nodiscard]] Reply ask(Query code, const Path& path, const std::string& covered = "",
+                          const std::string& after = "") const {
+    calls::Operation query;
+    query.set_code(code);
+    for (const std::string& text : {path.string(), covered, after}) query.add_strings(text);
+    query.add_numbers(1);
+    query.add_numbers(R_OK);
+    return answer(query, viewer);
+  }
+  [[nodiscard]] int error_of(Query code, const Path& path) const {
+    return ask(code, path).outcome.error();
+  }
+
+  testing::ScratchFolder scratch;
+  const Path folder = fs::canonical(scratch.path());
+  Viewer viewer{::geteuid(), ::getegid()};
+};
+
+TEST_F(HostQuery, AnOpenGivesTheFileAndItsPathWithoutLinks) {
+  ASSERT_TRUE(replace_file(folder / "f", "text"));
+  fs::create_symlink(".", folder / "here");
+
+  const Reply reply = ask(query_open, folder / "here/here/f");
+
+  EXPECT_EQ(reply.outcome.strings(0), folder / "f");
+  EXPECT_EQ(read_all(reply.to_pin.get()).value(), "text");
+}
+
+TEST_F(HostQuery, AHiddenFolderOrFileCannotBeReachedByAnyName) {
+  fs::create_directory(folder / "site");
+  ASSERT_TRUE(replace_file(folder / "site/data", "secret"));
+  ASSERT_TRUE(replace_file(folder / "key", "secret"));
+  fs::create_symlink("site", folder / "way");
+  fs::create_hard_link(folder / "key", folder / "twin");
+  ASSERT_EQ(error_of(query_open, folder / "way/data"), 0);
+
+  viewer.hidden = {folder / "way", folder / "key"};
+
+  EXPECT_EQ(error_of(query_open, folder / "site/data"), EACCES);
+  EXPECT_EQ(error_of(query_stat, folder / "way/data"), EACCES);
+  EXPECT_EQ(error_of(query_list, folder / "site"), EACCES);
+  EXPECT_EQ(error_of(query_open, folder / "twin"), EACCES);
+}
+
+TEST_F(HostQuery, ALinkToACoveredPathIsHandedBack) {
+  fs::create_symlink("absent/mounted", folder / "way");
+  fs::create_symlink("/proc/self/status", folder / "status");
+
+  const Reply mounted =
+      ask(query_open, folder / "way/f", (folder / "absent/mounted").string() + '\0');
+  const Reply status = ask(query_open, folder / "status");
+
+  EXPECT_EQ(mounted.outcome.error(), EXDEV);
+  EXPECT_EQ(mounted.outcome.strings(0), folder / "absent/mounted/f");
+  EXPECT_EQ(status.outcome.error(), EXDEV);
+  EXPECT_FALSE(status.to_pin);
+}
+
+TEST_F(HostQuery, APipeIsNotThere) {
+  ASSERT_EQ(::mkfifo((folder / "pipe").c_str(), 0666), 0);
+
+  EXPECT_EQ(error_of(query_open, folder / "pipe"), ENOENT);
+  EXPECT_EQ(ask(query_list, folder).outcome.strings(1), "");
+}
+
+TEST_F(HostQuery, ALoopOfLinksEnds) {
+  fs::create_symlink("loop", folder / "loop");
+
+  EXPECT_EQ(error_of(query_stat, folder / "loop"), ELOOP);
+}
+
+TEST_F(HostQuery, RootLooksWithTheViewersRightsAndThenHasItsOwnBack) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can look as another user";
+  ASSERT_TRUE(replace_file(folder / "roots", "secret", 0640));
+  ASSERT_TRUE(replace_file(folder / "anyones", "text", 0644));
+  viewer = {65534, 65534};
+
+  EXPECT_EQ(error_of(query_open, folder / "roots"), EACCES);
+  EXPECT_EQ(error_of(query_access, folder / "roots"), EACCES);
+  EXPECT_EQ(error_of(query_open, folder / "anyones"), 0);
+  EXPECT_TRUE(read_file(folder / "roots"));
+}
+
+TEST_F(HostQuery, ALargeFolderIsListedInPages) {
+  std::vector<std::string> names;
+  for (int number = 1000; number < 2000; ++number) {
+    names.push_back(std::to_string(number) + std::string(200, 'x'));
+    fs::create_symlink("target", folder / names.back());
+  }
+
+  std::vector<std::string> listed;
+  int pages = 0;
+  for (bool more = true; more; ++pages) {
+    const Reply page = ask(query_list, folder, "", listed.empty() ? "" : listed.back());
+    const std::vector<Entry> entries = parse_entries(page.outcome.strings(1)).value();
+    for (const Entry& entry : entries) listed.push_back(entry.name);
+    more = page.outcome.numbers(0) != 0;
+  }
+
+  EXPECT_EQ(listed, names);
+  EXPECT_GT(pages, 1);
+}
+
+TEST_F(HostQuery, AMalformedQueryIsRefused) {
+  EXPECT_EQ(answer({}, viewer).outcome.error(), EINVAL);
+  EXPECT_EQ(error_of(query_stat, "relative"), EINVAL);
+}
+
+}  // namespace
+}  // namespace perdure::host
