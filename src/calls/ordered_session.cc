@@ -1,6 +1,5 @@
 #include "calls/ordered_session.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/invariant.h"
@@ -28,11 +27,9 @@ void OrderedSession::send(CallId call, const std::string& server,
   INVARIANT(pending_.try_emplace(call, Pending{channel, std::move(request)}).second);
 
   if (operation.code() == PERDURE_OP_END_PROCESS) {
-    for (const auto& [other, pending] : pending_) {
-      if (pending.channel == channel) cancel_if_waiting(other);
-    }
     endings_.push_back(call);
-    release_endings();
+    // A resumed life sends its unanswered calls in one turn, perhaps this one first.
+    loop_.post(lifetime_.guard([this] { release_endings(); }));
   } else if (const auto line = lines_.find(handle); line != lines_.end()) {
     // A close must not wait for ever, nor take a message that nobody will read.
     if (operation.code() == PERDURE_OP_CLOSE) {
@@ -46,6 +43,7 @@ void OrderedSession::send(CallId call, const std::string& server,
 }
 
 void OrderedSession::release(CallId call) {
+  if (disowned_) return;
   Pending& pending = pending_.at(call);
   pending.ticket = pending.channel->outbox().add({this, call, pending.request, pending.cancelled});
 }
@@ -81,15 +79,16 @@ void OrderedSession::settle(const std::string& server, HandleId handle, std::uin
 void OrderedSession::on_answer(CallId call, Answer answer) {
   const HandleId handle{pending_.extract(call).mapped().request->handle()};
   const auto events = events_;
-  // After either of these, nothing that was held back may leave.
-  if (answer.kind() == Answer::FENCED || answer.kind() == Answer::MISMATCH) {
-    lines_.clear();
-    endings_.clear();
-    return answer.kind() == Answer::FENCED ? events->on_fenced() : events->on_mismatch(call);
-  }
+  disowned_ |= answer.kind() != Answer::OUTCOME;
   advance(handle, call);
   release_endings();
-  events->on_outcome(call, std::move(*answer.mutable_outcome()));
+  if (answer.kind() == Answer::OUTCOME) {
+    events->on_outcome(call, std::move(*answer.mutable_outcome()));
+  } else if (answer.kind() == Answer::FENCED) {
+    events->on_fenced();
+  } else {
+    events->on_mismatch(call);
+  }
 }
 
 void OrderedSession::advance(HandleId handle, CallId answered) {
@@ -112,10 +111,14 @@ void OrderedSession::advance(HandleId handle, CallId answered) {
 void OrderedSession::release_endings() {
   std::erase_if(endings_, [this](CallId ending) {
     const Channel* channel = pending_.at(ending).channel;
-    const bool behind_others = std::ranges::any_of(pending_, [&](const auto& other) {
-      return other.second.channel == channel &&
-             other.second.request->operation().code() != PERDURE_OP_END_PROCESS;
-    });
+    bool behind_others = false;
+    for (const auto& [call, other] : pending_) {
+      if (other.channel != channel || other.request->operation().code() == PERDURE_OP_END_PROCESS) {
+        continue;
+      }
+      behind_others = true;
+      cancel_if_waiting(call);
+    }
     if (!behind_others) release(ending);
     return !behind_others;
   });

@@ -57,6 +57,8 @@ class OrderedSession final : public Session, private Sender {
   std::map<HandleId, std::list<CallId>> lines_;
   /// END_PROCESS calls that wait for the answers to the others on their channel.
   std::vector<CallId> endings_;
+  /// A server has found this life fenced or diverged, so nothing more may leave.
+  bool disowned_ = false;
   Lifetime lifetime_;
 };
 
