@@ -91,7 +91,7 @@ Result<FileRef> Vfs::open(const Caller& caller, PathAt path, int flags, std::uin
   if (creates || unnamed) mode &= ~caller.memo.first(Key("umask"), caller.context.umask);
   mode = creates || unnamed ? mode & ALLPERMS : 0;
 
-  path.follow = path.follow && (flags & O_NOFOLLOW) == 0 && !(creates && (flags & O_EXCL) != 0);
+  if ((flags & O_NOFOLLOW) != 0 || (creates && (flags & O_EXCL) != 0)) path.follow = false;
   path = following_to_folder(path);
   if (path.follow) flags &= ~O_NOFOLLOW;
   Walk walk(parts_->services.mounts, caller, "open", path);

@@ -41,8 +41,9 @@ std::vector<host::Entry> MountTable::entries_in(std::string_view folder) const {
     const std::size_t end = point->first.find('/', prefix.size());
     const std::string path = point->first.substr(0, end);
     const bool is_folder = end != std::string::npos || point->second.is_folder;
-    entries.push_back({path.substr(prefix.size()), is_folder ? DT_DIR : DT_REG,
-                       made_up_status(made_up_device, path, 0).inode});
+    const std::uint8_t type = is_folder ? DT_DIR : DT_REG;
+    entries.push_back(
+        {path.substr(prefix.size()), type, made_up_status(made_up_device, path, 0).inode});
   }
   return entries;
 }

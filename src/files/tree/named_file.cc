@@ -112,7 +112,7 @@ void NamedFile::add_kind(Restorer& restorer, Services& services, std::string_vie
   restorer.add_kind(
       kind, [&services, maker = std::move(maker)](const SavedFile& outer) -> Result<FileRef> {
         const auto saved = TRY(parse_saved<SavedNamedFile>(outer.state()));
-        const std::shared_ptr<NamedFile> file =
+        std::shared_ptr<NamedFile> file =
             TRY(maker({services, outer.flags(), saved.path().text(), restore_status(saved.status()),
                        saved.path().removed()},
                       saved));
