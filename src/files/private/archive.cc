@@ -35,7 +35,7 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
     const auto& [id, bytes] = packs[chunk.pack()];
     chunks[chunk.index()] = {bytes.substr(chunk.offset(), chunk.size()), {{id, chunk.offset()}}};
   }
-  Inode inode{restore_status(saved.status()), Content(std::move(chunks)), saved.target()};
+  Inode inode{restore_status(saved.status()), Content(std::move(chunks))};
   for (const SavedInodes::Name& name : saved.names()) inode.names[name.name()] = name.inode();
   inode.linkable = saved.linkable();
   return inode;
@@ -111,7 +111,6 @@ SavedInodes Archive::describe(Inodes& inodes) const {
   for (auto& [number, inode] : inodes.all()) {
     SavedInodes::Inode& saved_inode = *saved.add_inodes();
     *saved_inode.mutable_status() = save_status(inode.status);
-    saved_inode.set_target(inode.target);
     saved_inode.set_linkable(inode.linkable);
     for (const auto& [name, child] : inode.names) {
       SavedInodes::Name& saved_name = *saved_inode.add_names();

@@ -5,6 +5,12 @@
 namespace perdure::files {
 namespace {
 
+/// A chunk counts in whole pages, as on tmpfs, which covers what keeping it costs.
+std::uint64_t charge_for(std::size_t size) {
+  constexpr std::size_t page_bytes = 4096;
+  return (size + page_bytes - 1) / page_bytes * page_bytes;
+}
+
 /// The part of a range that lies in one chunk.
 struct Span {
   std::uint64_t index;
@@ -28,7 +34,7 @@ void for_each_span(std::uint64_t offset, std::size_t size, Visit visit) {
 }  // namespace
 
 Content::Content(Chunks chunks) : chunks_(std::move(chunks)) {
-  for (const auto& [index, chunk] : chunks_) held_bytes_ += chunk.bytes.size();
+  for (const auto& [index, chunk] : chunks_) held_bytes_ += charge_for(chunk.bytes.size());
 }
 
 std::string Content::read(std::uint64_t offset, std::size_t size) const {
@@ -46,7 +52,7 @@ std::uint64_t Content::growth(std::uint64_t offset, std::size_t size) const {
   for_each_span(offset, size, [&](const Span& span) {
     const auto chunk = chunks_.find(span.index);
     const std::size_t held = chunk == chunks_.end() ? 0 : chunk->second.bytes.size();
-    growth += std::max(held, span.start + span.size) - held;
+    growth += charge_for(std::max(held, span.start + span.size)) - charge_for(held);
   });
   return growth;
 }
@@ -67,7 +73,7 @@ void Content::cut(std::uint64_t size) {
     const std::size_t kept = chunk->first == size / chunk_bytes
                                  ? std::min<std::size_t>(bytes.size(), size % chunk_bytes)
                                  : 0;
-    held_bytes_ -= bytes.size() - kept;
+    held_bytes_ -= charge_for(bytes.size()) - charge_for(kept);
     // A saved copy stays true, since it is only read as far as the chunk's size.
     bytes.resize(kept);
     chunk = kept == 0 ? chunks_.erase(chunk) : std::next(chunk);

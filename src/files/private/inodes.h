@@ -16,10 +16,8 @@ inline constexpr std::size_t private_inodes_max = 100'000;
 
 struct Inode {
   Status status;
-  /// Of a regular file.
+  /// A regular file's bytes, or a link's target.
   Content content;
-  /// Of a link.
-  std::string target;
   /// Of a folder: the numbers of its inodes.
   std::map<std::string, std::uint64_t, std::less<>> names;
   /// It was opened with O_TMPFILE, and may be given its first name.

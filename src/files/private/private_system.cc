@@ -15,6 +15,8 @@ namespace {
 
 bool is_folder(const Inode& inode) { return S_ISDIR(inode.status.mode); }
 
+std::string target_of(const Inode& link) { return link.content.read(0, link.status.size); }
+
 Result<> check_may_edit(const Inode& folder) {
   return check_owner_access(folder.status, W_OK | X_OK);
 }
@@ -65,7 +67,7 @@ Result<PrivateSystem::Slot> PrivateSystem::find(Place& place) {
     size += 1 + name.size();
     const bool is_link = slot.inode != nullptr && S_ISLNK(slot.inode->status.mode);
     if (is_link && (place.follow || size < place.path.size())) {
-      return place.through_link(size, slot.inode->target);
+      return place.through_link(size, target_of(*slot.inode));
     }
   }
   return slot;
@@ -124,7 +126,7 @@ Result<Space> PrivateSystem::space(Memo&) {
 Result<std::string> PrivateSystem::read_link(Place& place) {
   const Inode& inode = *TRY(existing(place));
   if (!S_ISLNK(inode.status.mode)) return fail(EINVAL);
-  return inode.target;
+  return target_of(inode);
 }
 
 Result<> PrivateSystem::change(Place& place, const Change& change) {
@@ -140,9 +142,9 @@ Result<> PrivateSystem::make_folder(Place& place, std::uint32_t mode) {
 
 Result<> PrivateSystem::make_symlink(Place& place, std::string_view target) {
   Inode& inode = *TRY(create(place, S_IFLNK | ACCESSPERMS));
-  inode.target = target;
-  inode.status.size = target.size();
-  return {};
+  Result<> written = inodes_.write(inode, 0, target);
+  if (!written) TRY(remove(place, false));
+  return written;
 }
 
 Result<> PrivateSystem::remove(Place& place, bool folder) {
