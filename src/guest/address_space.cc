@@ -29,8 +29,17 @@ constexpr std::string_view rdtscp_instruction = "\x0f\x01\xf9";
 }  // namespace
 
 Result<std::unique_ptr<AddressSpace>> AddressSpace::create(Launcher& launcher,
-                                                           const HostOptions& options) {
-  return start(launcher, options, CpuModel::of_this_machine());
+                                                           const HostOptions& options,
+                                                           const CpuModel& cpu) {
+  TRY(CpuModel::of_this_machine().check_baseline());
+  TRY(cpu.check_runs_on(CpuModel::of_this_machine()));
+  if ((::getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
+    return fail(ENOTSUP, "the fsgsbase instructions are off. Boot Linux without nofsgsbase");
+  }
+  auto host = TRY(HostProcess::start(launcher, options));
+  queue_change(*host, stub::Command::Kind::unmap, {0, user_range.end});
+  queue_change(*host, stub::Command::Kind::unmap, host_leftovers);
+  return std::unique_ptr<AddressSpace>(new AddressSpace(std::move(host), cpu));
 }
 
 Result<std::unique_ptr<AddressSpace>> AddressSpace::restore(Launcher& launcher,
@@ -47,25 +56,20 @@ Result<std::unique_ptr<AddressSpace>> AddressSpace::restore(Launcher& launcher,
                 "Upgrade it",
                 state.version(), format_version);
   }
-  CpuModel cpu = TRY(CpuModel::restore(state.cpu()));
-  TRY(cpu.check_runs_on(CpuModel::of_this_machine()));
-
-  auto space = TRY(start(launcher, options, std::move(cpu)));
+  const CpuModel cpu = TRY(CpuModel::restore(state.cpu()));
+  auto space = TRY(create(launcher, options, cpu));
   TRY(space->memory_.restore(state.memory(), source));
   return space;
 }
 
-Result<std::unique_ptr<AddressSpace>> AddressSpace::start(Launcher& launcher,
-                                                          const HostOptions& options,
-                                                          CpuModel cpu) {
-  TRY(CpuModel::of_this_machine().check_baseline());
-  if ((::getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
-    return fail(ENOTSUP, "the fsgsbase instructions are off. Boot Linux without nofsgsbase");
-  }
-  auto host = TRY(HostProcess::start(launcher, options));
-  queue_change(*host, stub::Command::Kind::unmap, {0, user_range.end});
-  queue_change(*host, stub::Command::Kind::unmap, host_leftovers);
-  return std::unique_ptr<AddressSpace>(new AddressSpace(std::move(host), std::move(cpu)));
+Result<std::unique_ptr<AddressSpace>> AddressSpace::fork(Launcher& launcher,
+                                                         const HostOptions& options,
+                                                         const FileFinder& find_file) {
+  auto child = TRY(create(launcher, options, cpu_));
+  TRY(child->memory_.copy_from(memory_, find_file));
+  child->registers_ = registers_;
+  TRY(child->set_vector_state(vector_state()));
+  return child;
 }
 
 AddressSpace::AddressSpace(std::unique_ptr<HostProcess> host, CpuModel cpu)

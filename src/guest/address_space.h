@@ -55,9 +55,11 @@ struct Stop {
 /// `lost` before it lets the outcome have any effect.
 class AddressSpace {
  public:
-  /// These two block. A new address space is empty. Both start with zeroed registers.
-  static Result<std::unique_ptr<AddressSpace>> create(Launcher& launcher,
-                                                      const HostOptions& options);
+  /// These two block, and leave the registers zeroed. A new address space is empty. One that joins
+  /// an image must be given that image's `cpu`.
+  static Result<std::unique_ptr<AddressSpace>> create(
+      Launcher& launcher, const HostOptions& options,
+      const CpuModel& cpu = CpuModel::of_this_machine());
   /// ENOTSUP, naming the feature, if this machine's CPU cannot stand in for the saved one.
   static Result<std::unique_ptr<AddressSpace>> restore(Launcher& launcher,
                                                        const HostOptions& options,
@@ -95,6 +97,10 @@ class AddressSpace {
   /// Returns the small state, and puts the pages written since the last save into `snapshot`.
   /// Several address spaces may share one snapshot. A failure leaves it lost.
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot);
+  /// A new address space with the same memory, registers and CPU. It blocks while every touched
+  /// page is copied. A failure is the host's doing, and replay would not repeat it.
+  Result<std::unique_ptr<AddressSpace>> fork(Launcher& launcher, const HostOptions& options,
+                                             const FileFinder& find_file);
 
   [[nodiscard]] const CpuModel& cpu() const { return cpu_; }
   [[nodiscard]] int host_pid() const;
@@ -104,8 +110,6 @@ class AddressSpace {
 
  private:
   AddressSpace(std::unique_ptr<HostProcess> host, CpuModel cpu);
-  static Result<std::unique_ptr<AddressSpace>> start(Launcher& launcher, const HostOptions& options,
-                                                     CpuModel cpu);
   std::optional<Stop> explain_stop();
   std::optional<Stop> explain_protection_fault();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -23,6 +24,9 @@ struct MappableFile {
   FileId id;
   image::PinnedFile content;
 };
+
+/// Gives the content of a file that an address space maps.
+using FileFinder = std::function<Result<image::PinnedFile>(FileId)>;
 
 enum class Placement {
   anywhere,       ///< At the address if that is free, else in the highest gap that fits.
@@ -90,6 +94,8 @@ class Memory {
   Result<> save(SavedMemory& saved, image::Snapshot& snapshot);
   /// Into a new address space.
   Result<> restore(const SavedMemory& saved, image::Source& source);
+  /// Into a new address space. The original's next save is as it would have been.
+  Result<> copy_from(Memory& original, const FileFinder& find_file);
 
  private:
   [[nodiscard]] Result<Address> place(const Mapping& mapping, std::uint64_t size) const;

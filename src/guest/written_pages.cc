@@ -27,19 +27,19 @@ constexpr std::uint64_t page_is_present = 1 << 3;
 constexpr std::uint64_t page_is_swapped = 1 << 4;
 constexpr std::uint64_t page_is_zero = 1 << 5;
 
-Result<WrittenPages> scan(pid_t pid) {
+Result<WrittenPages> scan_pagemap(pid_t pid, bool take_written) {
   const Fd pagemap = TRY(open_file(fmt::format("/proc/{}/pagemap", pid), O_RDONLY));
   std::array<ScanRegion, 256> found;
   // Pages never touched must not match: protecting them would fill in page tables for a whole
   // reservation. They need no protection, since a page that appears counts as written.
   ScanRequest request{.size = sizeof request,
-                      .flags = protect_matching,
+                      .flags = take_written ? protect_matching : 0,
                       .start = user_range.start,
                       .end = user_range.end,
                       .vec = reinterpret_cast<std::uint64_t>(found.data()),
                       .vec_len = found.size(),
                       .category_inverted = page_is_file,
-                      .category_mask = page_is_written | page_is_file,
+                      .category_mask = page_is_file | (take_written ? page_is_written : 0),
                       .category_anyof_mask = page_is_present | page_is_swapped,
                       .return_mask = page_is_zero};
   WrittenPages pages;
@@ -55,11 +55,9 @@ Result<WrittenPages> scan(pid_t pid) {
   return pages;
 }
 
-}  // namespace
-
-Result<WrittenPages> take_written_pages(HostProcess& host) {
+Result<WrittenPages> scan(HostProcess& host, bool take_written) {
   TRY(host.flush());
-  Result<WrittenPages> pages = scan(host.pid());
+  Result<WrittenPages> pages = scan_pagemap(host.pid(), take_written);
 
   // The scan of a dying process succeeds, and finds nothing. Linux takes a process's memory from it
   // before freeing any, so a read that works afterwards shows that the scan was whole.
@@ -69,6 +67,14 @@ Result<WrittenPages> take_written_pages(HostProcess& host) {
 
   if (!pages) return host.lose(pages.error());
   return pages;
+}
+
+}  // namespace
+
+Result<WrittenPages> take_written_pages(HostProcess& host) { return scan(host, true); }
+
+Result<std::vector<Range>> list_own_pages(HostProcess& host) {
+  return TRY(scan(host, false)).dirty;
 }
 
 }  // namespace perdure::guest

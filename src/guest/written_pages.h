@@ -19,4 +19,7 @@ struct WrittenPages {
 /// write-protected again. A page that still shows its file is never among them.
 Result<WrittenPages> take_written_pages(HostProcess& host);
 
+/// Every page that differs from what its mapping starts with, in rising order. Changes nothing.
+Result<std::vector<image::Range>> list_own_pages(HostProcess& host);
+
 }  // namespace perdure::guest

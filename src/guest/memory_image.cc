@@ -1,6 +1,8 @@
-// Memory::save and Memory::restore.
+// The parts of Memory that deal with all of it at once: save, restore and copy.
 
 #include <sys/mman.h>
+
+#include <algorithm>
 
 #include "guest/map_commands.h"
 #include "guest/memory.h"
@@ -43,6 +45,56 @@ class HostPages final : public image::PageAccess {
   HostProcess& host_;
   const MemoryMap& map_;
 };
+
+/// Maps the regions of a new address space. Those to be filled stay writable until `finish`.
+class Builder {
+ public:
+  Builder(HostProcess& host, MemoryMap& map) : host_(host), map_(map) {}
+
+  void add(Region region, int file, bool to_be_filled) {
+    map_.insert(region);
+    if (to_be_filled && (region.protection & PROT_WRITE) == 0) {
+      opened_.push_back(region);
+      region.protection = PROT_WRITE;
+    }
+    queue_map(host_, region, file);
+  }
+
+  void finish() {
+    for (const Region& region : opened_) queue_protect(host_, region.range, region.protection);
+  }
+
+ private:
+  HostProcess& host_;
+  MemoryMap& map_;
+  std::vector<Region> opened_;
+};
+
+bool overlaps_any(std::span<const Range> rising, Range range) {
+  const auto next = std::ranges::upper_bound(rising, range.start, {}, &Range::end);
+  return next != rising.end() && next->start < range.end;
+}
+
+Result<> copy_pages(std::span<const Range> ranges, HostPages& from, HostPages& to) {
+  constexpr std::uint64_t batch_bytes_max = 1 << 20;
+  std::string buffer(batch_bytes_max, '\0');
+  std::vector<Range> batch;
+  std::uint64_t batch_bytes = 0;
+  for (const Range& range : ranges) {
+    for (Address next = range.start; next < range.end;) {
+      const std::uint64_t size = std::min(range.end - next, batch_bytes_max - batch_bytes);
+      batch.push_back({next, next + size});
+      batch_bytes += size;
+      next += size;
+      if (batch_bytes < batch_bytes_max && next != ranges.back().end) continue;
+      TRY(from.read(batch, buffer.data()));
+      TRY(to.write(batch, buffer.data()));
+      batch.clear();
+      batch_bytes = 0;
+    }
+  }
+  return {};
+}
 
 std::unexpected<Error> damaged() { return fail(EBADMSG, "the image's memory map is damaged"); }
 
@@ -94,7 +146,7 @@ Result<> Memory::save(SavedMemory& saved, image::Snapshot& snapshot) {
 Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
   const std::vector<MappableFile> files = TRY(open_files(saved, source));
 
-  std::vector<Region> opened_for_filling;
+  Builder builder(host_, map_);
   Address previous_end = 0;
   for (const SavedRegion& entry : saved.regions()) {
     if (entry.file() > files.size()) return damaged();
@@ -112,21 +164,28 @@ Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
       region.file = FileView{file.id, file.content.size, entry.file_offset() * page_bytes};
       fd = file.content.fd;
     }
-    map_.insert(region);
-    if (entry.has_pages() && (region.protection & PROT_WRITE) == 0) {
-      opened_for_filling.push_back(region);
-      region.protection = PROT_WRITE;
-    }
-    queue_map(host_, region, fd);
+    builder.add(region, fd, entry.has_pages());
   }
 
   HostPages access(host_, map_);
   TRY(pages_.restore(saved.pages(), source, access));
   // What was just written is in the image already.
   TRY(take_written_pages(host_));
-  for (const Region& region : opened_for_filling) {
-    queue_protect(host_, region.range, region.protection);
+  builder.finish();
+  return {};
+}
+
+Result<> Memory::copy_from(Memory& original, const FileFinder& find_file) {
+  const std::vector<Range> own_pages = TRY(list_own_pages(original.host_));
+  Builder builder(host_, map_);
+  for (const auto& [start, region] : original.map_.regions()) {
+    const int file = region.file ? TRY(find_file(region.file->id)).fd : -1;
+    builder.add(region, file, overlaps_any(own_pages, region.range));
   }
+  HostPages from(original.host_, original.map_);
+  HostPages to(host_, map_);
+  TRY(copy_pages(own_pages, from, to));
+  builder.finish();
   return {};
 }
 

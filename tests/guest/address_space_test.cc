@@ -1,0 +1,327 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "guest/host_check.h"
+#include "guest/saved.pb.h"
+#include "perdure/abi.h"
+#include "stub/executable.h"
+#include "tests/guest/fixture.h"
+
+namespace perdure::guest {
+namespace {
+
+using namespace std::string_literals;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr std::string_view system_call = "\x0f\x05";
+/// inc %rbx; jmp back
+constexpr std::string_view count_for_ever = "\x48\xff\xc3\xeb\xfb";
+constexpr std::size_t xmm0_offset = 160;
+
+class AddressSpaceTest : public GuestTest {
+ protected:
+  Registers& registers() { return space->registers(); }
+
+  std::string host_file(std::string_view name) {
+    return must(read_file(fmt::format("/proc/{}/{}", space->host_pid(), name)));
+  }
+
+  /// Has the program make a system call from the stub's own code.
+  Stop call_from_stub(long number, std::array<std::uint64_t, 4> arguments) {
+    registers() = {.r10 = arguments[3],
+                   .rdi = arguments[0],
+                   .rsi = arguments[1],
+                   .rdx = arguments[2],
+                   .rax = static_cast<std::uint64_t>(number),
+                   .rip = stub::code_address + stub::executable().find(system_call)};
+    return run();
+  }
+};
+
+TEST(HostCheck, ThisMachinePasses) {
+  const std::vector<HostCheck> checks = check_host();
+
+  EXPECT_EQ(checks.size(), 4);
+  for (const HostCheck& check : checks) EXPECT_TRUE(check.ok) << check.remedy;
+}
+
+TEST_F(AddressSpaceTest, ASystemCallStopsWithItsArgumentsAndGoesOnWithItsResult) {
+  load_code("\x0f\x05\x48\x89\xc7\x0f\x05");  // syscall; mov %rax, %rdi; syscall
+  registers().rax = SYS_getpid;
+  registers().r9 = 6;
+
+  EXPECT_EQ(run().kind, Stop::Kind::system_call);
+  EXPECT_EQ(registers().rax, SYS_getpid);
+  EXPECT_EQ(registers().r9, 6);
+  registers().rax = 77;
+  run();
+  EXPECT_EQ(registers().rdi, 77);
+}
+
+TEST_F(AddressSpaceTest, SegmentBasesAndVectorRegistersCanBeSwapped) {
+  // mov %fs:0, %rdi; mov %gs:0, %rsi; movq %xmm0, %rdx; movq %rdi, %xmm0; syscall
+  load_code(
+      "\x64\x48\x8b\x3c\x25\0\0\0\0\x65\x48\x8b\x34\x25\0\0\0\0"
+      "\x66\x48\x0f\x7e\xc2\x66\x48\x0f\x6e\xc7\x0f\x05"s);
+  const Address page = map_pages(1);
+  must(memory().write_value(page, std::array<std::uint64_t, 2>{11, 22}));
+  registers().fs_base = page;
+  registers().gs_base = page + 8;
+  std::string vectors = space->vector_state();
+  vectors[xmm0_offset] = 33;
+  must(space->set_vector_state(vectors));
+
+  run();
+
+  EXPECT_EQ(registers().rdi, 11);
+  EXPECT_EQ(registers().rsi, 22);
+  EXPECT_EQ(registers().rdx, 33);
+  EXPECT_EQ(registers().fs_base, page);
+  EXPECT_EQ(space->vector_state()[xmm0_offset], 11);
+}
+
+TEST_F(AddressSpaceTest, VectorStateThatTheCpuWouldRefuseIsRefusedFirst) {
+  const std::string good = space->vector_state();
+
+  EXPECT_EQ(error_of(space->set_vector_state(good + "x")), EINVAL);
+  for (const std::size_t offset : {27, 519, 520}) {
+    std::string bad = good;
+    bad[offset] = 0x40;
+    EXPECT_EQ(error_of(space->set_vector_state(bad)), EINVAL) << offset;
+  }
+}
+
+TEST_F(AddressSpaceTest, TheProgramsOwnFaultsAreStops) {
+  const std::vector<std::pair<std::string, int>> cases = {
+      {"\x8a\x04\x25\x08\0\0\0"s, SIGSEGV},  // mov 8, %al
+      {"\xf4", SIGSEGV},                     // hlt
+      {"\x31\xc9\xf7\xf1", SIGFPE},          // xor %ecx, %ecx; div %ecx
+      {"\x0f\x0b", SIGILL},                  // ud2
+      {"\xcc", SIGTRAP},                     // int3
+  };
+  for (const auto& [code, signal] : cases) {
+    load_code(code);
+    const Stop stop = run();
+    EXPECT_EQ(stop.kind, Stop::Kind::fault);
+    EXPECT_EQ(stop.signal, signal);
+  }
+
+  registers().rip = 8;
+  EXPECT_EQ(run().address, 8);
+}
+
+TEST_F(AddressSpaceTest, TheTimestampCounterIsTheOwnersToAnswer) {
+  for (const std::string instruction : {"\x0f\x31", "\x0f\x01\xf9"}) {
+    load_code(instruction + std::string(system_call));
+
+    ASSERT_EQ(run().kind, Stop::Kind::timestamp);
+    space->answer_timestamp(5ULL << 32 | 9);
+
+    ASSERT_EQ(run().kind, Stop::Kind::system_call);
+    EXPECT_EQ(registers().rax, 9);
+    EXPECT_EQ(registers().rdx, 5);
+  }
+}
+
+TEST_F(AddressSpaceTest, CpuidHidesWhatCannotBeReplayed) {
+  const auto cpuid = [&](std::uint32_t leaf) {
+    load_code("\x0f\xa2\xcc");  // cpuid; int3
+    registers().rax = leaf;
+    registers().rcx = 0;
+    run();
+    return registers();
+  };
+
+  EXPECT_EQ(cpuid(1).rcx >> 28 & 7, 0b011) << "avx and f16c, without rdrand";
+  EXPECT_EQ(cpuid(1).rbx >> 24, 0) << "the core's number";
+  EXPECT_EQ(cpuid(7).rbx & ~(1U << 9), 1 << 3 | 1 << 5 | 1 << 8) << "bmi1, avx2 and bmi2";
+  EXPECT_EQ(cpuid(7).rcx, 0) << "rdpid";
+}
+
+TEST_F(AddressSpaceTest, CpuidAnswersFromTheImageAfterARestore) {
+  load_code("\x0f\xa2\xcc");
+  checkpoint();
+  SavedAddressSpace state;
+  state.ParseFromString(saved);
+  state.mutable_cpu()->set_answers(3, 1234);  // ebx of leaf 0
+  saved = state.SerializeAsString();
+
+  crash_and_restore();
+  run();
+
+  EXPECT_EQ(registers().rbx, 1234);
+}
+
+TEST_F(AddressSpaceTest, AnInterruptStopsAComputationAndCpuTimeIsCounted) {
+  load_code(count_for_ever);
+  const Duration before = space->host_cpu_time();
+  space->resume();
+  while (space->host_cpu_time() < before + 20ms) ASSERT_FALSE(await_stop(1ms));
+
+  space->interrupt();
+
+  EXPECT_EQ(await_stop().kind, Stop::Kind::interrupted);
+  EXPECT_GT(registers().rbx, 0);
+}
+
+TEST_F(AddressSpaceTest, AnInterruptThatLosesTheRaceWithATrapIsForgotten) {
+  load_code("\x0f\x05\x0f\x05");
+  space->resume();
+  pollfd readable{.fd = space->wake_fd(), .events = POLLIN};
+  ::poll(&readable, 1, -1);
+
+  space->interrupt();
+
+  EXPECT_EQ(await_stop().kind, Stop::Kind::system_call);
+  EXPECT_EQ(run().kind, Stop::Kind::system_call);
+}
+
+TEST_F(AddressSpaceTest, SignalsFromTheHostNeverReachTheProgram) {
+  load_code("\x0f\x05\xeb\xfc");  // syscall; jmp back
+  for (int signal = 1; signal <= 64; ++signal) {
+    if (signal == SIGKILL || signal == SIGSTOP) continue;
+    registers().rax = SYS_getpid;
+    ::kill(space->host_pid(), signal);
+    space->resume();
+    ::kill(space->host_pid(), signal);
+    ASSERT_EQ(await_stop().kind, Stop::Kind::system_call) << signal;
+  }
+}
+
+TEST_F(AddressSpaceTest, AHostKillIsALossWhetherRunningOrStopped) {
+  for (const bool running : {true, false}) {
+    space = must(AddressSpace::create(*launcher, {}));
+    load_code(count_for_ever);
+    if (running) space->resume();
+
+    ::kill(space->host_pid(), SIGKILL);
+
+    EXPECT_EQ(await_stop().kind, Stop::Kind::lost);
+    EXPECT_EQ(error_of(memory().read_bytes(registers().rip, 1)), ESRCH);
+  }
+}
+
+TEST_F(AddressSpaceTest, ASaveThatRacesWithAKillFailsOrIsWhole) {
+  const std::string bytes(256 * page_bytes, 'x');
+  for (int round = 0; round < 200; ++round) {
+    space = must(AddressSpace::create(*launcher, {}));
+    must(memory().write(map_pages(256), bytes));
+    ::kill(space->host_pid(), SIGKILL);
+    const Instant until = std::chrono::steady_clock::now() + 1us * round;
+    while (std::chrono::steady_clock::now() < until) {
+    }
+
+    image::Snapshot snapshot;
+    if (!space->save(snapshot)) continue;
+
+    ASSERT_EQ(snapshot.added.size(), 1);
+    ASSERT_TRUE(snapshot.added[0].second.starts_with(bytes));
+  }
+}
+
+TEST_F(AddressSpaceTest, TheHostProcessHoldsNothingOfTheNodes) {
+  const Fd secret(::dup(STDERR_FILENO));
+  space = must(AddressSpace::create(*launcher, {.uid = 4321, .gid = 4321}));
+  load_code(system_call);
+  run();
+
+  const std::filesystem::directory_iterator fds(fmt::format("/proc/{}/fd", space->host_pid()));
+  EXPECT_EQ(std::distance(begin(fds), end(fds)), stub::first_file_fd);
+  EXPECT_THAT(host_file("maps"), Not(HasSubstr("[vdso]")));
+  EXPECT_THAT(host_file("maps"), Not(HasSubstr("[stack]")));
+  EXPECT_EQ(::getsid(space->host_pid()), space->host_pid());
+  if (::geteuid() == 0) {
+    EXPECT_THAT(host_file("status"), HasSubstr("Uid:\t4321\t4321\t4321"));
+  }
+}
+
+TEST_F(AddressSpaceTest, TheHostProcessIsNeverRoot) {
+  EXPECT_THAT(host_file("status"), Not(HasSubstr("Uid:\t0\t")));
+}
+
+TEST_F(AddressSpaceTest, TheStubsCodeIsNoWayToTheHost) {
+  const std::vector<std::pair<long, std::array<std::uint64_t, 4>>> calls = {
+      {SYS_getppid, {}},
+      {SYS_openat, {}},
+      {SYS_close, {stub::lifeline_fd}},
+      {SYS_close_range, {stub::lifeline_fd, stub::lifeline_fd}},
+      {SYS_sendto, {stub::lifeline_fd}},
+      {SYS_recvmsg, {stub::trace_fd}},
+      {SYS_ioctl, {stub::tracker_fd, 0}},
+      {SYS_madvise, {0, 0, MADV_MERGEABLE}},
+      {SYS_mmap, {0, 0, 0, MAP_SHARED | MAP_ANONYMOUS}},
+  };
+  for (const auto& [number, arguments] : calls) {
+    ASSERT_EQ(call_from_stub(number, arguments).kind, Stop::Kind::system_call) << number;
+    EXPECT_EQ(registers().rax, number);
+  }
+}
+
+TEST_F(AddressSpaceTest, AProgramThatEndsItsOwnStubIsLost) {
+  EXPECT_EQ(call_from_stub(SYS_exit_group, {}).kind, Stop::Kind::lost);
+}
+
+TEST_F(AddressSpaceTest, ATraceCallSendsOneMessageWithoutStopping) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
+  const Fd lab(ends[0]);
+  const Fd trace(ends[1]);
+
+  for (const int socket : {trace.get(), -1}) {
+    space = must(AddressSpace::create(*launcher, {.trace = socket}));
+    load_code(
+        "\x0f\x05\xcc"
+        "hello");  // syscall; int3
+    registers().rax = PERDURE_SYS_TRACE;
+    registers().rdi = registers().rip + 3;
+    registers().rsi = 5;
+
+    EXPECT_EQ(run().signal, SIGTRAP);
+    EXPECT_EQ(registers().rax, 0);
+  }
+
+  std::array<char, 16> message{};
+  EXPECT_EQ(::recv(lab.get(), message.data(), message.size(), MSG_DONTWAIT), 5);
+  EXPECT_STREQ(message.data(), "hello");
+}
+
+TEST_F(AddressSpaceTest, AProcessOutlivesTheThreadThatStartedIt) {
+  std::thread([&] { space = must(AddressSpace::create(*launcher, {})); }).join();
+
+  load_code(system_call);
+
+  EXPECT_EQ(run().kind, Stop::Kind::system_call);
+}
+
+TEST_F(AddressSpaceTest, AComputingProcessDiesWithItsNode) {
+  space.reset();
+  launcher.reset();
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), 0);
+  const Fd watcher(ends[0]);
+  Fd trace(ends[1]);
+
+  const pid_t node = ::fork();
+  if (node == 0) {
+    launcher = must(Launcher::create());
+    space = must(AddressSpace::create(*launcher, {.trace = trace.get()}));
+    load_code(count_for_ever);
+    space->resume();
+    ::raise(SIGKILL);
+  }
+  trace = Fd();
+  ::waitpid(node, nullptr, 0);
+
+  pollfd closed{.fd = watcher.get(), .events = POLLIN};
+  EXPECT_EQ(::poll(&closed, 1, 120'000), 1) << "the stub still holds the trace socket";
+}
+
+}  // namespace
+}  // namespace perdure::guest

@@ -1,0 +1,1 @@
+perdure_tests(image DEPENDS perdure::image)

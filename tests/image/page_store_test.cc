@@ -1,0 +1,181 @@
+#include "image/page_store.h"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <random>
+
+#include "image/pages.pb.h"
+#include "tests/image/fake_shelf.h"
+
+namespace perdure::image {
+namespace {
+
+/// Memory in which a page holds one number, followed by zeros.
+class FakeMemory : public PageAccess {
+ public:
+  Result<> read(std::span<const Range> ranges, char* into) override {
+    for (const Range& range : ranges) {
+      for (Address page = range.start; page < range.end; page += page_bytes, into += page_bytes) {
+        const std::uint64_t value = values.contains(page) ? values.at(page) : 0;
+        std::memset(into, 0, page_bytes);
+        std::memcpy(into, &value, sizeof value);
+        ++pages_read;
+      }
+    }
+    return {};
+  }
+
+  Result<> write(std::span<const Range> ranges, const char* from) override {
+    for (const Range& range : ranges) {
+      for (Address page = range.start; page < range.end; page += page_bytes, from += page_bytes) {
+        EXPECT_FALSE(values.contains(page)) << "a page is live in two blobs";
+        std::memcpy(&values[page], from, sizeof(std::uint64_t));
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool starts_as_zeros(Address) const override { return anonymous; }
+
+  std::map<Address, std::uint64_t> values;
+  std::size_t pages_read = 0;
+  bool anonymous = true;
+};
+
+class PageStoreTest : public ::testing::Test {
+ protected:
+  void set(std::uint64_t page_number, std::uint64_t value) {
+    memory.values[page_number * page_bytes] = value;
+    if (value == 0) memory.values.erase(page_number * page_bytes);
+    dirty.insert(page_number * page_bytes);
+  }
+
+  void fill(std::uint64_t page_count) {
+    for (std::uint64_t page = 0; page < page_count; ++page) set(page, page + 1);
+  }
+
+  void unmap(std::uint64_t first, std::uint64_t count) {
+    const Range range{first * page_bytes, (first + count) * page_bytes};
+    memory.values.erase(memory.values.lower_bound(range.start),
+                        memory.values.lower_bound(range.end));
+    dirty.erase(dirty.lower_bound(range.start), dirty.lower_bound(range.end));
+    store.forget(range);
+  }
+
+  /// Returns how many pages it copied.
+  std::size_t save() {
+    std::vector<Range> ranges;
+    for (const Address page : std::exchange(dirty, {})) ranges.push_back({page, page + page_bytes});
+    Snapshot snapshot;
+    saved.Clear();
+    memory.pages_read = 0;
+    EXPECT_TRUE(store.save(ranges, memory, saved, snapshot));
+    shelf.commit(std::move(snapshot));
+    return memory.pages_read;
+  }
+
+  void crash_and_restore() {
+    const auto before = std::exchange(memory.values, {});
+    store = PageStore();
+    ASSERT_TRUE(store.restore(saved, shelf, memory));
+    ASSERT_TRUE(memory.values == before);
+  }
+
+  [[nodiscard]] std::size_t stored_pages() const {
+    return shelf.blob_bytes() / (page_bytes + sizeof(Address));
+  }
+
+  FakeMemory memory;
+  std::set<Address> dirty;
+  PageStore store;
+  SavedPages saved;
+  testing::FakeShelf shelf;
+};
+
+TEST_F(PageStoreTest, ZerosAreStoredOnlyOverAFile) {
+  set(1, 7);
+  save();
+  set(1, 0);
+  save();
+  EXPECT_EQ(stored_pages(), 0);
+
+  memory.anonymous = false;
+  set(1, 0);
+  save();
+  EXPECT_EQ(stored_pages(), 1);
+}
+
+TEST_F(PageStoreTest, RandomHistoriesRestoreExactly) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 300; ++round) {
+    const std::uint64_t writes = round % 50 == 0 ? 2500 : random() % 60;
+    for (std::uint64_t i = 0; i < writes; ++i) set(random() % 3000, random() % 5);
+    if (random() % 4 == 0) unmap(random() % 3000, random() % 300);
+    save();
+    if (random() % 3 == 0) {
+      ASSERT_NO_FATAL_FAILURE(crash_and_restore()) << "round " << round;
+    }
+  }
+}
+
+TEST_F(PageStoreTest, ScatteredWritesLeaveBlobsDeadPagesAndPausesBounded) {
+  constexpr std::size_t live = 5000;
+  std::mt19937_64 random(2);
+  fill(live);
+  save();
+  for (int round = 0; round < 1000; ++round) {
+    for (int i = 0; i < 40; ++i) set(random() % live, round + 1);
+    ASSERT_LT(save(), 2 * PageStore::blob_pages_max);
+    ASSERT_LE(stored_pages(), live * 3 / 2 + 200);
+    ASSERT_LE(shelf.blobs.size(), 20);
+  }
+}
+
+TEST_F(PageStoreTest, SlowGrowthDoesNotLeaveABlobForEachSave) {
+  for (int page = 0; page < 2000; ++page) {
+    set(page, 1);
+    save();
+    ASSERT_LE(shelf.blobs.size(), 12);
+  }
+}
+
+TEST_F(PageStoreTest, ColdPagesAreLeftAloneAndTheWorkingSetIsGathered) {
+  std::mt19937_64 random(3);
+  fill(4096);
+  save();
+  const auto first_blobs = shelf.blobs;
+  for (int round = 2; round <= 200; ++round) {
+    for (int i = 0; i < 20; ++i) set(random() % 50 * 80, round);
+    ASSERT_LE(save(), 100);
+  }
+
+  for (const auto& [id, bytes] : first_blobs) EXPECT_TRUE(shelf.blobs.contains(id));
+  EXPECT_EQ(std::ranges::count(saved.blobs(), SavedBlob::WORKING_SET, &SavedBlob::age), 1);
+  EXPECT_EQ(std::ranges::count(saved.blobs(), SavedBlob::RECENT, &SavedBlob::age), 0);
+}
+
+TEST_F(PageStoreTest, SpaceFreedByUnmappingIsReclaimedALittleAtATime) {
+  fill(16384);
+  save();
+  for (std::uint64_t page = 0; page < 16384; page += 4) unmap(page, 3);
+
+  for (int round = 0; round < 6; ++round) ASSERT_LT(save(), 2 * PageStore::blob_pages_max);
+
+  EXPECT_LE(stored_pages(), 4096 * 3 / 2 + 16);
+  crash_and_restore();
+}
+
+TEST_F(PageStoreTest, ABlobOfTheWrongSizeIsRefused) {
+  fill(3);
+  save();
+  shelf.blobs.begin()->second.pop_back();
+
+  const Result<> restored = PageStore().restore(saved, shelf, memory);
+
+  ASSERT_FALSE(restored);
+  EXPECT_EQ(restored.error().code, EBADMSG);
+}
+
+}  // namespace
+}  // namespace perdure::image
