@@ -13,7 +13,8 @@ namespace perdure::io {
 
 /// An open file, which stays readable after it is removed. Calls block, and are safe on any thread.
 ///
-/// Until `sync` returns, a power cut may keep any of the 512-byte sectors written and lose the rest.
+/// Until `sync` returns, a power cut may keep any of the 512-byte sectors written and lose the
+/// rest.
 class File {
  public:
   virtual ~File() = default;

@@ -15,9 +15,7 @@ struct Options {
   /// Where each node of the site listens, this one included.
   std::map<NodeId, io::Address> nodes;
   /// The size of a file of the write-ahead log.
-  std::uint64_t log_file_bytes = 8 << 20;
-  /// A file of blobs is closed once it reaches this size.
-  std::uint64_t blob_file_bytes = 32 << 20;
+  std::uint64_t log_file_bytes = 4 << 20;
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.

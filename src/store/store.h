@@ -15,6 +15,7 @@ namespace perdure::store {
 using LogIndex = Id<struct LogIndexTag>;
 
 inline constexpr std::size_t record_bytes_max = 8 << 20;
+inline constexpr std::size_t record_blobs_max = 1 << 18;
 inline constexpr std::size_t blob_bytes_max = 16 << 20;
 
 struct Record {

@@ -1,0 +1,45 @@
+#include "store/admin_service.h"
+
+namespace perdure::store {
+namespace {
+
+constexpr std::size_t unanswered_requests_max = 1024;
+
+}  // namespace
+
+AdminService::AdminService(io::Port& port, Handler handler)
+    : handler_(std::move(handler)),
+      service_(port.serve("store.admin/1",
+                          [this](std::unique_ptr<io::Link> link) { accept(std::move(link)); })) {}
+
+void AdminService::accept(std::unique_ptr<io::Link> link) {
+  const std::uint64_t number = ++accepted_;
+  link->start({
+      .on_message = [this, number](std::string_view message) { on_request(number, message); },
+      .on_close = [this, number](const Error&) { clients_.erase(number); },
+  });
+  clients_[number].link = std::move(link);
+}
+
+void AdminService::on_request(std::uint64_t number, std::string_view message) {
+  auto& requests = clients_.at(number).requests;
+  if (requests.size() >= unanswered_requests_max ||
+      !requests.emplace_back().ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    clients_.erase(number);
+  } else if (requests.size() == 1) {
+    handle_first(number);
+  }
+}
+
+void AdminService::handle_first(std::uint64_t number) {
+  handler_(clients_.at(number).requests.front(), [this, number](const AdminReply& reply) {
+    const auto found = clients_.find(number);
+    if (found == clients_.end()) return;
+    Client& client = found->second;
+    client.link->send(reply.SerializeAsString());
+    client.requests.pop_front();
+    if (!client.requests.empty()) handle_first(number);
+  });
+}
+
+}  // namespace perdure::store

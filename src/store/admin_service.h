@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "io/network.h"
+#include "store/admin.pb.h"
+
+namespace perdure::store {
+
+/// Serves "store.admin/1": hands over each link's requests one at a time, and sends the replies.
+class AdminService {
+ public:
+  using Respond = std::function<void(const AdminReply&)>;
+  /// It responds once, after it has returned.
+  using Handler = std::function<void(const AdminRequest&, Respond)>;
+
+  AdminService(io::Port& port, Handler handler);
+
+ private:
+  struct Client {
+    std::unique_ptr<io::Link> link;
+    /// The first is being handled.
+    std::deque<AdminRequest> requests;
+  };
+
+  void accept(std::unique_ptr<io::Link> link);
+  void on_request(std::uint64_t number, std::string_view message);
+  void handle_first(std::uint64_t number);
+
+  Handler handler_;
+  std::uint64_t accepted_ = 0;
+  std::map<std::uint64_t, Client> clients_;
+  Hold service_;
+};
+
+}  // namespace perdure::store

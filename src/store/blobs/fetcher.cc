@@ -1,0 +1,102 @@
+#include "store/blobs/fetcher.h"
+
+#include "store/blobs/supplier.h"
+
+namespace perdure::store {
+namespace {
+
+constexpr Ticks round_pause_ticks = ticks(200ms);
+constexpr Ticks answer_ticks = ticks(4s);
+
+}  // namespace
+
+Fetcher::Fetcher(io::Network& network, const Options& options, const Mesh& mesh, Shelf& shelf)
+    : network_(network), options_(options), mesh_(mesh), shelf_(shelf) {}
+
+void Fetcher::want(BlobId id) {
+  if (tried_.emplace(id, 0).second) try_next_source(id);
+}
+
+void Fetcher::try_next_source(BlobId id) {
+  if (!shelf_.misses(id)) {
+    tried_.erase(id);
+    return;
+  }
+  const std::vector<NodeId> nodes = shelf_.sources(id);
+  std::size_t& tried = tried_.at(id);
+  while (tried < nodes.size()) {
+    const NodeId node = nodes[tried++];
+    if (mesh_.presence(node) == Presence::present) return sources_[node].queued.push_back(id);
+  }
+  tried = 0;
+  resting_.push_back(id);
+}
+
+void Fetcher::reset(NodeId node) {
+  const auto entry = sources_.extract(node);
+  if (entry.empty()) return;
+  for (const BlobId id : entry.mapped().asked) try_next_source(id);
+  for (const BlobId id : entry.mapped().queued) try_next_source(id);
+}
+
+void Fetcher::step() {
+  if (tried_.empty() || !shelf_.has_room()) return;
+  for (auto& [node, source] : sources_) ask(node, source);
+}
+
+void Fetcher::ask(NodeId node, Source& source) {
+  while (!source.queued.empty() && source.asked.size() < blob_requests_max) {
+    const BlobId id = source.queued.front();
+    source.queued.pop_front();
+    if (!shelf_.misses(id)) {
+      tried_.erase(id);
+      continue;
+    }
+    if (!source.link) {
+      source.link = network_.dial(options_.nodes.at(node), blob_service_name);
+      source.link->start({
+          .on_message = [this, node](std::string_view message) { on_chunk(node, message); },
+          .on_close = [this, node](const Error&) { reset(node); },
+      });
+    }
+    wire::BlobRequest request;
+    request.set_id(id.bytes());
+    source.link->send(request.SerializeAsString());
+    source.asked.push_back(id);
+  }
+}
+
+void Fetcher::on_chunk(NodeId node, std::string_view message) {
+  Source& source = sources_.at(node);
+  wire::BlobChunk chunk;
+  if (!chunk.ParseFromArray(message.data(), static_cast<int>(message.size())) ||
+      source.asked.empty() || chunk.size() > blob_bytes_max ||
+      source.received.size() + chunk.bytes().size() > chunk.size()) {
+    return reset(node);
+  }
+  source.idle = 0;
+  source.received.reserve(chunk.size());
+  source.received += chunk.bytes();
+  if (source.received.size() < chunk.size()) return;
+
+  const BlobId id = source.asked.front();
+  source.asked.pop_front();
+  if (!chunk.lacking()) {
+    shelf_.store(id, std::make_shared<const std::string>(std::exchange(source.received, {})));
+  }
+  try_next_source(id);
+  step();
+}
+
+void Fetcher::tick() {
+  std::vector<NodeId> stalled;
+  for (auto& [node, source] : sources_) {
+    source.idle = source.asked.empty() ? 0 : source.idle + 1;
+    if (source.idle >= answer_ticks) stalled.push_back(node);
+  }
+  for (const NodeId node : stalled) reset(node);
+  if (++now_ % round_pause_ticks != 0) return;
+  for (const BlobId id : std::exchange(resting_, {})) try_next_source(id);
+}
+
+}  // namespace perdure::store

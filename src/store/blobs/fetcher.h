@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "io/network.h"
+#include "store/blobs/shelf.h"
+#include "store/open.h"
+#include "store/peers/mesh.h"
+
+namespace perdure::store {
+
+/// Brings the blobs that the shelf misses from other nodes, on links of its own. It is the only way
+/// that a blob travels, so the receiver sets the pace and nothing queues towards a slow node.
+class Fetcher {
+ public:
+  Fetcher(io::Network& network, const Options& options, const Mesh& mesh, Shelf& shelf);
+
+  /// Asks each source in turn, again and again, for as long as the shelf misses the blob.
+  void want(BlobId id);
+  /// The link to `node` may be dead.
+  void reset(NodeId node);
+  /// Sends the requests that there is room for.
+  void step();
+  void tick();
+
+ private:
+  struct Source {
+    std::unique_ptr<io::Link> link;
+    std::deque<BlobId> queued;
+    std::deque<BlobId> asked;
+    std::string received;
+    Ticks idle = 0;
+  };
+
+  void try_next_source(BlobId id);
+  void ask(NodeId node, Source& source);
+  void on_chunk(NodeId node, std::string_view message);
+
+  io::Network& network_;
+  const Options& options_;
+  const Mesh& mesh_;
+  Shelf& shelf_;
+  Ticks now_ = 0;
+  /// For each blob that is sought, how many of its sources this round has tried.
+  std::map<BlobId, std::size_t> tried_;
+  std::vector<BlobId> resting_;
+  std::map<NodeId, Source> sources_;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,57 @@
+#include "store/blobs/lane.h"
+
+namespace perdure::store {
+
+BlobLane::BlobLane(io::Loop& loop, io::Network& network, io::Port& port, io::Disk& disk,
+                   std::span<const std::string> files, const Options& options, Mesh& mesh,
+                   Events events)
+    : events_(std::move(events)),
+      shelf_(loop, disk, files,
+             {.on_stored = [this](BlobId id) { on_stored(id); },
+              .on_missing =
+                  [this](BlobId id) {
+                    fetcher_.want(id);
+                    events_.wake();
+                  }}),
+      supplier_(port, shelf_),
+      fetcher_(network, options, mesh, shelf_),
+      keeper_(mesh, shelf_),
+      spreader_(mesh, shelf_, events_.wake) {}
+
+void BlobLane::on_stored(BlobId id) {
+  keeper_.on_stored(id);
+  spreader_.on_stored_here(id);
+  events_.on_stored();
+  events_.wake();
+}
+
+void BlobLane::on_notice(NodeId peer, const wire::BlobNotice& notice) {
+  const auto id = BlobId::parse(notice.id());
+  if (!id) return;
+  if (notice.kind() == wire::BlobNotice::OFFER) keeper_.on_offer(peer, *id);
+  if (notice.kind() == wire::BlobNotice::WITHDRAW) keeper_.on_withdrawal(peer, *id);
+  if (notice.kind() == wire::BlobNotice::STORED) spreader_.on_stored_there(peer, *id);
+}
+
+void BlobLane::on_session(NodeId peer) {
+  on_silence(peer);
+  spreader_.on_session(peer);
+}
+
+void BlobLane::on_silence(NodeId peer) {
+  keeper_.forget(peer);
+  fetcher_.reset(peer);
+}
+
+void BlobLane::step() {
+  fetcher_.step();
+  spreader_.step();
+}
+
+void BlobLane::tick() {
+  shelf_.tick();
+  fetcher_.tick();
+  spreader_.tick();
+}
+
+}  // namespace perdure::store

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/id.h"
+#include "io/disk.h"
+#include "io/loop.h"
+#include "store/timing.h"
+
+namespace perdure::store {
+
+using Bytes = std::shared_ptr<const std::string>;
+
+/// The blobs on this node: one copy of each, kept while anything retains it.
+///
+/// Files say nothing of whether they were synced. So after a restart only those that the log names
+/// are believed, as a record is written only after its blobs are durable.
+class Shelf {
+ public:
+  struct Events {
+    std::function<void(BlobId)> on_stored;
+    /// The blob is retained and is not here: it is new, or it could not be written, or it rotted.
+    std::function<void(BlobId)> on_missing;
+  };
+
+  /// `files` lists the disk.
+  Shelf(io::Loop& loop, io::Disk& disk, std::span<const std::string> files, Events events);
+
+  /// Call it once the blobs that the saved logs name are retained.
+  void finish_loading();
+  /// Removes the other files that were found. Call it once the saved logs are known to be durable.
+  void remove_strays();
+
+  /// `sources` may have the blob, the first most likely.
+  void retain(BlobId id, std::span<const NodeId> sources);
+  void release(BlobId id);
+
+  /// Writes a retained blob, unless it is here or on its way to the disk.
+  void store(BlobId id, const Bytes& bytes);
+
+  [[nodiscard]] bool has(BlobId id) const;
+  [[nodiscard]] bool misses(BlobId id) const;
+  [[nodiscard]] std::vector<NodeId> sources(BlobId id) const;
+
+  /// Passes null if there is no good copy.
+  void load(BlobId id, std::function<void(Bytes)> done);
+  /// Blocks, and is safe on any thread.
+  [[nodiscard]] Result<std::string> read(BlobId id);
+
+  /// False while many bytes wait for the disk, and for a while after a write has failed.
+  [[nodiscard]] bool has_room() const;
+  /// Why a recent write failed, or empty.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+
+  void tick();
+
+ private:
+  enum class State { absent, writing, stored };
+
+  struct Item {
+    State state = State::absent;
+    std::size_t retainers = 0;
+    Ticks released = 0;
+    std::vector<NodeId> sources;
+    /// Spares a read while someone still has the bytes.
+    std::weak_ptr<const std::string> bytes;
+  };
+
+  struct Write {
+    BlobId id;
+    Bytes bytes;
+  };
+
+  static Result<> write_batch(io::Disk& disk, const std::vector<Write>& writes);
+  void start_writing();
+  void on_written(const std::vector<Write>& writes, const Result<>& result);
+  void remove_files(std::vector<BlobId> ids);
+  void sweep();
+  void scrub();
+  void verify(BlobId id);
+
+  io::Loop& loop_;
+  io::Disk& disk_;
+  Events events_;
+  Ticks now_ = 0;
+  bool loading_ = true;
+  std::map<BlobId, Item> items_;
+  std::set<BlobId> strays_;
+  std::deque<std::pair<Ticks, BlobId>> released_;
+
+  std::vector<Write> queued_;
+  std::size_t unwritten_bytes_ = 0;
+  bool writing_ = false;
+  std::string trouble_;
+  Ticks failed_ = 0;
+
+  BlobId scrubbed_;
+  std::mutex suspects_mutex_;
+  std::set<BlobId> suspects_;
+
+  Lifetime lifetime_;
+  /// One thread, so that the writes, checks and removals of a file keep their order.
+  std::unique_ptr<io::Worker> writer_;
+  std::unique_ptr<io::Worker> reader_;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,50 @@
+#include "store/log/feed.h"
+
+namespace perdure::store {
+namespace {
+
+/// A slice ends with the entry that passes this.
+constexpr std::size_t slice_bytes = 256 << 10;
+
+}  // namespace
+
+Feed::Feed(const Log& log, const wire::Fetch& fetch)
+    : log_(log),
+      ticket_(fetch.ticket()),
+      credit_bytes_(static_cast<std::int64_t>(fetch.credit_bytes())),
+      sent_(Position::from(fetch.head())) {}
+
+void Feed::on_credit(const wire::Fetch& fetch) {
+  if (fetch.ticket() == ticket_) credit_bytes_ += static_cast<std::int64_t>(fetch.credit_bytes());
+}
+
+std::optional<wire::Slice> Feed::next(Ballot leading, std::uint64_t committed) {
+  if (ended_) return std::nullopt;
+  const Position head = log_.head();
+  sent_ = log_.shared_with(sent_);
+  const auto can_send = [&] { return sent_ != head && credit_bytes_ > 0; };
+  const auto is_over = [&] { return sent_ == head && leading == Ballot{}; };
+  // A new base needs no credit: the receiver may be waiting for a blob that went with the old one.
+  if (!can_send() && !is_over() && sent_base_ == log_.base()) return std::nullopt;
+
+  wire::Slice slice;
+  slice.set_shard(log_.shard().value());
+  slice.set_ticket(ticket_);
+  slice.set_ballot(leading.value());
+  slice.set_committed(committed);
+  sent_base_ = log_.base();
+  sent_base_.copy_to(slice.mutable_base());
+  head.copy_to(slice.mutable_head());
+  sent_.copy_to(slice.mutable_previous());
+  for (std::size_t bytes = 0; can_send() && bytes < slice_bytes;) {
+    sent_ = log_.position_at(sent_.index + 1);
+    const std::size_t weight = weight_of(*slice.add_entries() = log_.at(sent_.index));
+    bytes += weight;
+    credit_bytes_ -= static_cast<std::int64_t>(weight);
+  }
+  ended_ = is_over();
+  slice.set_last(ended_);
+  return slice;
+}
+
+}  // namespace perdure::store

@@ -1,0 +1,137 @@
+#include "store/log/log.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace perdure::store {
+
+Log::Log(SavedLog saved, Shelf& shelf)
+    : state_(std::move(saved)),
+      shelf_(shelf),
+      members_(config().members().begin(), config().members().end()),
+      changed_(state_.batch == 0),
+      first_unwritten_(head().index + 1) {
+  for (const SavedEntry& each : state_.entries) count_in(each.entry);
+  if (!changed_) syncing_ = {promise(), whole(), head()};
+}
+
+Position Log::position_at(std::uint64_t index) const {
+  return index == base().index ? base() : Position{Ballot{at(index).ballot()}, index};
+}
+
+const wire::Entry& Log::at(std::uint64_t index) const {
+  INVARIANT(index > base().index && index - base().index <= state_.entries.size());
+  return state_.entries[index - base().index - 1].entry;
+}
+
+bool Log::holds(Position position) const {
+  return position.index >= base().index && position.index <= head().index &&
+         position_at(position.index) == position;
+}
+
+Position Log::shared_with(Position other_head) const {
+  if (holds(other_head)) return other_head;
+  // Both logs' entries of one ballot are prefixes of what its owner wrote.
+  const auto later = std::ranges::partition_point(state_.entries, [&](const SavedEntry& each) {
+    return each.entry.ballot() <= other_head.ballot.value();
+  });
+  const Position last = position_at(base().index + (later - state_.entries.begin()));
+  return last.ballot == other_head.ballot && last.index < other_head.index ? last : base();
+}
+
+bool Log::has_every_blob() const {
+  return std::ranges::all_of(state_.entries, [&](const SavedEntry& each) {
+    return std::ranges::all_of(blobs_of(each.entry), [&](BlobId id) { return shelf_.has(id); });
+  });
+}
+
+void Log::raise_promise(Ballot ballot) {
+  if (ballot <= promise()) return;
+  state_.promise = ballot;
+  changed_ = true;
+}
+
+void Log::make_whole() {
+  changed_ |= !whole();
+  state_.whole = true;
+}
+
+void Log::put(std::uint64_t index, wire::Entry entry) {
+  INVARIANT(index > base().index && index <= head().index + 1);
+  INVARIANT(entry.ballot() <= promise().value());
+  cut_from(index);
+  count_in(entry);
+  unwritten_bytes_ += weight_of(entry);
+  state_.entries.push_back({std::move(entry)});
+}
+
+void Log::rebase(Position base) {
+  if (base.index <= state_.base.index) return;
+  if (!holds(base)) cut_from(state_.base.index + 1);
+  for (auto index = state_.base.index; index < base.index && !state_.entries.empty(); ++index) {
+    count_out(state_.entries.front().entry);
+    state_.entries.pop_front();
+  }
+  state_.base = base;
+  first_unwritten_ = std::max(first_unwritten_, base.index + 1);
+  changed_ = true;
+}
+
+void Log::cut_from(std::uint64_t index) {
+  while (base().index + state_.entries.size() >= index) {
+    count_out(state_.entries.back().entry);
+    state_.entries.pop_back();
+  }
+  first_unwritten_ = std::min(first_unwritten_, index);
+  changed_ = true;
+}
+
+void Log::count_in(const wire::Entry& entry) {
+  bytes_ += weight_of(entry);
+  for (const BlobId id : blobs_of(entry)) shelf_.retain(id, members_);
+}
+
+void Log::count_out(const wire::Entry& entry) {
+  bytes_ -= weight_of(entry);
+  std::ranges::copy(blobs_of(entry), std::back_inserter(dropped_blobs_));
+}
+
+std::uint64_t Log::oldest_batch() const {
+  return first_unwritten_ > base().index + 1 ? state_.entries.front().batch : state_.batch;
+}
+
+void Log::rewrite() {
+  first_unwritten_ = base().index + 1;
+  changed_ = true;
+}
+
+disk::Change Log::take_change(std::uint64_t batch) {
+  INVARIANT(!syncing_);
+  disk::Change change;
+  *change.mutable_config() = config();
+  change.set_promise(promise().value());
+  change.set_whole(whole());
+  base().copy_to(change.mutable_base());
+  change.set_first_index(first_unwritten_);
+  for (const auto last = head().index; first_unwritten_ <= last; ++first_unwritten_) {
+    SavedEntry& saved = state_.entries[first_unwritten_ - base().index - 1];
+    saved.batch = batch;
+    *change.add_entries() = saved.entry;
+  }
+  state_.batch = batch;
+  changed_ = false;
+  unwritten_bytes_ = 0;
+  syncing_ = {promise(), whole(), head()};
+  syncing_dropped_blobs_ = std::exchange(dropped_blobs_, {});
+  return change;
+}
+
+bool Log::on_synced() {
+  if (!syncing_) return false;
+  durable_ = std::exchange(syncing_, std::nullopt);
+  for (const BlobId id : std::exchange(syncing_dropped_blobs_, {})) shelf_.release(id);
+  return true;
+}
+
+}  // namespace perdure::store

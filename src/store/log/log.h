@@ -1,0 +1,104 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "store/blobs/shelf.h"
+#include "store/log/change.pb.h"
+#include "store/log/position.h"
+
+namespace perdure::store {
+
+struct SavedEntry {
+  wire::Entry entry;
+  /// The batch of the write-ahead log that holds it.
+  std::uint64_t batch = 0;
+};
+
+/// All that a replica keeps on disk.
+struct SavedLog {
+  ShardConfig config;
+  Ballot promise;
+  /// The replica was created here or has been proven since. One that was only learned of from a
+  /// peer is known to have lost its disk, so its word helps nobody's proof.
+  bool whole = false;
+  /// The last entry that was dropped. It was committed by the ballot that wrote it.
+  Position base;
+  std::deque<SavedEntry> entries;
+  /// The batch that holds the latest change, or 0.
+  std::uint64_t batch = 0;
+};
+
+/// One replica's state in memory, and how much of it is durable. It retains the blobs that its
+/// entries name until their removal is durable too.
+class Log {
+ public:
+  struct Durable {
+    Ballot promise;
+    bool whole = false;
+    Position head;
+  };
+
+  /// `saved` counts as durable after the next `on_synced`.
+  Log(SavedLog saved, Shelf& shelf);
+
+  [[nodiscard]] const ShardConfig& config() const { return state_.config; }
+  [[nodiscard]] ShardId shard() const { return ShardId{config().shard()}; }
+  [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
+  [[nodiscard]] Ballot promise() const { return state_.promise; }
+  [[nodiscard]] bool whole() const { return state_.whole; }
+  [[nodiscard]] Position base() const { return state_.base; }
+  [[nodiscard]] Position head() const { return position_at(base().index + state_.entries.size()); }
+  /// From the base through the head.
+  [[nodiscard]] Position position_at(std::uint64_t index) const;
+  /// After the base, through the head.
+  [[nodiscard]] const wire::Entry& at(std::uint64_t index) const;
+  [[nodiscard]] bool holds(Position position) const;
+  /// A position that a log with this head shares with ours, or else our base.
+  [[nodiscard]] Position shared_with(Position other_head) const;
+  [[nodiscard]] bool has_every_blob() const;
+
+  void raise_promise(Ballot ballot);
+  void make_whole();
+  /// Replaces the entries from `index` on, which is at most one past the head.
+  void put(std::uint64_t index, wire::Entry entry);
+  /// Drops the entries through `base`, and all of them if the log does not hold it.
+  void rebase(Position base);
+
+  /// Empty until the first sync.
+  [[nodiscard]] const std::optional<Durable>& durable() const { return durable_; }
+  [[nodiscard]] bool changed() const { return changed_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t unwritten_bytes() const { return unwritten_bytes_; }
+  /// The earliest batch that a restart needs, once the changes are taken.
+  [[nodiscard]] std::uint64_t oldest_batch() const;
+
+  /// Makes the next change hold everything, which frees the earlier batches.
+  void rewrite();
+  /// The next one is taken only after `on_synced`.
+  [[nodiscard]] disk::Change take_change(std::uint64_t batch);
+  /// Returns whether anything became durable.
+  bool on_synced();
+
+ private:
+  void count_in(const wire::Entry& entry);
+  void count_out(const wire::Entry& entry);
+  void cut_from(std::uint64_t index);
+
+  SavedLog state_;
+  Shelf& shelf_;
+  std::vector<NodeId> members_;
+  std::size_t bytes_ = 0;
+
+  bool changed_;
+  std::uint64_t first_unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  std::vector<BlobId> dropped_blobs_;
+
+  std::optional<Durable> syncing_;
+  std::vector<BlobId> syncing_dropped_blobs_;
+  std::optional<Durable> durable_;
+};
+
+}  // namespace perdure::store

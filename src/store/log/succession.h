@@ -1,0 +1,15 @@
+#pragma once
+
+#include "store/log/log.h"
+#include "store/log/roster.h"
+#include "store/peers/mesh.h"
+
+namespace perdure::store {
+
+/// How long `self` leaves a vacant shard to the members that come before it: the last owner (at
+/// first, the home), then the planned successor, then the rest in order. Those known to be down or
+/// unfit take no time, so the first that is left stands at once.
+[[nodiscard]] Ticks wait_before_standing(const Log& log, const Roster& roster, const Mesh& mesh,
+                                         Rank self);
+
+}  // namespace perdure::store

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "store/log/log.h"
+#include "store/log/roster.h"
+#include "store/store.h"
+
+namespace perdure::store {
+
+/// One ballot's time as the writer of a shard, from a won election until it resigns.
+class Tenure {
+ public:
+  /// Appends the ballot's opening entry, whose commit commits the adopted tail with it.
+  Tenure(Log& log, Owner& owner, std::uint64_t& probe);
+
+  /// Whether the Owner has been told.
+  [[nodiscard]] bool owned() const { return owned_; }
+  [[nodiscard]] bool tail_committed() const { return committed_ >= opening_; }
+  [[nodiscard]] std::uint64_t committed() const { return committed_; }
+
+  LogIndex append(std::string payload, const std::vector<BlobId>& blobs);
+  void trim(LogIndex keep_from);
+  void confirm(Task done);
+
+  /// Counts the reports, and makes the calls that are due.
+  void step(const Roster& roster);
+
+ private:
+  struct Trim {
+    std::uint64_t after_commit_of;
+    std::uint64_t base;
+  };
+
+  struct Confirmation {
+    std::uint64_t probe;
+    Task done;
+  };
+
+  LogIndex add(wire::Entry entry);
+  void hand_over_log();
+  void apply_trims();
+  void run_confirmations(const Roster& roster);
+
+  Log& log_;
+  Owner& owner_;
+  std::uint64_t& probe_;
+  Ballot ballot_;
+  std::uint64_t opening_;
+  std::uint64_t committed_ = 0;
+  bool owned_ = false;
+  std::deque<Trim> trims_;
+  std::deque<Confirmation> confirmations_;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,216 @@
+#include "store/node_store.h"
+
+#include "base/invariant.h"
+#include "store/log/config.h"
+
+namespace perdure::store {
+
+Result<std::unique_ptr<Store>> open(io::Loop& loop, io::Network& network, io::Port& port,
+                                    io::Disk& disk, Options options, Owner& owner) {
+  const std::vector<std::string> files = TRY(disk.list());
+  Recovered recovered = TRY(recover(disk, files, options));
+  for (const SavedLog& log : recovered.logs) TRY(check_config(log.config, options));
+  return std::make_unique<NodeStore>(loop, network, port, disk, std::move(options), owner, files,
+                                     std::move(recovered));
+}
+
+NodeStore::NodeStore(io::Loop& loop, io::Network& network, io::Port& port, io::Disk& disk,
+                     Options options, Owner& owner, std::span<const std::string> files,
+                     Recovered recovered)
+    : loop_(loop),
+      options_(std::move(options)),
+      strays_to_remove_(!recovered.damaged),
+      mesh_(loop, network, port, options_,
+            {.on_session = std::bind_front(&NodeStore::on_session, this),
+             .on_silence = std::bind_front(&NodeStore::on_silence, this),
+             .on_packet = std::bind_front(&NodeStore::on_packet, this)}),
+      blobs_(loop, network, port, disk, files, options_, mesh_,
+             {.wake = [this] { wake(); }, .on_stored = [this] { stir_all(); }}),
+      context_{.self = options_.self,
+               .mesh = mesh_,
+               .shelf = blobs_.shelf(),
+               .owner = owner,
+               .on_resigned = [this](ShardId shard) { blobs_.spreader().abandon(shard); }},
+      wal_(loop, disk, options_, std::move(recovered.layout), std::move(recovered.last_batch),
+           [this] { on_synced(); }),
+      admin_(port, std::bind_front(&NodeStore::on_admin, this)),
+      ticker_(loop.after(tick_length, [this] { tick(); })) {
+  for (SavedLog& saved : recovered.logs) add_replica(std::move(saved));
+  blobs_.shelf().finish_loading();
+}
+
+LogIndex NodeStore::append(ShardId shard, std::string payload, std::vector<BlobId> blobs) {
+  return tenure_of(shard).append(std::move(payload), blobs);
+}
+
+void NodeStore::trim(ShardId shard, LogIndex keep_from) { tenure_of(shard).trim(keep_from); }
+
+void NodeStore::confirm(ShardId shard, Task done) { tenure_of(shard).confirm(std::move(done)); }
+
+// Replicas are always asked first, so `may_exist` changes nothing.
+Hold NodeStore::put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes,
+                         bool /*may_exist*/, Task done) {
+  INVARIANT(bytes && bytes->size() <= blob_bytes_max && slots_.contains(shard));
+  std::vector<NodeId> peers = slots_.at(shard).replica->log().members();
+  const std::size_t peers_needed = quorum_of(peers.size()) - 1;
+  std::erase(peers, options_.self);
+  return blobs_.spreader().put(shard, std::move(peers), peers_needed, id, bytes, std::move(done));
+}
+
+Result<std::string> NodeStore::read_blob(BlobId id) { return blobs_.shelf().read(id); }
+
+std::vector<ShardStatus> NodeStore::status() const {
+  std::vector<ShardStatus> shards;
+  shards.reserve(slots_.size());
+  for (const auto& [shard, slot] : slots_) shards.push_back(slot.replica->status());
+  return shards;
+}
+
+Replica& NodeStore::add_replica(SavedLog saved) {
+  const ShardId shard{saved.config.shard()};
+  slots_[shard].replica = std::make_unique<Replica>(context_, std::move(saved));
+  Replica& replica = *stir(shard);
+  wal_.add(replica.log());
+  return replica;
+}
+
+Replica* NodeStore::stir(ShardId shard) {
+  const auto found = slots_.find(shard);
+  if (found == slots_.end()) return nullptr;
+  found->second.stirred = true;
+  wake();
+  return found->second.replica.get();
+}
+
+Tenure& NodeStore::tenure_of(ShardId shard) {
+  Replica* replica = stir(shard);
+  INVARIANT(replica != nullptr);
+  return replica->tenure();
+}
+
+void NodeStore::stir_all() {
+  for (auto& [shard, slot] : slots_) slot.stirred = true;
+  wake();
+}
+
+void NodeStore::wake() {
+  if (!std::exchange(turn_posted_, true)) loop_.post(lifetime_.guard([this] { turn(); }));
+}
+
+void NodeStore::turn() {
+  turn_posted_ = false;
+  context_.disk_trouble = wal_.trouble().empty() ? blobs_.shelf().trouble() : wal_.trouble();
+  blobs_.step();
+  for (auto& [shard, slot] : slots_) {
+    if (std::exchange(slot.stirred, false)) slot.replica->step();
+  }
+  wal_.flush();
+  mesh_.flush();
+  send_replies();
+}
+
+void NodeStore::tick() {
+  ticker_ = loop_.after(tick_length, [this] { tick(); });
+  if (context_.elections_held > 0) --context_.elections_held;
+  mesh_.tick();
+  wal_.tick();
+  blobs_.tick();
+  for (auto& [shard, slot] : slots_) slot.replica->tick();
+  stir_all();
+}
+
+void NodeStore::on_session(NodeId peer, bool restarted) {
+  blobs_.on_session(peer);
+  for (auto& [shard, slot] : slots_) slot.replica->on_session(peer, restarted);
+  stir_all();
+}
+
+void NodeStore::on_silence(NodeId peer) {
+  blobs_.on_silence(peer);
+  for (auto& [shard, slot] : slots_) slot.replica->on_silence(peer);
+  stir_all();
+}
+
+void NodeStore::on_packet(NodeId peer, wire::Packet& packet) {
+  wake();
+  for (const wire::BlobNotice& notice : packet.notices()) blobs_.on_notice(peer, notice);
+  for (const wire::Report& report : packet.reports()) {
+    Replica* replica = stir(ShardId{report.shard()});
+    // This is how a node that lost its disk learns its shards.
+    if (replica == nullptr && report.has_config() && report.config().shard() == report.shard() &&
+        check_config(report.config(), options_)) {
+      replica = &add_replica({.config = report.config()});
+    }
+    if (replica != nullptr) replica->on_report(peer, report);
+  }
+  for (const wire::Fetch& fetch : packet.fetches()) {
+    if (Replica* replica = stir(ShardId{fetch.shard()})) replica->on_fetch(peer, fetch);
+  }
+  for (wire::Slice& slice : *packet.mutable_slices()) {
+    if (Replica* replica = stir(ShardId{slice.shard()})) replica->on_slice(peer, std::move(slice));
+  }
+}
+
+void NodeStore::on_synced() {
+  for (auto& [shard, slot] : slots_) slot.stirred |= slot.replica->log().on_synced();
+  if (std::exchange(strays_to_remove_, false)) blobs_.shelf().remove_strays();
+  wake();
+}
+
+void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond respond) {
+  PendingReply reply{.respond = std::move(respond)};
+  if (auto created = create(request)) {
+    reply.created = std::move(*created);
+  } else {
+    reply.error = created.error().message;
+  }
+  if (request.hold_elections()) {
+    context_.elections_held = election_hold_ticks;
+    stir_all();
+  }
+  auto queue_reply = lifetime_.guard([this, reply = std::move(reply)]() mutable {
+    replies_.push_back(std::move(reply));
+    wake();
+  });
+  if (request.quiesce()) return context_.owner.on_quiesce(std::move(queue_reply));
+  queue_reply();
+}
+
+Result<std::vector<ShardId>> NodeStore::create(const AdminRequest& request) {
+  std::vector<ShardId> created;
+  for (const ShardConfig& config : request.create()) {
+    TRY(check_config(config, options_));
+    Replica* replica = stir(created.emplace_back(config.shard()));
+    Log& log = (replica != nullptr ? *replica : add_replica({.config = config})).log();
+    if (!same_config(config, log.config())) {
+      return fail(EEXIST, "shard {} exists on node-{} with another configuration", config.shard(),
+                  options_.self.value());
+    }
+    // A shard that has had a ballot is not new, whoever says so. This replica must be proven.
+    if (log.promise() == Ballot{}) log.make_whole();
+  }
+  return created;
+}
+
+void NodeStore::send_replies() {
+  const auto is_durable = [&](ShardId shard) {
+    const Log& log = slots_.at(shard).replica->log();
+    return log.durable() && log.durable()->whole == log.whole();
+  };
+  for (PendingReply& pending : std::exchange(replies_, {})) {
+    if (!std::ranges::all_of(pending.created, is_durable)) {
+      if (wal_.trouble().empty()) {
+        replies_.push_back(std::move(pending));
+        continue;
+      }
+      pending.error = wal_.trouble();
+    }
+    AdminReply reply;
+    reply.set_error(pending.error);
+    reply.set_node(options_.self.value());
+    for (ShardStatus& shard : status()) *reply.add_shards() = std::move(shard);
+    pending.respond(reply);
+  }
+}
+
+}  // namespace perdure::store

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+
+#include "store/admin_service.h"
+#include "store/blobs/lane.h"
+#include "store/log/replica.h"
+#include "store/open.h"
+#include "store/peers/mesh.h"
+#include "store/wal/recovery.h"
+#include "store/wal/wal.h"
+
+namespace perdure::store {
+
+/// Wires a node's replicas to the mesh, the write-ahead log and the blob lane.
+///
+/// Events only mark replicas as stirred. One turn, after the loop's ready events, steps those and
+/// then starts one sync and sends one packet to each peer.
+class NodeStore final : public Store {
+ public:
+  NodeStore(io::Loop& loop, io::Network& network, io::Port& port, io::Disk& disk, Options options,
+            Owner& owner, std::span<const std::string> files, Recovered recovered);
+  ~NodeStore() override { lifetime_.renew(); }
+
+  LogIndex append(ShardId shard, std::string payload, std::vector<BlobId> blobs) override;
+  void trim(ShardId shard, LogIndex keep_from) override;
+  void confirm(ShardId shard, Task done) override;
+  Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes, bool may_exist,
+                Task done) override;
+  Result<std::string> read_blob(BlobId id) override;
+  [[nodiscard]] std::vector<ShardStatus> status() const override;
+
+ private:
+  struct Slot {
+    std::unique_ptr<Replica> replica;
+    bool stirred = false;
+  };
+
+  /// An admin request that waits for its replicas to be durable.
+  struct PendingReply {
+    AdminService::Respond respond;
+    std::string error;
+    std::vector<ShardId> created;
+  };
+
+  Replica& add_replica(SavedLog saved);
+  /// Null if there is no such replica.
+  Replica* stir(ShardId shard);
+  Tenure& tenure_of(ShardId shard);
+  void stir_all();
+  void wake();
+  void turn();
+  void tick();
+
+  void on_session(NodeId peer, bool restarted);
+  void on_silence(NodeId peer);
+  void on_packet(NodeId peer, wire::Packet& packet);
+  void on_synced();
+
+  void on_admin(const AdminRequest& request, AdminService::Respond respond);
+  Result<std::vector<ShardId>> create(const AdminRequest& request);
+  void send_replies();
+
+  io::Loop& loop_;
+  Options options_;
+  Lifetime lifetime_;
+  bool turn_posted_ = false;
+  bool strays_to_remove_;
+  Mesh mesh_;
+  BlobLane blobs_;
+  ReplicaContext context_;
+  std::map<ShardId, Slot> slots_;
+  Wal wal_;
+  std::vector<PendingReply> replies_;
+  AdminService admin_;
+  Hold ticker_;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace perdure::store {
+
+/// The store counts ticks instead of reading the clock. A stall of this node, however long, is one
+/// tick, so it never blames its peers for its own absence. No rule of safety depends on these.
+using Ticks = std::uint64_t;
+
+inline constexpr Duration tick_length = 50ms;
+
+constexpr Ticks ticks(Duration duration) { return duration / tick_length; }
+
+inline constexpr Ticks heartbeat_ticks = ticks(100ms);
+/// A peer is silent after this: a 300 ms stall, the gap before it, and slack for a busy machine.
+inline constexpr Ticks silence_ticks = ticks(650ms);
+
+/// How long a candidate waits for a preferred one that it has not heard from since it started.
+inline constexpr Ticks latecomer_ticks = ticks(1s);
+/// The same for a preferred one that is up. It differs so that two do not stand at once.
+inline constexpr Ticks turn_ticks = ticks(1200ms);
+/// An owner resigns after this long without a quorum. It is in no hurry: it cannot commit
+/// meanwhile, and resigning costs a restore of every process.
+inline constexpr Ticks isolation_ticks = ticks(1s);
+/// An election or a proof that has made no progress for this long tries another way.
+inline constexpr Ticks stuck_ticks = ticks(5s);
+/// A candidate that was stuck leaves the next election to the others.
+inline constexpr Ticks rest_ticks = ticks(2s);
+inline constexpr Ticks election_hold_ticks = ticks(10s);
+
+/// The pause before a failed write is made afresh.
+inline constexpr Ticks rewrite_ticks = ticks(500ms);
+
+}  // namespace perdure::store

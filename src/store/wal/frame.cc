@@ -1,0 +1,50 @@
+#include "store/wal/frame.h"
+
+#include <cstring>
+
+#include "base/hash.h"
+#include "base/invariant.h"
+
+namespace perdure::store {
+namespace {
+
+struct Prefix {
+  std::uint64_t payload_checksum;
+  std::uint32_t length;
+  std::uint32_t length_checksum;
+};
+
+std::uint32_t checksum_of_length(std::uint32_t length, std::uint64_t seed) {
+  return static_cast<std::uint32_t>(hash64(length, seed));
+}
+
+}  // namespace
+
+std::size_t frame_bytes(std::size_t payload_bytes) {
+  return (sizeof(Prefix) + payload_bytes + sector_bytes - 1) / sector_bytes * sector_bytes;
+}
+
+std::string make_frame(std::string_view payload, std::uint64_t salt, std::uint64_t offset) {
+  INVARIANT(!payload.empty() && payload.size() <= INT32_MAX);
+  const std::uint64_t seed = hash64(offset, salt);
+  const auto length = static_cast<std::uint32_t>(payload.size());
+  const Prefix prefix{hash64(payload, seed), length, checksum_of_length(length, seed)};
+  std::string frame(frame_bytes(length), '\0');
+  std::memcpy(frame.data(), &prefix, sizeof prefix);
+  payload.copy(frame.data() + sizeof prefix, length);
+  return frame;
+}
+
+std::optional<std::string_view> read_frame(std::string_view file, std::uint64_t salt,
+                                           std::uint64_t offset) {
+  Prefix prefix{};
+  if (offset + sizeof prefix > file.size()) return std::nullopt;
+  std::memcpy(&prefix, file.data() + offset, sizeof prefix);
+  const std::uint64_t seed = hash64(offset, salt);
+  if (prefix.length_checksum != checksum_of_length(prefix.length, seed)) return std::nullopt;
+  const std::string_view payload = file.substr(offset + sizeof prefix, prefix.length);
+  if (hash64(payload, seed) != prefix.payload_checksum) return std::nullopt;
+  return payload;
+}
+
+}  // namespace perdure::store

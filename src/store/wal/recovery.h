@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "store/log/log.h"
+#include "store/open.h"
+#include "store/wal/files.h"
+
+namespace perdure::store {
+
+struct Recovered {
+  std::vector<SavedLog> logs;
+  WalLayout layout;
+  /// It can be read, but its sync may have failed or never have run. So it is written again.
+  disk::Batch last_batch;
+  /// The old files were damaged and are left aside. The replicas must be refilled.
+  bool damaged = false;
+};
+
+/// Reads the write-ahead log, given the disk's `files`. It changes nothing.
+///
+/// Only the last batch can be torn, as each is synced before the next is written. So an unsound
+/// frame with a sound one after it, or a missing batch, is damage. That is an error where no other
+/// node can repair it.
+[[nodiscard]] Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
+                                        const Options& options);
+
+}  // namespace perdure::store

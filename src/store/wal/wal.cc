@@ -1,0 +1,71 @@
+#include "store/wal/wal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace perdure::store {
+
+Wal::Wal(io::Loop& loop, io::Disk& disk, const Options& options, WalLayout layout,
+         disk::Batch first_batch, std::function<void()> on_synced)
+    : loop_(loop),
+      file_bytes_(options.log_file_bytes),
+      on_synced_(std::move(on_synced)),
+      last_number_(first_batch.number()),
+      batch_(std::move(first_batch)),
+      writer_(disk, options.self, file_bytes_, std::move(layout)),
+      worker_(loop.make_worker("log-sync", 1)) {
+  write();
+}
+
+void Wal::flush() {
+  if (batch_ || std::ranges::none_of(logs_, &Log::changed)) return;
+  free_oldest_file();
+  disk::Batch& batch = batch_.emplace();
+  batch.set_number(++last_number_);
+  std::uint64_t oldest = last_number_;
+  for (Log* log : logs_) {
+    if (log->changed()) *batch.add_changes() = log->take_change(last_number_);
+    oldest = std::min(oldest, log->oldest_batch());
+  }
+  batch.set_oldest_needed(oldest);
+  write();
+}
+
+/// Busy logs leave old files by trimming. The others are written again: small ones readily, and big
+/// ones once most of the files' bytes are dead, which bounds both the space and the extra writes.
+void Wal::free_oldest_file() {
+  if (usage_.files <= 2) return;
+  std::uint64_t live_bytes = 0;
+  for (const Log* log : logs_) live_bytes += log->bytes();
+  const bool mostly_dead = usage_.bytes > 2 * live_bytes + 3 * file_bytes_;
+  for (Log* log : logs_) {
+    const bool small = log->bytes() < file_bytes_ / 64;
+    if ((small || mostly_dead) && log->oldest_batch() < usage_.oldest_file_end) log->rewrite();
+  }
+}
+
+void Wal::write() {
+  worker_->compute([this, salt = loop_.random()] { return writer_.write(*batch_, salt); },
+                   [this](const Result<WalWriter::Usage>& usage) { on_written(usage); });
+}
+
+void Wal::on_written(const Result<WalWriter::Usage>& usage) {
+  if (!usage) {
+    if (trouble_.empty()) spdlog::error("cannot write the log: {}", usage.error().message);
+    trouble_ = "cannot write the log: " + usage.error().message;
+    rewrite_in_ = rewrite_ticks;
+    return;
+  }
+  if (!trouble_.empty()) spdlog::info("the log can be written again");
+  trouble_.clear();
+  usage_ = *usage;
+  batch_.reset();
+  on_synced_();
+}
+
+void Wal::tick() {
+  if (rewrite_in_ > 0 && --rewrite_in_ == 0) write();
+}
+
+}  // namespace perdure::store

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "io/loop.h"
+#include "store/log/log.h"
+#include "store/open.h"
+#include "store/wal/files.h"
+
+namespace perdure::store {
+
+/// Group commit: while one batch is synced off the loop, the changes of all logs gather for the
+/// next. A batch that fails is written afresh, from memory, until it is durable; none overtakes it.
+class Wal {
+ public:
+  /// Starts by writing `first_batch`. `on_synced` follows each batch.
+  Wal(io::Loop& loop, io::Disk& disk, const Options& options, WalLayout layout,
+      disk::Batch first_batch, std::function<void()> on_synced);
+
+  /// `log` must outlive this.
+  void add(Log& log) { logs_.push_back(&log); }
+
+  /// Starts a batch, unless one is under way or nothing has changed.
+  void flush();
+  void tick();
+
+  /// Why the present batch has failed, or empty.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+
+ private:
+  void free_oldest_file();
+  void write();
+  void on_written(const Result<WalWriter::Usage>& usage);
+
+  io::Loop& loop_;
+  std::uint64_t file_bytes_;
+  std::function<void()> on_synced_;
+  std::vector<Log*> logs_;
+  std::uint64_t last_number_;
+  WalWriter::Usage usage_;
+  std::string trouble_;
+  Ticks rewrite_in_ = 0;
+
+  /// These two belong to the worker while it writes.
+  std::optional<disk::Batch> batch_;
+  WalWriter writer_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+}  // namespace perdure::store
