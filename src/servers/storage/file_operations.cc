@@ -1,0 +1,222 @@
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "servers/storage/request.h"
+#include "servers/storage/rules.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+constexpr std::int64_t read_bytes_max = 1 << 20;
+/// Places among the numbers of STAT.
+constexpr int links_index = 2;
+constexpr int size_index = 3;
+
+std::uint32_t rights_of(int flags) {
+  if ((flags & O_PATH) != 0) return 0;
+  switch (flags & O_ACCMODE) {
+    case O_RDONLY:
+      return right_to_read;
+    case O_WRONLY:
+      return right_to_write;
+    default:
+      return right_to_read | right_to_write;
+  }
+}
+
+LastLink last_link(bool follow) { return follow ? LastLink::follow : LastLink::keep; }
+
+Result<std::int64_t> size_of(const Inode& file) {
+  return static_cast<std::int64_t>(TRY(file.status()).stx_size);
+}
+
+void grant(Request& request, ObjectId id, int flags, Outcome& outcome) {
+  request.objects.hold(request.call.holder.process, id);
+  *outcome.mutable_opened() =
+      request.call.context.grant({.id = id.value(), .rights = rights_of(flags)});
+}
+
+/// The file is made now, so that its errors and inode are known, but gets its name only after the
+/// commit. Until then it has none or, where the file system insists, a hidden one.
+Result<Inode> make_draft(const Place& place, Intent& intent) {
+  const int folder = place.folder.anchor();
+  Fd file(::openat(folder, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!file && errno == EOPNOTSUPP) {
+    intent.set_source(".perdure-" + to_hex(random_bytes(8)));
+    file = Fd(::openat(folder, intent.source().c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  }
+  if (!file) return fail(errno);
+  ::fchmod(file.get(), intent.mode());  // Some file systems have no modes.
+  return Inode::of(std::move(file));
+}
+
+Result<Outcome> create(Request& request, const Place& place, int flags) {
+  if (place.wants_folder) return fail(EISDIR);
+  Intent intent = make_intent(Intent::CREATE);
+  intent.set_path(TRY(request.tree.path_of(place)));
+  intent.set_mode(safe_mode(request.call.number(1)));
+  TRY(may_add(place));
+  const Inode draft = TRY(make_draft(place, intent));
+  Outcome outcome = TRY(request.describe(draft));
+  outcome.set_numbers(links_index, 1);
+
+  const ObjectId id = request.objects.admit(draft);
+  request.objects.add_path(draft, intent.path());
+  grant(request, id, flags, outcome);
+  intent.set_object(id.value());
+  intent.set_identity(draft.identity());
+  request.change_names(std::move(intent), draft);
+  return outcome;
+}
+
+Result<> may_open(const Request& request, const Place& place, int flags) {
+  const Inode& target = *place.entry;
+  if (((flags & O_DIRECTORY) != 0 || place.wants_folder) && !target.is_folder()) {
+    return fail(ENOTDIR);
+  }
+  if ((flags & O_PATH) != 0) return {};
+  if (target.is_link()) return fail(ELOOP);
+  if (!target.is_file() && !target.is_folder()) {
+    return fail(ENXIO, "a storage server opens only files and folders");
+  }
+
+  const std::uint32_t rights = rights_of(flags) | ((flags & O_TRUNC) != 0 ? right_to_write : 0U);
+  const bool writes = (rights & right_to_write) != 0;
+  if (target.is_folder() && (writes || (flags & O_CREAT) != 0)) return fail(EISDIR);
+  if (request.inode.is_file() && (rights & ~request.call.object.rights) != 0) return fail(EACCES);
+  TRY(may_access(target, ((rights & right_to_read) != 0 ? R_OK : 0) | (writes ? W_OK : 0)));
+  if (writes) TRY(target.writer());
+  return {};
+}
+
+struct Written {
+  std::int64_t offset = 0;
+  std::int64_t file_size = 0;
+};
+
+/// With no offset, at the end.
+Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset) {
+  if (!request.has(right_to_write)) return fail(EBADF);
+  const std::string_view bytes = request.call.string(0);
+  const std::int64_t applied_size = TRY(size_of(request.inode));
+  const std::int64_t size =
+      std::max(applied_size, request.intents.unapplied_end(request.id).value_or(0));
+  const std::int64_t start = offset.value_or(size);
+  if (start < 0 || start > INT64_MAX - std::ssize(bytes)) return fail(EINVAL);
+  if (bytes.empty()) return Written{start, size};
+
+  // Once the intent has committed, the write must not fail for want of room.
+  const std::int64_t end = start + std::ssize(bytes);
+  if (::fallocate(TRY(request.inode.writer()), FALLOC_FL_KEEP_SIZE, start, end - start) != 0) {
+    if (errno != EOPNOTSUPP) return fail(errno);
+    TRY(may_have_size(request.inode, end));
+  }
+  Intent intent = make_intent(Intent::WRITE);
+  intent.set_offset(start);
+  intent.set_data(bytes.data(), bytes.size());
+  request.edit(std::move(intent), request.id, request.inode);
+  return Written{start, std::max(size, end)};
+}
+
+}  // namespace
+
+Result<Outcome> open(Request& request) {
+  int flags = static_cast<int>(request.call.number(0));
+  if ((flags & O_PATH) != 0) flags &= O_PATH | O_DIRECTORY | O_NOFOLLOW;
+  if ((flags & O_TMPFILE) == O_TMPFILE) return fail(EOPNOTSUPP);
+  const bool creates = (flags & O_CREAT) != 0;
+  const bool must_create = creates && (flags & O_EXCL) != 0;
+  if (creates && (flags & O_DIRECTORY) != 0) return fail(EINVAL);
+
+  const bool follows = (flags & O_NOFOLLOW) == 0 || request.call.string(0).ends_with('/');
+  const Place place = TRY(request.place(0, last_link(follows && !must_create)));
+  if (!place.entry) return creates ? create(request, place, flags) : fail(ENOENT);
+  if (must_create) return fail(EEXIST);
+  TRY(may_open(request, place, flags));
+
+  Outcome outcome = TRY(request.describe(*place.entry));
+  const ObjectId id = request.objects.admit(*place.entry);
+  grant(request, id, flags, outcome);
+  if ((flags & O_TRUNC) != 0) {
+    outcome.set_numbers(size_index, 0);
+    request.edit(make_intent(Intent::TRUNCATE), id, *place.entry);
+  }
+  return outcome;
+}
+
+Result<Outcome> stat(Request& request) {
+  const Place place = TRY(request.existing(0, last_link(request.call.number(0) != 0)));
+  return request.describe(*place.entry);
+}
+
+Result<Outcome> read(Request& request) {
+  if (!request.has(right_to_read)) return fail(EBADF);
+  if (request.inode.is_folder()) return fail(EISDIR);
+  const std::int64_t offset = request.call.number(0);
+  const std::int64_t wanted = request.call.number(1);
+  if (offset < 0 || wanted < 0) return fail(EINVAL);
+  const std::int64_t size = TRY(size_of(request.inode));
+  const std::int64_t count =
+      std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
+  const int file = TRY(request.inode.reader());
+  Outcome outcome = kit::success({size});
+  outcome.add_strings(TRY(read_at(file, offset, count)));
+  return outcome;
+}
+
+Result<Outcome> write(Request& request) {
+  const Written written = TRY(write_bytes(request, request.call.number(0)));
+  return kit::success({written.file_size});
+}
+
+Result<Outcome> append(Request& request) {
+  const Written written = TRY(write_bytes(request, std::nullopt));
+  return kit::success({written.offset});
+}
+
+Result<Outcome> truncate(Request& request) {
+  const Inode file = *TRY(request.existing(0, LastLink::follow)).entry;
+  if (request.call.string(0).empty()) {
+    if (!request.has(right_to_write)) return fail(EINVAL);
+  } else {
+    if (!file.is_file()) return fail(file.is_folder() ? EISDIR : EINVAL);
+    TRY(may_access(file, W_OK));
+  }
+  Intent intent = make_intent(Intent::TRUNCATE);
+  intent.set_offset(request.call.number(0));
+  TRY(may_have_size(file, intent.offset()));
+  request.edit(std::move(intent), request.objects.admit(file), file);
+  return kit::success();
+}
+
+Result<Outcome> set_mode(Request& request) {
+  const Inode target = *TRY(request.existing(0, LastLink::follow)).entry;
+  if (target.is_link()) return fail(EOPNOTSUPP);
+  TRY(may_edit_attributes(target));
+  Intent intent = make_intent(Intent::SET_MODE);
+  const std::int64_t mode = request.call.number(0);
+  intent.set_mode(safe_mode(mode) | (target.is_folder() ? mode & S_ISGID : 0));
+  request.edit(std::move(intent), request.objects.admit(target), target);
+  return kit::success();
+}
+
+Result<Outcome> set_times(Request& request) {
+  const Inode target = *TRY(request.existing(0, last_link(request.call.number(0) != 0))).entry;
+  TRY(may_edit_attributes(target));
+  Intent intent = make_intent(Intent::SET_TIMES);
+  intent.set_atime_ns(request.call.number(1));
+  intent.set_mtime_ns(request.call.number(2));
+  request.edit(std::move(intent), request.objects.admit(target), target);
+  return kit::success();
+}
+
+Result<Outcome> space(Request& request) {
+  struct statvfs system {};
+  TRY(checked(::fstatvfs(request.inode.anchor(), &system)));
+  return kit::success({static_cast<std::int64_t>(system.f_blocks * system.f_frsize),
+                       static_cast<std::int64_t>(system.f_bavail * system.f_frsize)});
+}
+
+}  // namespace perdure::servers::storage

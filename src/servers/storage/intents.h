@@ -1,0 +1,81 @@
+#pragma once
+
+#include <future>
+#include <map>
+
+#include "servers/storage/apply.h"
+
+namespace perdure::servers::storage {
+
+/// The log of changes that are promised, but not known to be safe in the files.
+///
+/// An intent commits with its call's completion record, and is applied before the reply leaves. A
+/// change of names is synced at once, and ends its batch, so only the newest can be unfinished.
+/// Edits are synced in the background, and are dropped after that.
+class Intents {
+ public:
+  Intents(kit::sqlite::Database& database, const Tree& tree, Objects& objects, Path applied_file)
+      : database_(database),
+        tree_(tree),
+        objects_(objects),
+        applied_file_(std::move(applied_file)) {}
+
+  /// Finishes what the last incarnation may not have.
+  Result<> redo();
+
+  /// These must be the last step of a call that succeeds.
+  void add_edit(Intent intent, ObjectId id, const Inode& inode);
+  void add_name_change(Intent intent, std::optional<Inode> draft);
+
+  [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
+  [[nodiscard]] bool batch_is_full() const { return unapplied_ends_.size() >= files_max; }
+  /// The furthest byte that this batch writes to the object, if it edits it at all.
+  [[nodiscard]] std::optional<std::int64_t> unapplied_end(ObjectId id) const;
+
+  Result<> after_commit();
+  void after_rollback();
+
+  [[nodiscard]] bool has_any() const { return newest_ > dropped_; }
+  /// Drops the intents whose files have been synced, and starts to sync the rest.
+  Result<> tidy();
+
+ private:
+  /// Bounds the descriptors of a batch, and of a round of syncs.
+  static constexpr std::size_t files_max = 256;
+
+  struct Unapplied {
+    std::int64_t number = 0;
+    Intent intent;
+    std::optional<Inode> inode;
+  };
+
+  void add(Intent intent, std::optional<Inode> inode);
+  Result<Intent> load(std::int64_t number);
+  Result<> redo_edits(const std::vector<std::int64_t>& numbers, std::int64_t applied);
+  Result<> redo_name_change(const Intent& intent);
+  Result<> mark_dirty(const Inode& inode);
+  Result<> start_sync();
+  Result<> finish_sync();
+
+  kit::sqlite::Database& database_;
+  const Tree& tree_;
+  Objects& objects_;
+  /// Holds the number of the newest applied intent. It is not synced, so it may be behind.
+  Path applied_file_;
+  Fd applied_;
+
+  std::vector<Unapplied> unapplied_;
+  std::map<ObjectId, std::int64_t> unapplied_ends_;
+  /// By identity, the files edited since the last round of syncs began.
+  std::map<std::string, Fd> dirty_;
+  std::future<Result<>> round_;
+
+  // Intent numbers, from the highest to the lowest.
+  std::int64_t newest_ = 0;
+  std::int64_t round_covers_ = 0;
+  std::int64_t synced_ = 0;
+  std::int64_t dropping_ = 0;
+  std::int64_t dropped_ = 0;
+};
+
+}  // namespace perdure::servers::storage

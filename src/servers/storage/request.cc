@@ -1,0 +1,53 @@
+#include "servers/storage/request.h"
+
+#include <algorithm>
+
+namespace perdure::servers::storage {
+namespace {
+
+std::int64_t to_ns(const statx_timestamp& time) {
+  constexpr std::int64_t second = 1'000'000'000;
+  constexpr std::int64_t seconds_max = INT64_MAX / second - 1;
+  return std::clamp<std::int64_t>(time.tv_sec, -seconds_max, seconds_max) * second + time.tv_nsec;
+}
+
+}  // namespace
+
+Result<Place> Request::place(int which, LastLink last) {
+  Place found = TRY(tree.walk(inode, call.string(which)));
+  const bool at_link = found.length > 0 && found.entry && found.entry->is_link();
+  if (!at_link || (last == LastLink::keep && !found.stopped_short)) return found;
+  const std::string target = TRY(found.entry->link_target());
+  detour = kit::success({static_cast<std::int64_t>(found.length), which}, {target});
+  detour->set_error(ELOOP);
+  return fail(ELOOP);
+}
+
+Result<Place> Request::existing(int which, LastLink last) {
+  Place found = TRY(place(which, call.string(which).ends_with('/') ? LastLink::follow : last));
+  if (!found.entry) return fail(ENOENT);
+  if (found.wants_folder && !found.entry->is_folder()) return fail(ENOTDIR);
+  return found;
+}
+
+void Request::edit(Intent intent, ObjectId object, const Inode& target) {
+  const bool is_write = intent.kind() == Intent::WRITE;
+  intents.add_edit(std::move(intent), object, target);
+  if (!is_write || intents.batch_is_full()) call.context.end_batch();
+}
+
+void Request::change_names(Intent intent, std::optional<Inode> draft) {
+  intents.add_name_change(std::move(intent), std::move(draft));
+  call.context.end_batch();
+}
+
+Result<Outcome> Request::describe(const Inode& target) const {
+  const Status status = TRY(target.status());
+  std::int64_t links = status.stx_nlink;
+  if (target.is(inode) && objects.is_kept(id)) links = target.is_folder() ? 0 : links - 1;
+  return kit::success({static_cast<std::int64_t>(status.stx_ino), status.stx_mode, links,
+                       static_cast<std::int64_t>(status.stx_size), to_ns(status.stx_atime),
+                       to_ns(status.stx_mtime), to_ns(status.stx_ctime)});
+}
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "kit/service.h"
+#include "servers/storage/intents.h"
+
+namespace perdure::servers::storage {
+
+using kit::Outcome;
+
+// The bits of kit::Object::rights. A handle to a folder allows any operation on a path below it.
+inline constexpr std::uint32_t right_to_read = 1;
+inline constexpr std::uint32_t right_to_write = 2;
+/// Marks a handle that came from an attach.
+inline constexpr std::uint32_t right_of_a_mount = 4;
+
+/// What to do with a link that is the last name of a path.
+enum class LastLink : std::uint8_t { keep, follow };
+
+/// One call, and all that its operation works with.
+struct Request {
+  const kit::Call& call;
+  const Tree& tree;
+  Objects& objects;
+  Intents& intents;
+  /// The handle's object.
+  ObjectId id;
+  Inode inode;
+  /// Set along with ELOOP: the answer that tells the caller which link to follow.
+  std::optional<Outcome> detour;
+
+  [[nodiscard]] bool has(std::uint32_t right) const { return (call.object.rights & right) != 0; }
+
+  /// Walks the call's string number `which`.
+  Result<Place> place(int which, LastLink last);
+  /// The same for a path that must name something.
+  Result<Place> existing(int which, LastLink last);
+
+  /// Commits the intent with this call. Any but a write also ends the batch.
+  void edit(Intent intent, ObjectId object, const Inode& target);
+  void change_names(Intent intent, std::optional<Inode> draft = {});
+
+  /// The numbers that ops.h calls STAT.
+  [[nodiscard]] Result<Outcome> describe(const Inode& target) const;
+};
+
+inline Intent make_intent(Intent::Kind kind) {
+  Intent intent;
+  intent.set_kind(kind);
+  return intent;
+}
+
+/// Without the set-ID bits, which would lend the server's own rights to the caller's program.
+inline mode_t safe_mode(std::int64_t mode) { return mode & (ACCESSPERMS | S_ISVTX); }
+
+// The operations, as include/perdure/ops.h defines them.
+
+// file_operations.cc
+Result<Outcome> open(Request& request);
+Result<Outcome> stat(Request& request);
+Result<Outcome> read(Request& request);
+Result<Outcome> write(Request& request);
+Result<Outcome> append(Request& request);
+Result<Outcome> truncate(Request& request);
+Result<Outcome> set_mode(Request& request);
+Result<Outcome> set_times(Request& request);
+Result<Outcome> space(Request& request);
+
+// name_operations.cc
+Result<Outcome> list(Request& request);
+Result<Outcome> make_folder(Request& request);
+Result<Outcome> remove(Request& request);
+Result<Outcome> rename(Request& request);
+Result<Outcome> symlink(Request& request);
+Result<Outcome> read_link(Request& request);
+Result<Outcome> link(Request& request);
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,127 @@
+#include "servers/storage/rules.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+
+#include <cstdio>
+
+namespace perdure::servers::storage {
+namespace {
+
+/// Far more than one new name takes, in any file system.
+constexpr std::uint64_t name_reserve_bytes = 256 << 10;
+
+using Space = struct statvfs;
+
+Result<Space> space_of(const Inode& inode) {
+  Space space{};
+  TRY(checked(::fstatvfs(inode.anchor(), &space)));
+  return space;
+}
+
+bool is_ours(const Status& status) { return ::geteuid() == 0 || ::geteuid() == status.stx_uid; }
+
+bool is_frozen(const Status& status) {
+  return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
+}
+
+Result<> may_grow(const Inode& folder) {
+  TRY(may_access(folder, W_OK | X_OK));
+  const Space space = TRY(space_of(folder));
+  const bool no_blocks = space.f_blocks > 0 && space.f_bavail * space.f_frsize < name_reserve_bytes;
+  const bool no_inodes = space.f_files > 0 && space.f_favail == 0;
+  if (no_blocks || no_inodes) return fail(ENOSPC);
+  return {};
+}
+
+/// To take the name out of its folder, whatever it names.
+Result<> may_detach(const Place& place) {
+  TRY(may_access(place.folder, W_OK | X_OK));
+  const Status folder = TRY(place.folder.status());
+  const Status entry = TRY(place.entry->status());
+  const bool guarded = (folder.stx_mode & S_ISVTX) != 0 && !is_ours(folder) && !is_ours(entry);
+  if (guarded || is_frozen(folder) || is_frozen(entry)) return fail(EPERM);
+  if (!place.entry->shares_mount_with(place.folder)) return fail(EBUSY);
+  return {};
+}
+
+/// A folder that changes its parent has its ".." rewritten.
+Result<> may_move(const Place& from, const Place& to) {
+  TRY(may_detach(from));
+  if (from.entry->is_folder() && !from.folder.is(to.folder)) return may_access(*from.entry, W_OK);
+  return {};
+}
+
+}  // namespace
+
+bool is_fault(const Error& error) {
+  for (const int code : {EIO, ENOSPC, EDQUOT, EROFS, ENOMEM, EMFILE, ENFILE, EUCLEAN, EBADMSG}) {
+    if (error.code == code) return true;
+  }
+  return false;
+}
+
+Result<> may_access(const Inode& inode, int how) {
+  return checked(::faccessat(AT_FDCWD, inode.alias().c_str(), how, AT_EACCESS));
+}
+
+Result<> may_edit_attributes(const Inode& inode) {
+  if ((TRY(space_of(inode)).f_flag & ST_RDONLY) != 0) return fail(EROFS);
+  const Status status = TRY(inode.status());
+  if (!is_ours(status) || is_frozen(status)) return fail(EPERM);
+  return {};
+}
+
+Result<> may_have_size(const Inode& file, std::int64_t size) {
+  if (size < 0) return fail(EINVAL);
+  // A seek is refused past the file system's largest size.
+  if (::lseek(TRY(file.writer()), size, SEEK_SET) < 0) return fail(EFBIG);
+  return {};
+}
+
+Result<> may_add(const Place& place) {
+  if (place.entry) return fail(EEXIST);
+  return may_grow(place.folder);
+}
+
+Result<> may_link(const Place& existing, const Place& added) {
+  if (added.entry) return fail(EEXIST);
+  if (added.wants_folder) return fail(ENOENT);
+  const Inode& source = *existing.entry;
+  if (!source.shares_mount_with(added.folder)) return fail(EXDEV);
+  TRY(may_grow(added.folder));
+  const Status status = TRY(source.status());
+  // As fs.protected_hardlinks has it.
+  const bool allowed = is_ours(status) || (source.is_file() && may_access(source, R_OK | W_OK));
+  if (source.is_folder() || is_frozen(status) || !allowed) return fail(EPERM);
+  if (status.stx_nlink >= ::fpathconf(source.anchor(), _PC_LINK_MAX)) return fail(EMLINK);
+  return {};
+}
+
+Result<> may_remove(const Place& place, bool as_folder) {
+  if (place.name == ".") return fail(as_folder ? EINVAL : EISDIR);
+  if (!place.entry) return fail(ENOENT);
+  const bool is_folder = place.entry->is_folder();
+  if (place.wants_folder && !is_folder) return fail(ENOTDIR);
+  TRY(may_detach(place));
+  if (is_folder != as_folder) return fail(is_folder ? EISDIR : ENOTDIR);
+  if (is_folder && !TRY(place.entry->entries()).empty()) return fail(ENOTEMPTY);
+  return {};
+}
+
+Result<> may_rename(const Place& from, const Place& to, unsigned flags) {
+  // An exchange is refused as on a network file system. Callers have to be ready for that.
+  if ((flags & ~RENAME_NOREPLACE) != 0) return fail(EINVAL);
+  if (!from.folder.shares_mount_with(to.folder)) return fail(EXDEV);
+  if (from.name == ".") return fail(EBUSY);
+  if (to.name == ".") return fail(flags != 0 ? EEXIST : EBUSY);
+  if (!from.entry) return fail(ENOENT);
+  if (to.entry && flags != 0) return fail(EEXIST);
+  const bool is_folder = from.entry->is_folder();
+  if (!is_folder && (from.wants_folder || to.wants_folder)) return fail(ENOTDIR);
+  if (to.entry && to.entry->is(*from.entry)) return {};
+  TRY(may_move(from, to));
+  return to.entry ? may_remove(to, is_folder) : may_grow(to.folder);
+}
+
+}  // namespace perdure::servers::storage

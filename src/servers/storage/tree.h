@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "servers/storage/inode.h"
+
+namespace perdure::servers::storage {
+
+/// Where a path led.
+struct Place {
+  Inode folder;
+  /// "." if the path names the place where it started, or ends with a dot.
+  std::string name = ".";
+  /// Empty if `folder` has no such name.
+  std::optional<Inode> entry;
+  /// The path ends with a slash.
+  bool wants_folder = false;
+  /// How much of the path leads here.
+  std::size_t length = 0;
+  /// `entry` is a link, and the path goes on through it.
+  bool stopped_short = false;
+
+  [[nodiscard]] bool holds(std::string_view identity) const {
+    return entry && entry->identity() == identity;
+  }
+};
+
+/// The part of the host's files that a server serves. No walk leaves it.
+class Tree {
+ public:
+  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden);
+
+  /// Walks down from `start`, and stops at the first link.
+  [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path) const;
+  /// From the root. ELOOP if a link is on the way.
+  [[nodiscard]] Result<Place> find(std::string_view path) const;
+
+  /// The present path from the root. ENOENT for what has been removed, or moved out of the tree.
+  [[nodiscard]] Result<std::string> path_of(const Inode& inode) const;
+  [[nodiscard]] Result<std::string> path_of(const Place& place) const;
+  /// Whether moving this path would move something hidden.
+  [[nodiscard]] bool shelters_hidden(std::string_view path) const;
+
+ private:
+  Tree(Inode root, std::string root_path)
+      : root_(std::move(root)), root_path_(std::move(root_path)) {}
+
+  [[nodiscard]] std::optional<std::string> from_root(std::string_view real_path) const;
+  [[nodiscard]] bool is_hidden(std::string_view path) const;
+  /// Refuses what is hidden, and the kernel's own file systems.
+  Result<> admit(const Inode& folder, const std::string& name, const Inode& entry) const;
+
+  Inode root_;
+  std::string root_path_;
+  /// By inode, for when one is mounted elsewhere too, and by path, for when one is replaced.
+  std::vector<Inode> hidden_;
+  std::vector<std::string> hidden_paths_;
+};
+
+/// Whether `path` is `folder` or lies below it. The empty folder is the root.
+bool is_within(std::string_view path, std::string_view folder);
+
+}  // namespace perdure::servers::storage
