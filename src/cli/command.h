@@ -44,4 +44,8 @@ void add_part_options(CLI::App& command, PartChoice& choice);
 /// Takes the folder and port of the one part of this kind that fits `choice`.
 Result<site::PartContext> open_part(const PartChoice& choice, site::Kind kind);
 
+/// Adds the whole foreground command for a kind of part, given what it does once it is open.
+void add_part_command(CLI::App& parent, site::Kind kind, std::string summary,
+                      std::function<Result<int>(const site::PartContext&)> run);
+
 }  // namespace perdure::cli

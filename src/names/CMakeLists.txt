@@ -1,1 +1,1 @@
-perdure_library(names DEPENDS perdure::io)
+perdure_library(names DEPENDS perdure::control)

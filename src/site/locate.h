@@ -9,6 +9,8 @@ struct Location {
   Path dir;
   Path file;
 
+  /// The user has named no site.
+  [[nodiscard]] bool is_personal() const;
   /// The absolute path of site.toml, which need not exist.
   [[nodiscard]] Result<Path> site_file() const;
 };

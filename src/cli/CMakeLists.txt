@@ -1,0 +1,9 @@
+perdure_library(cli EXCLUDE "/main\\.cc$" DEPENDS
+  CLI11::CLI11
+  perdure::guest
+  perdure::site
+)
+
+add_executable(perdure main.cc)
+target_link_libraries(perdure PRIVATE perdure::cli)
+target_compile_definitions(perdure PRIVATE PERDURE_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,47 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+
+namespace {
+
+constexpr int usage_status = 2;
+
+void add_commands(CLI::App& app) {
+  using namespace perdure::cli;
+  add_site_commands(app);
+
+  add_doctor_command(app);
+
+  add_part_commands(app);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("perdure"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::warn);
+
+  CLI::App app("Runs ordinary Linux programs so that they outlive the machines under them.",
+               "perdure");
+  app.footer("Example:\n  perdure run --name plan -- ./solver depot.vrp\n  perdure resume plan");
+  app.set_version_flag("--version", "perdure " PERDURE_VERSION);
+  app.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return fmt::format("perdure: {}\nRun with --help to see what is accepted.\n", error.what());
+  });
+  app.require_subcommand(0, 1);
+  add_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& ending) {
+    return ending.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : usage_status;
+  }
+  if (!app.get_subcommands().empty()) return 0;
+  fmt::print(stderr, "{}", app.help());
+  return usage_status;
+}

@@ -1,0 +1,242 @@
+// up, down and status.
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "site/layout.h"
+#include "site/start.h"
+#include "site/status.h"
+#include "site/stop.h"
+
+namespace perdure::cli {
+namespace {
+
+using site::Kind;
+
+constexpr int nodes_max = 1000;
+constexpr int servers_of_a_kind_max = 5000;
+constexpr int usual_racks = 4;
+
+/// Which of a site's parts a command is about.
+struct Selection {
+  site::Location location;
+  std::string machine;
+  std::vector<std::string> only;
+  std::vector<std::string> except;
+};
+
+void add_selection_options(CLI::App& command, Selection& selection) {
+  add_site_options(command, selection.location);
+  command.add_option("--machine", selection.machine, "Only this machine's parts")->type_name("NAME");
+  command.add_option("--only", selection.only, "Only these parts; globs too")->type_name("PART");
+  command.add_option("--except", selection.except, "Not these parts; globs too")->type_name("PART");
+}
+
+Result<std::vector<site::Part>> select_parts(const site::Site& site, const Selection& selection) {
+  const auto matches = [](const site::Part& part, const std::string& glob) {
+    return ::fnmatch(glob.c_str(), part.name.c_str(), 0) == 0;
+  };
+  if (!selection.machine.empty() &&
+      std::ranges::count(site.machines, selection.machine, &site::Machine::name) == 0) {
+    return fail(ENOENT, "{} has no machine named '{}'; its first is '{}'", site.file.string(),
+                selection.machine, site.machines.front().name);
+  }
+  for (const auto* globs : {&selection.only, &selection.except}) {
+    for (const std::string& glob : *globs) {
+      if (std::ranges::any_of(site.parts, [&](auto& part) { return matches(part, glob); })) continue;
+      return fail(ENOENT, "the site has no part '{}'; `perdure status` lists them", glob);
+    }
+  }
+
+  std::vector<site::Part> parts = site.parts;
+  std::erase_if(parts, [&](const site::Part& part) {
+    const auto names_it = std::bind_front(matches, std::cref(part));
+    return (!selection.machine.empty() && part.machine.name != selection.machine) ||
+           (!selection.only.empty() && std::ranges::none_of(selection.only, names_it)) ||
+           std::ranges::any_of(selection.except, names_it);
+  });
+  return parts;
+}
+
+struct UpOptions {
+  Selection selection;
+  std::optional<int> nodes;
+  std::optional<int> racks;
+  std::optional<int> storage;
+  std::optional<int> queue;
+  std::optional<int> ledger;
+  bool audit = false;
+  bool no_wait = false;
+  int timeout_s = 60;
+};
+
+Result<site::Shape> shape_for(const UpOptions& options) {
+  const bool is_sized = options.nodes || options.racks || options.storage || options.queue ||
+                        options.ledger || options.audit;
+  if (!is_sized && options.selection.location.is_personal()) return site::personal_shape;
+  const int nodes = options.nodes.value_or(options.racks.value_or(1));
+  if (options.racks > nodes) {
+    return fail(EINVAL, "--racks {} needs at least as many --nodes", *options.racks);
+  }
+  return site::Shape{.nodes = nodes,
+                     .racks = options.racks.value_or(std::min(nodes, usual_racks)),
+                     .storage = options.storage.value_or(1),
+                     .queue = options.queue.value_or(1),
+                     .ledger = options.ledger.value_or(1),
+                     .audit = options.audit};
+}
+
+/// Repeating the sizes is fine, but they cannot change a site.
+Result<> check_sizes(const site::Site& site, const UpOptions& options) {
+  std::set<std::string> racks;
+  for (const site::Machine& machine : site.machines) racks.insert(machine.rack);
+  const auto count = [&](Kind kind) { return site.parts_of(kind).size(); };
+  for (const auto& [option, wanted, actual] :
+       {std::tuple("nodes", options.nodes, count(Kind::node)),
+        std::tuple("racks", options.racks, racks.size()),
+        std::tuple("storage", options.storage, count(Kind::storage)),
+        std::tuple("queue", options.queue, count(Kind::queue)),
+        std::tuple("ledger", options.ledger, count(Kind::ledger))}) {
+    if (!wanted || std::cmp_equal(*wanted, actual)) continue;
+    return fail(EEXIST,
+                "the site in {} was made with --{} {}, not {}; leave the option out, use another "
+                "--dir, or add servers by editing that file",
+                site.file.string(), option, actual, *wanted);
+  }
+  if (options.audit && !site.audit) {
+    return fail(EEXIST, "the site exists; set audit = true in {}", site.file.string());
+  }
+  return {};
+}
+
+Result<int> up(const UpOptions& options) {
+  const Selection& selection = options.selection;
+  const bool may_make = selection.location.file.empty() && selection.machine.empty();
+  const site::Shape shape = TRY(shape_for(options));
+  const site::Site site =
+      TRY(may_make ? site::read_or_make_site(TRY(selection.location.site_file()), shape)
+                   : site::find_site(selection.location));
+  TRY(check_sizes(site, options));
+  const std::vector<site::Part> parts = TRY(select_parts(site, selection));
+
+  // One machine cannot wait for the site, since the others may be started after it.
+  const site::Await await = options.no_wait              ? site::Await::nothing
+                            : !selection.machine.empty() ? site::Await::started
+                                                         : site::Await::ready;
+  Progress progress;
+  const std::size_t launched =
+      TRY(site::start_parts(site, parts,
+                            {.await = await,
+                             .patience = std::chrono::seconds(options.timeout_s),
+                             .on_progress = std::bind_front(&Progress::show, &progress)}));
+  progress.show("");
+  const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();
+  fmt::print("Started {} of the {} parts in {}.{}\n", launched, site.parts.size(),
+             site.file.string(), is_ready ? " The site is ready." : "");
+  return 0;
+}
+
+Result<int> down(const Selection& selection) {
+  const site::Context context = TRY(open_site(selection.location));
+  const std::vector<site::Part> parts = TRY(select_parts(context.site, selection));
+  Progress progress;
+  const std::size_t stopped =
+      TRY(site::stop_parts(context, parts, std::bind_front(&Progress::show, &progress)));
+  progress.show("");
+  fmt::print("Stopped {} of the {} parts in {}.\n", stopped, context.site.parts.size(),
+             context.site.file.string());
+  return 0;
+}
+
+nlohmann::ordered_json to_json(const site::Status& status) {
+  using Json = nlohmann::ordered_json;
+  Json parts = Json::array();
+  for (const auto& [part, pid, address, state] : status.parts) {
+    parts.push_back({{"kind", name_of(part.kind)},
+                     {"name", part.name},
+                     {"machine", part.machine.name},
+                     {"rack", part.machine.rack},
+                     {"pid", pid ? Json(*pid) : Json()},
+                     {"dir", part.dir.string()},
+                     {"address", address.empty() ? Json() : Json(address)},
+                     {"state", state}});
+  }
+  const auto& [count, owned, trouble] = status.shards;
+  return {{"parts", parts}, {"shards", {{"count", count}, {"owned", owned}, {"trouble", trouble}}}};
+}
+
+void print_status(const site::Status& status) {
+  std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS"}};
+  for (const auto& [part, pid, address, state] : status.parts) {
+    rows.push_back({part.name, std::string(state), part.machine.name, part.machine.rack,
+                    pid ? std::to_string(*pid) : "-", address.empty() ? "-" : address});
+  }
+  print_table(rows);
+  const auto& [count, owned, trouble] = status.shards;
+  fmt::print("\n{} of {} shards are owned{}{}.\n", owned, count, trouble.empty() ? "" : "; ", trouble);
+}
+
+void add_up(CLI::App& app) {
+  const auto options = std::make_shared<UpOptions>();
+  CLI::App& command = add_command(
+      app,
+      {"up", "Make a site, or start those of its parts that are not running",
+       "perdure up --dir demo --nodes 8 --racks 4 --storage 2 --queue 1 --ledger 1\n"
+       "perdure up --site site.toml --machine machine-3"},
+      [options] { return up(*options); });
+  add_selection_options(command, options->selection);
+  const auto add_size = [&](const char* name, std::optional<int>& size, const char* meaning,
+                            int min, int max) {
+    command.add_option(name, size, meaning)->check(CLI::Range(min, max))->group("For a new site");
+  };
+  add_size("--nodes", options->nodes, "Default: 1", 1, nodes_max);
+  add_size("--racks", options->racks, "Default: one for each node, up to 4", 1, nodes_max);
+  add_size("--storage", options->storage, "Storage servers. Default: 1", 0, servers_of_a_kind_max);
+  add_size("--queue", options->queue, "Queue servers. Default: 1", 0, servers_of_a_kind_max);
+  add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);
+  command.add_flag("--audit", options->audit, "Servers keep a table of every effect")
+      ->group("For a new site");
+  command.add_flag("--no-wait", options->no_wait, "Return as soon as the parts are launched");
+  command.add_option("--timeout", options->timeout_s, "Give up waiting after this. Default: 60")
+      ->type_name("SECONDS");
+}
+
+void add_down(CLI::App& app) {
+  const auto selection = std::make_shared<Selection>();
+  CLI::App& command = add_command(
+      app, {"down", "Checkpoint every process, and stop the site", "perdure down --dir demo"},
+      [selection] { return down(*selection); });
+  add_selection_options(command, *selection);
+}
+
+void add_status(CLI::App& app) {
+  struct Options {
+    site::Location location;
+    bool json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app, {"status", "List a site's parts and their states", "perdure status --dir demo --json"},
+      [options]() -> Result<int> {
+        const site::Status status = site::read_status(TRY(open_site(options->location)));
+        options->json ? print_json(to_json(status)) : print_status(status);
+        return 0;
+      });
+  add_site_options(command, options->location);
+  command.add_flag("--json", options->json, "Print one JSON object");
+}
+
+}  // namespace
+
+void add_site_commands(CLI::App& app) {
+  add_up(app);
+  add_down(app);
+  add_status(app);
+}
+
+}  // namespace perdure::cli

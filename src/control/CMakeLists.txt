@@ -1,0 +1,1 @@
+perdure_library(control DEPENDS perdure::net OpenSSL::Crypto nlohmann_json::nlohmann_json)

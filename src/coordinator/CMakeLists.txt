@@ -1,0 +1,1 @@
+perdure_library(coordinator DEPENDS perdure::control perdure::store)

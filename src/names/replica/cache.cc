@@ -1,0 +1,44 @@
+#include "names/replica/cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+
+namespace perdure::names {
+namespace {
+
+constexpr std::uint32_t cache_version = 1;
+
+std::string checksum_of(std::string_view body) {
+  const std::uint64_t sum = hash64(body);
+  return {reinterpret_cast<const char*>(&sum), sizeof sum};
+}
+
+}  // namespace
+
+std::vector<Entry> load_cache(const Path& file) {
+  const auto bytes = read_file(file);
+  if (!bytes) return {};
+  const std::string body = bytes->substr(std::min(bytes->size(), sizeof(std::uint64_t)));
+  Cache cache;
+  if (!bytes->starts_with(checksum_of(body)) || !cache.ParseFromString(body) ||
+      cache.version() != cache_version) {
+    spdlog::warn("{} is damaged, or from a newer Perdure; rebuilding it", file.string());
+    return {};
+  }
+  return {cache.entries().begin(), cache.entries().end()};
+}
+
+Result<> save_cache(const Path& file, std::vector<Entry> entries) {
+  Cache cache;
+  cache.set_version(cache_version);
+  for (Entry& entry : entries) {
+    entry.clear_address();
+    entry.clear_running();
+    *cache.add_entries() = std::move(entry);
+  }
+  const std::string body = cache.SerializeAsString();
+  return replace_file(file, checksum_of(body) + body);
+}
+
+}  // namespace perdure::names

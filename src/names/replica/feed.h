@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "names/table.h"
+
+namespace perdure::names {
+
+/// Sends a table, and then its changes, to every caller of one service.
+class Feed {
+ public:
+  /// An entry is sent as running if one of the sources in the mask `witnesses` says so.
+  Feed(io::Port& port, std::string_view service, const Table& table, std::uint32_t witnesses);
+
+  /// With no names it is a heartbeat.
+  void publish(const std::vector<std::string>& names);
+  /// Later batches say that the table holds every binding.
+  void set_complete() { complete_ = true; }
+
+ private:
+  void accept(std::unique_ptr<io::Link> link);
+  [[nodiscard]] std::vector<std::string> encode(const std::vector<std::string>& names) const;
+
+  const Table& table_;
+  std::uint32_t witnesses_;
+  bool complete_ = false;
+  std::list<std::unique_ptr<io::Link>> links_;
+  Hold serving_;
+};
+
+}  // namespace perdure::names

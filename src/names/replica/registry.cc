@@ -1,0 +1,178 @@
+#include "names/replica/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "names/bindings.h"
+#include "names/protocol.h"
+
+namespace perdure::names {
+namespace {
+
+constexpr std::size_t name_bytes_max = 64;
+constexpr std::size_t address_bytes_max = 128;
+constexpr Duration control_retry_pause = 50ms;
+
+bool is_name(const std::string& text) {
+  const auto fits = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
+  return !text.empty() && text.size() <= name_bytes_max && std::ranges::all_of(text, fits);
+}
+
+bool is_well_formed(const Entry& entry) {
+  return is_name(entry.name()) && is_name(entry.kind()) && VolumeId::parse(entry.volume()) &&
+         entry.position().incarnation() > 0 && entry.address().size() <= address_bytes_max &&
+         io::Address::parse(entry.address());
+}
+
+std::string wrong_volume(const Entry& announced, const Entry& known) {
+  return fmt::format(
+      "{0} is bound to volume {1}, but its folder holds volume {2}: the folder is new, emptied, or "
+      "another's. Put the right one back, or accept the loss with `perdure server rebind {0}`",
+      known.name(), to_hex(known.volume()), to_hex(announced.volume()));
+}
+
+std::string superseded(const Entry& announced, const Entry& known) {
+  return fmt::format(
+      "this is incarnation {1} of {0}, but another incarnation {2} has served: the folder is a "
+      "backup or a clone. Put the current one back, or accept the loss with `perdure server rebind "
+      "{0}`",
+      known.name(), announced.position().incarnation(), known.position().incarnation());
+}
+
+}  // namespace
+
+Registry::Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
+                   std::function<void(const std::string&)> on_change)
+    : loop_(loop),
+      control_(control),
+      table_(table),
+      on_change_(std::move(on_change)),
+      serving_(
+          port.serve(std::string(register_service), std::bind_front(&Registry::accept, this))) {}
+
+void Registry::review(const std::string& name) {
+  if (const auto found = admitted_.find(name); found != admitted_.end()) judge(found->second);
+}
+
+void Registry::accept(std::unique_ptr<io::Link> link) {
+  const auto server = servers_.emplace(servers_.end());
+  server->link = std::move(link);
+  server->link->start({.on_message = std::bind_front(&Registry::on_message, this, server),
+                       .on_close = [this, server](const Error&) { drop(server); }});
+}
+
+void Registry::on_message(Place server, std::string_view bytes) {
+  FromServer message;
+  const bool is_first = server->announced.name().empty();
+  if (!message.ParseFromArray(bytes.data(), bytes.size()) || message.has_announce() != is_first ||
+      (is_first && !is_well_formed(message.announce()))) {
+    refuse(server, "the registration is malformed; a name is 1 to 64 letters, digits, - or _");
+    return;
+  }
+  if (message.has_vouch()) {
+    server->vouched = message.vouch();
+    judge(server);
+    return;
+  }
+  server->link->send(ToServer().SerializeAsString());
+  if (is_first) {
+    server->announced = message.announce();
+    judge(server);
+  } else if (message.has_progress()) {
+    server->announced.mutable_position()->set_commit(message.progress());
+    if (is_admitted(server)) table_.learn(server->announced);
+  }
+}
+
+void Registry::judge(Place server) {
+  const Entry& announced = server->announced;
+  const Entry* known = table_.find(announced.name());
+  if (known == nullptr || known->volume() != announced.volume()) {
+    // The cache may have missed a rebind, so only the control store's word refuses a volume.
+    if (known == nullptr || !server->binding_is_fresh) return fetch_binding(server);
+    return refuse(server, wrong_volume(announced, *known));
+  }
+
+  const Position& latest = known->position();
+  if (latest.incarnation() == 0 || same_incarnation(latest, announced.position())) {
+    return admit(server);
+  }
+  if (latest.incarnation() >= announced.position().incarnation()) {
+    return refuse(server, superseded(announced, *known));
+  }
+  if (same_incarnation(latest, server->vouched) && latest.commit() <= server->vouched.commit()) {
+    return admit(server);
+  }
+  ToServer challenge;
+  *challenge.mutable_challenge() = latest;
+  server->link->send(challenge.SerializeAsString());
+}
+
+void Registry::fetch_binding(Place server) {
+  Entry proposal = server->announced;
+  proposal.set_binding(1);
+  proposal.clear_former_volumes();
+  // Should the control store have lost the binding, it gets the cached one back, not a newcomer's.
+  if (const Entry* cached = table_.find(proposal.name())) proposal = *cached;
+
+  names::bind(control_, proposal, server->lifetime.guard([this, server](Result<Entry> binding) {
+    if (!binding) {
+      if (!std::exchange(server->warned, true)) {
+        spdlog::info("{} waits: {}", server->announced.name(), binding.error().message);
+      }
+      server->retry = loop_.after(control_retry_pause, [this, server] { judge(server); });
+      return;
+    }
+    table_.learn(*binding);
+    on_change_(binding->name());
+    server->binding_is_fresh = true;
+    judge(server);
+  }));
+}
+
+void Registry::admit(Place server) {
+  if (is_admitted(server)) return;
+  const std::string& name = server->announced.name();
+  // If the earlier link's server still lives, it registers again and is told why it cannot.
+  if (const auto earlier = admitted_.find(name); earlier != admitted_.end()) drop(earlier->second);
+
+  const Entry& known = *table_.find(name);
+  server->announced.set_binding(known.binding());
+  *server->announced.mutable_former_volumes() = known.former_volumes();
+  admitted_.emplace(name, server);
+  enter(*server, true);
+  ToServer reply;
+  reply.set_accepted(true);
+  server->link->send(reply.SerializeAsString());
+}
+
+void Registry::enter(const Server& server, bool running) {
+  Entry entry = server.announced;
+  entry.set_running(running);
+  table_.merge(entry, source);
+  on_change_(entry.name());
+}
+
+void Registry::refuse(Place server, const std::string& reason) {
+  spdlog::warn("refused a server: {}", reason);
+  ToServer reply;
+  reply.set_refused(reason);
+  server->link->send(reply.SerializeAsString());
+  drop(server);
+}
+
+void Registry::drop(Place server) {
+  if (is_admitted(server)) {
+    admitted_.erase(server->announced.name());
+    enter(*server, false);
+  }
+  servers_.erase(server);
+}
+
+bool Registry::is_admitted(Place server) const {
+  const auto found = admitted_.find(server->announced.name());
+  return found != admitted_.end() && found->second == server;
+}
+
+}  // namespace perdure::names

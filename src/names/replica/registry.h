@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "control/store.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "names/table.h"
+
+namespace perdure::names {
+
+/// The servers connected to one replica. It decides which of them may have their name, and enters
+/// those in the table.
+class Registry {
+ public:
+  /// What the Registry writes to the table as.
+  static constexpr Table::Source source = 0;
+
+  /// `on_change` is told the name of each entry that it touches.
+  Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
+           std::function<void(const std::string&)> on_change);
+
+  /// The name's entry has changed: dismisses its server if that has been replaced.
+  void review(const std::string& name);
+
+ private:
+  struct Server {
+    std::unique_ptr<io::Link> link;
+    Entry announced;
+    /// The latest position that it has confirmed to be on its lineage.
+    Position vouched;
+    /// The control store has been read since it announced itself.
+    bool binding_is_fresh = false;
+    bool warned = false;
+    Hold retry;
+    Lifetime lifetime;
+  };
+  using Place = std::list<Server>::iterator;
+
+  void accept(std::unique_ptr<io::Link> link);
+  void on_message(Place server, std::string_view bytes);
+  /// Takes the next step towards admitting or refusing it.
+  void judge(Place server);
+  void fetch_binding(Place server);
+  void admit(Place server);
+  void enter(const Server& server, bool running);
+  void refuse(Place server, const std::string& reason);
+  void drop(Place server);
+  [[nodiscard]] bool is_admitted(Place server) const;
+
+  io::Loop& loop_;
+  control::Store& control_;
+  Table& table_;
+  std::function<void(const std::string&)> on_change_;
+  std::list<Server> servers_;
+  std::map<std::string, Place> admitted_;
+  Hold serving_;
+};
+
+}  // namespace perdure::names

@@ -1,0 +1,125 @@
+#include "names/replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/invariant.h"
+#include "names/bindings.h"
+#include "names/protocol.h"
+
+namespace perdure::names {
+namespace {
+
+/// A lone change leaves at once. In a storm, changes gather for this long.
+constexpr Duration batch_gap = 10ms;
+constexpr Duration save_delay = 50ms;
+constexpr Duration first_read_pause = 100ms;
+/// Picks up a rebind whose server has not started, and saves the servers' progress.
+constexpr Duration reread_pause = 30s;
+
+}  // namespace
+
+Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
+                 Options options)
+    : loop_(loop),
+      control_(control),
+      save_(std::move(options.save)),
+      registry_(loop, port, control, table_, std::bind_front(&Replica::on_local_change, this)),
+      subscribers_(port, table_service, table_, ~0U),
+      peers_(port, peer_service, table_, 1U << Registry::source),
+      saver_(loop.make_worker("names-cache", 1)) {
+  INVARIANT(options.peers.size() < replicas_max);
+  for (const Entry& entry : options.cached) table_.learn(entry);
+  std::ignore = table_.take_changes();
+  for (const io::Address& peer : options.peers) follow(network, peer);
+  read_bindings();
+  beat();
+}
+
+void Replica::follow(io::Network& network, const io::Address& peer) {
+  const Table::Source source = Registry::source + 1 + uplinks_.size();
+  uplinks_.push_back(std::make_unique<Uplinks>(
+      loop_, network, std::vector{peer}, peer_service, table_heartbeat,
+      Uplinks::Events{
+          .on_message = [this, source](std::size_t,
+                                       std::string_view batch) { on_peer_batch(source, batch); },
+          .on_lost =
+              [this, source](std::size_t) {
+                table_.forget(source);
+                publish_soon();
+              }}));
+}
+
+void Replica::on_peer_batch(Table::Source source, std::string_view message) {
+  Batch batch;
+  if (!batch.ParseFromArray(message.data(), message.size())) return;
+  for (const Entry& entry : batch.entries()) table_.merge(entry, source);
+  if (batch.complete()) set_complete();
+  publish_soon();
+}
+
+void Replica::on_local_change(const std::string& name) {
+  local_changes_.insert(name);
+  publish_soon();
+}
+
+void Replica::read_bindings() {
+  list_bindings(control_, lifetime_.guard([this](const Result<std::vector<Entry>>& bindings) {
+    bindings_timer_ = loop_.after(bindings || complete_ ? reread_pause : first_read_pause,
+                                  [this] { read_bindings(); });
+    if (complete_) save_soon();
+    if (!bindings) return;
+    for (const Entry& binding : *bindings) table_.learn(binding);
+    set_complete();
+    publish_soon();
+  }));
+}
+
+void Replica::set_complete() {
+  if (std::exchange(complete_, true)) return;
+  subscribers_.set_complete();
+  peers_.set_complete();
+  publish();
+}
+
+void Replica::publish_soon() {
+  if (publish_timer_ || (!table_.has_changes() && local_changes_.empty())) return;
+  const Duration delay = std::max<Duration>(published_at_ + batch_gap - loop_.now(), 0s);
+  publish_timer_ = loop_.after(delay, [this] { publish(); });
+}
+
+void Replica::publish() {
+  publish_timer_ = {};
+  published_at_ = loop_.now();
+  const std::vector<std::string> changes = table_.take_changes();
+  std::set<std::string> for_peers = std::exchange(local_changes_, {});
+  for_peers.insert(changes.begin(), changes.end());
+  subscribers_.publish(changes);
+  peers_.publish({for_peers.begin(), for_peers.end()});
+  for (const std::string& name : changes) registry_.review(name);
+  if (!changes.empty()) save_soon();
+}
+
+void Replica::beat() {
+  heartbeat_timer_ = loop_.after(table_heartbeat, [this] {
+    publish();
+    beat();
+  });
+}
+
+void Replica::save_soon() {
+  unsaved_ = true;
+  if (save_timer_) return;
+  save_timer_ = loop_.after(save_delay, [this] {
+    unsaved_ = false;
+    std::vector<Entry> entries;
+    for (const auto& [name, row] : table_.rows()) entries.push_back(row.entry);
+    saver_->compute([this, entries = std::move(entries)]() mutable { return save_(std::move(entries)); },
+                    [this](const Result<>& saved) {
+save_timer_ = {};
+if (unsaved_) save_soon();
+                      if (!saved) spdlog::warn("{}", saved.error().message);
+                    });
+  });
+}
+
+}  // namespace perdure::names

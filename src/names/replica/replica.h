@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "names/replica/feed.h"
+#include "names/replica/registry.h"
+#include "names/uplinks.h"
+
+namespace perdure::names {
+
+/// One replica of the name service. It merges what its own servers, the other replicas and the
+/// control store say, and feeds the result to subscribers in batches.
+class Replica {
+ public:
+  struct Options {
+    /// The other replicas.
+    std::vector<io::Address> peers;
+    /// What `save` was last given.
+    std::vector<Entry> cached;
+    /// Called off the loop, so it may block.
+    std::function<Result<>(std::vector<Entry>)> save;
+  };
+
+  Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
+          Options options);
+
+ private:
+  void follow(io::Network& network, const io::Address& peer);
+  void on_peer_batch(Table::Source source, std::string_view message);
+  void on_local_change(const std::string& name);
+  void read_bindings();
+  void set_complete();
+  void publish_soon();
+  void publish();
+  void beat();
+  void save_soon();
+
+  io::Loop& loop_;
+  control::Store& control_;
+  std::function<Result<>(std::vector<Entry>)> save_;
+  Table table_;
+  Registry registry_;
+  Feed subscribers_;
+  Feed peers_;
+  std::vector<std::unique_ptr<Uplinks>> uplinks_;
+  /// Peers are told of these even if the table's verdict is the same.
+  std::set<std::string> local_changes_;
+  bool complete_ = false;
+  bool unsaved_ = false;
+  Instant published_at_;
+  Hold publish_timer_;
+  Hold heartbeat_timer_;
+  Hold bindings_timer_;
+  /// Held until the save has finished, so that a slow disk builds no queue.
+  Hold save_timer_;
+  std::unique_ptr<io::Worker> saver_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::names

@@ -1,0 +1,66 @@
+#include "site/context.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "control/etcd/etcd_store.h"
+#include "control/local_store.h"
+#include "net/network.h"
+#include "site/part_folder.h"
+
+namespace perdure::site {
+namespace {
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Result<Context> Context::open(Site site) {
+  raise_open_file_limit();
+  Context context{.site = std::move(site)};
+  context.keys = TRY(net::read_keys(context.site.key_file));
+  context.loop = std::make_unique<net::Loop>();
+  context.network = net::make_network(*context.loop, context.keys);
+  return context;
+}
+
+std::unique_ptr<control::Store> Context::control_store() const {
+  std::vector<io::Address> members = site.addresses_of(Kind::etcd);
+  if (members.empty()) return control::open_local_store(*loop, site.file.parent_path() / "control");
+  return control::open_etcd_store(*loop, keys, std::move(members));
+}
+
+Result<PartContext> PartContext::open(Site site, Part part) {
+  Fd lock = TRY(lock_folder(part));
+  PartContext context{TRY(Context::open(std::move(site)))};
+  context.part = std::move(part);
+  context.lock = std::move(lock);
+
+  const Part& self = context.part;
+  std::string address = self.kind == Kind::etcd ? self.address.text() : "";
+  if (self.kind != Kind::etcd && self.kind != Kind::coordinator) {
+    auto port = context.network->listen(self.address);
+    if (!port) {
+      return fail(port.error().code, "{}; check the host and port of {} in {}",
+                  port.error().message, self.machine.name, context.site.file.string());
+    }
+    context.port = std::move(*port);
+    address = context.port->address().text();
+  }
+  TRY(publish(self, address));
+  return context;
+}
+
+void PartContext::run() const {
+  const Hold on_terminate = loop->on_signal(SIGTERM, [this] { loop->stop(); });
+  const Hold on_interrupt = loop->on_signal(SIGINT, [this] { loop->stop(); });
+  loop->run();
+}
+
+}  // namespace perdure::site

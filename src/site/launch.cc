@@ -1,0 +1,102 @@
+#include "site/launch.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "site/part_folder.h"
+
+namespace perdure::site {
+namespace {
+
+constexpr std::uintmax_t log_bytes_max = 16 << 20;
+constexpr std::int64_t last_words_bytes_max = 1000;
+
+std::vector<std::string> command_for(const Path& program, const Site& site, const Part& part) {
+  std::vector<std::string> words{program};
+  if (is_server(part.kind)) words.emplace_back("serve");
+  words.insert(words.end(),
+               {std::string(name_of(part.kind)), "--name", part.name, "--site", site.file});
+  return words;
+}
+
+/// A long log is first set aside, in place of the one before.
+Result<Fd> open_log(const Path& log) {
+  std::error_code error;
+  if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
+    std::filesystem::rename(log, log.string() + ".old", error);
+  }
+  return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
+}
+
+Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output) {
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  ::posix_spawn_file_actions_addchdir_np(&actions, "/");
+
+  posix_spawnattr_t attributes;
+  sigset_t signals;
+  ::posix_spawnattr_init(&attributes);
+  ::sigemptyset(&signals);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  ::sigfillset(&signals);
+  ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setflags(&attributes,
+                             POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  const std::vector<char*> arguments = as_arguments(words);
+  pid_t pid = 0;
+  const int error = ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return fail(error, "cannot run {}: {}", words[0], std::strerror(error));
+  return pid;
+}
+
+}  // namespace
+
+std::vector<char*> as_arguments(std::vector<std::string>& words) {
+  std::vector<char*> arguments(words.size() + 1);
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  return arguments;
+}
+
+Result<Launched> Launched::start(const Site& site, const Part& part) {
+  std::error_code error;
+  const Path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return fail(error.value(), "cannot read /proc/self/exe; mount /proc");
+  TRY(make_folders(part.dir));
+  const Fd log = TRY(open_log(log_file(part)));
+  const off_t log_start = ::lseek(log.get(), 0, SEEK_END);
+  const pid_t pid = TRY(spawn_detached(command_for(program, site, part), log));
+  return Launched(pid, log_file(part), log_start);
+}
+
+std::optional<std::string> Launched::ending() const {
+  int status = 0;
+  if (::waitpid(pid_, &status, WNOHANG) == 0) return std::nullopt;
+  const std::string how = WIFSIGNALED(status)
+                              ? fmt::format("was ended by signal {}", WTERMSIG(status))
+                              : fmt::format("exited with status {}", WEXITSTATUS(status));
+  return fmt::format("{}. From {}:\n{}", how, log_.string(), last_words());
+}
+
+std::string Launched::last_words() const {
+  const auto log = open_file(log_, O_RDONLY);
+  if (!log) return log.error().message;
+  const std::int64_t tail = ::lseek(log->get(), 0, SEEK_END) - last_words_bytes_max;
+  const std::int64_t start = std::max<std::int64_t>(log_start_, tail);
+  std::string text = read_at(log->get(), start, last_words_bytes_max).value_or("");
+  text.erase(text.find_last_not_of('\n') + 1);
+  return text.empty() ? "(nothing)" : text;
+}
+
+}  // namespace perdure::site

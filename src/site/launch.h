@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "site/site.h"
+
+namespace perdure::site {
+
+/// The argument list for exec, which points into `words`.
+std::vector<char*> as_arguments(std::vector<std::string>& words);
+
+/// A part's process, started by this one and detached from its terminal and descriptors.
+class Launched {
+ public:
+  /// Runs this same executable's foreground command for the part, with its output in its log.
+  static Result<Launched> start(const Site& site, const Part& part);
+
+  /// Once it has ended: how, and the last that it said. Never waits.
+  [[nodiscard]] std::optional<std::string> ending() const;
+
+ private:
+  Launched(pid_t pid, Path log, std::uint64_t log_start)
+      : pid_(pid), log_(std::move(log)), log_start_(log_start) {}
+
+  [[nodiscard]] std::string last_words() const;
+
+  pid_t pid_;
+  Path log_;
+  std::uint64_t log_start_;
+};
+
+}  // namespace perdure::site

@@ -1,0 +1,68 @@
+#include "site/layout.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "coordinator/placement.h"
+#include "site/ports.h"
+#include "site/site_file.h"
+
+namespace perdure::site {
+namespace {
+
+constexpr const char* loopback = "127.0.0.1";
+
+}  // namespace
+
+Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
+  Site site{.file = file,
+            .key_file = file.parent_path() / "key",
+            .audit = shape.audit,
+            .personal = shape.personal,
+            .shard_count = shape.nodes * coordinator::shards_per_node};
+  int next_machine = 0;
+  const auto deal = [&](Kind kind, int count) {
+    for (int number = 0; number < count; ++number) {
+      site.parts.push_back({.name = fmt::format("{}-{}", name_of(kind), number),
+                            .machine = site.machines[next_machine++ % shape.nodes],
+                            .root = shape.personal && kind == Kind::storage ? "/" : ""});
+    }
+  };
+
+  for (int number = 0; number < shape.nodes; ++number) {
+    site.machines.push_back({.name = fmt::format("machine-{}", number),
+                             .rack = fmt::format("rack-{}", number % shape.racks),
+                             .host = loopback,
+                             .port = static_cast<std::uint16_t>(first_port + number * ports_per_slot),
+                             .dir = file.parent_path()});
+  }
+  deal(Kind::node, shape.nodes);
+  deal(Kind::storage, shape.storage);
+  deal(Kind::queue, shape.queue);
+  deal(Kind::ledger, shape.ledger);
+  // The first machines are in different racks. Two members of etcd would be no safer than one.
+  const int copies = std::min(shape.nodes, 3);
+  for (const auto& [kind, count] : {std::pair(Kind::names, copies),
+                                    std::pair(Kind::coordinator, copies),
+                                    std::pair(Kind::etcd, copies == 3 ? 3 : copies - 1)}) {
+    next_machine = 0;
+    deal(kind, count);
+  }
+  return site;
+}
+
+Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
+  if (::access(file.c_str(), F_OK) == 0) return read_site(file);
+  TRY(make_folders(file.parent_path()));
+  const Fd folder = TRY(open_file(file.parent_path(), O_RDONLY | O_DIRECTORY));
+  if (TEMP_FAILURE_RETRY(::flock(folder.get(), LOCK_EX)) != 0) {
+    return fail_errno("cannot lock {}", file.parent_path().string());
+  }
+  if (::access(file.c_str(), F_OK) != 0) {
+    const std::uint16_t first_port = TRY(find_free_ports(loopback, shape.nodes * ports_per_slot));
+    TRY(replace_file(file, format_site(lay_out(shape, file, first_port)), 0644));
+  }
+  return read_site(file);
+}
+
+}  // namespace perdure::site

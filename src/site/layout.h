@@ -1,0 +1,29 @@
+#pragma once
+
+#include "site/site.h"
+
+namespace perdure::site {
+
+/// The size of a site on one host.
+struct Shape {
+  int nodes = 1;
+  int racks = 1;
+  int storage = 1;
+  int queue = 1;
+  int ledger = 1;
+  bool audit = false;
+  /// storage-0 serves "/", and `run` may start the site.
+  bool personal = false;
+};
+
+inline constexpr Shape personal_shape{.queue = 0, .ledger = 0, .personal = true};
+
+/// One machine for each node, with the racks and the servers dealt out in turn. Three nodes or more get
+/// three each of names, etcd and coordinators; one gets no etcd.
+Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port);
+
+/// Reads the site, first writing one of this shape on free ports if there is none. Of several
+/// callers at once, all get the same site.
+Result<Site> read_or_make_site(const Path& file, const Shape& shape);
+
+}  // namespace perdure::site

@@ -1,0 +1,65 @@
+#include "site/locate.h"
+
+#include <pwd.h>
+
+#include "site/layout.h"
+#include "site/site_file.h"
+#include "site/start.h"
+
+namespace perdure::site {
+namespace {
+
+Path from_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+Result<Path> personal_folder() {
+  const Path state = from_environment("XDG_STATE_HOME");
+  if (state.is_absolute()) return state / "perdure";
+  Path home = from_environment("HOME");
+  if (const passwd* user = home.empty() ? ::getpwuid(::getuid()) : nullptr) home = user->pw_dir;
+  if (home.empty()) return fail(ENOENT, "HOME is not set; name a site's folder with --dir");
+  return home / ".local/state/perdure";
+}
+
+bool is_missing(const Path& file) { return ::access(file.c_str(), F_OK) != 0 && errno == ENOENT; }
+
+}  // namespace
+
+bool Location::is_personal() const {
+  return file.empty() && dir.empty() && from_environment("PERDURE_DIR").empty();
+}
+
+Result<Path> Location::site_file() const {
+  Path path = file;
+  if (path.empty()) {
+    Path folder = dir.empty() ? from_environment("PERDURE_DIR") : dir;
+    if (is_personal()) folder = TRY(personal_folder());
+    path = folder / site_file_name;
+  }
+  std::error_code error;
+  const Path absolute = std::filesystem::absolute(path, error);
+  if (error) return fail(error.value(), "cannot find {}: {}", path.string(), error.message());
+  return absolute.lexically_normal();
+}
+
+Result<Site> find_site(const Location& location) {
+  const Path file = TRY(location.site_file());
+  if (is_missing(file)) {
+    return fail(ENOENT,
+                "there is no site at {}; make one with `perdure up`, or name another with --dir",
+                file.string());
+  }
+  return read_site(file);
+}
+
+Result<Site> ensure_site(const Location& location) {
+  Site site = TRY(location.file.empty()
+                      ? read_or_make_site(TRY(location.site_file()), personal_shape)
+                      : find_site(location));
+  if (site.personal) TRY(start_parts(site, site.parts, {}));
+  return site;
+}
+
+}  // namespace perdure::site

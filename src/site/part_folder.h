@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+
+#include "site/site.h"
+
+// What each part's folder holds besides its data: `lock`, `part.json` and `log`.
+
+namespace perdure::site {
+
+/// Makes the folder and locks it, for as long as this process keeps the descriptor open. The lock
+/// passes through exec and never to a child. Its holder must not call `holder_of` on the same part,
+/// because closing any descriptor of the file would release it.
+Result<Fd> lock_folder(const Part& part);
+
+/// The process that runs on the part's folder. Asking does not disturb one that is starting.
+std::optional<pid_t> holder_of(const Part& part);
+
+/// Writes part.json, which says that this process has started and where it listens.
+Result<> publish(const Part& part, const std::string& address);
+
+/// The address in part.json, if that process wrote it.
+std::optional<std::string> published_address(const Part& part, pid_t pid);
+
+/// Where a part that `up` started writes its messages.
+inline Path log_file(const Part& part) { return part.dir / "log"; }
+
+}  // namespace perdure::site

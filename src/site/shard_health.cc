@@ -1,0 +1,34 @@
+#include "site/shard_health.h"
+
+#include <algorithm>
+
+namespace perdure::site {
+
+ShardHealth judge_shards(const coordinator::NodeAdmin::Replies& replies, std::size_t shard_count) {
+  std::vector<bool> owned(shard_count);
+  std::vector<std::string> troubles(shard_count);
+  for (const auto& [node, reply] : replies) {
+    if (!reply) continue;
+    for (const store::ShardStatus& status : reply->shards()) {
+      const std::uint64_t shard = status.config().shard();
+      if (shard >= shard_count) continue;
+      if (status.owned()) owned[shard] = true;
+      if (troubles[shard].empty() || !status.trouble().empty()) {
+        troubles[shard] = fmt::format("node-{}: {}", node.value(),
+                                      status.trouble().empty() ? "electing" : status.trouble());
+      }
+    }
+  }
+
+  ShardHealth health{.count = shard_count};
+  health.owned = std::ranges::count(owned, true);
+  const std::size_t first = std::find(owned.begin(), owned.end(), false) - owned.begin();
+  if (first < shard_count) {
+    health.trouble =
+        fmt::format("shard {} has no owner ({})", first,
+                    troubles[first].empty() ? "no running node holds it" : troubles[first]);
+  }
+  return health;
+}
+
+}  // namespace perdure::site

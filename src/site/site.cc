@@ -1,0 +1,46 @@
+#include "site/site.h"
+
+#include <algorithm>
+#include <array>
+
+namespace perdure::site {
+namespace {
+
+constexpr std::array<std::string_view, 7> kind_names{"node",    "names", "coordinator", "etcd",
+                                                     "storage", "queue", "ledger"};
+
+}  // namespace
+
+std::string_view name_of(Kind kind) { return kind_names.at(static_cast<std::size_t>(kind)); }
+
+std::optional<Kind> parse_kind(std::string_view name) {
+  const auto* found = std::ranges::find(kind_names, name);
+  if (found == kind_names.end()) return std::nullopt;
+  return static_cast<Kind>(found - kind_names.begin());
+}
+
+const Part* Site::find(std::string_view name) const {
+  const auto found = std::ranges::find(parts, name, &Part::name);
+  return found == parts.end() ? nullptr : &*found;
+}
+
+std::vector<Part> Site::parts_of(Kind kind) const {
+  std::vector<Part> found;
+  std::ranges::copy_if(parts, std::back_inserter(found),
+                       [kind](const Part& part) { return part.kind == kind; });
+  return found;
+}
+
+std::vector<io::Address> Site::addresses_of(Kind kind) const {
+  std::vector<io::Address> addresses;
+  for (const Part& part : parts_of(kind)) addresses.push_back(part.address);
+  return addresses;
+}
+
+std::map<NodeId, io::Address> Site::node_addresses() const {
+  std::map<NodeId, io::Address> addresses;
+  for (const Part& part : parts_of(Kind::node)) addresses.emplace(part.number, part.address);
+  return addresses;
+}
+
+}  // namespace perdure::site

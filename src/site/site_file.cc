@@ -1,0 +1,263 @@
+#include "site/site_file.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+#include <sstream>
+
+#include "coordinator/placement.h"
+#include "names/protocol.h"
+
+namespace perdure::site {
+namespace {
+
+constexpr std::int64_t format_version = 1;
+constexpr std::size_t file_bytes_max = 16 << 20;
+constexpr std::size_t parts_max = 100'000;
+constexpr std::int64_t shards_max = 32'768;
+constexpr std::int64_t port_max = 65'535;
+
+/// Absolute, without dots or a final slash.
+Path resolve_path(const Path& folder, const std::string& path) {
+  return (folder / path / "").lexically_normal().parent_path();
+}
+
+/// From "KIND-NUMBER".
+std::optional<Part> parse_part(const std::string& name) {
+  const std::size_t dash = name.find('-');
+  const auto kind = parse_kind(name.substr(0, dash));
+  if (!kind || dash == std::string::npos) return std::nullopt;
+  std::uint32_t number = 0;
+  std::from_chars(&name[dash + 1], name.data() + name.size(), number);
+  if (name.substr(dash + 1) != std::to_string(number)) return std::nullopt;
+  return Part{.name = name, .kind = *kind, .number = number};
+}
+
+/// Where in a slot of ports this kind listens, if its port is fixed.
+std::optional<int> port_offset(Kind kind) {
+  if (kind == Kind::node) return 0;
+  if (kind == Kind::names) return 1;
+  if (kind == Kind::etcd) return 2;
+  return std::nullopt;
+}
+
+class Reader {
+ public:
+  explicit Reader(const Path& file) : folder_(file.parent_path()), site_{.file = file} {}
+
+  Result<Site> read(std::string_view text) && {
+    const toml::parse_result parsed = toml::parse(text);
+    if (!parsed) return wrong(parsed.error().source(), parsed.error().description());
+    const toml::table& top = parsed.table();
+    if (const auto version = TRY(field<std::int64_t>(top, "version")); version != format_version) {
+      return wrong(top["version"].node()->source(),
+                   fmt::format("this Perdure reads version {}, not {}", format_version, version));
+    }
+    TRY(allow_only(top, {"version", "key", "audit", "personal", "shards", "machine", "roots"}));
+    site_.key_file = resolve_path(folder_, TRY(field<std::string>(top, "key", "key")));
+    site_.audit = TRY(field<bool>(top, "audit", false));
+    site_.personal = TRY(field<bool>(top, "personal", false));
+
+    const toml::array* machines = top["machine"].as_array();
+    if (machines == nullptr || !machines->is_array_of_tables()) {
+      return wrong(top.source(), "describe each machine in a [[machine]] table");
+    }
+    for (const toml::node& machine : *machines) TRY(read_machine(*machine.as_table()));
+    if (const toml::node* roots = top.get("roots")) TRY(read_roots(*roots));
+    TRY(check_roles());
+    const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
+    site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
+    return std::move(site_);
+  }
+
+ private:
+  [[nodiscard]] std::unexpected<Error> wrong(const toml::source_region& place,
+                                             std::string_view cause) const {
+    return fail(EINVAL, "{}:{}: {}", site_.file.string(), place.begin.line, cause);
+  }
+
+  [[nodiscard]] Result<> allow_only(const toml::table& table,
+                                    std::initializer_list<std::string_view> keys) const {
+    for (const auto& [key, value] : table) {
+      if (std::ranges::count(keys, key.str()) != 0) continue;
+      return wrong(key.source(), fmt::format("unknown key '{}'; the keys here are {}", key.str(),
+                                             fmt::join(keys, ", ")));
+    }
+    return {};
+  }
+
+  template <typename T>
+  [[nodiscard]] Result<T> field(const toml::table& table, std::string_view key,
+                                std::optional<T> fallback = {}) const {
+    const toml::node* node = table.get(key);
+    if (node == nullptr && fallback) return *fallback;
+    if (node == nullptr) return wrong(table.source(), fmt::format("'{}' is missing", key));
+    if (auto value = node->value_exact<T>()) return *value;
+    const char* expected = std::is_same_v<T, bool> ? "true or false"
+                           : std::is_integral_v<T> ? "a whole number"
+                                                   : "text in quotes";
+    return wrong(node->source(), fmt::format("'{}' must be {}", key, expected));
+  }
+
+  [[nodiscard]] Result<std::int64_t> number(const toml::table& table, std::string_view key,
+                                            std::int64_t max,
+                                            std::optional<std::int64_t> fallback = {}) const {
+    const std::int64_t value = TRY(field<std::int64_t>(table, key, fallback));
+    if (value >= 1 && value <= max) return value;
+    return wrong((table.contains(key) ? *table.get(key) : table).source(),
+                 fmt::format("'{}' must be from 1 to {}", key, max));
+  }
+
+  Result<> read_machine(const toml::table& table) {
+    TRY(allow_only(table, {"name", "rack", "host", "port", "dir", "trace_socket", "parts"}));
+    Machine machine;
+    machine.name = TRY(field<std::string>(table, "name"));
+    machine.rack = TRY(field<std::string>(table, "rack"));
+    machine.host = TRY(field<std::string>(table, "host"));
+    machine.port = TRY(number(table, "port", port_max));
+    machine.dir = resolve_path(folder_, TRY(field<std::string>(table, "dir", ".")));
+    if (table.contains("trace_socket")) {
+      machine.trace_socket = resolve_path(folder_, TRY(field<std::string>(table, "trace_socket")));
+    }
+    if (machine.host.empty() || machine.host.find_first_not_of(host_letters) != std::string::npos) {
+      return wrong(table["host"].node()->source(), "'host' must be a host name or an IP address");
+    }
+    if (!machine_names_.insert(machine.name).second) {
+      return wrong(table.source(), fmt::format("two machines are named '{}'", machine.name));
+    }
+    site_.machines.push_back(machine);
+
+    const toml::array* parts = table["parts"].as_array();
+    if (parts == nullptr) return wrong(table.source(), R"('parts' must be a list, as ["node-0"])");
+    std::map<Kind, int> slots;
+    for (const toml::node& part : *parts) TRY(read_part(part, machine, slots));
+    return {};
+  }
+
+  /// `slots` counts the machine's earlier parts.
+  Result<> read_part(const toml::node& node, const Machine& machine, std::map<Kind, int>& slots) {
+    const std::string name = node.value_or(std::string());
+    std::optional<Part> part = parse_part(name);
+    if (!part) {
+      return wrong(node.source(), fmt::format("'{}' is not a part; write KIND-NUMBER, with node, "
+                                              "names, coordinator, etcd, storage, queue or ledger",
+                                              name));
+    }
+    if (!part_places_.emplace(name, site_.parts.size()).second) {
+      return wrong(node.source(), fmt::format("{} is listed twice", name));
+    }
+    if (site_.parts.size() == parts_max) {
+      return wrong(node.source(), fmt::format("a site has at most {} parts", parts_max));
+    }
+    part->machine = machine;
+    part->dir = machine.dir / name;
+    part->address.host = machine.host;
+    if (const auto offset = port_offset(part->kind)) {
+      const int port = machine.port + slots[part->kind]++ * ports_per_slot + *offset;
+      TRY(claim_port(node, *part, port));
+      if (part->kind == Kind::etcd) TRY(claim_port(node, *part, port + 1));
+      part->address.port = port;
+    }
+    ++counts_[part->kind];
+    site_.parts.push_back(std::move(*part));
+    return {};
+  }
+
+  Result<> claim_port(const toml::node& node, const Part& part, int port) {
+    if (port <= port_max && ports_.emplace(part.machine.host, port).second) return {};
+    return wrong(node.source(),
+                 fmt::format("{} needs port {}, which is taken or too high; give {} another 'port'",
+                             part.name, port, part.machine.name));
+  }
+
+  Result<> read_roots(const toml::node& node) {
+    const toml::table* roots = node.as_table();
+    if (roots == nullptr) return wrong(node.source(), "'roots' must be a [roots] table");
+    for (const auto& [key, value] : *roots) {
+      const auto place = part_places_.find(std::string(key.str()));
+      if (place == part_places_.end() || site_.parts[place->second].kind != Kind::storage) {
+        return wrong(key.source(), fmt::format("'{}' is not a storage server here", key.str()));
+      }
+      site_.parts[place->second].root = resolve_path(folder_, TRY(field<std::string>(*roots, key)));
+    }
+    return {};
+  }
+
+  Result<> check_roles() {
+    const std::string file = site_.file.string();
+    for (const Kind kind : {Kind::node, Kind::names, Kind::coordinator}) {
+      if (counts_[kind] > 0) continue;
+      return fail(EINVAL, "{0}: a site needs a {1} part; add \"{1}-0\" to a machine", file,
+                  name_of(kind));
+    }
+    if (counts_[Kind::names] > names::replicas_max) {
+      return fail(EINVAL, "{}: a site has at most {} names parts", file, names::replicas_max);
+    }
+    const auto is_elsewhere = [&](const Machine& m) { return m.host != site_.machines[0].host; };
+    if (counts_[Kind::etcd] == 0 && std::ranges::any_of(site_.machines, is_elsewhere)) {
+      return fail(EINVAL, "{}: a site on several hosts needs etcd; add it to three machines", file);
+    }
+    return {};
+  }
+
+  static constexpr const char* host_letters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:";
+
+  Path folder_;
+  Site site_;
+  std::set<std::string> machine_names_;
+  std::map<std::string, std::size_t> part_places_;
+  std::set<std::pair<std::string, int>> ports_;
+  std::map<Kind, std::size_t> counts_;
+};
+
+std::string quote(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+}  // namespace
+
+Result<Site> parse_site(std::string_view text, const Path& file) { return Reader(file).read(text); }
+
+Result<Site> read_site(const Path& file) {
+  std::error_code error;
+  if (std::filesystem::file_size(file, error) > file_bytes_max && !error) {
+    return fail(EFBIG, "{} is over the limit of {} MiB", file.string(), file_bytes_max >> 20);
+  }
+  return parse_site(TRY(read_file(file)), std::filesystem::absolute(file, error));
+}
+
+std::string format_site(const Site& site) {
+  // Relative, so that the site's folder can be moved.
+  const auto path = [&](const Path& to) {
+    return quote(to.lexically_proximate(site.file.parent_path()));
+  };
+  std::string text = fmt::format("version = {}\nkey = {}\naudit = {}\n", format_version,
+                                 path(site.key_file), site.audit);
+  if (site.personal) text += "personal = true  # `perdure run` starts this site when needed.\n";
+  text += fmt::format("shards = {}  # Fixed for the life of the site.\n", site.shard_count);
+
+  std::map<std::string, std::vector<std::string>> parts;
+  std::string roots;
+  for (const Part& part : site.parts) {
+    parts[part.machine.name].push_back(quote(part.name));
+    if (!part.root.empty()) roots += fmt::format("{} = {}\n", part.name, quote(part.root));
+  }
+  for (const Machine& machine : site.machines) {
+    text += fmt::format("\n[[machine]]\nname = {}\nrack = {}\nhost = {}\nport = {}\ndir = {}\n",
+                        quote(machine.name), quote(machine.rack), quote(machine.host), machine.port,
+                        path(machine.dir));
+    if (!machine.trace_socket.empty()) {
+      text += fmt::format("trace_socket = {}\n", quote(machine.trace_socket));
+    }
+    text += fmt::format("parts = [{}]\n", fmt::join(parts[machine.name], ", "));
+  }
+  return roots.empty() ? text : text + "\n[roots]\n" + roots;
+}
+
+}  // namespace perdure::site

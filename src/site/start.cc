@@ -1,0 +1,159 @@
+#include "site/start.h"
+
+#include <algorithm>
+
+#include "coordinator/node_admin.h"
+#include "names/subscriber.h"
+#include "site/context.h"
+#include "site/launch.h"
+#include "site/part_folder.h"
+#include "site/shard_health.h"
+
+namespace perdure::site {
+namespace {
+
+constexpr Duration node_patience = 500ms;
+
+/// Keeps a set of parts launched.
+class Starter {
+ public:
+  struct Member {
+    Part part;
+    std::optional<Launched> launched;
+    /// Once it has started.
+    std::optional<std::string> address;
+  };
+
+  Starter(const Site& site, std::vector<Part> parts) : site_(site) {
+    // What holds data takes longest to start, and calls wait for it. Nothing waits for etcd.
+    std::ranges::stable_sort(parts, {}, [](const Part& part) {
+      return is_server(part.kind) ? Kind::node : part.kind;
+    });
+    for (Part& part : parts) members_.push_back({.part = std::move(part)});
+  }
+
+  /// Launches what is not running. That includes a part which was still dying at the last look.
+  Result<> look() {
+    for (Member& member : members_) TRY(look_at(member));
+    return {};
+  }
+
+  [[nodiscard]] const std::vector<Member>& members() const { return members_; }
+  [[nodiscard]] std::size_t launches() const { return launches_; }
+
+  /// Whether the part runs, or is about to.
+  [[nodiscard]] bool expects(const Part& part) const {
+    const auto is_it = [&](const Member& member) { return member.part.name == part.name; };
+    return std::ranges::any_of(members_, is_it) || holder_of(part);
+  }
+
+ private:
+  Result<> look_at(Member& member) {
+    const auto ending = member.launched ? member.launched->ending() : std::nullopt;
+    const auto holder = holder_of(member.part);
+    if (ending) {
+      member.launched.reset();
+      // If another holds the folder, ours has only lost a race with another starter's.
+      if (!holder) return fail(ECHILD, "{} {}", member.part.name, *ending);
+    }
+    if (!holder && !member.launched) {
+      member.launched = TRY(Launched::start(site_, member.part));
+      ++launches_;
+    }
+    member.address = holder ? published_address(member.part, *holder) : std::nullopt;
+    return {};
+  }
+
+  const Site& site_;
+  std::vector<Member> members_;
+  std::size_t launches_ = 0;
+};
+
+/// Watches a Starter's parts until they are as ready as the options ask.
+class Vigil {
+ public:
+  Vigil(const Context& context, Starter& starter, const StartOptions& options)
+      : context_(context), starter_(starter), options_(options) {
+    if (options.await != Await::ready) return;
+    const Site& site = context.site;
+    const auto expects = std::bind_front(&Starter::expects, &starter);
+    if (std::ranges::all_of(site.parts_of(Kind::node), expects)) {
+      nodes_.emplace(*context.loop, *context.network, site.node_addresses());
+    }
+    if (std::ranges::any_of(site.parts_of(Kind::names), expects)) {
+      names_ = names::subscribe(*context.loop, *context.network, site.addresses_of(Kind::names),
+                                [](const auto&) {});
+    }
+  }
+
+  Result<> wait() {
+    const Instant began = context_.loop->now();
+    for (;;) {
+      survey_shards();
+      TRY(starter_.look());
+      const std::string awaited = first_awaited();
+      if (awaited.empty()) return {};
+
+      const Duration waited = context_.loop->now() - began;
+      if (waited > options_.patience) {
+        return fail(ETIMEDOUT, "the site is not ready: {}; see `perdure status`, and each part's log",
+                    awaited);
+      }
+      if (options_.on_progress) options_.on_progress(awaited);
+      const Hold pause = context_.loop->after(std::clamp<Duration>(waited / 16, 5ms, 200ms),
+                                              [this] { context_.loop->stop(); });
+      context_.loop->run();
+    }
+  }
+
+ private:
+  void survey_shards() {
+    if (!nodes_) return;
+    nodes_->ask_all({}, node_patience, [this](const auto& replies) {
+      shards_ = judge_shards(replies, context_.site.shard_count);
+      context_.loop->stop();
+    });
+    context_.loop->run();
+  }
+
+  [[nodiscard]] std::string first_awaited() const {
+    for (const auto& member : starter_.members()) {
+      if (!member.address) return fmt::format("{} is starting", member.part.name);
+    }
+    if (!shards_.trouble.empty()) {
+      return fmt::format("{} of {} shards are owned; {}", shards_.owned, shards_.count,
+                         shards_.trouble);
+    }
+    for (const auto& member : starter_.members()) {
+      if (!names_ || !is_server(member.part.kind)) continue;
+      const names::Entry* entry = names_->find(member.part.name);
+      if (entry == nullptr || !entry->running() || entry->address() != member.address) {
+        return fmt::format("{} is not registered", member.part.name);
+      }
+    }
+    return "";
+  }
+
+  const Context& context_;
+  Starter& starter_;
+  const StartOptions& options_;
+  std::optional<coordinator::NodeAdmin> nodes_;
+  std::unique_ptr<names::Subscriber> names_;
+  ShardHealth shards_;
+};
+
+}  // namespace
+
+Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
+                                const StartOptions& options) {
+  TRY(net::make_key_file(site.key_file));
+  Starter starter(site, std::move(parts));
+  TRY(starter.look());
+  if (options.await != Await::nothing) {
+    const Context context = TRY(Context::open(site));
+    TRY(Vigil(context, starter, options).wait());
+  }
+  return starter.launches();
+}
+
+}  // namespace perdure::site

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "site/site.h"
+
+namespace perdure::site {
+
+enum class Await : std::uint8_t {
+  nothing,
+  /// Each part holds its folder and listens.
+  started,
+  /// Also, if the parts that they need are running: every shard is owned, and each of these servers
+  /// is registered.
+  ready,
+};
+
+struct StartOptions {
+  Await await = Await::ready;
+  Duration patience = 60s;
+  /// Optional: told now and then what is still awaited.
+  std::function<void(const std::string&)> on_progress;
+};
+
+/// Launches those of `parts` that are not running, all at once, and gives their count. It makes the
+/// site's key if that is missing. If a part dies, this fails with the part's own words and leaves
+/// the others running. Several callers may start the same parts at once.
+Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
+                                const StartOptions& options);
+
+}  // namespace perdure::site
