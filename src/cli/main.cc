@@ -13,6 +13,8 @@ void add_commands(CLI::App& app) {
   using namespace perdure::cli;
   add_site_commands(app);
 
+  add_server_commands(app);
+
   add_doctor_command(app);
 
   add_part_commands(app);
