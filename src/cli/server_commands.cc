@@ -18,8 +18,20 @@ namespace {
 
 using site::Kind;
 
-Result<kit::Program> open_program(const site::Part& part) {
-  if (part.kind == Kind::storage) return servers::open_storage(part.dir, part.root);
+/// The site's own files, which a storage server's root may happen to contain.
+std::vector<Path> private_paths(const site::Site& site, const site::Part& server) {
+  if (server.root.empty()) return {};
+  std::vector<Path> paths{site.file, site.key_file, site.control_folder()};
+  for (const site::Part& part : site.parts) {
+    if (part.machine.host == server.machine.host) paths.push_back(part.dir);
+  }
+  return paths;
+}
+
+Result<kit::Program> open_program(const site::Site& site, const site::Part& part) {
+  if (part.kind == Kind::storage) {
+    return servers::open_storage(part.dir, part.root, private_paths(site, part));
+  }
   if (part.kind == Kind::queue) return servers::open_queue(part.dir);
   return servers::open_ledger(part.dir);
 }
@@ -37,7 +49,7 @@ Result<int> serve(const site::PartContext& context) {
             ending = std::unexpected(error);
             context.loop->stop();
           }};
-  kit::Program program = TRY(open_program(context.part));
+  kit::Program program = TRY(open_program(context.site, context.part));
   const auto server =
       TRY(kit::serve(*context.loop, *context.port, std::move(program), std::move(options)));
   context.run();
@@ -97,7 +109,7 @@ void add_rebind(CLI::App& app) {
        "perdure server rebind ledger-0 && perdure up"},
       [options] { return rebind(options->location, options->name); });
   command.add_option("server", options->name, "Its name")->required();
-  command.add_flag("--yes", "Accepted for scripts; the command asks nothing");
+  command.add_flag("--yes")->description("Accepted for scripts; the command asks nothing");
   add_site_options(command, options->location);
 }
 

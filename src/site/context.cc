@@ -32,7 +32,7 @@ Result<Context> Context::open(Site site) {
 
 std::unique_ptr<control::Store> Context::control_store() const {
   std::vector<io::Address> members = site.addresses_of(Kind::etcd);
-  if (members.empty()) return control::open_local_store(*loop, site.file.parent_path() / "control");
+  if (members.empty()) return control::open_local_store(*loop, site.control_folder());
   return control::open_etcd_store(*loop, keys, std::move(members));
 }
 

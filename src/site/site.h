@@ -56,6 +56,8 @@ struct Site {
   std::vector<Machine> machines;
   std::vector<Part> parts;
 
+  /// The control store of a site that has no etcd.
+  [[nodiscard]] Path control_folder() const { return file.parent_path() / "control"; }
   /// Null if there is none.
   [[nodiscard]] const Part* find(std::string_view name) const;
   [[nodiscard]] std::vector<Part> parts_of(Kind kind) const;
