@@ -38,8 +38,8 @@ std::uint64_t next_state(std::uint64_t before, const Inputs& inputs,
   return hash64(bytes_of(outcomes), hash64(bytes_of(std::span(&inputs, 1)), before));
 }
 
-std::uint64_t result_digest(std::span<const std::int64_t> numbers, std::string_view string) {
-  return hash64(string, hash64(bytes_of(numbers)));
+std::uint64_t result_digest(std::span<const std::int64_t> numbers, std::uint64_t string_hash) {
+  return hash64(bytes_of(numbers), string_hash);
 }
 
 std::string_view name_of(Op op) {

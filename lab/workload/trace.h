@@ -169,9 +169,10 @@ struct Step {
 [[nodiscard]] std::uint64_t next_state(std::uint64_t before, const Inputs& inputs,
                                        std::span<const Outcome> outcomes);
 
-/// No result of the planner's calls has more than one string.
+/// No result of the planner's calls has more than one string. An audit table keeps only its hash64,
+/// so that is what this takes: of the empty string if there is none.
 [[nodiscard]] std::uint64_t result_digest(std::span<const std::int64_t> numbers,
-                                          std::string_view string = {});
+                                          std::uint64_t string_hash);
 
 [[nodiscard]] std::string_view name_of(Op op);
 /// Whether a server gives it a completion record and a row in its audit table.

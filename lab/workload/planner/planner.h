@@ -1,0 +1,82 @@
+#pragma once
+
+#include <csignal>
+#include <cstdint>
+
+#include "lab/workload/heap.h"
+#include "lab/workload/planner/context.h"
+#include "lab/workload/planner/handle_set.h"
+#include "lab/workload/planner/lease.h"
+#include "lab/workload/planner/traffic.h"
+#include "lab/workload/settings.h"
+
+namespace perdure::lab::planner {
+
+/// One of the workload's processes. It has no recovery code: all that it does about a resume is
+/// what the time to resume is defined by.
+class Planner {
+ public:
+  /// It drains once `stop` is not 0.
+  Planner(const Settings& settings, std::uint32_t process, const volatile std::sig_atomic_t& stop);
+
+  /// Returns once it has drained.
+  void run();
+
+ private:
+  enum class Phase : std::uint8_t {
+    opening,
+    offering,
+    /// Waits for the calls that it has offered.
+    settling,
+    /// Waits for a last probe of each handle.
+    probing,
+    /// Waits for a last journal write, which shows that all its steps are durable.
+    closing,
+    drained,
+  };
+
+  [[nodiscard]] std::int64_t deadline_ns() const;
+  /// Waits, and moves the state hash on.
+  void take_inputs();
+  void on_answer(const Call& call, const trace::Outcome& outcome);
+  void follow_resumes();
+  void advance_phase();
+  void start_timers();
+  void run_timers();
+  void write_journal(std::uint8_t flags);
+  void note(Heap::Reading reading);
+  /// Spends the step's CPU and dirties its pages, once its calls are on their way.
+  void compute();
+
+  const Settings& settings_;
+  const volatile std::sig_atomic_t& stop_;
+  Context context_;
+  Heap heap_;
+  HandleSet handles_;
+  Lease lease_;
+  Traffic traffic_;
+
+  Phase phase_ = Phase::opening;
+  /// The step in progress, and the state hash after its inputs.
+  trace::Step step_;
+  std::uint32_t next_step_ = 0;
+  std::uint64_t state_;
+
+  std::uint32_t resumes_ = 0;
+  bool owes_resume_write_ = false;
+  int resume_writes_outstanding_ = 0;
+
+  std::int64_t entropy_due_ns_ = 0;
+  std::int64_t journal_due_ns_ = no_deadline;
+  std::int64_t burst_due_ns_ = no_deadline;
+  std::int64_t reading_due_ns_ = no_deadline;
+  /// Pages have been dirtied for the running time up to this.
+  std::int64_t dirtied_ns_ = no_deadline;
+
+  std::uint32_t journal_writes_ = 0;
+  std::int64_t journal_end_ = 0;
+  /// The journal's end at the last trim, where the next one cuts.
+  std::int64_t journal_mark_ = 0;
+};
+
+}  // namespace perdure::lab::planner
