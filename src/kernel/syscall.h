@@ -45,6 +45,9 @@ class Syscall {
   /// Queues a signal for the calling thread, such as SIGPIPE.
   void raise(int signal) const;
 
+  /// Fails with `code`, and tells the operator that `what` is not emulated.
+  [[nodiscard]] std::unexpected<Error> unsupported(std::string_view what, int code = ENOSYS) const;
+
   // The program's memory. Each fails with EFAULT unless the whole range can be reached.
 
   [[nodiscard]] Result<> read_into(Address address, std::span<char> bytes) const;

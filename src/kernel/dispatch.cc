@@ -1,0 +1,73 @@
+#include "kernel/dispatch.h"
+
+#include "base/hash.h"
+#include "kernel/exec.h"
+#include "kernel/signals/delivery.h"
+#include "kernel/syscalls/families.h"
+#include "kernel/waiting.h"
+
+namespace perdure::kernel {
+namespace {
+
+constexpr std::uint64_t syscall_instruction_bytes = 2;
+
+Reply run_handler(Syscall& call) {
+  if (call.system().starting) return start_first_program(call);
+  const std::uint64_t number = call.thread().registers.rax;
+  if (const Table::Entry* entry = system_calls().find(number)) return entry->handler(call);
+  return call.unsupported(fmt::format("system call {}", system_call_name(number)));
+}
+
+void leave(Thread& thread, std::uint64_t rax) {
+  thread.registers.rax = rax;
+  thread.progress.reset();
+  thread.memo.clear();
+}
+
+/// Ends a wait so that the signal's handler can run.
+void cut_short(Thread& thread, int signal, bool always_restart) {
+  if (thread.memo.progress() > 0) {
+    leave(thread, thread.memo.progress());
+  } else if (always_restart || (thread.process.action(signal).flags & SA_RESTART) != 0) {
+    thread.registers.rip -= syscall_instruction_bytes;
+    leave(thread, thread.registers.rax);
+  } else {
+    leave(thread, -EINTR);
+  }
+}
+
+}  // namespace
+
+bool attempt_system_call(System& system, Thread& thread) {
+  const std::uint64_t moved_before = thread.memo.progress();
+  Syscall call(system, thread);
+  const Reply reply = run_handler(call);
+  if (thread.ended || system.lost()) return true;
+
+  if (reply || reply.error().code > 0) {
+    leave(thread, reply ? *reply : -reply.error().code);
+    return true;
+  }
+  const int code = reply.error().code;
+  if (const auto signal = next_signal(thread); signal && code != files::blocked_code) {
+    cut_short(thread, *signal, code == restarting_code);
+    return true;
+  }
+  thread.progress->call_in_flight = code == files::blocked_code;
+  // A first attempt may have changed anything before it blocked, as vfork(2) does.
+  const bool first = !std::exchange(thread.progress->repeated_attempt, true);
+  return first || thread.memo.progress() != moved_before;
+}
+
+std::uint64_t fingerprint_system_call(System& system, Thread& thread) {
+  const std::uint64_t number = thread.registers.rax;
+  std::uint64_t hash = hash64(number, 0);
+  const Table::Entry* entry = system_calls().find(number);
+  const Syscall call(system, thread);
+  for (std::size_t index = 0; entry != nullptr && index < entry->argument_count; ++index) {
+    hash = hash64(call.argument(index), hash);
+  }
+  return hash;
+}
+
+}  // namespace perdure::kernel

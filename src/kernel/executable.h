@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+#include "files/vfs.h"
+#include "guest/memory.h"
+#include "kernel/syscall.h"
+
+namespace perdure::kernel {
+
+/// A file's bytes, in the form that the loader takes.
+struct Executable {
+  guest::MappableFile file;
+  /// Set if the file is not pinned, being in /tmp or on a mount. It is then a copy on the host,
+  /// under a made-up ID, and no checkpoint may refer to it.
+  Fd copy;
+};
+
+/// What is really loaded, once #! lines have been followed.
+struct Program {
+  Executable main;
+  /// ld.so.
+  std::optional<Executable> loader;
+  std::string path;
+  std::vector<std::string> arguments;
+};
+
+/// Opens a file that the process may execute. Like the next, it may block.
+Result<files::FileRef> open_executable(const Syscall& call, files::PathAt path);
+
+/// Finds all that running `file` takes. An error's message says which part is at fault, and why.
+Result<Program> find_program(const Syscall& call, files::FileRef file, std::string path,
+                             std::vector<std::string> arguments);
+
+}  // namespace perdure::kernel

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+
+inline constexpr std::uint32_t any_futex_bits = ~0U;
+
+/// The threads that wait on this word with any of `bits`, the longest waiting first.
+[[nodiscard]] std::vector<Thread*> futex_waiters(System& system, const Space& space,
+                                                 Address address,
+                                                 std::uint32_t bits = any_futex_bits);
+/// Wakes up to `count` of them, and says how many.
+int wake_futex(System& system, const Space& space, Address address, int count,
+               std::uint32_t bits = any_futex_bits);
+
+/// For a thread that is ending: marks the robust mutexes that it holds, and wakes whoever joins it.
+void release_futexes(System& system, Thread& thread);
+
+}  // namespace perdure::kernel

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "files/caller.h"
+#include "guest/address_space.h"
+#include "kernel/signals/signal_set.h"
+#include "kernel/space.h"
+
+namespace perdure::kernel {
+
+/// The program that `perdure run` started. The image ends when it does.
+inline constexpr int first_process_id = 2;
+/// Its parent, and that of every orphan. No such process exists.
+inline constexpr int init_process_id = 1;
+
+/// The fs and gs bases must lie below this.
+inline constexpr Address segment_base_limit = Address{1} << 47;
+
+/// ITIMER_REAL, in running time.
+struct Alarm {
+  Duration at;
+  /// Zero if it does not repeat.
+  Duration interval;
+};
+
+/// What a process's threads share.
+struct Process final : files::ProcessView {
+  Process(int process_id, files::Context files_context)
+      : id(process_id), context(std::move(files_context)) {}
+
+  int id;
+  int parent = init_process_id;
+  int group = first_process_id;
+  int session = first_process_id;
+
+  /// Null once it has ended. After vfork(2) it is the parent's.
+  std::shared_ptr<Space> space;
+  files::DescriptorTable descriptors;
+  files::Context context;
+
+  /// Those that are absent have the default action.
+  std::map<int, SignalAction> actions;
+  PendingSignals pending;
+  std::optional<Alarm> alarm;
+  /// Those that the program has set, by RLIMIT number.
+  std::map<int, rlimit> limits;
+
+  /// What its parent gets when it ends, or 0.
+  int exit_signal = SIGCHLD;
+  /// Its parent is waiting in vfork(2).
+  bool holds_parent = false;
+  /// Set once it has ended, as wait(2) gives it.
+  std::optional<int> wait_status;
+  /// Nobody will ask about it again. System::sweep removes it.
+  bool reaped = false;
+
+  [[nodiscard]] SignalAction action(int signal) const {
+    const auto found = actions.find(signal);
+    return found == actions.end() ? SignalAction{} : found->second;
+  }
+
+  [[nodiscard]] int pid() const override { return id; }
+  [[nodiscard]] std::string memory_map() const override { return space->describe(); }
+  [[nodiscard]] std::uint64_t memory_bytes() const override { return space->charged_bytes(); }
+};
+
+struct FutexWait {
+  Address address = 0;
+  std::uint32_t bits = 0;
+  /// Waiters are woken in this order.
+  std::uint64_t ticket = 0;
+};
+
+/// How far a system call has got. Its number and arguments stay in the thread's registers.
+struct Progress {
+  /// It has blocked before.
+  bool repeated_attempt = false;
+  /// Only its deadline or a signal can end the wait, so it is not run again at every change.
+  bool parked = false;
+  /// Its last attempt ended with files::blocked().
+  bool call_in_flight = false;
+  /// In running time.
+  std::optional<Duration> deadline;
+  std::optional<FutexWait> futex;
+};
+
+struct Thread {
+  Thread(int thread_id, Process& owner, outside::Outside& outside)
+      : id(thread_id), process(owner), memo(outside) {}
+
+  int id;
+  Process& process;
+  std::string name;
+
+  /// Out of date only while it is executing.
+  guest::Registers registers{};
+  /// Out of date while it is the one loaded in its Space.
+  std::string vector_state;
+
+  /// Set while it is in a system call. Any other thread can run.
+  std::optional<Progress> progress;
+  files::Memo memo;
+
+  SignalSet mask = 0;
+  /// Set while a call such as ppoll(2) has replaced `mask`.
+  std::optional<SignalSet> mask_to_restore;
+  PendingSignals pending;
+  SignalStack signal_stack;
+
+  /// set_tid_address(2) and set_robust_list(2).
+  Address clear_id_at = 0;
+  Address robust_list = 0;
+
+  /// It will not run again. System::sweep removes it.
+  bool ended = false;
+};
+
+}  // namespace perdure::kernel

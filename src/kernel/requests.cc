@@ -1,0 +1,110 @@
+#include "kernel/requests.h"
+
+#include <algorithm>
+
+namespace perdure::kernel {
+
+void Requests::add(CallId call, Request request) {
+  request.timing = request.timeout > 0ns;
+  if (request.timing) outside_.set_timeout(call, request.timeout);
+  requests_.emplace(call, request);
+  reindex(call);
+}
+
+const Request* Requests::find(CallId call, int owner) const {
+  const auto found = requests_.find(call);
+  return found != requests_.end() && found->second.owner == owner ? &found->second : nullptr;
+}
+
+void Requests::await(CallId call, Duration timeout) {
+  Request& request = requests_.at(call);
+  // A wait that a signal handler cut short carries on with what is left of its timeout.
+  if (std::exchange(request.awaited, true) || outside_.answer(call) != nullptr) return;
+  if (timeout == 0ns) {
+    if (request.timing) return;
+    timeout = request.timeout;
+  }
+  request.timing = timeout > 0ns;
+  if (request.timing) outside_.set_timeout(call, timeout);
+  reindex(call);
+}
+
+void Requests::on_reported(CallId call) {
+  ready_.erase(call);
+  if (outside_.answer(call) != nullptr) {
+    requests_.erase(call);
+    outside_.forget(call);
+  } else {
+    Request& request = requests_.at(call);
+    request.timing = false;
+    request.awaited = false;
+  }
+}
+
+void Requests::abandon(int owner) {
+  std::erase_if(requests_, [&](const auto& entry) {
+    const auto& [call, request] = entry;
+    if (request.owner != owner) return false;
+    const outside::Answer* answer = outside_.answer(call);
+    if (answer != nullptr && answer->opened) outside_.close(*answer->opened);
+    outside_.forget(call);
+    ready_.erase(call);
+    return true;
+  });
+}
+
+void Requests::refresh() {
+  for (const CallId call : outside_.take_news()) reindex(call);
+  if (std::exchange(indexed_, true)) return;
+  for (const auto& [call, request] : requests_) reindex(call);
+}
+
+bool Requests::has_result(HandleId handle) const {
+  return std::ranges::any_of(ready_,
+                             [&](CallId call) { return requests_.at(call).handle == handle; });
+}
+
+bool Requests::has_news() const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    return !ready_.contains(entry.first) && is_ready(entry.first, entry.second);
+  });
+}
+
+bool Requests::is_ready(CallId call, const Request& request) const {
+  return outside_.answer(call) != nullptr || (request.timing && outside_.timed_out(call));
+}
+
+void Requests::reindex(CallId call) {
+  const auto found = requests_.find(call);
+  if (found == requests_.end()) return;
+  if (is_ready(call, found->second)) {
+    ready_.insert(call);
+  } else {
+    ready_.erase(call);
+  }
+}
+
+void Requests::save(SavedKernel& saved) const {
+  for (const auto& [call, request] : requests_) {
+    SavedRequest& entry = *saved.add_requests();
+    entry.set_call(call.value());
+    entry.set_owner(request.owner);
+    entry.set_handle(request.handle.value());
+    entry.set_timeout_ns(request.timeout.count());
+    entry.set_timing(request.timing);
+    entry.set_awaited(request.awaited);
+    if (request.journal_end) entry.set_journal_end(*request.journal_end);
+  }
+}
+
+void Requests::restore(const SavedKernel& saved) {
+  for (const SavedRequest& entry : saved.requests()) {
+    Request& request = requests_[CallId{entry.call()}];
+    request = {entry.owner(), HandleId{entry.handle()}, Duration{entry.timeout_ns()},
+               entry.timing(), entry.awaited()};
+    if (entry.has_journal_end()) request.journal_end = entry.journal_end();
+  }
+  indexed_ = false;
+}
+
+}  // namespace perdure::kernel

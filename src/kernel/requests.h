@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/id.h"
+#include "base/time.h"
+#include "kernel/saved.pb.h"
+#include "outside/outside.h"
+
+namespace perdure::kernel {
+
+/// The rest of outside::calls_max is kept for files, so that uncollected results never block them.
+inline constexpr std::size_t requests_max = outside::calls_max - 256;
+
+/// A call that a program has started through perdure.h, and whose outcome it has not yet taken.
+struct Request {
+  /// The process that started it.
+  int owner = 0;
+  /// Zero for a journal write.
+  HandleId handle;
+  /// As the request gave it; zero for none.
+  Duration timeout{};
+  /// A timeout is running, or has run out and not been reported.
+  bool timing = false;
+  /// A thread is in perdure_finish for it, so perdure_collect leaves it alone.
+  bool awaited = false;
+  /// A journal write's result.
+  std::optional<std::uint64_t> journal_end;
+};
+
+/// One image's Requests. It keeps an index of those with a result, so that none is ever scanned.
+class Requests {
+ public:
+  explicit Requests(outside::Outside& outside) : outside_(outside) {}
+
+  [[nodiscard]] bool full() const { return requests_.size() >= requests_max; }
+  void add(CallId call, Request request);
+  /// Null unless `owner` started it and has not taken its outcome.
+  [[nodiscard]] const Request* find(CallId call, int owner) const;
+
+  /// Reserves the result for one waiter, whose `timeout` is as perdure_finish takes it.
+  void await(CallId call, Duration timeout);
+  void stop_awaiting(CallId call) { requests_.at(call).awaited = false; }
+  /// The program has been given the call's result. An outcome ends the request; a timeout does not.
+  void on_reported(CallId call);
+  /// Nobody will take these results. The calls themselves still run.
+  void abandon(int owner);
+
+  /// Call before serving anything, after each change in Outside.
+  void refresh();
+  /// Those with an outcome or an unreported timeout, oldest first.
+  [[nodiscard]] const std::set<CallId>& ready() const { return ready_; }
+  [[nodiscard]] bool has_result(HandleId handle) const;
+  /// True if `refresh` would find a new result. This one does scan.
+  [[nodiscard]] bool has_news() const;
+
+  void save(SavedKernel& saved) const;
+  void restore(const SavedKernel& saved);
+
+ private:
+  [[nodiscard]] bool is_ready(CallId call, const Request& request) const;
+  void reindex(CallId call);
+
+  outside::Outside& outside_;
+  std::map<CallId, Request> requests_;
+  std::set<CallId> ready_;
+  /// False after a restore, until `refresh` has asked about every request.
+  bool indexed_ = true;
+};
+
+}  // namespace perdure::kernel

@@ -1,0 +1,252 @@
+// System::save and System::restore. saved.proto has the format.
+
+#include <algorithm>
+#include <cstring>
+
+#include "kernel/objects/channel.h"
+#include "kernel/objects/epoll.h"
+#include "kernel/objects/event_counter.h"
+#include "kernel/objects/handle.h"
+#include "kernel/saved.pb.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Raise it with any change to the format, or to what a program or Outside can observe.
+constexpr std::uint32_t version = 1;
+
+using Strings = google::protobuf::RepeatedPtrField<std::string>;
+
+std::unexpected<Error> damaged() { return fail(EBADMSG, "the checkpoint's kernel is damaged"); }
+
+template <typename T>
+std::string to_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+template <typename T>
+Result<T> from_bytes(const std::string& bytes) {
+  if (bytes.size() != sizeof(T)) return damaged();
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return value;
+}
+
+void save_pending(const PendingSignals& pending, Strings& saved) {
+  for (const siginfo_t& info : pending) saved.Add(to_bytes(info));
+}
+
+Result<PendingSignals> restore_pending(const Strings& saved) {
+  PendingSignals pending;
+  for (const std::string& bytes : saved) pending.push_back(TRY(from_bytes<siginfo_t>(bytes)));
+  return pending;
+}
+
+void save_progress(const Progress& progress, SavedProgress& saved) {
+  saved.set_repeated_attempt(progress.repeated_attempt);
+  saved.set_parked(progress.parked);
+  saved.set_call_in_flight(progress.call_in_flight);
+  if (progress.deadline) saved.set_deadline_ns(progress.deadline->count());
+  if (progress.futex) {
+    saved.mutable_futex()->set_address(progress.futex->address);
+    saved.mutable_futex()->set_bits(progress.futex->bits);
+    saved.mutable_futex()->set_ticket(progress.futex->ticket);
+  }
+}
+
+Progress restore_progress(const SavedProgress& saved) {
+  Progress progress{saved.repeated_attempt(), saved.parked(), saved.call_in_flight()};
+  if (saved.has_deadline_ns()) progress.deadline = Duration{saved.deadline_ns()};
+  if (saved.has_futex()) {
+    progress.futex = {saved.futex().address(), saved.futex().bits(), saved.futex().ticket()};
+  }
+  return progress;
+}
+
+void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) {
+  saved.set_id(thread.id);
+  saved.set_process(thread.process.id);
+  saved.set_name(thread.name);
+  saved.set_registers(to_bytes(thread.registers));
+  saved.set_vector_state(thread.process.space->vector_state_of(thread));
+  if (thread.progress) save_progress(*thread.progress, *saved.mutable_progress());
+  *saved.mutable_memo() = thread.memo.save(saver);
+  saved.set_mask(thread.mask);
+  if (thread.mask_to_restore) saved.set_mask_to_restore(*thread.mask_to_restore);
+  save_pending(thread.pending, *saved.mutable_pending());
+  saved.set_signal_stack(to_bytes(thread.signal_stack));
+  saved.set_clear_id_at(thread.clear_id_at);
+  saved.set_robust_list(thread.robust_list);
+}
+
+Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
+  thread.name = saved.name();
+  thread.registers = TRY(from_bytes<guest::Registers>(saved.registers()));
+  thread.vector_state = saved.vector_state();
+  if (saved.has_progress()) thread.progress = restore_progress(saved.progress());
+  TRY(thread.memo.restore(saved.memo(), restorer));
+  thread.mask = saved.mask();
+  if (saved.has_mask_to_restore()) thread.mask_to_restore = saved.mask_to_restore();
+  thread.pending = TRY(restore_pending(saved.pending()));
+  thread.signal_stack = TRY(from_bytes<SignalStack>(saved.signal_stack()));
+  thread.clear_id_at = saved.clear_id_at();
+  thread.robust_list = saved.robust_list();
+  // Finds out now, rather than at its turn, whether this CPU takes its registers.
+  return thread.process.space->load(thread);
+}
+
+void save_process(const Process& process, SavedProcess& saved, files::Saver& saver) {
+  saved.set_id(process.id);
+  saved.set_parent(process.parent);
+  saved.set_group(process.group);
+  saved.set_session(process.session);
+  *saved.mutable_descriptors() = process.descriptors.save(saver);
+  *saved.mutable_context() = process.context.save();
+  for (const auto& [signal, action] : process.actions) {
+    SavedProcess::Action& entry = *saved.add_actions();
+    entry.set_signal(signal);
+    entry.set_action(to_bytes(action));
+  }
+  save_pending(process.pending, *saved.mutable_pending());
+  if (process.alarm) {
+    saved.set_alarm_at_ns(process.alarm->at.count());
+    saved.set_alarm_interval_ns(process.alarm->interval.count());
+  }
+  for (const auto& [resource, limit] : process.limits) {
+    SavedProcess::Limit& entry = *saved.add_limits();
+    entry.set_resource(resource);
+    entry.set_soft(limit.rlim_cur);
+    entry.set_hard(limit.rlim_max);
+  }
+  saved.set_exit_signal(process.exit_signal);
+  saved.set_holds_parent(process.holds_parent);
+  if (process.wait_status) saved.set_wait_status(*process.wait_status);
+}
+
+Result<> restore_process(Process& process, const SavedProcess& saved, files::Restorer& restorer) {
+  process.parent = saved.parent();
+  process.group = saved.group();
+  process.session = saved.session();
+  TRY(process.descriptors.restore(saved.descriptors(), restorer));
+  for (const auto& entry : saved.actions()) {
+    process.actions[entry.signal()] = TRY(from_bytes<SignalAction>(entry.action()));
+  }
+  process.pending = TRY(restore_pending(saved.pending()));
+  if (saved.has_alarm_at_ns()) {
+    process.alarm = {Duration{saved.alarm_at_ns()}, Duration{saved.alarm_interval_ns()}};
+  }
+  for (const auto& entry : saved.limits()) {
+    process.limits[entry.resource()] = {entry.soft(), entry.hard()};
+  }
+  process.exit_signal = saved.exit_signal();
+  process.holds_parent = saved.holds_parent();
+  if (saved.has_wait_status()) process.wait_status = saved.wait_status();
+  return {};
+}
+
+Result<> save_space(const Space& space, SavedSpace& saved, image::Snapshot& snapshot) {
+  saved.set_guest(TRY(space.guest().save(snapshot)));
+  saved.set_heap_start(space.heap.start);
+  saved.set_heap_end(space.heap.end);
+  saved.set_has_shared_memory(space.has_shared_memory);
+  return {};
+}
+
+void save_schedule(const Schedule& schedule, SavedKernel& saved) {
+  saved.set_running_thread(schedule.running_thread);
+  saved.set_turn_left(schedule.turn_left);
+  if (schedule.wake_at) saved.set_wake_at_ns(schedule.wake_at->count());
+}
+
+Schedule restore_schedule(const SavedKernel& saved) {
+  Schedule schedule{saved.running_thread(), saved.turn_left()};
+  if (saved.has_wake_at_ns()) schedule.wake_at = Duration{saved.wake_at_ns()};
+  return schedule;
+}
+
+}  // namespace
+
+Result<std::string> System::save(image::Snapshot& snapshot) {
+  SavedKernel saved;
+  files::Saver saver(snapshot);
+  saved.set_version(version);
+
+  const std::vector<Space*> all_spaces = spaces();
+  for (const Space* space : all_spaces) TRY(save_space(*space, *saved.add_spaces(), snapshot));
+  for (const auto& [id, process] : processes_) {
+    SavedProcess& entry = *saved.add_processes();
+    save_process(process, entry, saver);
+    if (process.space) {
+      entry.set_space(std::ranges::find(all_spaces, process.space.get()) - all_spaces.begin());
+    }
+  }
+  for (const auto& [id, thread] : threads_) save_thread(thread, *saved.add_threads(), saver);
+  requests_.save(saved);
+
+  saved.set_starting(starting);
+  saved.set_last_id(last_id_);
+  saved.set_last_serial(last_serial_);
+  save_schedule(schedule, saved);
+  if (ending) {
+    saved.mutable_ending()->set_status(ending->status);
+    saved.mutable_ending()->set_reason(ending->reason);
+    saved.mutable_ending()->set_killed(killed_while_ending);
+    *saved.mutable_ending()->mutable_memo() = ending_memo_.save(saver);
+  }
+  *saved.mutable_files() = vfs_.save(saver);
+  return saved.SerializeAsString();
+}
+
+Result<> System::restore(std::string_view bytes, image::Source& source, int trace) {
+  SavedKernel saved;
+  if (!saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return damaged();
+  if (saved.version() != version) {
+    return fail(ENOTSUP,
+                "the checkpoint was made under emulation version {}, and this Perdure has version "
+                "{}: resume it with the release that saved it",
+                saved.version(), version);
+  }
+
+  files::Restorer restorer(saved.files(), source);
+  ChannelEnd::add_kinds(restorer);
+  Epoll::add_kind(restorer);
+  EventCounter::add_kind(restorer);
+  Handle::add_kind(restorer, vfs_, requests_);
+  TRY(vfs_.restore(restorer));
+
+  std::vector<std::shared_ptr<Space>> all_spaces;
+  for (const SavedSpace& entry : saved.spaces()) {
+    // Only the first process has the trace socket.
+    const guest::HostOptions options = host_options(all_spaces.empty() ? trace : -1);
+    auto guest = TRY(guest::AddressSpace::restore(launcher_, options, entry.guest(), source));
+    Space& space =
+        *all_spaces.emplace_back(std::make_shared<Space>(std::move(guest), cpu_time_spent_));
+    space.heap = {entry.heap_start(), entry.heap_end()};
+    space.has_shared_memory = entry.has_shared_memory();
+  }
+  for (const SavedProcess& entry : saved.processes()) {
+    Process& process = add_process(entry.id(), vfs_.restore_context(entry.context()));
+    TRY(restore_process(process, entry, restorer));
+    if (!entry.has_space()) continue;
+    if (entry.space() >= all_spaces.size()) return damaged();
+    process.space = all_spaces[entry.space()];
+  }
+  for (const SavedThread& entry : saved.threads()) {
+    Process* process = find_process(entry.process());
+    if (process == nullptr || !process->space) return damaged();
+    TRY(restore_thread(add_thread(entry.id(), *process), entry, restorer));
+  }
+  requests_.restore(saved);
+
+  starting = saved.starting();
+  last_id_ = saved.last_id();
+  last_serial_ = saved.last_serial();
+  schedule = restore_schedule(saved);
+  if (!saved.has_ending()) return {};
+  ending = Ending{saved.ending().status(), saved.ending().reason()};
+  killed_while_ending = saved.ending().killed();
+  return ending_memo_.restore(saved.ending().memo(), restorer);
+}
+
+}  // namespace perdure::kernel

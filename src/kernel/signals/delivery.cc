@@ -1,0 +1,88 @@
+#include "kernel/signals/delivery.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "kernel/exit.h"
+#include "kernel/signals/frame.h"
+#include "kernel/signals/sending.h"
+
+namespace perdure::kernel {
+namespace {
+
+int lowest(SignalSet signals) { return std::countr_zero(signals) + 1; }
+
+/// The pending signals that are not blocked, and have this disposition.
+SignalSet due_signals(const Thread& thread, Disposition wanted) {
+  SignalSet due = 0;
+  for (SignalSet left = pending_signals(thread) & ~thread.mask; left != 0; left &= left - 1) {
+    if (disposition(thread.process, lowest(left)) == wanted) due |= signal_bit(lowest(left));
+  }
+  return due;
+}
+
+void run_handler(Thread& thread, const siginfo_t& info) {
+  const int signal = info.si_signo;
+  const SignalAction action = thread.process.action(signal);
+  const SignalSet mask_afterwards = std::exchange(thread.mask_to_restore, {}).value_or(thread.mask);
+  if (!enter_handler(thread, info, action, mask_afterwards)) {
+    // A handler for the fault would need a frame too.
+    if (signal == SIGSEGV) thread.process.actions.erase(SIGSEGV);
+    force_signal(thread, signal == SIGSEGV ? info : signal_from_kernel(SIGSEGV));
+    return;
+  }
+  thread.mask |= action.mask;
+  if ((action.flags & SA_NODEFER) == 0) thread.mask |= signal_bit(signal);
+  if ((action.flags & SA_RESETHAND) != 0) thread.process.actions.erase(signal);
+}
+
+}  // namespace
+
+SignalSet pending_signals(const Thread& thread) {
+  SignalSet signals = 0;
+  for (const siginfo_t& info : thread.pending) signals |= signal_bit(info.si_signo);
+  for (const siginfo_t& info : thread.process.pending) signals |= signal_bit(info.si_signo);
+  return signals;
+}
+
+std::optional<int> next_signal(const Thread& thread) {
+  const SignalSet due =
+      due_signals(thread, Disposition::end) | due_signals(thread, Disposition::handle);
+  return due == 0 ? std::nullopt : std::optional(lowest(due));
+}
+
+std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
+  wanted &= pending_signals(thread);
+  if (wanted == 0) return std::nullopt;
+  for (PendingSignals* pending : {&thread.pending, &thread.process.pending}) {
+    const auto found = std::ranges::find(*pending, lowest(wanted), &siginfo_t::si_signo);
+    if (found == pending->end()) continue;
+    const siginfo_t info = *found;
+    pending->erase(found);
+    return info;
+  }
+  return std::nullopt;
+}
+
+bool deliver_signals(System& system, Thread& thread) {
+  bool acted = false;
+  while (true) {
+    if (take_signal(thread, due_signals(thread, Disposition::ignore))) continue;
+    if (const auto fatal = take_signal(thread, due_signals(thread, Disposition::end))) {
+      end_process(system, thread.process, fatal->si_signo, describe(*fatal));
+      return true;
+    }
+    if (thread.progress) return acted;
+
+    if (const auto caught = take_signal(thread, due_signals(thread, Disposition::handle))) {
+      run_handler(thread, *caught);
+      acted = true;
+    } else if (thread.mask_to_restore) {
+      thread.mask = *std::exchange(thread.mask_to_restore, {});
+    } else {
+      return acted;
+    }
+  }
+}
+
+}  // namespace perdure::kernel

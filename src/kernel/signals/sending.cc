@@ -1,0 +1,91 @@
+#include "kernel/signals/sending.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace perdure::kernel {
+namespace {
+
+constexpr SignalSet ignored_by_default =
+    signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH) |
+    signal_bit(SIGSTOP) | signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
+constexpr SignalSet faults =
+    signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGILL) | signal_bit(SIGFPE);
+
+/// An ignored signal is kept only while it is blocked, since its action may yet change.
+Result<> enqueue(PendingSignals& pending, const siginfo_t& info, bool ignored, SignalSet mask) {
+  const int signal = info.si_signo;
+  if (ignored && (mask & signal_bit(signal)) == 0) return {};
+  if (signal < first_queued_signal) {
+    if (std::ranges::count(pending, signal, &siginfo_t::si_signo) > 0) return {};
+  } else if (pending.size() >= pending_signals_max) {
+    return fail(EAGAIN);
+  }
+  pending.push_back(info);
+  return {};
+}
+
+}  // namespace
+
+Disposition disposition(const Process& process, int signal) {
+  switch (process.action(signal).handler) {
+    case SignalAction::ignore:
+      return Disposition::ignore;
+    case SignalAction::by_default:
+      return (ignored_by_default & signal_bit(signal)) != 0 ? Disposition::ignore
+                                                            : Disposition::end;
+    default:
+      return Disposition::handle;
+  }
+}
+
+siginfo_t signal_from_kernel(int signal) {
+  // Its padding reaches the program too.
+  siginfo_t info;
+  std::memset(&info, 0, sizeof info);
+  info.si_signo = signal;
+  info.si_code = SI_KERNEL;
+  return info;
+}
+
+siginfo_t signal_from(const System& system, const Process& sender, int signal, int code) {
+  siginfo_t info = signal_from_kernel(signal);
+  info.si_code = code;
+  info.si_pid = sender.id;
+  info.si_uid = system.spec().uid();
+  return info;
+}
+
+Result<> send_signal(Thread& thread, const siginfo_t& info) {
+  const bool ignored = disposition(thread.process, info.si_signo) == Disposition::ignore;
+  return enqueue(thread.pending, info, ignored, thread.mask);
+}
+
+Result<> send_signal(System& system, Process& process, const siginfo_t& info) {
+  if (process.wait_status) return {};
+  SignalSet masks = 0;
+  for (const Thread* thread : system.threads_of(process)) masks |= thread->mask;
+  const bool ignored = disposition(process, info.si_signo) == Disposition::ignore;
+  return enqueue(process.pending, info, ignored, masks);
+}
+
+void force_signal(Thread& thread, const siginfo_t& info) {
+  const int signal = info.si_signo;
+  if ((thread.mask & signal_bit(signal)) != 0 ||
+      disposition(thread.process, signal) == Disposition::ignore) {
+    thread.mask &= ~signal_bit(signal);
+    thread.process.actions.erase(signal);
+  }
+  (void)send_signal(thread, info);
+}
+
+std::string describe(const siginfo_t& info) {
+  const char* name = sigabbrev_np(info.si_signo);
+  if (name == nullptr) return fmt::format("signal {}", info.si_signo);
+  const bool has_address =
+      (faults & signal_bit(info.si_signo)) != 0 && info.si_code > 0 && info.si_code != SI_KERNEL;
+  if (!has_address) return fmt::format("SIG{}", name);
+  return fmt::format("SIG{} at {:#x}", name, reinterpret_cast<Address>(info.si_addr));
+}
+
+}  // namespace perdure::kernel

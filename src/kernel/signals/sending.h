@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/result.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+
+/// For each thread and each process. Past it, sending a queued signal fails with EAGAIN.
+inline constexpr std::size_t pending_signals_max = 1024;
+
+enum class Disposition { ignore, end, handle };
+
+/// There is no job control, so the signals that would stop a process are ignored.
+[[nodiscard]] Disposition disposition(const Process& process, int signal);
+
+[[nodiscard]] siginfo_t signal_from(const System& system, const Process& sender, int signal,
+                                    int code);
+[[nodiscard]] siginfo_t signal_from_kernel(int signal);
+
+/// These only queue it. The scheduler acts on it before any thread runs again.
+Result<> send_signal(Thread& thread, const siginfo_t& info);
+Result<> send_signal(System& system, Process& process, const siginfo_t& info);
+/// For a fault, which ends the process if it is blocked or ignored.
+void force_signal(Thread& thread, const siginfo_t& info);
+
+/// Such as "SIGSEGV at 0x0".
+[[nodiscard]] std::string describe(const siginfo_t& info);
+
+}  // namespace perdure::kernel

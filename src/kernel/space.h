@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/lifetime.h"
+#include "guest/address_space.h"
+#include "outside/outside.h"
+
+namespace perdure::kernel {
+
+using guest::Address;
+struct Thread;
+
+/// An address space, and what the kernel keeps about it. Its threads take turns in it.
+class Space {
+ public:
+  /// `cpu_time_spent` must outlive this, and gains what the host charged to it.
+  Space(std::unique_ptr<guest::AddressSpace> guest, Duration& cpu_time_spent)
+      : guest_(std::move(guest)), cpu_time_spent_(cpu_time_spent) {}
+  Space(const Space&) = delete;
+  Space& operator=(const Space&) = delete;
+  ~Space() { cpu_time_spent_ += guest_->host_cpu_time(); }
+
+  [[nodiscard]] guest::AddressSpace& guest() const { return *guest_; }
+  [[nodiscard]] guest::Memory& memory() const { return guest_->memory(); }
+
+  /// Makes the processor's vector registers this thread's, putting aside another's.
+  Result<> load(Thread& thread);
+  /// The same, when they already hold what the thread should have.
+  void adopt(Thread& thread) { loaded_ = &thread; }
+  /// Call before a thread ends or leaves.
+  void forget(const Thread& thread);
+  [[nodiscard]] std::string vector_state_of(const Thread& thread) const;
+
+  /// What counts toward the memory limit: pages that may come to hold the program's own data.
+  [[nodiscard]] std::uint64_t charged_bytes(guest::Range range = guest::user_range) const;
+  [[nodiscard]] static bool is_charged(int protection, bool has_file);
+  /// The text of /proc/self/maps.
+  [[nodiscard]] std::string describe() const;
+
+  /// Maps anonymous memory where `mapping` says, holding `bytes` and then zeros.
+  Result<Address> map_copy(guest::Mapping mapping, std::string_view bytes) const;
+
+  /// Makes this empty one a copy, for fork(2). Only the host can make it fail.
+  Result<> fill_from(const Space& original, const outside::Outside& outside);
+
+  /// Keeps the watch on the guest's descriptor for as long as that is open.
+  void keep_watch(Hold watch) { watch_ = std::move(watch); }
+  [[nodiscard]] bool watched() const { return static_cast<bool>(watch_); }
+
+  /// brk(2).
+  guest::Range heap;
+  /// It has had a writable MAP_SHARED mapping, which fork(2) could not keep shared.
+  bool has_shared_memory = false;
+
+ private:
+  std::unique_ptr<guest::AddressSpace> guest_;
+  Duration& cpu_time_spent_;
+  Thread* loaded_ = nullptr;
+  Hold watch_;
+};
+
+}  // namespace perdure::kernel

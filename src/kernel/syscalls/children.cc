@@ -1,0 +1,151 @@
+// Starting threads and processes, and waiting for processes.
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "kernel/exit.h"
+#include "kernel/syscalls/families.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// What a thread shares with the rest of its process. It is all of these or none.
+constexpr std::uint64_t thread_flags =
+    CLONE_THREAD | CLONE_SIGHAND | CLONE_FS | CLONE_FILES | CLONE_VM;
+constexpr std::uint64_t other_known_flags =
+    CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_SYSVSEM | CLONE_DETACHED | CLONE_SETTLS |
+    CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+
+const files::Key vfork_child("vfork child");
+
+Result<std::shared_ptr<Space>> space_for_child(const Syscall& call, std::uint64_t flags) {
+  const std::shared_ptr<Space>& space = call.process().space;
+  if ((flags & CLONE_VM) != 0) return space;
+  if (space->has_shared_memory) return call.unsupported("fork with writable MAP_SHARED memory");
+  TRY(call.system().check_memory_for(space->charged_bytes()));
+  return call.system().copy_space(*space);
+}
+
+Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
+  System& system = call.system();
+  const int exit_signal = static_cast<int>(flags & CSIGNAL);
+  if (exit_signal > signal_max) return fail(EINVAL);
+  if (system.processes().size() >= processes_max) return fail(EAGAIN);
+  std::shared_ptr<Space> space = TRY(space_for_child(call, flags));
+
+  const Process& parent = call.process();
+  Process& child = system.add_process(system.new_id(), parent.context);
+  child.parent = parent.id;
+  child.group = parent.group;
+  child.session = parent.session;
+  child.space = std::move(space);
+  child.descriptors = parent.descriptors;
+  child.actions = parent.actions;
+  child.limits = parent.limits;
+  child.exit_signal = exit_signal;
+  child.holds_parent = (flags & CLONE_VFORK) != 0;
+  return &child;
+}
+
+/// A copy of the caller, as it returns from the call.
+Thread& copy_thread(const Syscall& call, int id, Process& process) {
+  const Thread& original = call.thread();
+  Thread& thread = call.system().add_thread(id, process);
+  thread.name = original.name;
+  thread.mask = original.mask;
+  if (&process != &original.process) thread.signal_stack = original.signal_stack;
+  thread.vector_state = original.process.space->vector_state_of(original);
+  thread.registers = original.registers;
+  thread.registers.rax = 0;
+  return thread;
+}
+
+Reply wait_for_vfork_child(const Syscall& call, std::uint64_t new_child) {
+  const int id = static_cast<int>(call.thread().memo.first(vfork_child, new_child));
+  const Process* child = call.system().find_process(id);
+  if (child != nullptr && child->holds_parent) return files::blocked();
+  return id;
+}
+
+Reply sys_clone(Syscall& call, std::uint32_t flags, Address stack, Address id_for_parent,
+                Address id_for_child, Address tls) {
+  System& system = call.system();
+  if (call.thread().memo.note(vfork_child) != nullptr) return wait_for_vfork_child(call, 0);
+  const bool is_thread = (flags & thread_flags) == thread_flags;
+  if ((flags & ~other_known_flags & ~(is_thread ? thread_flags : 0)) != 0) {
+    return call.unsupported(fmt::format("clone flags {:#x}", flags), EINVAL);
+  }
+  if ((flags & CLONE_SETTLS) != 0 && tls >= segment_base_limit) return fail(EPERM);
+  if (system.threads().size() >= threads_max) return fail(EAGAIN);
+
+  Process& process = is_thread ? call.process() : *TRY(start_process(call, flags));
+  Thread& thread = copy_thread(call, is_thread ? system.new_id() : process.id, process);
+  if (stack != 0) thread.registers.rsp = stack;
+  if ((flags & CLONE_SETTLS) != 0) thread.registers.fs_base = tls;
+  if ((flags & CLONE_CHILD_CLEARTID) != 0) thread.clear_id_at = id_for_child;
+  // Linux passes over a bad address in these two.
+  if ((flags & CLONE_PARENT_SETTID) != 0) (void)call.write(id_for_parent, thread.id);
+  if ((flags & CLONE_CHILD_SETTID) != 0) {
+    (void)process.space->memory().write_value(id_for_child, thread.id);
+  }
+  return is_thread ? thread.id : wait_for_vfork_child(call, thread.id);
+}
+
+Reply sys_fork(Syscall& call) { return sys_clone(call, SIGCHLD, 0, 0, 0, 0); }
+
+Reply sys_vfork(Syscall& call) {
+  return sys_clone(call, CLONE_VM | CLONE_VFORK | SIGCHLD, 0, 0, 0, 0);
+}
+
+/// A child that has ended, or null under WNOHANG. `id` 0 with P_PGID is the caller's own group.
+Result<Process*> await_child(const Syscall& call, idtype_t type, int id, int options) {
+  if (type == P_PGID && id == 0) id = call.process().group;
+  bool any = false;
+  for (auto& [child_id, child] : call.system().processes()) {
+    if (child.parent != call.process().id || child.reaped) continue;
+    if ((type == P_PID && child_id != id) || (type == P_PGID && child.group != id)) continue;
+    if (child.wait_status && (options & WEXITED) != 0) return &child;
+    any = true;
+  }
+  if (!any) return fail(ECHILD);
+  if ((options & WNOHANG) != 0) return nullptr;
+  return files::waiting();
+}
+
+// A child's CPU time is counted as the whole image's, so its own usage reads as zero.
+
+Reply sys_wait4(Syscall& call, int id, Address status, int options, Address usage) {
+  if (id == std::numeric_limits<int>::min()) return fail(ESRCH);
+  const idtype_t type = id > 0 ? P_PID : (id == -1 ? P_ALL : P_PGID);
+  Process* child = TRY(await_child(call, type, std::abs(id), options | WEXITED));
+  if (child == nullptr) return 0;
+  child->reaped = true;
+  TRY(call.write_if_asked(status, *child->wait_status));
+  TRY(call.write_if_asked(usage, rusage{}));
+  return child->id;
+}
+
+Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Address usage) {
+  if (type != P_ALL && type != P_PID && type != P_PGID) return fail(EINVAL);
+  if ((options & (WEXITED | WSTOPPED | WCONTINUED)) == 0) return fail(EINVAL);
+  Process* child = TRY(await_child(call, static_cast<idtype_t>(type), id, options));
+  if (child != nullptr && (options & WNOWAIT) == 0) child->reaped = true;
+  TRY(call.write_if_asked(info, child != nullptr ? child_ended(call.system(), *child) : siginfo_t{}));
+  TRY(call.write_if_asked(usage, rusage{}));
+  return 0;
+}
+
+}  // namespace
+
+void add_child_calls(Table& table) {
+  table.add(SYS_clone, "clone", sys_clone);
+  // The C library falls back to clone.
+  table.add_constant(SYS_clone3, "clone3", -ENOSYS);
+  table.add(SYS_fork, "fork", sys_fork);
+  table.add(SYS_vfork, "vfork", sys_vfork);
+  table.add(SYS_wait4, "wait4", sys_wait4);
+  table.add(SYS_waitid, "waitid", sys_waitid);
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,104 @@
+// Futexes, and the lists by which the kernel releases an ended thread's.
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include "kernel/futexes.h"
+#include "kernel/syscalls/families.h"
+#include "kernel/waiting.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// `clock` is set if the timeout is a reading of that clock, rather than a length.
+Reply wait(const Syscall& call, Address word, std::uint32_t expected, Address timeout_at,
+           std::optional<clockid_t> clock, std::uint32_t bits) {
+  Progress& progress = *call.thread().progress;
+  const Wait wait(call);
+  if (!progress.repeated_attempt) {
+    const Timeout timeout = TRY(read_timeout(call, timeout_at));
+    if (TRY(call.read<std::uint32_t>(word)) != expected) return fail(EAGAIN);
+    if (timeout && clock) {
+      TRY(wait.limit_until(*clock, *timeout));
+    } else {
+      wait.limit_to(timeout);
+    }
+    progress.futex = {word, bits, call.system().new_serial()};
+  }
+  if (!progress.futex) return 0;
+  if (wait.expired()) return fail(ETIMEDOUT);
+  if (progress.deadline) return wait.park();
+  // With no timeout to keep, SA_RESTART applies.
+  progress.parked = true;
+  return files::waiting();
+}
+
+/// Returns how many it woke and moved.
+int requeue(const Syscall& call, Address from, int wake_count, int move_count, Address to) {
+  const Space& space = *call.process().space;
+  int count = wake_futex(call.system(), space, from, wake_count);
+  for (Thread* waiter : futex_waiters(call.system(), space, from)) {
+    if (move_count-- <= 0) break;
+    waiter->progress->futex->address = to;
+    ++count;
+  }
+  return count;
+}
+
+/// The fourth argument is a timeout's address or a count, as the operation has it.
+Reply sys_futex(Syscall& call, Address word, int operation, int value, std::uint64_t fourth,
+                Address other_word, std::uint32_t last) {
+  if (word % sizeof(std::uint32_t) != 0) return fail(EINVAL);
+  const int command = operation & FUTEX_CMD_MASK;
+  const bool has_bits = command == FUTEX_WAIT_BITSET || command == FUTEX_WAKE_BITSET;
+  const std::uint32_t bits = has_bits ? last : any_futex_bits;
+  if (bits == 0) return fail(EINVAL);
+
+  switch (command) {
+    case FUTEX_WAIT:
+      return wait(call, word, value, fourth, std::nullopt, bits);
+    case FUTEX_WAIT_BITSET:
+      return wait(call, word, value, fourth,
+                  (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC, bits);
+    case FUTEX_WAKE:
+    case FUTEX_WAKE_BITSET:
+      return wake_futex(call.system(), *call.process().space, word, std::max(value, 1), bits);
+    case FUTEX_CMP_REQUEUE:
+      if (TRY(call.read<std::uint32_t>(word)) != last) return fail(EAGAIN);
+      [[fallthrough]];
+    case FUTEX_REQUEUE:
+      return requeue(call, word, value, static_cast<int>(fourth), other_word);
+    default:
+      return call.unsupported(fmt::format("futex operation {}", command));
+  }
+}
+
+Reply sys_set_tid_address(Syscall& call, Address address) {
+  call.thread().clear_id_at = address;
+  return call.thread().id;
+}
+
+Reply sys_set_robust_list(Syscall& call, Address list, std::size_t size) {
+  if (size != sizeof(robust_list_head)) return fail(EINVAL);
+  call.thread().robust_list = list;
+  return 0;
+}
+
+Reply sys_sched_yield(Syscall& call) {
+  call.system().schedule.turn_left = 0;
+  return 0;
+}
+
+}  // namespace
+
+void add_futex_calls(Table& table) {
+  table.add(SYS_futex, "futex", sys_futex);
+  table.add(SYS_set_tid_address, "set_tid_address", sys_set_tid_address);
+  table.add(SYS_set_robust_list, "set_robust_list", sys_set_robust_list);
+  table.add(SYS_sched_yield, "sched_yield", sys_sched_yield);
+  // The host would write to the program's memory behind our back. The C library does without.
+  table.add_constant(SYS_rseq, "rseq", -ENOSYS);
+  table.add_constant(SYS_membarrier, "membarrier", -ENOSYS);
+}
+
+}  // namespace perdure::kernel

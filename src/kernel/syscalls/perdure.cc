@@ -1,0 +1,236 @@
+// The calls behind include/perdure/perdure.h, which describes them.
+
+#include "perdure/perdure.h"
+
+#include <sys/mman.h>
+
+#include <climits>
+
+#include "kernel/objects/handle.h"
+#include "kernel/result_batch.h"
+#include "kernel/syscalls/families.h"
+#include "kernel/system.h"
+#include "kernel/waiting.h"
+#include "perdure/abi.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Of a server or a journal, with its zero byte.
+constexpr std::size_t name_bytes_max = NAME_MAX + 1;
+
+Reply sys_attach(Syscall& call, Address server_at) {
+  const std::string server = TRY(call.read_string(server_at, name_bytes_max));
+  files::Memo& memo = call.thread().memo;
+  const files::Key key("attach");
+  const outside::Answer* answer =
+      TRY(memo.ask(key, [&] { return call.outside().attach(server, ""); }));
+  if (answer->outcome.error() != 0) return fail(answer->outcome.error());
+  const auto handle =
+      std::make_shared<Handle>(memo.take_handle(key), call.vfs(), call.system().requests());
+  return TRY(call.process().descriptors.add(handle, true));
+}
+
+Result<std::string> read_bytes(const Syscall& call, perdure_bytes bytes) {
+  return call.read_bytes(reinterpret_cast<Address>(bytes.data), bytes.size);
+}
+
+bool belongs_to_runtime(std::uint32_t code) {
+  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS;
+}
+
+Result<calls::Operation> read_operation(const Syscall& call, const perdure_request& request) {
+  if (belongs_to_runtime(request.code) || request.number_count > PERDURE_NUMBERS_MAX ||
+      request.string_count > PERDURE_STRINGS_MAX || request.tag.size > PERDURE_TAG_MAX) {
+    return fail(EINVAL);
+  }
+  calls::Operation operation;
+  operation.set_code(request.code);
+  operation.mutable_numbers()->Add(request.numbers, request.numbers + request.number_count);
+  std::size_t room = PERDURE_BYTES_MAX;
+  for (const perdure_bytes& bytes : std::span(request.strings, request.string_count)) {
+    if (bytes.size > room) return fail(EMSGSIZE);
+    room -= bytes.size;
+    std::string text = TRY(read_bytes(call, bytes));
+    operation.add_strings(std::move(text));
+  }
+  operation.set_tag(TRY(read_bytes(call, request.tag)));
+  operation.set_lease_token(request.lease_token);
+  return operation;
+}
+
+Result<CallId> start_request(const Syscall& call, const perdure_request& request) {
+  const files::FileRef file = TRY(call.process().descriptors.get(request.handle));
+  const auto* handle = dynamic_cast<const Handle*>(file.get());
+  if (handle == nullptr) return fail(EBADF);
+  calls::Operation operation = TRY(read_operation(call, request));
+  Requests& requests = call.system().requests();
+  if (requests.full()) return fail(EAGAIN);
+  const CallId id = TRY(call.outside().call(handle->id(), std::move(operation)));
+  requests.add(id, {call.process().id, handle->id(), std::max(Duration{request.timeout_ns}, 0ns)});
+  return id;
+}
+
+Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
+  if (count > outside::calls_max) return fail(E2BIG);
+  const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
+  // No call may start whose number the program would never learn.
+  const std::size_t calls_bytes = count * sizeof(std::int64_t);
+  if (call.process().space->memory().accessible(calls_at, calls_bytes, PROT_WRITE) < calls_bytes) {
+    return fail(EFAULT);
+  }
+  std::vector<std::int64_t> calls;
+  bool overloaded = false;
+  for (const perdure_request& request : requests) {
+    // A smaller request must not overtake one that the program will try again.
+    const Result<CallId> id = overloaded ? fail(EAGAIN) : start_request(call, request);
+    if (!id && call.system().lost()) return std::unexpected(id.error());
+    overloaded = !id && id.error().code == EAGAIN;
+    calls.push_back(id ? static_cast<std::int64_t>(id->value()) : -id.error().code);
+  }
+  TRY(call.write_array(calls_at, calls));
+  return 0;
+}
+
+Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, Address result,
+                 Address buffer, std::size_t buffer_size) {
+  Requests& requests = call.system().requests();
+  const CallId id{number};
+  if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
+  requests.await(id, Duration{timeout_ns});
+  if (!requests.ready().contains(id)) return waiting_through_signals();
+
+  requests.stop_awaiting(id);
+  ResultBatch batch(call, buffer, buffer_size);
+  if (!batch.add(id)) return batch.refuse(id, result);
+  TRY(batch.deliver(result));
+  return 0;
+}
+
+perdure_status status_of(const Syscall& call) {
+  // A call that has just been woken has the time of that wake for free.
+  const outside::Clocks clocks = call.thread().progress->repeated_attempt
+                                     ? call.outside().last_clocks()
+                                     : call.outside().read_clocks();
+  const outside::Resumes resumes = call.outside().resumes();
+  return {clocks.running.count(), resumes.count, resumes.away.count()};
+}
+
+Result<> gather_results(const Syscall& call, ResultBatch& batch, std::size_t capacity,
+                        Address results) {
+  const Requests& requests = call.system().requests();
+  for (const CallId id : requests.ready()) {
+    if (batch.size() == capacity) break;
+    const Request* request = requests.find(id, call.process().id);
+    if (request == nullptr || request->awaited || batch.add(id)) continue;
+    if (batch.size() == 0) return batch.refuse(id, results);
+    break;
+  }
+  return {};
+}
+
+/// Succeeds once there is some reason other than a result to return.
+Result<> wait_in_collect(const Syscall& call, std::int64_t deadline_ns, Address status_at) {
+  if (status_at != 0) {
+    files::Memo& memo = call.thread().memo;
+    const files::Key key("resumes seen");
+    const std::uint64_t seen = memo.first(
+        key, memo.note(key) != nullptr ? 0 : TRY(call.read<perdure_status>(status_at)).resumes);
+    if (call.outside().resumes().count > seen) return {};
+  }
+  const Wait wait(call);
+  if (deadline_ns >= 0) TRY(wait.limit_until(CLOCK_MONOTONIC, Duration{deadline_ns}));
+  if (wait.expired()) return {};
+  return waiting_through_signals();
+}
+
+Reply sys_collect(Syscall& call, Address results, std::size_t capacity, Address buffer,
+                  std::size_t buffer_size, std::int64_t deadline_ns, Address status) {
+  ResultBatch batch(call, buffer, buffer_size);
+  TRY(gather_results(call, batch, capacity, results));
+  if (batch.size() == 0) TRY(wait_in_collect(call, deadline_ns, status));
+  if (status != 0) TRY(call.write(status, status_of(call)));
+  TRY(batch.deliver(results));
+  return batch.size();
+}
+
+Reply sys_cancel(Syscall& call, std::uint64_t number) {
+  const CallId id{number};
+  const Request* request = call.system().requests().find(id, call.process().id);
+  if (request == nullptr) return fail(ENOENT);
+  if (!request->journal_end && call.outside().answer(id) == nullptr) call.outside().cancel(id);
+  return 0;
+}
+
+Result<std::string> read_journal_name(const Syscall& call, Address address) {
+  std::string name = TRY(call.read_string(address, name_bytes_max));
+  if (name.empty() || name == "." || name == ".." || name.contains('/')) return fail(EINVAL);
+  return name;
+}
+
+/// Appends once, however often the system call is attempted. Gives the journal's new end.
+Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address data,
+                                  std::size_t size) {
+  files::Memo& memo = call.thread().memo;
+  const files::Key key("journal end");
+  if (memo.note(key) != nullptr) return memo.first(key, 0);
+  if (size > outside::append_bytes_max) return fail(EMSGSIZE);
+  const std::string name = TRY(read_journal_name(call, name_at));
+  const std::string bytes = TRY(call.read_bytes(data, size));
+  const Result<std::uint64_t> end = call.outside().append(name, bytes);
+  if (!end && end.error().code == EAGAIN) return files::blocked();
+  return memo.first(key, TRY(end));
+}
+
+Reply sys_journal_start(Syscall& call, Address name, Address data, std::size_t size) {
+  Requests& requests = call.system().requests();
+  if (!call.thread().progress->repeated_attempt && requests.full()) return fail(EAGAIN);
+  const std::uint64_t end = TRY(append_once(call, name, data, size));
+  const Result<CallId> sync = call.outside().sync_streams();
+  // The bytes are in, so it is too late to refuse.
+  if (!sync && sync.error().code == EAGAIN) return files::blocked();
+  const CallId id = TRY(sync);
+  requests.add(id, {.owner = call.process().id, .journal_end = end});
+  return id.value();
+}
+
+Reply sys_journal_append(Syscall& call, Address name, Address data, std::size_t size) {
+  const std::uint64_t end = TRY(append_once(call, name, data, size));
+  const outside::Answer* answer = TRY(
+      call.thread().memo.ask(files::Key("sync"), [&] { return call.outside().sync_streams(); }));
+  if (answer->outcome.error() != 0) return fail(answer->outcome.error());
+  return end;
+}
+
+Reply sys_journal_trim(Syscall& call, Address name_at, std::uint64_t offset) {
+  const std::string name = TRY(read_journal_name(call, name_at));
+  TRY(call.outside().trim(name, offset));
+  return 0;
+}
+
+Reply sys_get_status(Syscall& call, Address status) {
+  TRY(call.write(status, status_of(call)));
+  return 0;
+}
+
+Reply sys_open_resumed(Syscall& call) {
+  const files::FileRef file = TRY(call.vfs().open(call.caller(), {"/perdure/resumed"}, O_RDONLY));
+  return TRY(call.process().descriptors.add(file, true));
+}
+
+}  // namespace
+
+void add_perdure_calls(Table& table) {
+  table.add(PERDURE_SYS_ATTACH, "perdure_attach", sys_attach);
+  table.add(PERDURE_SYS_START, "perdure_start", sys_start);
+  table.add(PERDURE_SYS_FINISH, "perdure_finish", sys_finish);
+  table.add(PERDURE_SYS_COLLECT, "perdure_collect", sys_collect);
+  table.add(PERDURE_SYS_CANCEL, "perdure_cancel", sys_cancel);
+  table.add(PERDURE_SYS_JOURNAL_START, "perdure_journal_start", sys_journal_start);
+  table.add(PERDURE_SYS_JOURNAL_APPEND, "perdure_journal_append", sys_journal_append);
+  table.add(PERDURE_SYS_JOURNAL_TRIM, "perdure_journal_trim", sys_journal_trim);
+  table.add(PERDURE_SYS_GET_STATUS, "perdure_get_status", sys_get_status);
+  table.add(PERDURE_SYS_OPEN_RESUMED, "perdure_open_resumed", sys_open_resumed);
+}
+
+}  // namespace perdure::kernel

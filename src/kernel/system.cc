@@ -1,0 +1,133 @@
+#include "kernel/system.h"
+
+#include <algorithm>
+
+namespace perdure::kernel {
+namespace {
+
+constexpr std::size_t reports_max = 64;
+
+}  // namespace
+
+System::System(guest::Launcher& launcher, outside::Outside& outside, outside::Spec spec)
+    : launcher_(launcher),
+      outside_(outside),
+      spec_(std::move(spec)),
+      requests_(outside),
+      vfs_(outside, spec_, [this] { return memory_bytes(); }),
+      ending_memo_(outside) {}
+
+Result<> System::create(int trace) {
+  Process& process = add_process(new_id(), vfs_.first_context());
+  process.descriptors = vfs_.first_descriptors();
+  process.space = TRY(make_space(trace));
+  Thread& thread = add_thread(process.id, process);
+  process.space->adopt(thread);
+  thread.progress.emplace();
+  return {};
+}
+
+Process* System::find_process(int id) {
+  const auto found = processes_.find(id);
+  return found == processes_.end() || found->second.reaped ? nullptr : &found->second;
+}
+
+Thread* System::find_thread(int id) {
+  const auto found = threads_.find(id);
+  return found == threads_.end() || found->second.ended ? nullptr : &found->second;
+}
+
+std::vector<Thread*> System::threads_of(const Process& process) {
+  std::vector<Thread*> found;
+  for (auto& [id, thread] : threads_) {
+    if (&thread.process == &process && !thread.ended) found.push_back(&thread);
+  }
+  return found;
+}
+
+Process& System::add_process(int id, files::Context context) {
+  return processes_.try_emplace(id, id, std::move(context)).first->second;
+}
+
+Thread& System::add_thread(int id, Process& process) {
+  return threads_.try_emplace(id, id, process, outside_).first->second;
+}
+
+void System::make_leader(Thread& thread) {
+  if (thread.id == thread.process.id) return;
+  threads_.erase(thread.process.id);
+  auto entry = threads_.extract(thread.id);
+  entry.key() = thread.id = thread.process.id;
+  threads_.insert(std::move(entry));
+}
+
+void System::sweep() {
+  std::erase_if(threads_, [](const auto& entry) { return entry.second.ended; });
+  std::erase_if(processes_, [](const auto& entry) { return entry.second.reaped; });
+}
+
+guest::HostOptions System::host_options(int trace) const {
+  return {.uid = spec_.uid(), .gid = spec_.gid(), .trace = trace};
+}
+
+Result<std::shared_ptr<Space>> System::make_space(int trace) {
+  auto guest = guest::AddressSpace::create(launcher_, host_options(trace));
+  if (!guest) lose(guest.error());
+  return std::make_shared<Space>(TRY(std::move(guest)), cpu_time_spent_);
+}
+
+Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
+  const std::shared_ptr<Space> copy = TRY(make_space());
+  const Result<> filled = copy->fill_from(original, outside_);
+  if (!filled) lose(filled.error());
+  TRY(filled);
+  return copy;
+}
+
+std::vector<Space*> System::spaces() const {
+  std::vector<Space*> found;
+  for (const auto& [id, process] : processes_) {
+    Space* space = process.space.get();
+    if (space != nullptr && std::ranges::find(found, space) == found.end()) found.push_back(space);
+  }
+  return found;
+}
+
+std::uint64_t System::memory_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Space* space : spaces()) bytes += space->charged_bytes();
+  return bytes;
+}
+
+Result<> System::check_memory_for(std::uint64_t bytes) {
+  const std::uint64_t limit = spec_.memory_bytes_max();
+  if (limit == 0 || bytes == 0) return {};
+  if (bytes <= limit && memory_bytes() + vfs_.private_bytes() <= limit - bytes) return {};
+  return fail(ENOMEM, "it needs more than its memory limit of {} MiB: raise that with --memory",
+              limit >> 20);
+}
+
+Duration System::host_cpu_time() const {
+  Duration spent = cpu_time_spent_;
+  for (const Space* space : spaces()) spent += space->guest().host_cpu_time();
+  return spent;
+}
+
+const std::optional<Error>& System::lost() {
+  for (const auto& [id, process] : processes_) {
+    if (process.space && process.space->guest().lost()) lose(*process.space->guest().lost());
+  }
+  return lost_;
+}
+
+void System::lose(Error cause) {
+  if (!lost_) lost_ = std::move(cause);
+}
+
+void System::report_unsupported(std::string_view what) {
+  if (reported_.size() < reports_max && reported_.emplace(what).second) {
+    outside_.report(fmt::format("unsupported {}", what));
+  }
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "files/vfs.h"
+#include "guest/launcher.h"
+#include "kernel/kernel.h"
+#include "kernel/records.h"
+#include "kernel/requests.h"
+
+namespace perdure::kernel {
+
+/// For each image. Past either, clone(2) fails with EAGAIN.
+inline constexpr std::size_t threads_max = 1024;
+inline constexpr std::size_t processes_max = 256;
+
+/// Whose turn it is, and what Outside has been asked for.
+struct Schedule {
+  /// The thread that runs next, or that ran last.
+  int running_thread = first_process_id;
+  /// The traps that it may make before another gets a turn.
+  std::uint32_t turn_left = 0;
+  /// As last given to Outside::wake_at.
+  std::optional<Duration> wake_at;
+};
+
+/// Everything in one image. It keeps the records; the scheduler and the handlers act on them.
+/// Making, restoring and destroying it call nothing in Outside.
+class System {
+ public:
+  System(guest::Launcher& launcher, outside::Outside& outside, outside::Spec spec);
+
+  /// Fills a new System with the first process, whose thread has yet to load the program.
+  /// `trace` is a descriptor or -1.
+  Result<> create(int trace);
+  /// Fills a new System from a checkpoint.
+  Result<> restore(std::string_view bytes, image::Source& source, int trace);
+  [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot);
+
+  [[nodiscard]] outside::Outside& outside() const { return outside_; }
+  [[nodiscard]] const outside::Spec& spec() const { return spec_; }
+  [[nodiscard]] files::Vfs& vfs() { return vfs_; }
+  [[nodiscard]] Requests& requests() { return requests_; }
+
+  /// By ID, which is the order of every choice among them.
+  [[nodiscard]] std::map<int, Process>& processes() { return processes_; }
+  [[nodiscard]] std::map<int, Thread>& threads() { return threads_; }
+  /// Null if there is none, or it has been reaped or has ended.
+  [[nodiscard]] Process* find_process(int id);
+  [[nodiscard]] Thread* find_thread(int id);
+  [[nodiscard]] std::vector<Thread*> threads_of(const Process& process);
+
+  /// For a thread or process. None is reused.
+  [[nodiscard]] int new_id() { return ++last_id_; }
+  /// For whatever else needs a rising number.
+  [[nodiscard]] std::uint64_t new_serial() { return ++last_serial_; }
+  Process& add_process(int id, files::Context context);
+  Thread& add_thread(int id, Process& process);
+  /// Gives a thread its process's ID, as execve(2) does. Any other that has it must have ended.
+  void make_leader(Thread& thread);
+  /// Removes ended threads and reaped processes. Call it when nothing refers to them.
+  void sweep();
+
+  /// An empty one. If the host cannot start it, the image is lost.
+  Result<std::shared_ptr<Space>> make_space(int trace = -1);
+  /// The same, holding what `original` does.
+  Result<std::shared_ptr<Space>> copy_space(const Space& original);
+  /// Each once, in the order of their first processes.
+  [[nodiscard]] std::vector<Space*> spaces() const;
+  [[nodiscard]] std::uint64_t memory_bytes() const;
+  /// ENOMEM if that many more would pass the Spec's limit.
+  Result<> check_memory_for(std::uint64_t bytes);
+  [[nodiscard]] Duration host_cpu_time() const;
+
+  /// The cause, if the host has failed the image. Nothing may reach Outside after that.
+  [[nodiscard]] const std::optional<Error>& lost();
+  void lose(Error cause);
+
+  /// Tells the operator that the program asked for something that is not emulated, once a life.
+  void report_unsupported(std::string_view what);
+
+  Schedule schedule;
+  /// The first thread is still loading the program.
+  bool starting = true;
+  /// Set once the first process has ended. The image ends when its last writes are answered.
+  std::optional<Ending> ending;
+  /// SIGKILL has come since, and cuts that wait short.
+  bool killed_while_ending = false;
+  /// For that wait.
+  [[nodiscard]] files::Memo& ending_memo() { return ending_memo_; }
+
+ private:
+  [[nodiscard]] guest::HostOptions host_options(int trace) const;
+
+  guest::Launcher& launcher_;
+  outside::Outside& outside_;
+  const outside::Spec spec_;
+  Duration cpu_time_spent_{};
+  std::optional<Error> lost_;
+  std::set<std::string, std::less<>> reported_;
+  int last_id_ = init_process_id;
+  std::uint64_t last_serial_ = 0;
+
+  // Each of these refers to those before it.
+  Requests requests_;
+  files::Vfs vfs_;
+  std::map<int, Process> processes_;
+  std::map<int, Thread> threads_;
+  files::Memo ending_memo_;
+};
+
+}  // namespace perdure::kernel
