@@ -16,7 +16,7 @@ namespace perdure::testing {
 
 /// An Outside that outlives crashes. Calls are answered one at a time, when the test says, in a
 /// seeded order that keeps only what the real one promises: each handle's own order.
-class FakeOutside final : public outside::Outside {
+class FakeOutside : public outside::Outside {
  public:
   FakeOutside(Path storage_root, std::uint64_t seed)
       : storage(std::move(storage_root)), chance_(seed) {}
@@ -66,14 +66,15 @@ class FakeOutside final : public outside::Outside {
   [[nodiscard]] std::vector<std::string> journals() const override;
   void report(std::string event) override { reports.push_back(std::move(event)); }
 
+ protected:
+  /// Calls with no handle share the queue of handle 0.
+  CallId start(HandleId queue, std::function<outside::Answer()> run);
+
  private:
   struct Pending {
     CallId call;
     std::function<outside::Answer()> run;
   };
-
-  /// Calls with no handle share the queue of handle 0.
-  CallId start(HandleId queue, std::function<outside::Answer()> run);
 
   std::mt19937_64 chance_;
   CallId last_call_;
