@@ -59,7 +59,7 @@ Result<WrittenPages> scan(HostProcess& host, bool take_written) {
   TRY(host.flush());
   Result<WrittenPages> pages = scan_pagemap(host.pid(), take_written);
 
-  // The scan of a dying process succeeds, and finds nothing. Linux takes a process's memory from it
+  // Nothing promises that the scan of a dying process fails. Linux takes a process's memory from it
   // before freeing any, so a read that works afterwards shows that the scan was whole.
   const Range probe{stub::code_address, stub::code_address + 1};
   char byte = 0;

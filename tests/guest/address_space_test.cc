@@ -195,6 +195,28 @@ TEST_F(AddressSpaceTest, SignalsFromTheHostNeverReachTheProgram) {
   }
 }
 
+TEST_F(AddressSpaceTest, AFreezeOfTheHostProcessOnlyDelaysIt) {
+  load_code("\x0f\x05\x0f\x05");
+  run();
+  ::kill(space->host_pid(), SIGSTOP);
+  ::waitpid(space->host_pid(), nullptr, WUNTRACED);
+
+  space->resume();
+  EXPECT_FALSE(await_stop(1ms));
+  ::kill(space->host_pid(), SIGCONT);
+
+  EXPECT_EQ(await_stop().kind, Stop::Kind::system_call);
+}
+
+TEST_F(AddressSpaceTest, AStubThatNeverAnswersIsLostRatherThanAwaited) {
+  ::kill(space->host_pid(), SIGSTOP);
+
+  EXPECT_EQ(error_of(memory().write(map_pages(1), "x")), ESRCH);
+
+  EXPECT_EQ(await_stop().kind, Stop::Kind::lost);
+  EXPECT_EQ(space->lost()->code, ETIMEDOUT);
+}
+
 TEST_F(AddressSpaceTest, AHostKillIsALossWhetherRunningOrStopped) {
   for (const bool running : {true, false}) {
     space = must(AddressSpace::create(*launcher, {}));
@@ -209,12 +231,12 @@ TEST_F(AddressSpaceTest, AHostKillIsALossWhetherRunningOrStopped) {
 }
 
 TEST_F(AddressSpaceTest, ASaveThatRacesWithAKillFailsOrIsWhole) {
-  const std::string bytes(256 * page_bytes, 'x');
-  for (int round = 0; round < 200; ++round) {
+  const std::string bytes(page_bytes, 'x');
+  for (int round = 0; round < 500; ++round) {
     space = must(AddressSpace::create(*launcher, {}));
-    must(memory().write(map_pages(256), bytes));
+    must(memory().write(map_pages(1), bytes));
     ::kill(space->host_pid(), SIGKILL);
-    const Instant until = std::chrono::steady_clock::now() + 1us * round;
+    const Instant until = std::chrono::steady_clock::now() + 200ns * round;
     while (std::chrono::steady_clock::now() < until) {
     }
 

@@ -118,7 +118,8 @@ TEST_F(MemoryTest, ResidentSizeFollowsWhatIsTouched) {
 
   must(memory().write(start, std::string(size, 'x')));
 
-  EXPECT_NEAR(space->resident_bytes(), size, size / 4);
+  EXPECT_GT(space->resident_bytes(), size * 3 / 4);
+  EXPECT_LT(space->resident_bytes(), size * 5 / 4);
 }
 
 TEST_F(MemoryTest, APagePastTheEndOfItsFileIsAFault) {
