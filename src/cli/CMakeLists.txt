@@ -1,6 +1,6 @@
 perdure_library(cli EXCLUDE "/main\\.cc$" DEPENDS
   CLI11::CLI11
-  perdure::guest
+  perdure::node
   perdure::servers
   perdure::site
 )

@@ -8,7 +8,17 @@ class App;
 
 namespace perdure::cli {
 
+void add_run_commands(CLI::App& app);
+
+void add_watching_commands(CLI::App& app);
+
+void add_journal_command(CLI::App& app);
+
+void add_steering_commands(CLI::App& app);
+
 void add_site_commands(CLI::App& app);
+
+void add_node_command(CLI::App& app);
 
 void add_part_commands(CLI::App& app);
 

@@ -11,12 +11,17 @@ constexpr int usage_status = 2;
 
 void add_commands(CLI::App& app) {
   using namespace perdure::cli;
+  add_run_commands(app);
+  add_watching_commands(app);
+  add_journal_command(app);
+  add_steering_commands(app);
   add_site_commands(app);
 
   add_server_commands(app);
 
   add_doctor_command(app);
 
+  add_node_command(app);
   add_part_commands(app);
 }
 

@@ -18,19 +18,11 @@ namespace {
 
 using site::Kind;
 
-/// The site's own files, which a storage server's root may happen to contain.
-std::vector<Path> private_paths(const site::Site& site, const site::Part& server) {
-  if (server.root.empty()) return {};
-  std::vector<Path> paths{site.file, site.key_file, site.control_folder()};
-  for (const site::Part& part : site.parts) {
-    if (part.machine.host == server.machine.host) paths.push_back(part.dir);
-  }
-  return paths;
-}
-
 Result<kit::Program> open_program(const site::Site& site, const site::Part& part) {
   if (part.kind == Kind::storage) {
-    return servers::open_storage(part.dir, part.root, private_paths(site, part));
+    return servers::open_storage(
+        part.dir, part.root,
+        part.root.empty() ? std::vector<Path>{} : site.private_paths(part.machine));
   }
   if (part.kind == Kind::queue) return servers::open_queue(part.dir);
   return servers::open_ledger(part.dir);
@@ -88,8 +80,9 @@ Result<int> rebind(const site::Location& location, const std::string& name) {
   TRY(await<void>(context, [&](auto done) {
     names::rebind(*control, name, std::string(name_of(part->kind)), volume, std::move(done));
   }));
-  fmt::print("{} is now bound to volume {}, and its old handles are stale. `perdure up` starts it.\n",
-             name, volume.hex());
+  fmt::print(
+      "{} is now bound to volume {}, and its old handles are stale. `perdure up` starts it.\n",
+      name, volume.hex());
   return 0;
 }
 

@@ -43,4 +43,12 @@ std::map<NodeId, io::Address> Site::node_addresses() const {
   return addresses;
 }
 
+std::vector<Path> Site::private_paths(const Machine& machine) const {
+  std::vector<Path> paths{file, key_file, control_folder()};
+  for (const Part& part : parts) {
+    if (part.machine.host == machine.host) paths.push_back(part.dir);
+  }
+  return paths;
+}
+
 }  // namespace perdure::site

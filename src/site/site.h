@@ -63,6 +63,8 @@ struct Site {
   [[nodiscard]] std::vector<Part> parts_of(Kind kind) const;
   [[nodiscard]] std::vector<io::Address> addresses_of(Kind kind) const;
   [[nodiscard]] std::map<NodeId, io::Address> node_addresses() const;
+  /// The site's own files on this machine, which no process may see.
+  [[nodiscard]] std::vector<Path> private_paths(const Machine& machine) const;
 };
 
 }  // namespace perdure::site

@@ -1,0 +1,35 @@
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "guest/host_check.h"
+#include "node/node.h"
+
+namespace perdure::cli {
+namespace {
+
+node::Options options_of(const site::Site& site, const site::Part& part) {
+  return {.self = NodeId{part.number},
+          .nodes = site.node_addresses(),
+          .names = site.addresses_of(site::Kind::names),
+          .shard_count = site.shard_count,
+          .folder = part.dir,
+          .hidden = site.private_paths(part.machine),
+          .trace_socket = part.machine.trace_socket};
+}
+
+Result<int> run_node(const site::PartContext& context) {
+  for (const guest::HostCheck& check : guest::check_host()) {
+    if (!check.ok) return fail(ENOTSUP, "this machine lacks {}: {}", check.check, check.remedy);
+  }
+  const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
+                                         options_of(context.site, context.part)));
+  context.run();
+  return 0;
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  add_part_command(app, site::Kind::node, "Run a node in the foreground", run_node);
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/output.h"
+#include "remote/client.h"
+#include "site/context.h"
+
+namespace perdure::cli {
+
+/// A site's processes, as a command sees them: blocking calls that ride out failovers.
+class Fleet {
+ public:
+  explicit Fleet(site::Context context);
+
+  [[nodiscard]] net::Loop& loop() const { return *context_.loop; }
+  [[nodiscard]] remote::Client& client() { return client_; }
+  [[nodiscard]] const site::Site& site() const { return context_.site; }
+
+  [[nodiscard]] std::unexpected<Error> not_running() const;
+
+  /// From now on, waits out an outage of any length, unless a personal site has stopped.
+  void be_patient() { is_patient_ = true; }
+
+  Result<remote::Reply> ask(remote::Request request);
+  /// Many at once, with the replies in the requests' order.
+  std::vector<Result<remote::Reply>> ask_all(std::vector<remote::Request> requests);
+  /// One round of the nodes, sorted by name. Shards may be missing.
+  remote::Census survey(const std::string& pattern, bool with_removed = false);
+  /// The same, but waits until none is missing.
+  Result<std::vector<remote::ProcessInfo>> list(const std::string& pattern,
+                                                bool with_removed = false);
+  /// The names that shell patterns stand for. A pattern that matches none is an error.
+  Result<std::vector<std::string>> expand(const std::vector<std::string>& patterns,
+                                          bool with_removed = false);
+
+ private:
+  Result<> keep_waiting(const remote::Census& census, Duration waited);
+
+  site::Context context_;
+  remote::Client client_;
+  Progress progress_;
+  bool is_patient_ = false;
+};
+
+/// A request about the process of this name.
+[[nodiscard]] remote::Request request_for(const std::string& name);
+
+}  // namespace perdure::cli

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/processes/fleet.h"
+
+namespace perdure::cli {
+
+/// What a command exits with if its process is parked, and so has no status yet.
+inline constexpr int parked_status = 125;
+
+/// Shows a process's output from its first byte, each byte once, across any failovers.
+class Follower {
+ public:
+  enum class Mode : std::uint8_t {
+    so_far,      ///< What there is now.
+    to_the_end,  ///< Until it exits or is parked.
+    /// The same, as if the program ran here: it gets standard input, Ctrl-C and a closed pipe.
+    foreground,
+  };
+
+  Follower(Fleet& fleet, std::string name, Mode mode)
+      : fleet_(fleet), name_(std::move(name)), mode_(mode) {}
+
+  /// Returns how the process stood at the last.
+  Result<remote::ProcessInfo> run();
+
+ private:
+  void ask();
+  Result<bool> take(const remote::Reply& reply);
+  Result<> show(std::string_view bytes);
+  void feed(std::uint64_t offset);
+  void read_input();
+  void send_input();
+  void signal(int number);
+  void finish(Result<remote::ProcessInfo> result);
+
+  Fleet& fleet_;
+  std::string name_;
+  Mode mode_;
+  std::optional<Result<remote::ProcessInfo>> result_;
+
+  std::string process_id_;
+  std::uint64_t output_offset_ = 0;
+  /// The start of a frame whose rest has not arrived.
+  std::string partial_;
+  bool is_output_closed_ = false;
+  std::uint64_t reports_ = 0;
+
+  /// The latest piece of input, kept in case a crash loses it and it is asked for again.
+  std::optional<std::uint64_t> input_offset_;
+  std::string input_;
+  bool is_feeding_ = false;
+  Hold input_watch_;
+  Lifetime lifetime_;
+  /// Only the latest question's answer counts.
+  Lifetime question_;
+};
+
+/// Says on standard error why a process was parked or died, and gives the status to exit with.
+int exit_status_of(const remote::ProcessInfo& process);
+
+}  // namespace perdure::cli

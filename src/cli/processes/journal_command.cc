@@ -1,0 +1,134 @@
+#include <fcntl.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/processes/fleet.h"
+
+namespace perdure::cli {
+namespace {
+
+struct Options {
+  site::Location location;
+  std::string pattern;
+  std::string stream;
+  Path into;
+  bool list = false;
+  bool json = false;
+};
+
+struct Journal {
+  std::string process;
+  remote::Extent extent;
+};
+
+Result<std::vector<Journal>> find_journals(Fleet& fleet, const Options& options) {
+  std::vector<remote::Request> requests;
+  for (const std::string& name : TRY(fleet.expand({options.pattern}, true))) {
+    requests.emplace_back(request_for(name)).set_command(remote::Request::DESCRIBE);
+  }
+  std::vector<Journal> journals;
+  for (auto& answer : fleet.ask_all(std::move(requests))) {
+    const remote::Reply reply = TRY(std::move(answer));
+    for (const remote::Extent& extent : reply.journals()) {
+      if (options.stream.empty() || extent.stream() == options.stream) {
+        journals.push_back({reply.process().name(), extent});
+      }
+    }
+  }
+  if (journals.empty() && !options.stream.empty()) {
+    return fail(ENOENT, "{0} has no journal named {1}; `perdure journal {0} --list` names them",
+                options.pattern, options.stream);
+  }
+  return journals;
+}
+
+/// Copies at least what the journal held when it was found, and corrects its extent to match.
+Result<> copy(Fleet& fleet, Journal& journal, int fd) {
+  remote::Extent& extent = journal.extent;
+  std::uint64_t offset = extent.start();
+  while (offset < extent.end()) {
+    remote::Request request = request_for(journal.process);
+    request.mutable_read()->set_stream(extent.stream());
+    request.mutable_read()->set_offset(offset);
+    const remote::Reply reply = TRY(fleet.ask(std::move(request)));
+    if (offset == extent.start()) extent.set_start(offset = reply.offset());
+    if (reply.offset() != offset || (reply.bytes().empty() && offset < extent.end())) {
+      return fail(ERANGE, "journal {} of {} was trimmed while it was read; try again",
+                  extent.stream(), journal.process);
+    }
+    TRY(write_all(fd, reply.bytes()));
+    offset += reply.bytes().size();
+  }
+  extent.set_end(offset);
+  return {};
+}
+
+Result<> save(Fleet& fleet, Journal& journal, const Path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder / journal.process, error);
+  if (error)
+    return fail(error.value(), "cannot make a folder in {}: {}", folder.string(), error.message());
+  const Fd file = TRY(open_file(folder / journal.process / journal.extent.stream(),
+                                O_WRONLY | O_CREAT | O_TRUNC, 0666));
+  return copy(fleet, journal, file.get());
+}
+
+void print_list(const std::vector<Journal>& journals, bool json) {
+  std::vector<Row> rows{{"PROCESS", "JOURNAL", "START", "END"}};
+  for (const auto& [process, extent] : journals) {
+    if (json) {
+      print_json({{"process", process},
+                  {"stream", extent.stream()},
+                  {"start", extent.start()},
+                  {"end", extent.end()}});
+    }
+    rows.push_back(
+        {process, extent.stream(), std::to_string(extent.start()), std::to_string(extent.end())});
+  }
+  if (!json) print_table(rows);
+}
+
+Result<int> journal(const Options& options) {
+  Fleet fleet(TRY(open_site(options.location)));
+  std::vector<Journal> journals = TRY(find_journals(fleet, options));
+  if (!options.into.empty()) {
+    for (Journal& one : journals) TRY(save(fleet, one, options.into));
+  }
+  if (options.list || options.json || !options.into.empty()) {
+    print_list(journals, options.json || !options.into.empty());
+    return 0;
+  }
+  for (Journal& one : journals) {
+    if (journals.size() > 1) {
+      TRY(write_all(STDOUT_FILENO,
+                    fmt::format("{}==> {} {} <==\n", &one == journals.data() ? "" : "\n",
+                                one.process, one.extent.stream())));
+    }
+    TRY(copy(fleet, one, STDOUT_FILENO));
+  }
+  return 0;
+}
+
+}  // namespace
+
+void add_journal_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      app,
+      {"journal", "Show what processes have journalled, even if they can never run again",
+       "perdure journal plan-7 plans\nperdure journal 'plan-*' --into saved/"},
+      [options] { return journal(*options); });
+  add_site_options(command, options->location);
+  command.add_option("name", options->pattern, "A process, or a pattern such as 'plan-*'")
+      ->required();
+  command.add_option("stream", options->stream,
+                     "One journal; all if left out, each under a heading");
+  command.add_flag("--list", options->list, "List the journals and their offsets, not their bytes");
+  command.add_flag("--json", options->json, "The same, as a line of JSON for each");
+  command.add_option("--into", options->into, "Save each as FOLDER/PROCESS/JOURNAL")
+      ->type_name("FOLDER");
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,205 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <cctype>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/processes/follower.h"
+#include "cli/processes/run_spec.h"
+#include "cli/processes/selection.h"
+#include "remote/names.h"
+
+namespace perdure::cli {
+namespace {
+
+using remote::ProcessInfo;
+using remote::Request;
+
+constexpr std::size_t upload_piece_bytes = 4 << 20;
+constexpr int upload_rounds_max = 5;
+
+struct RunOptions {
+  site::Location location;
+  RunSpecOptions spec;
+  std::string name;
+  std::optional<std::uint32_t> count;
+  bool detach = false;
+  bool replace = false;
+};
+
+struct ResumeOptions {
+  Selection selection;
+  bool detach = false;
+};
+
+/// The program's own name, and enough chance to tell its runs apart.
+std::string invent_name(const std::string& program) {
+  std::string stem = Path(program).filename().string().substr(0, 32);
+  std::erase_if(stem, [](unsigned char c) { return std::isalnum(c) == 0; });
+  return fmt::format("{}-{}", stem.empty() ? "run" : stem, to_hex(random_bytes(3)));
+}
+
+std::vector<Request> spawn_requests(const RunOptions& options, const outside::Spec& spec) {
+  const std::string stem = options.name.empty() ? invent_name(spec.arguments(0)) : options.name;
+  std::vector<Request> requests;
+  for (std::uint32_t index = 0; index < options.count.value_or(1); ++index) {
+    Request& request = requests.emplace_back(
+        request_for(options.count ? fmt::format("{}-{}", stem, index) : stem));
+    Request::Spawn& spawn = *request.mutable_spawn();
+    spawn.set_process(ProcessId::random().bytes());
+    spawn.set_replace(options.replace);
+    outside::Spec& own = *spawn.mutable_spec() = spec;
+    own.set_name(request.name());
+    own.set_has_input(!options.detach);
+    if (options.count) set_variable(own, fmt::format("PERDURE_INDEX={}", index));
+  }
+  return requests;
+}
+
+/// Sends the program to the node that owns each of these names.
+Result<> upload(Fleet& fleet, const Program& program, const std::vector<std::string>& names) {
+  for (std::uint64_t offset = 0;; offset += upload_piece_bytes) {
+    const std::string piece = TRY(read_at(program.file.get(), offset, upload_piece_bytes));
+    const bool is_last = piece.size() < upload_piece_bytes;
+    std::vector<Request> requests;
+    for (const std::string& name : names) {
+      Request::Upload& part = *requests.emplace_back(request_for(name)).mutable_upload();
+      part.set_offset(offset);
+      part.set_bytes(piece);
+      part.set_last(is_last);
+    }
+    for (auto& reply : fleet.ask_all(std::move(requests))) TRY(std::move(reply));
+    if (is_last) return {};
+  }
+}
+
+Result<> spawn_all(Fleet& fleet, const Program& program, std::vector<Request> requests) {
+  for (int round = 0; round < upload_rounds_max; ++round) {
+    auto replies = fleet.ask_all(requests);
+    std::vector<Request> again;
+    std::set<std::uint64_t> nodes;
+    std::vector<std::string> one_for_each_node;
+    for (std::size_t i = 0; i < replies.size(); ++i) {
+      const remote::Reply reply = TRY(std::move(replies[i]));
+      if (!reply.needs_executable()) continue;
+      if (nodes.insert(reply.node()).second) one_for_each_node.push_back(requests[i].name());
+      again.push_back(std::move(requests[i]));
+    }
+    if (again.empty()) return {};
+    TRY(upload(fleet, program, one_for_each_node));
+    requests = std::move(again);
+  }
+  return fail(EIO, "{} kept changing while it was uploaded", program.spec.executable_path());
+}
+
+Result<int> stay_with(Fleet& fleet, const std::string& name) {
+  return exit_status_of(TRY(Follower(fleet, name, Follower::Mode::foreground).run()));
+}
+
+Result<int> run(const RunOptions& options) {
+  if (!options.name.empty()) TRY(remote::check_process_name(options.name));
+  Program program = TRY(prepare_program(options.spec));
+  Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(options.location)))));
+  TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
+  const std::vector<Request> requests = spawn_requests(options, program.spec);
+  TRY(spawn_all(fleet, program, requests));
+
+  const std::string& name = requests.front().name();
+  if (options.detach) {
+    fmt::print("{}\n",
+               requests.size() == 1 ? name : fmt::format("{} to {}", name, requests.back().name()));
+    return 0;
+  }
+  if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
+    fmt::print(stderr, "perdure: running as {}\n", name);
+  }
+  return stay_with(fleet, name);
+}
+
+/// The only process that has not finished, or else the last that has.
+Result<std::string> obvious_process(Fleet& fleet) {
+  std::vector<ProcessInfo> all = TRY(fleet.list("*"));
+  const auto has_exited = [](const ProcessInfo& one) { return one.state() == ProcessInfo::exited; };
+  const auto unfinished = std::ranges::count_if(all, std::not_fn(has_exited));
+  if (all.empty())
+    return fail(ENOENT, "there is nothing to resume; `perdure run` starts a program");
+  if (unfinished > 1) {
+    return fail(EINVAL, "{} processes are unfinished; name one, as `perdure ps` lists them",
+                unfinished);
+  }
+  return std::ranges::min(all, {},
+                          [&](const ProcessInfo& one) {
+                            return std::pair(has_exited(one), one.checkpoint_age_ns());
+                          })
+      .name();
+}
+
+Result<int> resume(const ResumeOptions& options) {
+  const Selection& selection = options.selection;
+  Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(selection.location)))));
+  const std::vector<std::string> names = selection.patterns.empty()
+                                             ? std::vector{TRY(obvious_process(fleet))}
+                                             : TRY(fleet.expand(selection.patterns));
+  const int status =
+      ask_each(fleet, names, [](Request& request) { request.set_command(Request::RESUME); });
+  const bool is_one =
+      selection.patterns.empty() || selection.patterns == std::vector{names.front()};
+  if (status != 0 || options.detach || !is_one) return status;
+  return stay_with(fleet, names.front());
+}
+
+}  // namespace
+
+void add_run_commands(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App& command = add_command(app,
+                                  {"run", "Run a program so that it survives crashes",
+                                   "perdure run --name plan -- ./solver depot.vrp -o tour.txt\n"
+                                   "perdure run --detach --name plan --count 100 --mount "
+                                   "/plans=storage-0 --grant 'ledger-*' -- ./planner"},
+                                  [options] { return run(*options); });
+  add_site_options(command, options->location);
+  RunSpecOptions& spec = options->spec;
+  command.add_option("--name", options->name, "Unique in the site; made up if left out");
+  auto* detach =
+      command.add_flag("-d,--detach", options->detach, "Return once it is safely started");
+  command
+      .add_option("--count", options->count,
+                  "Start NAME-0, NAME-1 and so on, with PERDURE_INDEX set")
+      ->check(CLI::Range(1, 1'000'000))
+      ->needs(detach);
+  command.add_flag("--replace", options->replace,
+                   "End any process of that name, and take over its journals");
+  const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* form,
+                            const char* text) {
+    command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
+  };
+  add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER]",
+           "Show a storage server's files at PATH");
+  add_list("--grant", spec.grants, "SERVER",
+           "Let it call this server, or those that match a pattern");
+  add_list("-e,--env", spec.environment, "NAME[=VALUE]", "Set a variable, or pass one on");
+  command.add_option("--workdir", spec.working_folder, "Its working folder");
+  command.add_option("--memory", spec.memory_bytes, "The most that its memory and /tmp may hold")
+      ->transform(CLI::AsSizeValue(false))
+      ->default_str("8GiB");
+  command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
+      ->check(CLI::Range(0.01, 86400.0))
+      ->capture_default_str();
+  command.add_option("program", spec.command, "The program and its arguments")->required();
+  command.positionals_at_end();
+
+  const auto resuming = std::make_shared<ResumeOptions>();
+  CLI::App& again = add_command(
+      app,
+      {"resume", "Carry on after a crash, a reboot or a pause; also retries a parked process",
+       "perdure resume plan\nperdure resume 'plan-*'"},
+      [resuming] { return resume(*resuming); });
+  add_selection(again, resuming->selection)->required(false);
+  again.add_flag("-d,--detach", resuming->detach,
+                 "Do not show one process's output and wait for it");
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,153 @@
+#include "cli/processes/run_spec.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+
+#include "process/pins/pins.h"
+
+namespace perdure::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Who a program runs as when root starts it.
+constexpr uid_t nobody = 65534;
+constexpr const char* default_path = "/usr/local/bin:/usr/bin:/bin";
+
+Result<Path> find_program(const std::string& name) {
+  std::error_code ignored;
+  if (name.contains('/')) return fs::absolute(name, ignored).lexically_normal();
+  const char* search = std::getenv("PATH");
+  for (const auto folder :
+       std::views::split(std::string_view(search ? search : default_path), ':')) {
+    const Path candidate = fs::absolute(Path(folder.begin(), folder.end()) / name, ignored);
+    if (fs::is_regular_file(candidate, ignored) && ::access(candidate.c_str(), X_OK) == 0) {
+      return candidate.lexically_normal();
+    }
+  }
+  return fail(ENOENT, "no program named '{}' is on PATH{}", name,
+              fs::is_regular_file(name, ignored) ? fmt::format("; write ./{}", name) : "");
+}
+
+Result<Program> open_program(const std::string& name) {
+  const Path path = TRY(find_program(name));
+  Program program{.file = TRY(open_file(path, O_RDONLY | O_NONBLOCK))};
+  struct stat status{};
+  if (::fstat(program.file.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return fail(EACCES, "{} is not a program, as it is not a regular file", name);
+  }
+  if (::access(path.c_str(), X_OK) != 0) {
+    return fail(EACCES, "{0} is not executable; try `chmod +x {0}`", name);
+  }
+  program.spec.set_executable(TRY(process::identify(program.file.get())).bytes());
+  program.spec.set_executable_size(status.st_size);
+  program.spec.set_executable_path(fs::canonical(path).string());
+  return program;
+}
+
+/// Without a trailing slash, "." or "..".
+std::string normal(const Path& absolute) {
+  const Path path = absolute.lexically_normal();
+  return (path.has_filename() ? path : path.parent_path()).string();
+}
+
+Result<outside::Mount> parse_mount(const std::string& text) {
+  const std::size_t equals = text.find('=');
+  if (!text.starts_with('/') || equals == std::string::npos || equals + 1 == text.size()) {
+    return fail(EINVAL, "--mount {} is not /PATH=SERVER or /PATH=SERVER:FOLDER", text);
+  }
+  const std::string source = text.substr(equals + 1);
+  const std::size_t colon = source.find(':');
+  outside::Mount mount;
+  mount.set_path(normal(text.substr(0, equals)));
+  mount.set_server(source.substr(0, colon));
+  if (colon != std::string::npos)
+    mount.set_folder(normal(Path("/") / source.substr(colon + 1)).substr(1));
+  return mount;
+}
+
+Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
+  std::string working_folder = "/tmp";
+  if (is_personal) {
+    std::error_code error;
+    working_folder = fs::current_path(error).string();
+    if (error) return fail(error.value(), "cannot find the current folder: {}", error.message());
+  }
+  for (const std::string& text : options.mounts) {
+    outside::Mount mount = TRY(parse_mount(text));
+    if (std::ranges::count(spec.mounts(), mount.path(), &outside::Mount::path) > 0) {
+      return fail(EINVAL, "{} is mounted twice", mount.path());
+    }
+    *spec.add_mounts() = std::move(mount);
+  }
+  if (is_personal &&
+      std::ranges::count(spec.mounts(), working_folder, &outside::Mount::path) == 0) {
+    outside::Mount& here = *spec.add_mounts();
+    here.set_path(working_folder);
+    here.set_server("storage-0");
+    here.set_folder(working_folder.substr(1));
+  }
+  spec.set_working_folder(normal(Path(working_folder) / options.working_folder));
+  return {};
+}
+
+Result<> add_environment(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
+  if (is_personal) {
+    for (char** variable = environ; *variable != nullptr; ++variable)
+      spec.add_environment(*variable);
+  } else {
+    // An operator's own variables may hold secrets, and mean nothing on other machines.
+    spec.add_environment(fmt::format("PATH={}", default_path));
+    spec.add_environment("HOME=/tmp");
+    spec.add_environment("LANG=C.UTF-8");
+  }
+  set_variable(spec, "PWD=" + spec.working_folder());
+  for (const std::string& variable : options.environment) {
+    const char* inherited = variable.contains('=') ? "" : std::getenv(variable.c_str());
+    if (variable.starts_with('=') || inherited == nullptr) {
+      return fail(EINVAL, "--env {} is not NAME=VALUE, or the name of a variable set here",
+                  variable);
+    }
+    set_variable(spec, variable.contains('=') ? variable : variable + "=" + inherited);
+  }
+  return {};
+}
+
+}  // namespace
+
+void set_variable(outside::Spec& spec, const std::string& assignment) {
+  const std::string prefix = assignment.substr(0, assignment.find('=') + 1);
+  auto& environment = *spec.mutable_environment();
+  const auto earlier = std::ranges::find_if(
+      environment, [&](const std::string& variable) { return variable.starts_with(prefix); });
+  *(earlier == environment.end() ? environment.Add() : &*earlier) = assignment;
+}
+
+Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
+  TRY(add_mounts(spec, options, is_personal));
+  return add_environment(spec, options, is_personal);
+}
+
+Result<Program> prepare_program(const RunSpecOptions& options) {
+  Program program = TRY(open_program(options.command.front()));
+  outside::Spec& spec = program.spec;
+  spec.mutable_arguments()->Assign(options.command.begin(), options.command.end());
+  spec.mutable_grants()->Assign(options.grants.begin(), options.grants.end());
+
+  const bool is_root = ::getuid() == 0;
+  spec.set_uid(is_root ? nobody : ::getuid());
+  spec.set_gid(is_root ? nobody : ::getgid());
+  spec.set_umask(::umask(0));
+  ::umask(spec.umask());
+  spec.set_memory_bytes_max(options.memory_bytes);
+  const std::chrono::duration<double> interval(options.checkpoint_every_s);
+  spec.set_checkpoint_interval_ns(std::chrono::round<std::chrono::nanoseconds>(interval).count());
+  return program;
+}
+
+}  // namespace perdure::cli

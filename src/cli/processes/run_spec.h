@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "outside/spec.pb.h"
+
+namespace perdure::cli {
+
+/// The options of `perdure run` that say what a process is.
+struct RunSpecOptions {
+  std::vector<std::string> command;
+  std::vector<std::string> mounts;
+  std::vector<std::string> grants;
+  std::vector<std::string> environment;
+  std::string working_folder;
+  std::uint64_t memory_bytes = std::uint64_t{8} << 30;
+  double checkpoint_every_s = 5;
+};
+
+struct Program {
+  Fd file;
+  /// All but the name and `has_input`.
+  outside::Spec spec;
+};
+
+/// Finds the program as a shell would, and fills in all that does not depend on the site.
+Result<Program> prepare_program(const RunSpecOptions& options);
+
+/// Fills in the rest. On a personal site the process stands in for a command run here: it gets
+/// this environment, and the current folder mounted at its own path.
+Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal);
+
+/// Sets NAME=VALUE, in place of any earlier value.
+void set_variable(outside::Spec& spec, const std::string& assignment);
+
+}  // namespace perdure::cli

@@ -1,0 +1,25 @@
+#include "cli/processes/selection.h"
+
+namespace perdure::cli {
+
+CLI::Option* add_selection(CLI::App& command, Selection& selection) {
+  add_site_options(command, selection.location);
+  return command.add_option("names", selection.patterns, "Processes, or patterns such as 'plan-*'")
+      ->required();
+}
+
+int ask_each(Fleet& fleet, const std::vector<std::string>& names,
+             const std::function<void(remote::Request&)>& fill) {
+  std::vector<remote::Request> requests;
+  requests.reserve(names.size());
+  for (const std::string& name : names) fill(requests.emplace_back(request_for(name)));
+  int status = 0;
+  for (const auto& reply : fleet.ask_all(std::move(requests))) {
+    if (reply) continue;
+    fmt::print(stderr, "perdure: {}\n", reply.error().message);
+    status = 1;
+  }
+  return status;
+}
+
+}  // namespace perdure::cli

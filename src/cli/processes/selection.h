@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "cli/processes/fleet.h"
+
+namespace perdure::cli {
+
+/// The processes that a command is about.
+struct Selection {
+  site::Location location;
+  std::vector<std::string> patterns;
+};
+
+/// Adds the site options and the names, and returns the latter.
+CLI::Option* add_selection(CLI::App& command, Selection& selection);
+
+/// Makes the same request of each process, and prints what fails. Returns the exit status.
+int ask_each(Fleet& fleet, const std::vector<std::string>& names,
+             const std::function<void(remote::Request&)>& fill);
+
+}  // namespace perdure::cli

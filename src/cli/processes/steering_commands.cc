@@ -1,0 +1,98 @@
+// kill, rm, pause and checkpoint: the commands that act on processes.
+#include <fmt/ranges.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "cli/commands.h"
+#include "cli/processes/selection.h"
+
+namespace perdure::cli {
+namespace {
+
+using remote::Request;
+
+struct Options {
+  Selection selection;
+  bool yes = false;
+  bool purge = false;
+  std::string signal = "KILL";
+};
+
+Result<int> parse_signal(const std::string& text) {
+  const char* name = text.c_str() + (::strncasecmp(text.c_str(), "SIG", 3) == 0 ? 3 : 0);
+  for (int number = 1; number <= SIGRTMAX; ++number) {
+    const char* known = ::sigabbrev_np(number);
+    if (text == std::to_string(number) || (known != nullptr && ::strcasecmp(name, known) == 0))
+      return number;
+  }
+  return fail(EINVAL, "'{}' is not a signal; `kill -l` lists them", text);
+}
+
+Result<> check_consent(const Options& options, std::string_view deed,
+                       const std::vector<std::string>& names) {
+  if (names.size() == 1 || options.yes) return {};
+  return fail(ECANCELED, "this would {} {} processes: {}\nAdd --yes to go ahead.", deed,
+              names.size(), fmt::join(names, " "));
+}
+
+Result<int> kill(const Options& options) {
+  const int signal = TRY(parse_signal(options.signal));
+  Fleet fleet(TRY(open_site(options.selection.location)));
+  const std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
+  TRY(check_consent(options, signal == SIGKILL ? "kill" : "signal", names));
+  return ask_each(fleet, names, [&](Request& request) {
+    if (signal == SIGKILL) return request.set_command(Request::KILL);
+    request.set_signal(signal);
+  });
+}
+
+Result<int> remove(const Options& options) {
+  Fleet fleet(TRY(open_site(options.selection.location)));
+  const std::vector<std::string> names =
+      TRY(fleet.expand(options.selection.patterns, options.purge));
+  TRY(check_consent(options, options.purge ? "remove, with their journals," : "remove", names));
+  return ask_each(fleet, names, [&](Request& request) {
+    request.set_command(options.purge ? Request::PURGE : Request::REMOVE);
+  });
+}
+
+void add_plain_command(CLI::App& app, const Help& help, Request::Command command) {
+  const auto selection = std::make_shared<Selection>();
+  const auto action = [selection, command]() -> Result<int> {
+    Fleet fleet(TRY(open_site(selection->location)));
+    return ask_each(fleet, TRY(fleet.expand(selection->patterns)),
+                    [&](Request& request) { request.set_command(command); });
+  };
+  add_selection(add_command(app, help, action), *selection);
+}
+
+}  // namespace
+
+void add_steering_commands(CLI::App& app) {
+  add_plain_command(
+      app,
+      {"pause", "Stop processes at a fresh checkpoint, until `resume`", "perdure pause 'plan-*'"},
+      Request::PAUSE);
+  add_plain_command(app, {"checkpoint", "Checkpoint processes now", "perdure checkpoint plan-7"},
+                    Request::CHECKPOINT);
+
+  const auto options = std::make_shared<Options>();
+  CLI::App& killer = add_command(app,
+                                 {"kill", "End processes for good, or send them a signal",
+                                  "perdure kill plan-7\nperdure kill --signal TERM --yes 'plan-*'"},
+                                 [options] { return kill(*options); });
+  killer.add_option("-s,--signal", options->signal, "Any other than KILL is only delivered")
+      ->capture_default_str();
+  CLI::App& remover = add_command(
+      app,
+      {"rm", "Forget processes that have exited, and their output", "perdure rm --yes 'plan-*'"},
+      [options] { return remove(*options); });
+  remover.add_flag("--purge", options->purge, "Delete their journals too");
+  for (CLI::App* command : {&killer, &remover}) {
+    add_selection(*command, options->selection);
+    command->add_flag("-y,--yes", options->yes, "Go ahead with more than one process");
+  }
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,219 @@
+#include "node/desk.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "node/spec_check.h"
+#include "process/history/output_frames.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Standing;
+using remote::Reply;
+using remote::Request;
+
+constexpr std::size_t read_bytes_max = 4 << 20;
+
+Reply reply_about(const Process& process) {
+  Reply reply;
+  *reply.mutable_process() = process.describe();
+  return reply;
+}
+
+remote::Extent extent_of(const process::Stream& stream) {
+  remote::Extent extent;
+  extent.set_stream(stream.name());
+  extent.set_start(stream.start());
+  extent.set_end(process::end_of(stream));
+  return extent;
+}
+
+Reply reply_with_journals(const Process& process) {
+  Reply reply = reply_about(process);
+  for (const auto& [name, stream] : process.dossier().streams().all()) {
+    if (name != process::output_stream) *reply.add_journals() = extent_of(stream);
+  }
+  return reply;
+}
+
+/// What may still be asked of a process that has been removed.
+bool concerns_journals(const Request& request) {
+  return request.has_read() || (request.has_command() && (request.command() == Request::DESCRIBE ||
+                                                          request.command() >= Request::REMOVE));
+}
+
+}  // namespace
+
+void Desk::serve(Request request, Responder responder) {
+  auto job = std::make_unique<Job>(std::move(request), std::move(responder));
+  if (job->request.has_spawn()) return spawn(std::move(job));
+  act(std::move(job));
+}
+
+void Desk::spawn(JobPtr job) {
+  const outside::Spec& spec = job->request.spawn().spec();
+  if (auto checked = check_spawn(job->request, facilities_.client); !checked) {
+    return job->responder.refuse(checked.error());
+  }
+  auto pin = facilities_.pins.find(process::stored_id<FileId>(spec.executable()));
+  if (!pin || pin->size != spec.executable_size()) {
+    Reply reply;
+    reply.set_needs_executable(true);
+    return job->responder.reply(std::move(reply));
+  }
+  Job& waiting = *job;
+  waiting.executable = shard_.uploads().upload(
+      std::move(pin),
+      lifetime_.guard([this, job = std::move(job)]() mutable { create(std::move(job)); }));
+}
+
+void Desk::create(JobPtr job) {
+  const Request::Spawn& spawn = job->request.spawn();
+  const std::string& name = job->request.name();
+  const auto id = process::stored_id<ProcessId>(spawn.process());
+  Process* earlier = shard_.find(name);
+  if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
+    const bool is_repeat = !spawn.replace() && !earlier->has_ended() &&
+                           is_same_run(earlier->dossier().spec(), spawn.spec());
+    if (is_repeat || earlier->dossier().id() == id)
+      return confirm(std::move(job), reply_about(*earlier));
+    if (!spawn.replace()) {
+      return confirm(
+          std::move(job),
+          fail(EEXIST, "{} {}; use --replace to start afresh, or another --name", name,
+               earlier->has_ended() ? "has already run and exited"
+                                    : "is already running with another program or arguments"));
+    }
+    if (!earlier->has_ended()) {
+      earlier->kill();
+      return retry_on_change(std::move(job), *earlier, &Desk::create);
+    }
+  }
+  shard_.create(id, spawn.spec());
+  Reply reply = reply_about(*shard_.find(name));
+  confirm(std::move(job), std::move(reply));
+}
+
+void Desk::act(JobPtr job) {
+  const Request& request = job->request;
+  Process* process = shard_.find(request.name());
+  if (process == nullptr ||
+      (process->state() == Standing::REMOVED && !concerns_journals(request))) {
+    return confirm(std::move(job),
+                   fail(ENOENT, "no process is named {}; `perdure ps` lists them", request.name()));
+  }
+  switch (request.kind_case()) {
+    case Request::kCommand:
+      return command(std::move(job), *process);
+    case Request::kFollow:
+      return follow(std::move(job), *process);
+    case Request::kRead:
+      return send_stream(std::move(job), {},
+                         process->dossier().streams().find(request.read().stream()),
+                         request.read().offset());
+    case Request::kFeed:
+      if (process->live() && process->live()->wanted_input() == request.feed().offset()) {
+        process->live()->feed(request.feed().bytes());
+      }
+      return job->responder.reply({});
+    case Request::kSignal:
+      if (request.signal() < 1 || request.signal() > SIGRTMAX) break;
+      process->signal(request.signal());
+      // Behind the entry, which the recorder appends at the end of this turn.
+      return facilities_.loop.post(
+          lifetime_.guard([this, job = std::move(job)]() mutable { confirm(std::move(job), {}); }));
+    default:
+      break;
+  }
+  job->responder.refuse({EINVAL, "the node does not know this request"});
+}
+
+void Desk::command(JobPtr job, Process& process) {
+  bool is_done = true;
+  switch (job->request.command()) {
+    case Request::KILL:
+      process.kill();
+      is_done = process.has_ended();
+      break;
+    case Request::PAUSE:
+      process.pause();
+      is_done = process.state() != Standing::RUNNING;
+      break;
+    case Request::RESUME:
+      process.resume();
+      break;
+    case Request::CHECKPOINT:
+      if (process.live() == nullptr) break;
+      job->request.set_command(Request::DESCRIBE);
+      return process.live()->checkpoint(
+          lifetime_.guard([this, job = std::move(job)]() mutable { act(std::move(job)); }));
+    case Request::REMOVE:
+    case Request::PURGE:
+      if (!process.has_ended()) {
+        return confirm(std::move(job),
+                       fail(EBUSY, "{0} has not exited; end it with `perdure kill {0}`",
+                            process.dossier().spec().name()));
+      }
+      process.remove(job->request.command() == Request::PURGE);
+      break;
+    default:
+      break;
+  }
+  if (!is_done) return retry_on_change(std::move(job), process, &Desk::act);
+  confirm(std::move(job), reply_with_journals(process));
+}
+
+void Desk::follow(JobPtr job, Process& process) {
+  const Request::Follow& follow = job->request.follow();
+  const process::Stream* output = process.dossier().streams().find(process::output_stream);
+  Reply reply;
+  for (std::size_t i = follow.known_reports(); i < process.reports().size(); ++i) {
+    reply.add_reports(process.reports()[i]);
+  }
+  if (const auto wanted = process.live() ? process.live()->wanted_input() : std::nullopt) {
+    const bool is_known = follow.has_known_input_offset() && follow.known_input_offset() == *wanted;
+    if (follow.feeds() && !is_known) reply.set_wanted_input_offset(*wanted);
+  }
+  const bool has_output = follow.has_output_offset() && output != nullptr &&
+                          process::end_of(*output) > follow.output_offset();
+  const bool has_news = has_output || !reply.reports().empty() || reply.has_wanted_input_offset() ||
+                        process.has_ended() || process.state() == Standing::PARKED;
+  if (follow.wait() && !has_news) return retry_on_change(std::move(job), process, &Desk::act);
+
+  *reply.mutable_process() = process.describe();
+  const std::uint64_t offset = follow.output_offset();
+  send_stream(std::move(job), std::move(reply), has_output ? output : nullptr, offset);
+}
+
+void Desk::send_stream(JobPtr job, Reply reply, const process::Stream* stream,
+                       std::uint64_t offset) {
+  reply.set_offset(stream == nullptr ? offset : std::max(offset, stream->start()));
+  if (stream == nullptr) return confirm(std::move(job), std::move(reply));
+  *reply.mutable_extent() = extent_of(*stream);
+  process::Excerpt excerpt(*stream, reply.offset(), read_bytes_max);
+  facilities_.reader.compute(
+      [excerpt = std::move(excerpt), &store = facilities_.store] { return excerpt.read(store); },
+      lifetime_.guard([this, job = std::move(job),
+                       reply = std::move(reply)](Result<std::string> bytes) mutable {
+        // The blob was merged away meanwhile, or is being repaired.
+        if (!bytes) return job->responder.refuse({EAGAIN, bytes.error().message});
+        reply.set_bytes(std::move(*bytes));
+        confirm(std::move(job), std::move(reply));
+      }));
+}
+
+void Desk::retry_on_change(JobPtr job, Process& process, void (Desk::*step)(JobPtr)) {
+  process.watch(lifetime_.guard([this, step, job = std::move(job)]() mutable {
+    if (job->responder.is_wanted()) (this->*step)(std::move(job));
+  }));
+}
+
+void Desk::confirm(JobPtr job, Result<Reply> reply) {
+  shard_.log().when_confirmed([job = std::move(job), reply = std::move(reply)]() mutable {
+    if (!reply) return job->responder.refuse(reply.error());
+    job->responder.reply(std::move(*reply));
+  });
+}
+
+}  // namespace perdure::node

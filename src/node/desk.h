@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "node/responder.h"
+#include "node/shard.h"
+
+namespace perdure::node {
+
+/// Carries out commands on one owned shard's processes. A reply leaves only once a quorum has
+/// confirmed what it shows.
+class Desk {
+ public:
+  Desk(process::Facilities& facilities, Shard& shard) : facilities_(facilities), shard_(shard) {}
+
+  void serve(remote::Request request, Responder responder);
+
+ private:
+  struct Job {
+    remote::Request request;
+    Responder responder;
+    /// Keeps a spawn's executable in the store.
+    process::Uploads::Claim executable;
+  };
+  using JobPtr = std::unique_ptr<Job>;
+
+  void spawn(JobPtr job);
+  void create(JobPtr job);
+  void act(JobPtr job);
+  void command(JobPtr job, Process& process);
+  void follow(JobPtr job, Process& process);
+  /// Adds the stream's bytes from `offset`, or from its start if that is later, and replies.
+  void send_stream(JobPtr job, remote::Reply reply, const process::Stream* stream,
+                   std::uint64_t offset);
+
+  /// Runs the job again after the process's next change.
+  void retry_on_change(JobPtr job, Process& process, void (Desk::*step)(JobPtr));
+  void confirm(JobPtr job, Result<remote::Reply> reply);
+
+  process::Facilities& facilities_;
+  Shard& shard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::node

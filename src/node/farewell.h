@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "calls/client.h"
+#include "process/history/dossier.h"
+
+namespace perdure::node {
+
+/// Tells the servers that a process has ended, so that its leases are released, the messages that
+/// it had taken return, and its records are freed. It waits for as long as a server is down.
+class Farewell {
+ public:
+  /// Starts once the process's end is committed. When all have answered, it notes that in the
+  /// dossier and calls `done`, which must not destroy it.
+  Farewell(calls::Client& client, process::Dossier& dossier, Task done);
+
+ private:
+  void start(calls::Client& client);
+  void on_answered(CallId call);
+
+  process::Dossier& dossier_;
+  Task done_;
+  std::unique_ptr<calls::Session> session_;
+  std::map<CallId, std::string> servers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::node

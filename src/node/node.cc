@@ -1,0 +1,134 @@
+#include "node/node.h"
+
+#include <fnmatch.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "calls/make_client.h"
+#include "guest/launcher.h"
+#include "remote/names.h"
+#include "store/open.h"
+
+namespace perdure::node {
+namespace {
+
+constexpr Duration tick_every = 250ms;
+constexpr Duration quiet_check_every = 10ms;
+
+/// More than the cores, since a restore spends part of its time waiting for the disk.
+int restore_threads() {
+  return std::clamp(2 * static_cast<int>(std::thread::hardware_concurrency()), 4, 8);
+}
+
+}  // namespace
+
+Node::Node(io::Loop& loop, Options options) : loop_(loop), options_(std::move(options)) {}
+
+Node::~Node() = default;
+
+Result<std::unique_ptr<Node>> Node::open(io::Loop& loop, io::Network& network, io::Port& port,
+                                         Options options) {
+  std::unique_ptr<Node> made(new Node(loop, std::move(options)));
+  Node& node = *made;
+  const Options& chosen = node.options_;
+  node.launcher_ = TRY(guest::Launcher::create());
+  node.client_ = calls::make_client(loop, network, chosen.names);
+  node.disk_ = TRY(io::open_disk(chosen.folder / "store"));
+  node.store_ = TRY(store::open(loop, network, port, *node.disk_,
+                                {.self = chosen.self, .nodes = chosen.nodes}, node));
+  node.pins_.emplace(*node.store_);
+  node.restorer_ = loop.make_worker("restore", restore_threads());
+  node.packer_ = loop.make_worker("pack", 2);
+  node.reader_ = loop.make_worker("read", 4);
+  node.facilities_.emplace(loop, *node.store_, *node.client_, *node.launcher_, *node.pins_,
+                           *node.restorer_, *node.packer_, *node.reader_, chosen.hidden,
+                           chosen.trace_socket);
+  node.reception_.emplace(*node.facilities_, port, chosen.self,
+                          std::bind_front(&Node::serve, &node));
+  node.tick();
+  return made;
+}
+
+void Node::on_owned(ShardId id, Ballot ballot, std::vector<store::Record> log) {
+  auto shard = Shard::open(*facilities_, id, ballot, log);
+  if (!shard) {
+    unreadable_[id] = fmt::format("shard {}: {}", id.value(), shard.error().message);
+    return spdlog::error("{}", unreadable_[id]);
+  }
+  spdlog::info("owns shard {} under ballot {}, with {} processes", id.value(), ballot.value(),
+               (*shard)->named().size());
+  auto desk = std::make_unique<Desk>(*facilities_, **shard);
+  shards_[id] = {std::move(*shard), std::move(desk)};
+}
+
+void Node::on_committed(ShardId id, store::LogIndex through) {
+  if (const auto owned = shards_.find(id); owned != shards_.end()) {
+    owned->second.shard->log().on_committed(through);
+  }
+}
+
+void Node::on_lost(ShardId id) {
+  spdlog::warn("no longer owns shard {}", id.value());
+  shards_.erase(id);
+  unreadable_.erase(id);
+}
+
+void Node::on_quiesce(Task done) {
+  awaiting_quiet_.push_back(std::move(done));
+  quiesce();
+}
+
+void Node::quiesce() {
+  bool is_quiet = true;
+  for (const auto& [id, owned] : shards_) {
+    for (const auto& [name, process] : owned.shard->named()) {
+      process->quiesce();
+      is_quiet = is_quiet && process->is_at_rest();
+    }
+    is_quiet = is_quiet && owned.shard->log().is_committed();
+  }
+  if (!is_quiet) {
+    quiescing_ = loop_.after(quiet_check_every, [this] { quiesce(); });
+    return;
+  }
+  for (Task& done : std::exchange(awaiting_quiet_, {})) loop_.post(std::move(done));
+}
+
+void Node::serve(remote::Request request, Responder responder) {
+  if (request.has_survey()) return responder.reply(survey(request.survey()));
+  const auto owned = shards_.find(remote::shard_of(request.name(), options_.shard_count));
+  if (owned != shards_.end()) owned->second.desk->serve(std::move(request), std::move(responder));
+}
+
+remote::Reply Node::survey(const remote::Request::Survey& survey) const {
+  remote::Reply reply;
+  for (const auto& [id, trouble] : unreadable_) reply.add_troubles(trouble);
+  for (const store::ShardStatus& status : store_->status()) {
+    if (status.trouble().empty()) continue;
+    reply.add_troubles(fmt::format("shard {}: {}", status.config().shard(), status.trouble()));
+  }
+  const auto last_state =
+      survey.with_removed() ? process::Standing::REMOVED : process::Standing::ENDED;
+  for (const auto& [id, owned] : shards_) {
+    remote::Reply::OwnedShard& shard = *reply.add_shards();
+    shard.set_shard(id.value());
+    shard.set_ballot(owned.shard->log().ballot().value());
+    if (!survey.has_pattern()) continue;
+    for (const auto& [name, process] : owned.shard->named()) {
+      if (process->state() > last_state ||
+          ::fnmatch(survey.pattern().c_str(), name.c_str(), 0) != 0)
+        continue;
+      (*shard.add_processes() = process->describe()).set_node(options_.self.value());
+    }
+  }
+  return reply;
+}
+
+void Node::tick() {
+  for (const auto& [id, owned] : shards_) owned.shard->tick();
+  tick_ = loop_.after(tick_every, [this] { tick(); });
+}
+
+}  // namespace perdure::node

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/disk.h"
+#include "node/desk.h"
+#include "node/reception.h"
+
+namespace perdure::node {
+
+struct Options {
+  NodeId self;
+  std::map<NodeId, io::Address> nodes;
+  std::vector<io::Address> names;
+  std::uint64_t shard_count = 0;
+  Path folder;
+  /// What no process may see of the host: the site's folders and key.
+  std::vector<Path> hidden;
+  Path trace_socket;
+};
+
+/// A machine's runtime. It only wires the store, the call client and the processes together: when
+/// the store says that this node owns a shard, it resumes that shard's processes.
+class Node final : public store::Owner {
+ public:
+  static Result<std::unique_ptr<Node>> open(io::Loop& loop, io::Network& network, io::Port& port,
+                                            Options options);
+  ~Node() override;
+
+  void on_owned(ShardId shard, Ballot ballot, std::vector<store::Record> log) override;
+  void on_committed(ShardId shard, store::LogIndex through) override;
+  void on_lost(ShardId shard) override;
+  void on_quiesce(Task done) override;
+
+ private:
+  struct Owned {
+    std::unique_ptr<Shard> shard;
+    std::unique_ptr<Desk> desk;
+  };
+
+  Node(io::Loop& loop, Options options);
+
+  void serve(remote::Request request, Responder responder);
+  [[nodiscard]] remote::Reply survey(const remote::Request::Survey& survey) const;
+  void tick();
+  void quiesce();
+
+  io::Loop& loop_;
+  Options options_;
+  std::unique_ptr<guest::Launcher> launcher_;
+  std::unique_ptr<calls::Client> client_;
+  std::unique_ptr<io::Disk> disk_;
+  std::unique_ptr<store::Store> store_;
+  std::optional<process::Pins> pins_;
+  std::optional<process::Facilities> facilities_;
+  // After all that their jobs use, and before all that gives them jobs.
+  std::unique_ptr<io::Worker> restorer_;
+  std::unique_ptr<io::Worker> packer_;
+  std::unique_ptr<io::Worker> reader_;
+
+  std::map<ShardId, Owned> shards_;
+  /// Shards that this node owns but cannot read, and why.
+  std::map<ShardId, std::string> unreadable_;
+  std::optional<Reception> reception_;
+  std::vector<Task> awaiting_quiet_;
+  Hold tick_;
+  Hold quiescing_;
+};
+
+}  // namespace perdure::node

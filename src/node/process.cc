@@ -1,0 +1,226 @@
+#include "node/process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "process/history/output_frames.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Life;
+using process::Standing;
+using remote::ProcessInfo;
+
+/// A life this long was no part of a crash loop.
+constexpr Duration healthy_life = 30s;
+constexpr int losses_max = 20;
+constexpr Duration retry_delay_max = 2s;
+/// How long a killed process may wait for its last writes.
+constexpr Duration kill_grace = 2s;
+/// Lets watchers whose callers have left be dropped.
+constexpr Duration watch_max = 5s;
+constexpr std::size_t reports_max = 32;
+constexpr std::size_t signals_max = 64;
+
+}  // namespace
+
+Process::Process(process::Facilities& facilities, process::Uploads& uploads,
+                 std::unique_ptr<process::Dossier> dossier)
+    : facilities_(facilities),
+      uploads_(uploads),
+      dossier_(std::move(dossier)),
+      checkpoints_(dossier_->checkpoint().count()),
+      checkpoint_wall_(dossier_->checkpoint().wall_ns()) {
+  dossier_->on_append([this] { notify(); });
+  if (state() == Standing::RUNNING) begin_life();
+  if (has_ended()) say_farewell();
+}
+
+bool Process::is_gone() const {
+  return state() == Standing::PURGED && dossier_->checkpoint().servers().empty();
+}
+
+Life* Process::live() const { return life_ && life_->is_live() ? life_.get() : nullptr; }
+
+ProcessInfo Process::describe() const {
+  ProcessInfo info;
+  info.set_name(dossier_->spec().name());
+  info.set_id(dossier_->id().bytes());
+  info.set_shard(dossier_->log().shard().value());
+  info.set_pid(life_ ? life_->host_pid() : 0);
+  info.set_resumes(live() ? life_->resumes() : dossier_->checkpoint().resumes());
+  info.set_checkpoints(checkpoints_);
+  if (checkpoints_ > 0) {
+    info.set_checkpoint_age_ns((facilities_.loop.wall_time() - checkpoint_wall_).count());
+  }
+  info.set_reason(dossier_->standing().reason());
+  info.set_exit_status(dossier_->standing().exit_status());
+  switch (state()) {
+    case Standing::RUNNING:
+      if (live()) info.set_waiting_for(life_->waiting_for());
+      if (!life_ || !life_->has_caught_up()) {
+        info.set_state(ProcessInfo::resuming);
+        info.set_reason(trouble_);
+      }
+      break;
+    case Standing::PAUSED:
+      info.set_state(ProcessInfo::paused);
+      break;
+    case Standing::PARKED:
+      info.set_state(ProcessInfo::parked);
+      break;
+    case Standing::ENDED:
+      info.set_state(ProcessInfo::exited);
+      break;
+    default:
+      info.set_state(ProcessInfo::removed);
+  }
+  return info;
+}
+
+void Process::begin_life() {
+  retry_ = {};
+  life_began_ = facilities_.loop.now();
+  life_ = std::make_unique<Life>(
+      facilities_, uploads_, *dossier_,
+      Life::Events{
+          .on_end = std::bind_front(&Process::on_life_ended, this),
+          .on_checkpoint_appended = std::bind_front(&Process::on_checkpoint_appended, this),
+          .on_change =
+              [this] {
+                for (const int number : std::exchange(signals_, {})) signal(number);
+                notify();
+              },
+          .on_report = std::bind_front(&Process::report, this)});
+}
+
+void Process::on_life_ended(Life::End end, std::string reason) {
+  life_.reset();
+  notify();
+  if (end == Life::End::exited) return say_farewell();
+  spdlog::warn("{}: {}", dossier_->spec().name(), reason);
+  if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
+
+  if (facilities_.loop.now() - life_began_ > healthy_life) losses_ = 0;
+  if (++losses_ >= losses_max) {
+    return stand(Standing::PARKED, fmt::format("lost {} times in a row: {}", losses_, reason));
+  }
+  trouble_ = std::move(reason);
+  retry_ = facilities_.loop.after(std::min<Duration>(1ms * (1 << losses_), retry_delay_max),
+                                  [this] { begin_life(); });
+}
+
+void Process::on_checkpoint_appended(process::LogIndex index) {
+  const process::Checkpoint& checkpoint = dossier_->checkpoint();
+  dossier_->log().when_committed(index, lifetime_.guard([this, count = checkpoint.count(),
+                                                         wall = Duration(checkpoint.wall_ns())] {
+    checkpoints_ = count;
+    checkpoint_wall_ = wall;
+  }));
+}
+
+void Process::signal(int number) {
+  if (live()) return life_->signal(number);
+  if (!has_ended() && signals_.size() < signals_max) signals_.push_back(number);
+}
+
+void Process::kill() {
+  if (has_ended() || writer_ || kill_deadline_) return;
+  if (!live()) return end_without_life();
+  life_->signal(SIGKILL);
+  kill_deadline_ = facilities_.loop.after(kill_grace, [this] {
+    if (!has_ended()) end_without_life();
+  });
+}
+
+void Process::end_without_life() {
+  life_.reset();
+  retry_ = {};
+  process::CheckpointWriter::Draft draft{.checkpoint = dossier_->remains()};
+  draft.standing.set_state(Standing::ENDED);
+  draft.standing.set_exit_status(128 + SIGKILL);
+  writer_ = std::make_unique<process::CheckpointWriter>(
+      facilities_.packer, *dossier_, std::move(draft), [this](process::LogIndex) {
+        writer_.reset();
+        say_farewell();
+      });
+}
+
+void Process::pause() {
+  if (state() != Standing::RUNNING) return;
+  stop_at_checkpoint([this] { stand(Standing::PAUSED, {}); });
+}
+
+void Process::quiesce() {
+  stop_at_checkpoint([this] { notify(); });
+}
+
+void Process::stop_at_checkpoint(Task done) {
+  auto stop = [this, done = std::move(done)]() mutable {
+    if (has_ended() || writer_) return;
+    life_.reset();
+    retry_ = {};
+    done();
+  };
+  if (!live()) return stop();
+  if (life_->is_held()) return;
+  life_->hold();
+  life_->checkpoint(lifetime_.guard(std::move(stop)));
+}
+
+void Process::resume() {
+  if (writer_ || (state() != Standing::PAUSED && state() != Standing::PARKED)) return;
+  losses_ = 0;
+  stand(Standing::RUNNING, {});
+  begin_life();
+}
+
+void Process::remove(bool purge) {
+  INVARIANT(has_ended());
+  process::Checkpoint checkpoint = dossier_->checkpoint();
+  auto& streams = *checkpoint.mutable_streams();
+  const auto dropped = std::ranges::remove_if(streams, [&](const process::Stream& stream) {
+    return purge || stream.name() == process::output_stream;
+  });
+  streams.erase(dropped.begin(), dropped.end());
+  Standing standing = dossier_->standing();
+  standing.set_state(streams.empty() ? Standing::PURGED : Standing::REMOVED);
+  dossier_->append(std::move(checkpoint), std::move(standing));
+}
+
+void Process::stand(Standing::State state, std::string reason) {
+  Standing standing;
+  standing.set_state(state);
+  standing.set_reason(std::move(reason));
+  dossier_->append(std::move(standing));
+}
+
+void Process::say_farewell() {
+  if (dossier_->checkpoint().servers().empty()) return;
+  farewell_.emplace(facilities_.client, *dossier_, [this] {
+    facilities_.loop.post(lifetime_.guard([this] { farewell_.reset(); }));
+  });
+}
+
+void Process::report(std::string text) {
+  if (reports_.size() == reports_max || std::ranges::count(reports_, text) > 0) return;
+  spdlog::info("{}: {}", dossier_->spec().name(), text);
+  reports_.push_back(std::move(text));
+  notify();
+}
+
+void Process::tick() {
+  if (live()) life_->tick();
+  if (!watchers_.empty() && facilities_.loop.now() - watchers_run_ > watch_max) notify();
+}
+
+void Process::notify() {
+  if (watchers_.empty()) return;
+  watchers_run_ = facilities_.loop.now();
+  for (Task& watcher : std::exchange(watchers_, {})) facilities_.loop.post(std::move(watcher));
+}
+
+}  // namespace perdure::node

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/farewell.h"
+#include "process/life/life.h"
+#include "remote/remote.pb.h"
+
+namespace perdure::node {
+
+/// Looks after one process of an owned shard: gives it a life, another when the host takes that
+/// one, and does what operators ask. What it appends is uncommitted until the caller confirms it.
+class Process {
+ public:
+  Process(process::Facilities& facilities, process::Uploads& uploads,
+          std::unique_ptr<process::Dossier> dossier);
+
+  [[nodiscard]] process::Dossier& dossier() const { return *dossier_; }
+  [[nodiscard]] process::Standing::State state() const { return dossier_->standing().state(); }
+  [[nodiscard]] bool has_ended() const { return state() >= process::Standing::ENDED; }
+  /// Nothing is left of it, here or on any server.
+  [[nodiscard]] bool is_gone() const;
+  /// Null unless it is running and has caught up.
+  [[nodiscard]] process::Life* live() const;
+  [[nodiscard]] remote::ProcessInfo describe() const;
+  [[nodiscard]] const std::vector<std::string>& reports() const { return reports_; }
+
+  /// Runs `watcher` once, after the next change or a few seconds.
+  void watch(Task watcher) { watchers_.push_back(std::move(watcher)); }
+
+  /// Delivered once it is live.
+  void signal(int number);
+  /// Ends it soon, whatever its state.
+  void kill();
+  /// Stops it at a fresh checkpoint, until `resume`.
+  void pause();
+  /// Also retries a parked one.
+  void resume();
+  /// Of one that has ended: drops its output, and with `purge` its journals too.
+  void remove(bool purge);
+  /// Stops it at a fresh checkpoint, but lets the next owner run it.
+  void quiesce();
+  /// It has no life, and no checkpoint on its way.
+  [[nodiscard]] bool is_at_rest() const { return !life_ && !writer_; }
+
+  /// Called a few times a second.
+  void tick();
+
+ private:
+  void begin_life();
+  void on_life_ended(process::Life::End end, std::string reason);
+  void on_checkpoint_appended(process::LogIndex index);
+  void stop_at_checkpoint(Task done);
+  void stand(process::Standing::State state, std::string reason);
+  void end_without_life();
+  void say_farewell();
+  void report(std::string text);
+  void notify();
+
+  process::Facilities& facilities_;
+  process::Uploads& uploads_;
+  std::unique_ptr<process::Dossier> dossier_;
+  std::unique_ptr<process::Life> life_;
+  std::unique_ptr<process::CheckpointWriter> writer_;
+  std::optional<Farewell> farewell_;
+
+  /// Of the latest committed checkpoint.
+  std::uint64_t checkpoints_;
+  Duration checkpoint_wall_;
+
+  Instant life_began_;
+  /// Short lives in a row that the host has ended, and the latest one's cause.
+  int losses_ = 0;
+  std::string trouble_;
+  Hold retry_;
+  Hold kill_deadline_;
+  std::vector<int> signals_;
+  std::vector<std::string> reports_;
+  std::vector<Task> watchers_;
+  Instant watchers_run_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::node

@@ -1,0 +1,95 @@
+#include "node/reception.h"
+
+#include <sys/mman.h>
+
+#include "remote/names.h"
+
+namespace perdure::node {
+namespace {
+
+using PinPtr = std::shared_ptr<const process::Pin>;
+
+Result<PinPtr> add_piece(const Fd& file, const remote::Request::Upload& piece,
+                         process::Pins& pins) {
+  if (piece.offset() + piece.bytes().size() > process::pinned_bytes_max) {
+    return fail(EFBIG, "the program is over {} GiB", process::pinned_bytes_max >> 30);
+  }
+  TRY(write_at(file.get(), piece.offset(), piece.bytes()));
+  if (!piece.last()) return nullptr;
+  return pins.pin(file.get());
+}
+
+}  // namespace
+
+Reception::Reception(process::Facilities& facilities, io::Port& port, NodeId self, Serve serve)
+    : facilities_(facilities),
+      self_(self),
+      serve_(std::move(serve)),
+      listening_(port.serve(std::string(remote::service),
+                            [this](std::unique_ptr<io::Link> link) { accept(std::move(link)); })) {
+  beat();
+}
+
+void Reception::accept(std::unique_ptr<io::Link> link) {
+  const auto place =
+      connections_.insert(connections_.end(), std::make_shared<Connection>(std::move(link)));
+  (*place)->link->start(
+      {.on_message =
+           [this, place](std::string_view message) {
+             remote::Request request;
+             if (request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+               on_request(*place, std::move(request));
+             } else {
+               connections_.erase(place);
+             }
+           },
+       .on_close = [this, place](const Error&) { connections_.erase(place); }});
+}
+
+void Reception::on_request(const ConnectionPtr& connection, remote::Request request) {
+  ++connection->outstanding;
+  const std::weak_ptr weak(connection);
+  Responder responder({.send =
+                           [weak, id = request.id(), node = self_.value()](remote::Reply reply) {
+                             const ConnectionPtr still = weak.lock();
+                             if (!still) return;
+                             --still->outstanding;
+                             reply.set_id(id);
+                             reply.set_node(node);
+                             if (reply.has_process()) reply.mutable_process()->set_node(node);
+                             still->link->send(reply.SerializeAsString());
+                           },
+                       .is_there = [weak] { return !weak.expired(); }});
+  if (request.has_upload()) return upload(connection, std::move(request), std::move(responder));
+  serve_(std::move(request), std::move(responder));
+}
+
+// An upload that loses pieces in a failover gets another hash, and is simply asked for again.
+void Reception::upload(const ConnectionPtr& connection, remote::Request request,
+                       Responder responder) {
+  if (request.upload().offset() == 0 || !connection->upload) {
+    connection->upload = std::make_shared<Fd>(::memfd_create("upload", MFD_CLOEXEC));
+  }
+  facilities_.reader.compute(
+      [file = connection->upload, request = std::move(request), &pins = facilities_.pins] {
+        return add_piece(*file, request.upload(), pins);
+      },
+      [weak = std::weak_ptr(connection),
+       responder = std::move(responder)](Result<PinPtr> pin) mutable {
+        if (!pin) return responder.refuse(pin.error());
+        if (const ConnectionPtr still = weak.lock(); still && *pin) {
+          still->pin = std::move(*pin);
+          still->upload = nullptr;
+        }
+        responder.reply({});
+      });
+}
+
+void Reception::beat() {
+  for (const ConnectionPtr& connection : connections_) {
+    if (connection->outstanding > 0) connection->link->send(remote::Reply().SerializeAsString());
+  }
+  heartbeat_ = facilities_.loop.after(1s, [this] { beat(); });
+}
+
+}  // namespace perdure::node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "io/network.h"
+#include "node/responder.h"
+#include "process/life/facilities.h"
+
+namespace perdure::node {
+
+/// The connections of the service "node/1". It takes in uploads itself, and passes on the rest.
+class Reception {
+ public:
+  using Serve = std::function<void(remote::Request, Responder)>;
+
+  Reception(process::Facilities& facilities, io::Port& port, NodeId self, Serve serve);
+
+ private:
+  struct Connection {
+    std::unique_ptr<io::Link> link;
+    std::size_t outstanding = 0;
+    /// The executable that is arriving, and the last one that did.
+    std::shared_ptr<Fd> upload;
+    std::shared_ptr<const process::Pin> pin;
+  };
+  using ConnectionPtr = std::shared_ptr<Connection>;
+
+  void accept(std::unique_ptr<io::Link> link);
+  void on_request(const ConnectionPtr& connection, remote::Request request);
+  void upload(const ConnectionPtr& connection, remote::Request request, Responder responder);
+  void beat();
+
+  process::Facilities& facilities_;
+  NodeId self_;
+  Serve serve_;
+  std::list<ConnectionPtr> connections_;
+  Hold listening_;
+  Hold heartbeat_;
+};
+
+}  // namespace perdure::node

@@ -1,0 +1,114 @@
+#include "node/shard.h"
+
+#include "process/history/output_frames.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Dossier;
+using process::LogIndex;
+
+constexpr Duration reclaim_every = 2s;
+/// A process that has had no checkpoint for this many reclaims is copied to the end of the log.
+constexpr std::size_t reclaims_before_carrying = 6;
+
+}  // namespace
+
+Shard::Shard(process::Facilities& facilities, ShardId id, Ballot ballot, LogIndex committed)
+    : facilities_(facilities),
+      log_(facilities.store, id, ballot, committed),
+      uploads_(facilities.loop, facilities.reader, log_),
+      reclaimed_at_(facilities.loop.now()) {}
+
+Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, ShardId id,
+                                           Ballot ballot,
+                                           const std::vector<store::Record>& records) {
+  std::unique_ptr<Shard> shard(
+      new Shard(facilities, id, ballot, records.empty() ? LogIndex{} : records.back().index));
+  auto dossiers = TRY(Dossier::read_all(shard->log_, records));
+  for (auto& dossier : dossiers) shard->adopt(std::move(dossier));
+  return shard;
+}
+
+Process* Shard::find(const std::string& name) const {
+  const auto found = named_.find(name);
+  const bool exists = found != named_.end() && found->second->state() != process::Standing::PURGED;
+  return exists ? found->second : nullptr;
+}
+
+void Shard::create(ProcessId id, const outside::Spec& spec) {
+  process::Base base;
+  *base.mutable_spec() = spec;
+  process::FileRef& executable = *base.mutable_checkpoint()->add_files();
+  executable.set_id(spec.executable());
+  executable.set_size(spec.executable_size());
+  if (const auto earlier = named_.find(spec.name()); earlier != named_.end()) {
+    const Dossier& dossier = earlier->second->dossier();
+    base.set_generation(dossier.generation() + 1);
+    for (const process::Stream& stream : dossier.checkpoint().streams()) {
+      if (stream.name() != process::output_stream)
+        *base.mutable_checkpoint()->add_streams() = stream;
+    }
+  }
+  adopt(Dossier::create(log_, id, std::move(base)));
+}
+
+void Shard::adopt(std::unique_ptr<Dossier> dossier) {
+  const ProcessId id = dossier->id();
+  Process* process =
+      (processes_[id] = std::make_unique<Process>(facilities_, uploads_, std::move(dossier))).get();
+  const auto [named, is_first] = named_.emplace(process->dossier().spec().name(), process);
+  if (is_first) return;
+
+  // A purged process is forgotten, so its name may have started again from the first generation.
+  const auto rank = [](const Process* rival) {
+    return std::pair(rival->state() != process::Standing::PURGED, rival->dossier().generation());
+  };
+  if (rank(process) > rank(named->second)) std::swap(process, named->second);
+  if (process->state() != process::Standing::PURGED) process->remove(true);
+}
+
+void Shard::tick() {
+  for (const auto& [id, process] : processes_) process->tick();
+  log_sleepers();
+  if (facilities_.loop.now() - reclaimed_at_ >= reclaim_every) reclaim();
+}
+
+void Shard::log_sleepers() {
+  process::Record record;
+  for (const auto& [id, process] : processes_) {
+    const process::Life* life = process->live();
+    const std::optional<Duration> running = life == nullptr ? std::nullopt : life->unlogged_sleep();
+    if (!running) continue;
+    process->dossier().on_tick(*running);
+    auto& sleeper = *record.mutable_tick()->add_sleepers();
+    sleeper.set_process(id.bytes());
+    sleeper.set_running_ns(running->count());
+  }
+  if (record.has_tick()) log_.append(record, {});
+}
+
+void Shard::reclaim() {
+  reclaimed_at_ = facilities_.loop.now();
+  // An idle shard must come to rest, so carrying forward does not count as progress.
+  const bool is_idle = log_.appended() == carried_through_ && !progress_.empty();
+  progress_.push_back(is_idle ? progress_.back() : log_.appended());
+  LogIndex too_old;
+  if (progress_.size() > reclaims_before_carrying) {
+    too_old = progress_.front();
+    progress_.pop_front();
+  }
+
+  std::erase_if(named_, [](const auto& entry) { return entry.second->is_gone(); });
+  std::erase_if(processes_, [](const auto& entry) { return entry.second->is_gone(); });
+  LogIndex keep_from = log_.appended().next();
+  for (const auto& [id, process] : processes_) {
+    Dossier& dossier = process->dossier();
+    if (dossier.oldest() < too_old) dossier.carry_forward();
+    keep_from = std::min(keep_from, dossier.oldest());
+  }
+  carried_through_ = log_.appended();
+  if (keep_from > kept_from_) log_.store().trim(log_.shard(), kept_from_ = keep_from);
+}
+
+}  // namespace perdure::node

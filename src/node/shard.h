@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "node/process.h"
+
+namespace perdure::node {
+
+/// The processes of a shard that this node owns. Destroying it kills them, as a crash would.
+class Shard {
+ public:
+  /// Resumes every process in the log.
+  static Result<std::unique_ptr<Shard>> open(process::Facilities& facilities, ShardId id,
+                                             Ballot ballot,
+                                             const std::vector<store::Record>& records);
+
+  [[nodiscard]] process::ShardLog& log() { return log_; }
+  [[nodiscard]] process::Uploads& uploads() { return uploads_; }
+  /// By name, the removed ones too.
+  [[nodiscard]] const std::map<std::string, Process*>& named() const { return named_; }
+  [[nodiscard]] Process* find(const std::string& name) const;
+
+  /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
+  /// and passes on its journals.
+  void create(ProcessId id, const outside::Spec& spec);
+
+  /// Called a few times a second.
+  void tick();
+
+ private:
+  Shard(process::Facilities& facilities, ShardId id, Ballot ballot, process::LogIndex committed);
+
+  void adopt(std::unique_ptr<process::Dossier> dossier);
+  void log_sleepers();
+  void reclaim();
+
+  process::Facilities& facilities_;
+  process::ShardLog log_;
+  process::Uploads uploads_;
+  std::map<ProcessId, std::unique_ptr<Process>> processes_;
+  std::map<std::string, Process*> named_;
+
+  Instant reclaimed_at_;
+  /// How far the log had come at each of the latest reclaims, not counting what they appended.
+  std::deque<process::LogIndex> progress_;
+  process::LogIndex carried_through_;
+  process::LogIndex kept_from_;
+};
+
+}  // namespace perdure::node

@@ -1,0 +1,49 @@
+#include "node/spec_check.h"
+
+#include "remote/names.h"
+
+namespace perdure::node {
+namespace {
+
+constexpr std::size_t spec_bytes_max = 2 << 20;
+constexpr Duration interval_min = 10ms;
+constexpr Duration interval_max = 24h;
+
+Result<> check_server(const std::string& server, const calls::Client& client) {
+  if (client.state_of(server).known) return {};
+  return fail(ENOENT, "no server is named {}; `perdure status` lists them", server);
+}
+
+}  // namespace
+
+Result<> check_spawn(const remote::Request& request, const calls::Client& client) {
+  const outside::Spec& spec = request.spawn().spec();
+  TRY(remote::check_process_name(request.name()));
+  if (spec.name() != request.name() || !ProcessId::parse(request.spawn().process()) ||
+      !FileId::parse(spec.executable()) || spec.uid() == 0) {
+    return fail(EINVAL, "the request to start {} is malformed", request.name());
+  }
+  if (spec.ByteSizeLong() > spec_bytes_max) {
+    return fail(E2BIG, "the arguments and environment are over {} MiB", spec_bytes_max >> 20);
+  }
+  if (const Duration interval(spec.checkpoint_interval_ns());
+      interval < interval_min || interval > interval_max) {
+    return fail(EINVAL, "--checkpoint-every must be between 0.01 and 86400 seconds");
+  }
+  for (const outside::Mount& mount : spec.mounts()) TRY(check_server(mount.server(), client));
+  for (const std::string& grant : spec.grants()) {
+    if (grant.find_first_of("*?[") == std::string::npos) TRY(check_server(grant, client));
+  }
+  return {};
+}
+
+bool is_same_run(outside::Spec one, outside::Spec other) {
+  for (outside::Spec* spec : {&one, &other}) {
+    spec->clear_environment();
+    spec->clear_umask();
+    spec->clear_has_input();
+  }
+  return one.SerializeAsString() == other.SerializeAsString();
+}
+
+}  // namespace perdure::node

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/result.h"
+#include "calls/client.h"
+#include "remote/remote.pb.h"
+
+namespace perdure::node {
+
+/// Refuses a spawn that is malformed, past a limit, or names a server that the site lacks.
+Result<> check_spawn(const remote::Request& request, const calls::Client& client);
+
+/// Whether two specs come from the same command. The environment is left out, as it differs from
+/// one terminal to the next.
+[[nodiscard]] bool is_same_run(outside::Spec one, outside::Spec other);
+
+}  // namespace perdure::node

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/time.h"
+#include "calls/client.h"
+#include "process/history/shard_log.h"
+#include "process/history/streams.h"
+
+namespace perdure::process {
+
+/// All that a shard's log says of one process, kept in step with what is appended. The newest part
+/// may not be committed yet, so confirm it before showing it outside.
+class Dossier {
+ public:
+  struct LoggedBatch {
+    LogIndex index;
+    std::shared_ptr<const Batch> batch;
+    std::size_t bytes = 0;
+  };
+
+  /// Appends a new process's first record.
+  static std::unique_ptr<Dossier> create(ShardLog& log, ProcessId id, Base base);
+  /// Every process in a log that has just been adopted.
+  static Result<std::vector<std::unique_ptr<Dossier>>> read_all(
+      ShardLog& log, const std::vector<store::Record>& records);
+
+  [[nodiscard]] ShardLog& log() const { return log_; }
+  [[nodiscard]] ProcessId id() const { return id_; }
+  [[nodiscard]] calls::Caller caller() const {
+    return {id_, spec().name(), log_.shard(), log_.ballot()};
+  }
+  [[nodiscard]] const outside::Spec& spec() const { return base_.spec(); }
+  [[nodiscard]] std::uint64_t generation() const { return base_.generation(); }
+  [[nodiscard]] const Standing& standing() const { return base_.standing(); }
+  [[nodiscard]] const Checkpoint& checkpoint() const { return base_.checkpoint(); }
+  /// Those after the checkpoint.
+  [[nodiscard]] const std::deque<LoggedBatch>& batches() const { return batches_; }
+  [[nodiscard]] std::uint64_t next_batch() const {
+    return checkpoint().next_batch() + batches_.size();
+  }
+  [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
+  [[nodiscard]] const Streams& streams() const { return streams_; }
+  /// Running time has reached at least this.
+  [[nodiscard]] Duration ticked() const { return Duration(base_.running_ns()); }
+  /// The earliest record that it still needs.
+  [[nodiscard]] LogIndex oldest() const;
+
+  /// The streams and servers as the log has them, with no image: what is left of a process that
+  /// ends without running again.
+  [[nodiscard]] Checkpoint remains() const;
+
+  /// `listener` is called inside each later append.
+  void on_append(std::function<void()> listener) { on_append_ = std::move(listener); }
+
+  LogIndex append(Batch batch);
+  /// The checkpoint's new blobs are on a quorum.
+  LogIndex append(Checkpoint checkpoint, Standing standing);
+  LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
+  void on_tick(Duration running);
+  /// Appends it all again, so that the log before it can be trimmed.
+  void carry_forward();
+
+ private:
+  Dossier(ShardLog& log, ProcessId id, Base base)
+      : log_(log), id_(id), base_(std::move(base)), streams_(base_.checkpoint().streams()) {}
+
+  void write_base();
+  LogIndex write_batch(const Batch& batch);
+  void add(LoggedBatch logged);
+
+  ShardLog& log_;
+  ProcessId id_;
+  Base base_;
+  LogIndex base_index_;
+  std::deque<LoggedBatch> batches_;
+  std::size_t batch_bytes_ = 0;
+  Streams streams_;
+  std::function<void()> on_append_ = [] {};
+};
+
+}  // namespace perdure::process

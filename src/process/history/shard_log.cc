@@ -1,0 +1,33 @@
+#include "process/history/shard_log.h"
+
+#include "base/invariant.h"
+
+namespace perdure::process {
+
+LogIndex ShardLog::append(Record& record, std::vector<BlobId> blobs) {
+  record.set_version(record_version);
+  appended_ = store_.append(shard_, record.SerializeAsString(), std::move(blobs));
+  return appended_;
+}
+
+void ShardLog::when_committed(LogIndex index, Task done) {
+  INVARIANT(index > committed_);
+  waiting_.emplace_hint(waiting_.end(), index, std::move(done));
+}
+
+void ShardLog::when_confirmed(Task done) {
+  store_.confirm(shard_,
+                 lifetime_.guard([this, index = appended_, done = std::move(done)]() mutable {
+                   if (index <= committed_) return done();
+                   when_committed(index, std::move(done));
+                 }));
+}
+
+void ShardLog::on_committed(LogIndex through) {
+  committed_ = std::max(committed_, through);
+  while (!waiting_.empty() && waiting_.begin()->first <= committed_) {
+    waiting_.extract(waiting_.begin()).mapped()();
+  }
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,108 @@
+#include "process/history/streams.h"
+
+#include <algorithm>
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t tail_bytes_max = 4 << 10;
+constexpr std::size_t chunk_bytes_max = 4 << 20;
+
+void drop_tail_before(Stream& stream, std::uint64_t offset) {
+  if (offset <= stream.tail_offset()) return;
+  stream.set_tail(stream.tail().substr(offset - stream.tail_offset()));
+  stream.mutable_tail()->shrink_to_fit();
+  stream.set_tail_offset(offset);
+}
+
+void trim(Stream& stream, std::uint64_t offset) {
+  stream.set_start(std::clamp(offset, stream.start(), end_of(stream)));
+  auto& chunks = *stream.mutable_chunks();
+  chunks.erase(chunks.begin(), std::ranges::find_if(chunks, [&](const auto& chunk) {
+                 return chunk.offset() + chunk.size() > stream.start();
+               }));
+  drop_tail_before(stream, stream.start());
+}
+
+}  // namespace
+
+Excerpt::Excerpt(const Stream& stream, std::uint64_t offset, std::size_t size)
+    : from_(std::min(offset, end_of(stream))), to_(std::min(from_ + size, end_of(stream))) {
+  for (const auto& chunk : stream.chunks()) {
+    if (chunk.offset() < to_ && chunk.offset() + chunk.size() > from_) chunks_.push_back(chunk);
+  }
+  const std::uint64_t first = std::max(from_, stream.tail_offset());
+  if (first < to_) tail_ = stream.tail().substr(first - stream.tail_offset(), to_ - first);
+}
+
+Result<std::string> Excerpt::read(store::Store& store) const {
+  std::string bytes;
+  for (const auto& chunk : chunks_) {
+    const std::string whole = TRY(read_packed_blob(store, stored_id<BlobId>(chunk.blob())));
+    const std::uint64_t first = std::max(from_, chunk.offset());
+    bytes.append(whole, first - chunk.offset(), to_ - first);
+  }
+  return bytes + tail_;
+}
+
+Streams::Streams(const StreamList& saved) {
+  for (const Stream& stream : saved) streams_.emplace(stream.name(), stream);
+}
+
+const Stream* Streams::find(std::string_view name) const {
+  const auto found = streams_.find(name);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void Streams::save(StreamList& saved) const {
+  saved.Clear();
+  for (const auto& [name, stream] : streams_) *saved.Add() = stream;
+}
+
+void Streams::apply(const Entry& entry) {
+  if (entry.has_append()) {
+    const auto [place, is_new] = streams_.try_emplace(entry.append().stream());
+    if (is_new) place->second.set_name(place->first);
+    place->second.mutable_tail()->append(entry.append().bytes());
+  } else if (entry.has_trim()) {
+    trim(streams_.at(entry.trim().stream()), entry.trim().offset());
+  }
+}
+
+void Streams::adopt(const StreamList& sealed) {
+  for (const Stream& earlier : sealed) {
+    Stream& stream = streams_.at(earlier.name());
+    *stream.mutable_chunks() = earlier.chunks();
+    drop_tail_before(stream, earlier.tail_offset());
+    trim(stream, stream.start());
+  }
+}
+
+std::vector<PackedBlob> seal(Stream& stream, store::Store& store) {
+  if (stream.tail().size() <= tail_bytes_max) return {};
+  std::uint64_t offset = stream.tail_offset();
+  stream.set_tail_offset(end_of(stream));
+  std::string bytes = std::exchange(*stream.mutable_tail(), {});
+
+  for (auto& chunks = *stream.mutable_chunks(); !chunks.empty(); chunks.RemoveLast()) {
+    const Stream::Chunk& last = *chunks.rbegin();
+    if (last.size() > bytes.size() * 2 || last.size() + bytes.size() > chunk_bytes_max) break;
+    const auto earlier = read_packed_blob(store, stored_id<BlobId>(last.blob()));
+    if (!earlier) break;  // It is being repaired, and merging can wait.
+    bytes.insert(0, *earlier);
+    offset = last.offset();
+  }
+
+  std::vector<PackedBlob> blobs;
+  for (std::size_t done = 0; done < bytes.size(); done += chunk_bytes_max) {
+    const auto piece = std::string_view(bytes).substr(done, chunk_bytes_max);
+    blobs.push_back(pack_blob(BlobId::random(), piece));
+    Stream::Chunk& chunk = *stream.add_chunks();
+    chunk.set_blob(blobs.back().id.bytes());
+    chunk.set_offset(offset + done);
+    chunk.set_size(piece.size());
+  }
+  return blobs;
+}
+
+}  // namespace perdure::process

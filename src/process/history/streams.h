@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "process/history/packing.h"
+#include "process/history/record.pb.h"
+
+namespace perdure::process {
+
+using StreamList = google::protobuf::RepeatedPtrField<Stream>;
+
+/// A range of one stream, cut out on the loop and read off it.
+class Excerpt {
+ public:
+  /// Up to `size` bytes from `offset`, which is not before the stream's start.
+  Excerpt(const Stream& stream, std::uint64_t offset, std::size_t size);
+
+  /// Blocks.
+  [[nodiscard]] Result<std::string> read(store::Store& store) const;
+
+ private:
+  std::uint64_t from_;
+  std::uint64_t to_;
+  std::vector<Stream::Chunk> chunks_;
+  std::string tail_;
+};
+
+/// A process's journals and output. Recent bytes are held here, and older ones in blobs.
+class Streams {
+ public:
+  explicit Streams(const StreamList& saved);
+
+  [[nodiscard]] const Stream* find(std::string_view name) const;
+  [[nodiscard]] const std::map<std::string, Stream, std::less<>>& all() const { return streams_; }
+  void save(StreamList& saved) const;
+
+  /// Acts on an append or a trim, and ignores any other entry.
+  void apply(const Entry& entry);
+  /// Lets go of the bytes that `seal` has moved into blobs, in an earlier copy of these streams.
+  void adopt(const StreamList& sealed);
+
+ private:
+  std::map<std::string, Stream, std::less<>> streams_;
+};
+
+[[nodiscard]] inline std::uint64_t end_of(const Stream& stream) {
+  return stream.tail_offset() + stream.tail().size();
+}
+
+/// Moves a long tail into chunks, and returns their blobs. Small chunks are merged, so that their
+/// number follows the stream's size and not its age. Blocks.
+std::vector<PackedBlob> seal(Stream& stream, store::Store& store);
+
+}  // namespace perdure::process

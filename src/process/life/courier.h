@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "process/life/errands.h"
+#include "process/life/gate.h"
+#include "process/life/recorder.h"
+#include "process/life/timeouts.h"
+
+namespace perdure::process {
+
+/// Takes a live process's calls through the gate to whoever answers them, and brings back what
+/// happens as events. It is made when the replay ends, so a replay cannot send anything.
+///
+/// None of this is in the image: a new one starts every unanswered call again.
+class Courier {
+ public:
+  struct Events {
+    /// Never inside a call to the courier, other than `on_committed`, `feed` and `tick`.
+    std::function<void(Entry)> on_event;
+    std::function<void(std::string_view how)> on_divergence;
+    std::function<void()> on_fenced;
+  };
+
+  /// What it reads of the process.
+  struct View {
+    const Dossier& dossier;
+    const CallTable& table;
+    const Streams& streams;
+    PinnedFiles& files;
+  };
+
+  Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& recorder, Events events);
+
+  void start(CallId id);
+  void cancel(CallId id);
+  void start_timeout(CallId id);
+  /// The call's answer has been recorded, and is about to be applied.
+  void on_answered(CallId id);
+  /// Lets the server forget a write, once its recorded answer is committed.
+  void settle(const std::string& server, const calls::Request& write);
+
+  void on_committed(Mark mark) { gate_.on_committed(mark); }
+  /// Called a few times a second.
+  void tick();
+
+  /// The process waits for standard input, and all that it was given before is committed.
+  [[nodiscard]] bool wants_input() const { return input_.has_value(); }
+  void feed(std::string bytes);
+
+  /// The oldest call that waits for a server, in words. Empty if there is none.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  void release(CallId id);
+  void on_outcome(CallId id, calls::Outcome outcome);
+  void answer(CallId id, calls::Outcome outcome, const Pin* pin);
+  void after_commit(Task effect);
+
+  Facilities& facilities_;
+  View view_;
+  Recorder& recorder_;
+  Events events_;
+  Gate gate_;
+  Timeouts timeouts_;
+  Errands errands_;
+  std::unique_ptr<calls::Session> session_;
+  /// The calls that the session has.
+  std::set<CallId> sent_;
+  /// Those whose cancel has passed the gate before them.
+  std::set<CallId> cancelled_early_;
+  /// Attaches that were withdrawn, because no server has that name.
+  std::set<CallId> misaddressed_;
+  std::optional<CallId> input_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process

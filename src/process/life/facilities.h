@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "base/file.h"
+#include "calls/client.h"
+#include "io/loop.h"
+#include "process/pins/pins.h"
+
+namespace perdure::guest {
+class Launcher;
+}
+
+namespace perdure::process {
+
+/// What a node lends to all its processes. It outlives them, and its workers' jobs.
+struct Facilities {
+  io::Loop& loop;
+  store::Store& store;
+  calls::Client& client;
+  guest::Launcher& launcher;
+  Pins& pins;
+  /// Apart, so that neither a restart's restores nor big checkpoints hold up a program's `open`.
+  io::Worker& restorer;
+  io::Worker& packer;
+  io::Worker& reader;
+  /// The site's own folders and key.
+  std::vector<Path> hidden;
+  /// The lab's recorder, or empty.
+  Path trace_socket;
+};
+
+}  // namespace perdure::process

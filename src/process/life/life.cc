@@ -1,0 +1,306 @@
+#include "process/life/life.h"
+
+namespace perdure::process {
+namespace {
+
+/// How long a thread may compute while another thread or a signal waits.
+constexpr Duration time_slice = 20ms;
+/// A crash lengthens a sleep by about this much at most.
+constexpr Duration unlogged_sleep_max = 500ms;
+
+Standing standing_of(const kernel::Ending& ending) {
+  Standing standing;
+  standing.set_state(Standing::ENDED);
+  standing.set_exit_status(ending.status);
+  standing.set_reason(ending.reason);
+  return standing;
+}
+
+}  // namespace
+
+Life::Life(Facilities& facilities, Uploads& uploads, Dossier& dossier, Events events)
+    : facilities_(facilities),
+      dossier_(dossier),
+      events_(std::move(events)),
+      spec_(std::make_shared<const outside::Spec>(dossier.spec())),
+      recorder_(facilities.loop, dossier,
+                {.on_committed =
+                     [this](Mark mark) {
+                       if (has_stopped_) return;
+                       world_.courier()->on_committed(mark);
+                       if (wanted_input()) events_.on_change();
+                       run();
+                     },
+                 .need_checkpoint = [this] { request_checkpoint(); }}),
+      world_(
+          facilities, uploads, dossier, recorder_,
+          {.courier = {.on_event = [this](Entry event) { on_event(std::move(event)); },
+                       .on_divergence =
+                           [this](std::string_view how) {
+                             world_.tape().diverge(how);
+                             run();
+                           },
+                       .on_fenced = [this] { stop(End::lost, "the shard has a newer owner"); }},
+           .on_live = [this] { on_live(); },
+           .on_report = events_.on_report,
+           .host_cpu_time = [this] { return kernel_ ? kernel_->host_cpu_time() : Duration{}; }}) {
+  for (const std::string& server : dossier.checkpoint().servers())
+    facilities.client.prepare(server);
+  facilities.restorer.compute(
+      [restorer = Restorer(dossier, spec_), &facilities, &outside = world_] {
+        return restorer.run(facilities, outside);
+      },
+      lifetime_.guard([this](auto restored) { on_restored(std::move(restored)); }));
+}
+
+void Life::on_restored(Result<Restorer::Restored> restored) {
+  if (!restored) {
+    const bool is_lasting = restored.error().code == ENOTSUP;
+    return stop(is_lasting ? End::stuck : End::lost,
+                fmt::format("cannot be restored: {}", restored.error().message));
+  }
+  world_.restore(restored->image, std::move(restored->files));
+  if (restored->image.has_ending()) ending_ = restored->image.ending();
+  kernel_ = std::move(restored->kernel);
+  if (kernel_) kernel_->attach(facilities_.loop, [this] { run(); });
+  run();
+}
+
+void Life::on_live() {
+  schedule_.emplace(Duration(spec_->checkpoint_interval_ns()), facilities_.loop.now(),
+                    facilities_.loop.random());
+  facilities_.loop.post(lifetime_.guard([this] { events_.on_change(); }));
+}
+
+std::optional<std::uint64_t> Life::wanted_input() const {
+  if (!world_.courier()->wants_input() || ending_) return std::nullopt;
+  return world_.input_offset();
+}
+
+std::optional<Duration> Life::unlogged_sleep() const {
+  if (!world_.alarm()) return std::nullopt;
+  const Duration running = world_.tape().running_now();
+  const Duration logged = std::max(world_.last_clocks().running, dossier_.ticked());
+  if (running - logged < unlogged_sleep_max) return std::nullopt;
+  return running;
+}
+
+void Life::signal(int number) {
+  Entry event;
+  event.set_signal(number);
+  on_event(std::move(event));
+  recorder_.hurry();
+}
+
+void Life::tick() {
+  recorder_.flush();
+  world_.courier()->tick();
+  if (!kernel_) return;
+  const bool is_busy = std::exchange(has_run_since_tick_, kernel_->state() == State::executing);
+  if (is_busy && schedule_->has_too_much_to_redo(kernel_->host_cpu_time())) request_checkpoint();
+}
+
+void Life::on_event(Entry event) {
+  if (has_stopped_) return;
+  apply(world_.tape().record(std::move(event)));
+  run();
+}
+
+void Life::apply(const Entry& event) {
+  if (event.has_signal() && kernel_) kernel_->signal(event.signal());
+  world_.apply(event);
+}
+
+void Life::run() {
+  while (!has_stopped_ && advance()) {
+  }
+}
+
+// A replay and a live run go through this same order, so each event meets the same state in both.
+bool Life::advance() {
+  Tape& tape = world_.tape();
+  if (tape.divergence()) {
+    stop(End::stuck, *tape.divergence());
+    return false;
+  }
+  if (kernel_ && kernel_->state() == State::ended) {
+    ending_ = standing_of(kernel_->ending());
+    kernel_.reset();
+    world_.cancel_waits();
+    return true;
+  }
+  if (kernel_ && kernel_->state() == State::blocked && world_.take_change()) {
+    kernel_->wake();
+    return true;
+  }
+  if (tape.catch_up()) return true;
+  if (const Entry* event = tape.next_event()) {
+    apply(*event);
+    return true;
+  }
+  if (tape.divergence()) return true;
+  if (tape.has_entries() && (!kernel_ || kernel_->state() == State::blocked)) {
+    tape.diverge(kernel_ ? "it waits where it went on before" : "it ended sooner than before");
+    return true;
+  }
+  if (kernel_) return advance_program();
+  wind_up();
+  return false;
+}
+
+bool Life::advance_program() {
+  switch (kernel_->state()) {
+    case State::trapped:
+      world_.tape().begin_step(kernel_->trap_fingerprint());
+      world_.take_change();
+      if (!world_.tape().divergence()) kernel_->step();
+      is_slice_over_ = false;
+      slice_timer_ = {};
+      return true;
+    case State::lost:
+      stop(End::lost, kernel_->ending().reason);
+      return false;
+    case State::ready:
+      if (std::exchange(is_slice_over_, false) && kernel_->wants_preemption()) {
+        recorder_.break_replay();
+        kernel_->preempt();
+        return true;
+      }
+      [[fallthrough]];
+    default:
+      rest();
+      return false;
+  }
+}
+
+void Life::rest() {
+  if (is_live()) {
+    if (Schedule::has_too_much_to_replay(recorder_.bytes_since_cut())) wants_checkpoint_ = true;
+    if (may_checkpoint() && kernel_->state() != State::executing) take_checkpoint();
+    if (has_stopped_) return;
+  }
+  if (kernel_->state() == State::ready && !is_held_ && !recorder_.is_congested()) {
+    has_run_since_checkpoint_ = has_run_since_tick_ = true;
+    kernel_->proceed();
+  }
+  if (!is_live()) return;
+  if (may_checkpoint() && kernel_->state() == State::executing) kernel_->interrupt();
+  arm_alarm();
+  arm_preemption();
+  arm_checkpoint();
+}
+
+void Life::wind_up() {
+  if (writer_) return;
+  if (world_.has_writes_outstanding()) {
+    if (wants_checkpoint_) take_checkpoint();
+    return;
+  }
+  CheckpointWriter::Draft draft{.standing = *ending_};
+  Image unused;
+  world_.save(unused, draft);
+  draft.checkpoint.clear_files();
+  write(std::move(draft));
+}
+
+void Life::arm_alarm() {
+  if (world_.alarm() == armed_alarm_) return;
+  armed_alarm_ = world_.alarm();
+  alarm_timer_ = {};
+  if (!armed_alarm_) return;
+  const Duration delay =
+      std::min<Duration>(*armed_alarm_ - world_.tape().running_now(), std::chrono::years(100));
+  alarm_timer_ = facilities_.loop.after(delay, [this] {
+    armed_alarm_.reset();
+    Entry event;
+    event.mutable_alarm();
+    on_event(std::move(event));
+  });
+}
+
+void Life::arm_preemption() {
+  if (slice_timer_ || kernel_->state() != State::executing || !kernel_->wants_preemption()) return;
+  slice_timer_ = facilities_.loop.after(time_slice, [this] {
+    slice_timer_ = {};
+    if (has_stopped_ || !kernel_ || kernel_->state() != State::executing) return;
+    is_slice_over_ = true;
+    kernel_->interrupt();
+  });
+}
+
+// A process that has not run since its last checkpoint has no timer, and costs nothing.
+void Life::arm_checkpoint() {
+  const bool has_changed = has_run_since_checkpoint_ || recorder_.bytes_since_cut() > 0;
+  if (checkpoint_timer_ || wants_checkpoint_ || !has_changed) return;
+  checkpoint_timer_ = facilities_.loop.after(schedule_->due() - facilities_.loop.now(),
+                                             [this] { request_checkpoint(); });
+}
+
+void Life::checkpoint(Task done) {
+  awaiting_checkpoint_.push_back(std::move(done));
+  request_checkpoint();
+}
+
+void Life::request_checkpoint() {
+  wants_checkpoint_ = true;
+  run();
+}
+
+bool Life::may_checkpoint() const { return wants_checkpoint_ && !writer_; }
+
+void Life::take_checkpoint() {
+  const Instant start = facilities_.loop.now();
+  CheckpointWriter::Draft draft{.standing = dossier_.standing()};
+  Image image;
+  image.set_emulation(emulation_version);
+  if (kernel_) {
+    auto saved = kernel_->save(draft.snapshot);
+    if (!saved) return stop(End::lost, saved.error().message);
+    image.set_kernel(std::move(*saved));
+  } else {
+    *image.mutable_ending() = *ending_;
+  }
+  world_.save(image, draft);
+  draft.image = image.SerializeAsString();
+  schedule_->on_checkpoint(start, facilities_.loop.now() - start,
+                           kernel_ ? kernel_->host_cpu_time() : Duration{});
+  write(std::move(draft));
+}
+
+void Life::write(CheckpointWriter::Draft draft) {
+  wants_checkpoint_ = has_run_since_checkpoint_ = false;
+  checkpoint_timer_ = {};
+  const Recorder::Cut cut = recorder_.cut();
+  draft.checkpoint.set_next_batch(cut.next_batch);
+  draft.checkpoint.set_count(dossier_.checkpoint().count() + 1);
+  draft.checkpoint.set_wall_ns(facilities_.loop.wall_time().count());
+  dossier_.on_tick(world_.tape().running_now());
+  const bool is_last = draft.standing.state() == Standing::ENDED;
+  if (is_last) has_stopped_ = true;
+
+  auto waiters = std::make_shared<std::vector<Task>>(std::exchange(awaiting_checkpoint_, {}));
+  writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, dossier_, std::move(draft),
+                                               [this, cut, is_last, waiters](LogIndex index) {
+                                                 writer_.reset();
+                                                 events_.on_checkpoint_appended(index);
+                                                 for (Task& done : *waiters)
+                                                   facilities_.loop.post(std::move(done));
+                                                 if (is_last) return stop(End::exited, {});
+                                                 world_.on_checkpoint_appended();
+                                                 recorder_.on_checkpoint_appended(cut, index);
+                                                 run();
+                                               });
+}
+
+void Life::stop(End end, std::string reason) {
+  has_stopped_ = true;
+  writer_.reset();
+  // A step that met a dying host process may have recorded what no replay would.
+  recorder_.abandon();
+  facilities_.loop.post(lifetime_.guard([this, end, reason = std::move(reason)] {
+    const auto on_end = events_.on_end;
+    on_end(end, reason);
+  }));
+}
+
+}  // namespace perdure::process

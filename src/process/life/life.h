@@ -1,0 +1,112 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "process/life/restorer.h"
+#include "process/life/schedule.h"
+#include "process/life/world.h"
+
+namespace perdure::process {
+
+/// One execution of a process on this node: restore, roll forward, then run, log and checkpoint.
+///
+/// Destroying it kills the program and drops whatever is not yet in the dossier, as a crash would.
+class Life {
+ public:
+  enum class End : std::uint8_t {
+    exited,  ///< Its last checkpoint, which says so, has been appended.
+    lost,    ///< Through no fault of the program. Another life may do better.
+    stuck,   ///< It diverged, or cannot run here. It must wait for an operator.
+  };
+
+  struct Events {
+    /// The life does nothing more. Posted, so it may destroy the life.
+    std::function<void(End, std::string reason)> on_end;
+    std::function<void(LogIndex)> on_checkpoint_appended;
+    /// It has caught up, or has come to want input.
+    std::function<void()> on_change;
+    std::function<void(std::string)> on_report;
+  };
+
+  Life(Facilities& facilities, Uploads& uploads, Dossier& dossier, Events events);
+
+  [[nodiscard]] bool has_caught_up() const { return world_.courier() != nullptr; }
+  [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
+  [[nodiscard]] int host_pid() const { return kernel_ ? kernel_->host_pid() : 0; }
+
+  // The rest need a live one.
+
+  [[nodiscard]] std::uint64_t resumes() const { return world_.resumes().count; }
+  [[nodiscard]] std::string waiting_for() const { return world_.courier()->waiting_for(); }
+  /// The offset in standard input that it waits for.
+  [[nodiscard]] std::optional<std::uint64_t> wanted_input() const;
+  /// Its running time, if it is asleep and the log has not had that for a while.
+  [[nodiscard]] std::optional<Duration> unlogged_sleep() const;
+
+  void feed(std::string bytes) { world_.courier()->feed(std::move(bytes)); }
+  void signal(int number);
+  /// Runs `done` once a checkpoint of this moment or a later one has been appended.
+  void checkpoint(Task done);
+  /// The program gets no further than its next checkpoint.
+  void hold() { is_held_ = true; }
+  [[nodiscard]] bool is_held() const { return is_held_; }
+  /// Called a few times a second.
+  void tick();
+
+ private:
+  using State = kernel::Kernel::State;
+
+  void on_restored(Result<Restorer::Restored> restored);
+  void on_live();
+  void on_event(Entry event);
+  void apply(const Entry& event);
+
+  /// Moves the process on until it needs the host, the log or the outside world.
+  void run();
+  /// False if there is nothing more to do for now.
+  bool advance();
+  bool advance_program();
+  void rest();
+  void wind_up();
+
+  void arm_alarm();
+  void arm_preemption();
+  void arm_checkpoint();
+  void request_checkpoint();
+  [[nodiscard]] bool may_checkpoint() const;
+  void take_checkpoint();
+  void write(CheckpointWriter::Draft draft);
+  void stop(End end, std::string reason);
+
+  Facilities& facilities_;
+  Dossier& dossier_;
+  Events events_;
+  /// The kernel refers to it, and may be built after this life has gone.
+  std::shared_ptr<const outside::Spec> spec_;
+  Recorder recorder_;
+  World world_;
+  std::unique_ptr<kernel::Kernel> kernel_;
+  /// How the program ended. The life goes on until its last writes are answered.
+  std::optional<Standing> ending_;
+
+  std::optional<Schedule> schedule_;
+  std::unique_ptr<CheckpointWriter> writer_;
+  std::vector<Task> awaiting_checkpoint_;
+  bool wants_checkpoint_ = false;
+  bool has_run_since_checkpoint_ = false;
+  bool has_run_since_tick_ = false;
+  bool is_slice_over_ = false;
+  bool is_held_ = false;
+  bool has_stopped_ = false;
+
+  std::optional<Duration> armed_alarm_;
+  Hold alarm_timer_;
+  Hold slice_timer_;
+  Hold checkpoint_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "kernel/kernel.h"
+#include "process/history/dossier.h"
+#include "process/life/facilities.h"
+#include "process/life/image.pb.h"
+#include "process/life/pinned_files.h"
+
+namespace perdure::process {
+
+/// Rises whenever a log recorded before would replay differently.
+inline constexpr std::uint32_t emulation_version = 1;
+
+/// Turns a process's last checkpoint into a stopped host process.
+class Restorer {
+ public:
+  struct Restored {
+    Image image;
+    PinnedFiles files;
+    /// Null if the program had already ended.
+    std::unique_ptr<kernel::Kernel> kernel;
+  };
+
+  /// On the loop: copies what it needs from the dossier.
+  Restorer(const Dossier& dossier, std::shared_ptr<const outside::Spec> spec);
+
+  /// Off the loop. `outside` is only remembered.
+  Result<Restored> run(Facilities& facilities, outside::Outside& outside) const;
+
+ private:
+  std::shared_ptr<const outside::Spec> spec_;
+  std::vector<BlobId> image_;
+  std::vector<FileRef> files_;
+};
+
+}  // namespace perdure::process

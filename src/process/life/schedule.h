@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace perdure::process {
+
+/// When a life's next checkpoint is due: at its interval, or sooner if a resume would have too much
+/// to redo.
+class Schedule {
+ public:
+  /// The first comes at a random point of the interval, which staggers a site's processes.
+  Schedule(Duration interval, Instant now, std::uint64_t chance)
+      : interval_(interval),
+        due_(now + (interval / 5) +
+             Duration(chance % std::max<std::int64_t>(interval.count() * 4 / 5, 1))) {}
+
+  [[nodiscard]] Instant due() const { return due_; }
+
+  [[nodiscard]] bool has_too_much_to_redo(Duration host_cpu) const {
+    // A big dirty heap makes each pause long, and would leave no time to compute.
+    return host_cpu - cpu_at_last_ > std::max<Duration>(redo_max, last_pause_ * pauses_in_redo);
+  }
+  [[nodiscard]] static bool has_too_much_to_replay(std::size_t log_bytes) {
+    return log_bytes > log_bytes_max;
+  }
+
+  void on_checkpoint(Instant at, Duration pause, Duration host_cpu) {
+    due_ = at + interval_;
+    last_pause_ = pause;
+    cpu_at_last_ = host_cpu;
+  }
+
+ private:
+  static constexpr Duration redo_max = 500ms;
+  static constexpr int pauses_in_redo = 50;
+  static constexpr std::size_t log_bytes_max = 4 << 20;
+
+  Duration interval_;
+  Instant due_;
+  Duration last_pause_{};
+  Duration cpu_at_last_{};
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,134 @@
+#include "process/life/tape.h"
+
+#include "base/hash.h"
+
+namespace perdure::process {
+namespace {
+
+/// Where CLOCK_MONOTONIC starts. Programs take a reading of zero to mean "never".
+constexpr Duration first_running_time = 1000s;
+
+bool is_resume(const Entry& entry) { return entry.has_started() || entry.has_resumed_ns(); }
+
+bool is_event(const Entry& entry) {
+  return entry.has_answered() || entry.has_timed_out() || entry.has_alarm() || entry.has_signal();
+}
+
+}  // namespace
+
+Tape::Tape(io::Loop& loop, const Dossier& dossier, Recorder& recorder, Position position,
+           Events events)
+    : loop_(loop),
+      recorder_(recorder),
+      events_(std::move(events)),
+      position_(std::move(position)),
+      ticked_(std::max(dossier.ticked(), first_running_time)) {
+  for (const auto& logged : dossier.batches()) batches_.push_back(logged.batch);
+}
+
+Duration Tape::running_now() const { return loop_.now() - *live_since_; }
+
+void Tape::begin_step(std::uint64_t trap_fingerprint) {
+  if (has_entries() && peek().step() <= position_.step())
+    diverge("it left out an input or an output");
+  position_.set_step(position_.step() + 1);
+  position_.set_trail(hash64(trap_fingerprint, position_.trail()));
+}
+
+bool Tape::catch_up() {
+  if (is_live()) return false;
+  bool has_moved = false;
+  while (has_entries() && is_resume(peek()) && peek().step() == position_.step()) {
+    if (take() == nullptr) return true;
+    events_.on_resumed();
+    has_moved = true;
+  }
+  if (has_entries() || divergence_) return has_moved;
+  go_live();
+  return true;
+}
+
+void Tape::go_live() {
+  taken_ = nullptr;
+  const Duration last(position_.running_ns());
+  const Duration running = std::max(last, ticked_);
+  live_since_ = loop_.now() - running;
+  Entry entry;
+  if (position_.started()) {
+    const Duration passed = loop_.wall_time() - Duration(position_.wall_ns());
+    entry.set_resumed_ns(std::max(passed - (running - last), Duration{}).count());
+  } else {
+    entry.mutable_started();
+  }
+  record(std::move(entry));
+  events_.on_resumed();
+  events_.on_live();
+}
+
+const Entry* Tape::observe(Entry::KindCase kind, std::uint64_t fingerprint,
+                           const std::function<void(Entry&)>& fill) {
+  catch_up();
+  if (divergence_) return nullptr;
+  if (is_live()) {
+    Entry entry;
+    entry.set_fingerprint(fingerprint);
+    fill(entry);
+    return &record(std::move(entry));
+  }
+  if (peek().kind_case() != kind || peek().step() != position_.step()) {
+    diverge("it asked for another input or output");
+  } else if (peek().fingerprint() != fingerprint) {
+    diverge(kind == Entry::kSending ? "it made a request with other arguments"
+                                    : "it wrote other bytes, or asked for others");
+  }
+  return take();
+}
+
+const Entry* Tape::next_event() {
+  if (!has_entries() || !is_event(peek()) || peek().step() != position_.step()) return nullptr;
+  return take();
+}
+
+const Entry& Tape::record(Entry event) {
+  event.set_step(position_.step());
+  event.set_trail(position_.trail());
+  event.set_running_ns(running_now().count());
+  event.set_wall_ns(loop_.wall_time().count());
+  pass(event);
+  return recorder_.record(std::move(event));
+}
+
+void Tape::diverge(std::string_view how) {
+  if (divergence_) return;
+  divergence_ = fmt::format(
+      "diverged from its log by system call {}: {}. It depends on something that cannot be "
+      "recorded, such as the rdrand instruction",
+      position_.step(), how);
+  batches_.clear();
+}
+
+const Entry* Tape::take() {
+  if (has_entries() && peek().trail() != position_.trail()) diverge("it made other system calls");
+  if (divergence_) return nullptr;
+  const Entry& entry = peek();
+  taken_ = batches_.front();
+  if (++next_ == taken_->entries_size()) {
+    batches_.pop_front();
+    next_ = 0;
+  }
+  pass(entry);
+  return &entry;
+}
+
+void Tape::pass(const Entry& entry) {
+  position_.set_running_ns(entry.running_ns());
+  position_.set_wall_ns(entry.wall_ns());
+  if (entry.has_cpu_ns()) position_.set_cpu_ns(entry.cpu_ns());
+  if (entry.has_started()) position_.set_started(true);
+  if (entry.has_resumed_ns()) {
+    position_.set_resumes(position_.resumes() + 1);
+    position_.set_away_ns(position_.away_ns() + entry.resumed_ns());
+  }
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,113 @@
+// Saving and restoring, time and chance. Calls are in world_calls.cc, streams in world_streams.cc.
+#include "process/life/world.h"
+
+#include "base/random.h"
+
+namespace perdure::process {
+
+World::World(Facilities& facilities, Uploads& uploads, const Dossier& dossier, Recorder& recorder,
+             Events events)
+    : facilities_(facilities),
+      uploads_(uploads),
+      dossier_(dossier),
+      recorder_(recorder),
+      events_(std::move(events)),
+      streams_(dossier.checkpoint().streams()),
+      servers_(dossier.checkpoint().servers().begin(), dossier.checkpoint().servers().end()) {}
+
+void World::restore(const Image& image, PinnedFiles files) {
+  tape_.emplace(facilities_.loop, dossier_, recorder_, image.position(),
+                Tape::Events{.on_resumed = [this] { has_changed_ = true; },
+                             .on_live = [this] { go_live(); }});
+  table_.emplace(dossier_.id(), image.calls());
+  files_ = std::move(files);
+  if (image.has_wake_at_ns()) wake_at_ = Duration(image.wake_at_ns());
+  output_bytes_ = image.output_bytes();
+  error_bytes_ = image.error_bytes();
+  cpu_offset_ = Duration(image.position().cpu_ns());
+}
+
+void World::save(Image& image, CheckpointWriter::Draft& draft) {
+  *image.mutable_position() = tape_->position();
+  image.mutable_position()->set_cpu_ns(cpu_time_now().count());
+  *image.mutable_calls() = table_->save();
+  if (wake_at_) image.set_wake_at_ns(wake_at_->count());
+  image.set_output_bytes(output_bytes_);
+  image.set_error_bytes(error_bytes_);
+
+  std::set<FileId>& in_use = draft.snapshot.files;
+  in_use.insert(stored_id<FileId>(dossier_.spec().executable()));
+  for (const auto& [id, call] : table_->calls()) {
+    if (call.answer && call.answer->pinned) in_use.insert(*call.answer->pinned);
+  }
+  std::erase_if(files_, [&](const auto& file) { return !in_use.contains(file.first); });
+
+  Checkpoint& checkpoint = draft.checkpoint;
+  for (const FileId id : in_use) *checkpoint.add_files() = files_.at(id).pin->ref();
+  streams_.save(*checkpoint.mutable_streams());
+  checkpoint.mutable_servers()->Assign(servers_.begin(), servers_.end());
+  checkpoint.set_resumes(tape_->position().resumes());
+}
+
+void World::go_live() {
+  cpu_offset_ = cpu_time_now() - events_.host_cpu_time();
+  courier_ = std::make_unique<Courier>(facilities_, uploads_,
+                                       Courier::View{dossier_, *table_, streams_, files_},
+                                       recorder_, events_.courier);
+  for (const Closed& closed : std::exchange(closed_, {})) {
+    courier_->settle(closed.server, *closed.request);
+  }
+  events_.on_live();
+}
+
+void World::apply(const Entry& event) {
+  has_changed_ = true;
+  if (event.has_alarm()) wake_at_.reset();
+  if (!event.has_answered() && !event.has_timed_out()) return;
+
+  const CallId id{event.has_answered() ? event.answered().call() : event.timed_out()};
+  Call* call = table_->find(id);
+  if (call == nullptr || call->answer || call->fingerprint != event.fingerprint()) {
+    return tape_->diverge("it made another call than the one that was answered");
+  }
+  if (event.has_answered()) return on_answered(id, event.answered());
+  call->timed_out = true;
+  announce(id);
+}
+
+outside::Clocks World::read_clocks() {
+  tape_->observe(Entry::kClocks, 0, [](Entry& entry) { entry.mutable_clocks(); });
+  return last_clocks();
+}
+
+Duration World::cpu_time_now() const {
+  return std::max(cpu_offset_ + events_.host_cpu_time(), Duration(tape_->position().cpu_ns()));
+}
+
+Duration World::read_cpu_time() {
+  tape_->observe(Entry::kCpuNs, 0, [&](Entry& entry) { entry.set_cpu_ns(cpu_time_now().count()); });
+  return Duration(tape_->position().cpu_ns());
+}
+
+std::string World::read_random(std::size_t count) {
+  const Entry* entry = tape_->observe(Entry::kRandom, count,
+                                      [&](Entry& fresh) { fresh.set_random(random_bytes(count)); });
+  return entry == nullptr ? std::string(count, '\0') : entry->random();
+}
+
+outside::Clocks World::last_clocks() const {
+  const Position& position = tape_->position();
+  return {.running = Duration(position.running_ns()),
+          .boot = Duration(position.running_ns() + position.away_ns()),
+          .wall = Duration(position.wall_ns())};
+}
+
+outside::Resumes World::resumes() const {
+  return {tape_->position().resumes(), Duration(tape_->position().away_ns())};
+}
+
+image::PinnedFile World::pinned(FileId file) const { return files_.at(file).pin->file(); }
+
+void World::report(std::string event) { events_.on_report(std::move(event)); }
+
+}  // namespace perdure::process

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "outside/outside.h"
+#include "process/history/checkpoint_writer.h"
+#include "process/life/courier.h"
+#include "process/life/tape.h"
+
+namespace perdure::process {
+
+/// The Outside of one life. Its state is part of the image, and moves on only with the kernel's
+/// calls and the tape's entries, whether those are replayed or fresh.
+class World final : public outside::Outside {
+ public:
+  struct Events {
+    Courier::Events courier;
+    /// The replay has ended. It may come inside a step.
+    std::function<void()> on_live;
+    std::function<void(std::string)> on_report;
+    std::function<Duration()> host_cpu_time;
+  };
+
+  World(Facilities& facilities, Uploads& uploads, const Dossier& dossier, Recorder& recorder,
+        Events events);
+
+  /// Before anything else: takes up a checkpoint's image, and the files that it and the log name.
+  void restore(const Image& image, PinnedFiles files);
+  /// Everything but the kernel's part, which is already in `image` and the draft's snapshot.
+  void save(Image& image, CheckpointWriter::Draft& draft);
+  /// Lets go of the stream bytes that the dossier's new checkpoint has in blobs.
+  void on_checkpoint_appended() { streams_.adopt(dossier_.checkpoint().streams()); }
+
+  [[nodiscard]] Tape& tape() { return *tape_; }
+  [[nodiscard]] const Tape& tape() const { return *tape_; }
+  /// Null until the life is live.
+  [[nodiscard]] Courier* courier() const { return courier_.get(); }
+  [[nodiscard]] std::uint64_t input_offset() const { return table_->input_offset(); }
+  [[nodiscard]] std::optional<Duration> alarm() const { return wake_at_; }
+
+  /// Between steps: acts on an event from the tape.
+  void apply(const Entry& event);
+  /// True once after each change that a blocked kernel may be waiting for.
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+  /// For a program that has ended: withdraws its calls that could wait for ever.
+  void cancel_waits();
+  /// It has writes that it would be wrong to end without.
+  [[nodiscard]] bool has_writes_outstanding() const;
+
+  outside::Clocks read_clocks() override;
+  Duration read_cpu_time() override;
+  std::string read_random(std::size_t count) override;
+  [[nodiscard]] outside::Clocks last_clocks() const override;
+  void wake_at(std::optional<Duration> deadline) override { wake_at_ = deadline; }
+  [[nodiscard]] outside::Resumes resumes() const override;
+
+  Result<CallId> attach(std::string_view server, std::string_view folder) override;
+  Result<CallId> call(HandleId handle, calls::Operation operation) override;
+  Result<CallId> ask_host(calls::Operation operation) override;
+  Result<CallId> read_input() override;
+  Result<CallId> sync_streams() override;
+  Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
+                             std::size_t size) override;
+  [[nodiscard]] const outside::Answer* answer(CallId id) const override;
+  void set_timeout(CallId id, Duration allowance) override;
+  [[nodiscard]] bool timed_out(CallId id) const override;
+  [[nodiscard]] std::vector<CallId> take_news() override { return std::exchange(news_, {}); }
+  void cancel(CallId id) override;
+  void forget(CallId id) override;
+  void close(HandleId handle) override;
+  [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+
+  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
+  Result<> trim(std::string_view stream, std::uint64_t offset) override;
+  [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
+  [[nodiscard]] std::vector<std::string> journals() const override;
+  void report(std::string event) override;
+
+ private:
+  struct Closed {
+    std::string server;
+    std::shared_ptr<const calls::Request> request;
+  };
+
+  void go_live();
+  [[nodiscard]] Duration cpu_time_now() const;
+  Result<CallId> start(Target target, std::string_view server, calls::Operation operation);
+  CallId start(Call call);
+  void log_sending(const Call& call, std::uint64_t fingerprint);
+  void on_answered(CallId id, const Entry::Answered& answered);
+  void announce(CallId id);
+  void write_stream(std::string_view stream, std::string_view bytes);
+
+  Facilities& facilities_;
+  Uploads& uploads_;
+  const Dossier& dossier_;
+  Recorder& recorder_;
+  Events events_;
+
+  std::optional<Tape> tape_;
+  std::optional<CallTable> table_;
+  Streams streams_;
+  PinnedFiles files_;
+  std::set<std::string> servers_;
+  std::optional<Duration> wake_at_;
+  std::uint64_t output_bytes_ = 0;
+  std::uint64_t error_bytes_ = 0;
+
+  /// The CPU clock, less the host's count for this life.
+  Duration cpu_offset_{};
+  std::vector<CallId> news_;
+  bool has_changed_ = false;
+  /// Closes that the replay saw answered. Their servers may not have been told to forget them.
+  std::vector<Closed> closed_;
+  std::unique_ptr<Courier> courier_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,135 @@
+#include "process/pins/pins.h"
+
+#include <fcntl.h>
+#include <openssl/evp.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <ctime>
+
+#include "base/file.h"
+#include "base/invariant.h"
+#include "process/history/file_chunks.h"
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t recent_files_max = 1024;
+constexpr std::uint64_t recent_bytes_max = 256 << 20;
+constexpr std::size_t copy_bytes = 256 << 10;
+
+Result<Fd> make_memfd() {
+  Fd fd(::memfd_create("pinned", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!fd) return fail_errno("cannot make room for a pinned file");
+  return fd;
+}
+
+/// Passes a file to `take` in pieces, and returns its size.
+template <typename Take>
+Result<std::uint64_t> for_each_piece(int fd, Take take) {
+  for (std::uint64_t size = 0;;) {
+    const std::string piece = TRY(read_at(fd, size, copy_bytes));
+    size += piece.size();
+    if (size > pinned_bytes_max) {
+      return fail(EFBIG, "a file over {} GiB cannot be pinned; mount its folder instead",
+                  pinned_bytes_max >> 30);
+    }
+    TRY(take(piece));
+    if (piece.size() < copy_bytes) return size;
+  }
+}
+
+}  // namespace
+
+FileRef Pin::ref() const {
+  FileRef ref;
+  ref.set_id(id.bytes());
+  ref.set_size(size);
+  return ref;
+}
+
+Result<FileId> identify(int fd) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(),
+                                                                     &EVP_MD_CTX_free);
+  INVARIANT(EVP_DigestInit_ex(hash.get(), EVP_sha256(), nullptr) == 1);
+  TRY(for_each_piece(fd, [&](const std::string& piece) -> Result<> {
+    INVARIANT(EVP_DigestUpdate(hash.get(), piece.data(), piece.size()) == 1);
+    return {};
+  }));
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  INVARIANT(EVP_DigestFinal_ex(hash.get(), digest.data(), nullptr) == 1);
+  return stored_id<FileId>({reinterpret_cast<const char*>(digest.data()), sizeof(FileId)});
+}
+
+std::shared_ptr<const Pin> Pins::find(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = pins_.find(id);
+  return found == pins_.end() ? nullptr : found->second.lock();
+}
+
+Result<std::shared_ptr<const Pin>> Pins::pin(int fd) {
+  struct stat status{};
+  if (::fstat(fd, &status) != 0) return fail_errno("cannot examine a file to pin");
+  const Version version{static_cast<std::int64_t>(status.st_dev),
+                        static_cast<std::int64_t>(status.st_ino),
+                        status.st_size,
+                        status.st_mtim.tv_sec,
+                        status.st_mtim.tv_nsec,
+                        status.st_ctim.tv_sec,
+                        status.st_ctim.tv_nsec};
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const auto known = versions_.find(version); known != versions_.end()) {
+      if (auto pin = pins_[known->second].lock()) return pin;
+    }
+  }
+  // Timestamps are coarse, so a file that changed just now may change again and look the same.
+  const bool is_settled = std::time(nullptr) > status.st_ctim.tv_sec + 2;
+
+  Pin fresh{.fd = TRY(make_memfd())};
+  fresh.size = TRY(for_each_piece(
+      fd, [&](const std::string& piece) { return write_all(fresh.fd.get(), piece); }));
+  fresh.id = TRY(identify(fresh.fd.get()));
+  auto pin = TRY(keep(std::move(fresh)));
+  const std::scoped_lock lock(mutex_);
+  if (is_settled) versions_[version] = pin->id;
+  return pin;
+}
+
+Result<std::shared_ptr<const Pin>> Pins::load(const FileRef& file) {
+  const auto id = stored_id<FileId>(file.id());
+  if (auto pin = find(id)) return pin;
+  const std::scoped_lock lock(loading_);
+  if (auto pin = find(id)) return pin;
+  Pin fresh{id, file.size(), TRY(make_memfd())};
+  for (const BlobId chunk : chunks_of(file)) {
+    const std::string bytes = TRY(store_.read_blob(chunk));
+    TRY(write_all(fresh.fd.get(), bytes));
+  }
+  return keep(std::move(fresh));
+}
+
+Result<std::shared_ptr<const Pin>> Pins::keep(Pin pin) {
+  if (::fcntl(pin.fd.get(), F_ADD_SEALS,
+              F_SEAL_WRITE | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL) != 0) {
+    return fail_errno("cannot seal a pinned file");
+  }
+  const std::scoped_lock lock(mutex_);
+  if (auto known = pins_[pin.id].lock()) return known;
+  auto kept = std::make_shared<const Pin>(std::move(pin));
+  pins_[kept->id] = kept;
+
+  recent_.push_back(kept);
+  recent_bytes_ += kept->size;
+  if (recent_.size() > recent_files_max || recent_bytes_ > recent_bytes_max) {
+    while (recent_.size() > recent_files_max / 2 || recent_bytes_ > recent_bytes_max / 2) {
+      recent_bytes_ -= recent_.front()->size;
+      recent_.pop_front();
+    }
+    std::erase_if(pins_, [](const auto& entry) { return entry.second.expired(); });
+    std::erase_if(versions_, [&](const auto& entry) { return !pins_.contains(entry.second); });
+  }
+  return kept;
+}
+
+}  // namespace perdure::process

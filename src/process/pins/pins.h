@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "base/fd.h"
+#include "image/snapshot.h"
+#include "process/history/record.pb.h"
+#include "store/store.h"
+
+namespace perdure::process {
+
+inline constexpr std::uint64_t pinned_bytes_max = std::uint64_t{2} << 30;
+
+/// One file's content, in a sealed memfd that every process here maps.
+struct Pin {
+  FileId id;
+  std::uint64_t size = 0;
+  Fd fd;
+
+  [[nodiscard]] image::PinnedFile file() const { return {fd.get(), size}; }
+  [[nodiscard]] FileRef ref() const;
+};
+
+/// The ID of the content of a regular file. Blocks.
+Result<FileId> identify(int fd);
+
+/// A node's pinned files: those in use, and a few that lately were. Safe on any thread.
+class Pins {
+ public:
+  explicit Pins(store::Store& store) : store_(store) {}
+
+  [[nodiscard]] std::shared_ptr<const Pin> find(FileId id);
+  /// Copies a regular file, unless it is unchanged since it was last pinned. Blocks.
+  Result<std::shared_ptr<const Pin>> pin(int fd);
+  /// Reads back a file that a record names. Blocks.
+  Result<std::shared_ptr<const Pin>> load(const FileRef& file);
+
+ private:
+  /// Device, inode, size and the times of the last changes.
+  using Version = std::array<std::int64_t, 7>;
+
+  /// Seals a filled memfd, and returns the node's one copy of its content.
+  Result<std::shared_ptr<const Pin>> keep(Pin pin);
+
+  store::Store& store_;
+  /// Held throughout a load, as a restart asks for the same libraries on every thread.
+  std::mutex loading_;
+  std::mutex mutex_;
+  std::map<FileId, std::weak_ptr<const Pin>> pins_;
+  std::map<Version, FileId> versions_;
+  std::deque<std::shared_ptr<const Pin>> recent_;
+  std::uint64_t recent_bytes_ = 0;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,61 @@
+#include "process/pins/uploads.h"
+
+#include "base/file.h"
+#include "base/invariant.h"
+#include "process/history/file_chunks.h"
+
+namespace perdure::process {
+
+struct Uploads::Upload {
+  std::shared_ptr<const Pin> pin;
+  std::vector<BlobId> chunks;
+  std::vector<Hold> holds;
+  std::vector<Task> waiting;
+  bool is_done = false;
+};
+
+Uploads::Claim Uploads::upload(std::shared_ptr<const Pin> pin, Task done) {
+  Claim upload = uploads_[pin->id].lock();
+  if (!upload) {
+    upload = std::make_shared<Upload>(Upload{.pin = pin, .chunks = chunks_of(pin->id, pin->size)});
+    uploads_[pin->id] = upload;
+    std::erase_if(uploads_, [](const auto& entry) { return entry.second.expired(); });
+    put_next(upload);
+  }
+  if (upload->is_done) {
+    loop_.post(std::move(done));
+  } else {
+    upload->waiting.push_back(std::move(done));
+  }
+  return upload;
+}
+
+// One chunk at a time, so that a big file is never in memory twice.
+void Uploads::put_next(const Claim& upload) {
+  const std::size_t next = upload->holds.size();
+  if (next == upload->chunks.size()) {
+    upload->is_done = true;
+    for (Task& done : std::exchange(upload->waiting, {})) done();
+    return;
+  }
+  const auto if_claimed = [this, weak = std::weak_ptr(upload)](auto step) {
+    return lifetime_.guard([weak, step](auto&&... args) {
+      if (const Claim claim = weak.lock()) step(claim, std::forward<decltype(args)>(args)...);
+    });
+  };
+  reader_.compute(
+      [pin = upload->pin, next] {
+        auto bytes = read_at(pin->fd.get(), next * file_chunk_bytes,
+                             std::min(file_chunk_bytes, pin->size - (next * file_chunk_bytes)));
+        INVARIANT(bytes.has_value());  // A sealed memfd.
+        return std::make_shared<const std::string>(std::move(*bytes));
+      },
+      if_claimed(
+          [this, next, if_claimed](const Claim& claim, std::shared_ptr<const std::string> bytes) {
+            claim->holds.push_back(
+                log_.store().put_blob(log_.shard(), claim->chunks[next], std::move(bytes), true,
+                                      if_claimed([this](const Claim& same) { put_next(same); })));
+          }));
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "io/loop.h"
+#include "process/history/shard_log.h"
+#include "process/pins/pins.h"
+
+namespace perdure::process {
+
+/// Puts pinned files into one shard, once however many of its processes open them.
+class Uploads {
+ public:
+  /// Keeps the file in the store, until a record names it.
+  struct Upload;
+  using Claim = std::shared_ptr<Upload>;
+
+  Uploads(io::Loop& loop, io::Worker& reader, ShardLog& log)
+      : loop_(loop), reader_(reader), log_(log) {}
+
+  /// Runs `done` once a record may name the file, provided that the claim is still held.
+  [[nodiscard]] Claim upload(std::shared_ptr<const Pin> pin, Task done);
+
+ private:
+  void put_next(const Claim& upload);
+
+  io::Loop& loop_;
+  io::Worker& reader_;
+  ShardLog& log_;
+  std::map<FileId, std::weak_ptr<Upload>> uploads_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process

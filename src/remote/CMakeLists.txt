@@ -1,0 +1,1 @@
+perdure_library(remote DEPENDS perdure::outside)

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "remote/peer.h"
+
+namespace perdure::remote {
+
+/// What the nodes say of themselves.
+struct Census {
+  std::vector<ProcessInfo> processes;
+  std::size_t shards_missing = 0;
+  /// No node listens at all.
+  bool is_stopped = false;
+  /// If shards are missing: why, in words.
+  std::string trouble;
+};
+
+/// Reaches processes by name. It finds their shards' owners by asking the nodes, so it needs
+/// neither etcd nor the coordinator, and follows them through failovers and restarts.
+class Client {
+ public:
+  /// Called while requests wait for an owner, with how long they have. An error ends them.
+  using Patience = std::function<Result<>(const Census&, Duration waited)>;
+
+  Client(io::Loop& loop, io::Network& network, const std::map<NodeId, io::Address>& nodes,
+         std::uint64_t shard_count, Patience patience);
+
+  /// Repeats the request until an owner answers. An error in the reply becomes the result's.
+  void ask(Request request, Done done);
+  /// Asks every node once. Finishes as soon as every shard is accounted for.
+  void survey(const Request::Survey& survey, std::function<void(Census)> done);
+
+ private:
+  struct Pending {
+    Request request;
+    Done done;
+  };
+  struct Round;
+
+  void send(Pending pending, NodeId owner);
+  void find_owners(Duration delay);
+  void on_owners(const Census& census);
+  void finish(Round& round);
+
+  io::Loop& loop_;
+  std::uint64_t shard_count_;
+  Patience patience_;
+  std::map<NodeId, Peer> peers_;
+  std::map<ShardId, NodeId> owners_;
+  std::vector<Pending> unrouted_;
+  std::optional<Instant> searching_since_;
+  Hold search_;
+};
+
+}  // namespace perdure::remote

@@ -1,0 +1,47 @@
+#include "remote/peer.h"
+
+#include "remote/names.h"
+
+namespace perdure::remote {
+namespace {
+
+constexpr Duration silence_max = 4s;
+
+}  // namespace
+
+void Peer::ask(Request request, Done done) {
+  if (!link_) {
+    link_ = network_.dial(address_, service);
+    link_->start({.on_message = [this](std::string_view message) { on_message(message); },
+                  .on_close = [this](const Error& error) { fail_all(Error(error)); }});
+  }
+  if (waiting_.empty()) expect_word();
+  request.set_id(++last_id_);
+  waiting_.emplace(last_id_, std::move(done));
+  link_->send(request.SerializeAsString());
+}
+
+void Peer::on_message(std::string_view message) {
+  Reply reply;
+  if (!reply.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    return fail_all({EPROTO, fmt::format("{} sent a reply that cannot be read", address_.text())});
+  }
+  const auto waiting = waiting_.extract(reply.id());
+  silence_ = {};
+  if (!waiting_.empty()) expect_word();
+  if (waiting) waiting.mapped()(std::move(reply));
+}
+
+void Peer::expect_word() {
+  silence_ = loop_.after(silence_max, [this] {
+    fail_all({ETIMEDOUT, fmt::format("{} does not answer", address_.text())});
+  });
+}
+
+void Peer::fail_all(const Error& error) {
+  link_.reset();
+  silence_ = {};
+  for (const auto& [id, done] : std::exchange(waiting_, {})) done(std::unexpected(error));
+}
+
+}  // namespace perdure::remote

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "io/loop.h"
+#include "io/network.h"
+#include "remote/remote.pb.h"
+
+namespace perdure::remote {
+
+using Done = std::function<void(Result<Reply>)>;
+
+/// Requests to one node, on a connection that is made when it is needed.
+class Peer {
+ public:
+  Peer(io::Loop& loop, io::Network& network, io::Address address)
+      : loop_(loop), network_(network), address_(std::move(address)) {}
+
+  /// `done` gets an error if the connection fails or goes quiet. An error from the node itself is
+  /// inside the Reply.
+  void ask(Request request, Done done);
+
+ private:
+  void on_message(std::string_view message);
+  void expect_word();
+  void fail_all(const Error& error);
+
+  io::Loop& loop_;
+  io::Network& network_;
+  io::Address address_;
+  std::unique_ptr<io::Link> link_;
+  std::uint64_t last_id_ = 0;
+  std::map<std::uint64_t, Done> waiting_;
+  Hold silence_;
+};
+
+}  // namespace perdure::remote

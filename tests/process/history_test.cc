@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include "net/loop.h"
+#include "process/life/tape.h"
+#include "tests/process/memory_store.h"
+
+namespace perdure::process {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+Entry appending(const std::string& bytes) {
+  Entry entry;
+  entry.mutable_append()->set_stream("j");
+  entry.mutable_append()->set_bytes(bytes);
+  return entry;
+}
+
+class History : public ::testing::Test {
+ protected:
+  /// What the next owner would find if only the first `count` records survived.
+  std::unique_ptr<Dossier> recovered(std::size_t count) {
+    const std::vector prefix(store.records.begin(), store.records.begin() + count);
+    return std::move(Dossier::read_all(log, prefix).value().at(0));
+  }
+  std::unique_ptr<Dossier> recovered() { return recovered(store.records.size()); }
+  static std::string journal_of(const Dossier& dossier) {
+    const Stream* stream = dossier.streams().find("j");
+    return stream == nullptr ? "" : stream->tail();
+  }
+  void log_bytes(const std::string& bytes) {
+    recorder.record(appending(bytes));
+    recorder.flush();
+  }
+  void finish_checkpoint(Recorder::Cut cut, const std::string& journal) {
+    Checkpoint checkpoint;
+    checkpoint.set_next_batch(cut.next_batch);
+    checkpoint.add_streams()->set_name("j");
+    checkpoint.mutable_streams(0)->set_tail(journal);
+    recorder.on_checkpoint_appended(cut, dossier->append(checkpoint, {}));
+  }
+  void finish_turn() {
+    loop.post([this] { loop.stop(); });
+    loop.run();
+  }
+  Tape new_tape() {
+    return {loop, *dossier, recorder, {}, {.on_resumed = [] {}, .on_live = [] {}}};
+  }
+
+  net::Loop loop;
+  testing::MemoryStore store;
+  ShardLog log{store, ShardId{0}, Ballot{1}, {}};
+  std::unique_ptr<Dossier> dossier = Dossier::create(log, ProcessId::random(), {});
+  std::vector<std::uint64_t> committed;
+  int checkpoints_needed = 0;
+  Recorder recorder{loop,
+                    *dossier,
+                    {.on_committed = [this](Mark mark) { committed.push_back(mark.value()); },
+                     .need_checkpoint = [this] { ++checkpoints_needed; }}};
+};
+
+TEST_F(History, BatchesLoggedWhileACheckpointIsWrittenSurviveItsTrim) {
+  log_bytes("a");
+  const Recorder::Cut cut = recorder.cut();
+  log_bytes("b");
+  finish_checkpoint(cut, "a");
+  log_bytes("c");
+
+  store.trim({}, dossier->oldest());
+
+  EXPECT_EQ(store.records.size(), 3);
+  EXPECT_EQ(journal_of(*recovered()), "abc");
+}
+
+TEST_F(History, ACrashAtAnyPointOfCarryingForwardLosesAndRepeatsNothing) {
+  log_bytes("a");
+  log_bytes("b");
+  const std::size_t before = store.records.size();
+  dossier->carry_forward();
+
+  for (std::size_t count = before; count <= store.records.size(); ++count) {
+    EXPECT_EQ(journal_of(*recovered(count)), "ab");
+  }
+  store.trim({}, dossier->oldest());
+  EXPECT_EQ(store.records.size(), before);
+  EXPECT_EQ(journal_of(*recovered()), "ab");
+}
+
+TEST_F(History, AMissingBatchIsReportedAndNotSkipped) {
+  log_bytes("a");
+  log_bytes("b");
+  store.records.erase(store.records.begin() + 1);
+
+  EXPECT_THAT(Dossier::read_all(log, store.records).error().message, HasSubstr("lacks batch 0"));
+}
+
+TEST_F(History, ARecordInANewerFormatIsRefused) {
+  Record record;
+  record.set_version(record_version + 1);
+  store.append({}, record.SerializeAsString(), {});
+
+  EXPECT_EQ(Dossier::read_all(log, store.records).error().code, EPROTO);
+}
+
+TEST_F(History, AfterAnUnrepeatableEventNothingIsCommittedBeforeACheckpoint) {
+  recorder.record(appending("a"));
+  recorder.break_replay();
+  recorder.record(appending("b"));
+  recorder.hurry();
+  finish_turn();
+  log.on_committed(log.appended());
+  EXPECT_THAT(committed, ElementsAre(1));
+  EXPECT_EQ(checkpoints_needed, 1);
+
+  const Recorder::Cut cut = recorder.cut();
+  log_bytes("c");
+  EXPECT_EQ(journal_of(*recovered()), "a");
+  finish_checkpoint(cut, "ab");
+  log.on_committed(log.appended());
+
+  EXPECT_THAT(committed, ElementsAre(1, 3, 4));
+  EXPECT_EQ(journal_of(*recovered()), "abc");
+}
+
+TEST_F(History, AReplayGetsTheLoggedInputAndThenResumes) {
+  Tape first = new_tape();
+  first.begin_step(1);
+  first.observe(Entry::kRandom, 4, [](Entry& entry) { entry.set_random("then"); });
+  recorder.flush();
+
+  Tape second = new_tape();
+  second.begin_step(1);
+  const auto fresh = [](Entry& entry) { entry.set_random("anew"); };
+
+  EXPECT_EQ(second.observe(Entry::kRandom, 4, fresh)->random(), "then");
+  EXPECT_FALSE(second.is_live());
+  EXPECT_EQ(second.observe(Entry::kRandom, 4, fresh)->random(), "anew");
+  EXPECT_EQ(second.position().resumes(), 1);
+  EXPECT_GE(second.position().running_ns(), first.position().running_ns());
+}
+
+TEST_F(History, AReplayThatMakesAnotherRequestGetsNothingAndRecordsNothing) {
+  const auto send = [](Entry& entry) { entry.set_sending(""); };
+  Tape first = new_tape();
+  first.observe(Entry::kSending, 100, send);
+  recorder.flush();
+  const Mark before = recorder.mark();
+
+  Tape second = new_tape();
+
+  EXPECT_EQ(second.observe(Entry::kSending, 200, send), nullptr);
+  EXPECT_EQ(second.observe(Entry::kSending, 300, send), nullptr);
+  EXPECT_THAT(second.divergence().value(), HasSubstr("other arguments"));
+  EXPECT_FALSE(second.is_live());
+  EXPECT_EQ(recorder.mark(), before);
+}
+
+}  // namespace
+}  // namespace perdure::process

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "store/store.h"
+
+namespace perdure::testing {
+
+/// One shard in memory. The test says when its records are committed.
+class MemoryStore final : public store::Store {
+ public:
+  std::vector<store::Record> records;
+  std::map<BlobId, std::string> blobs;
+
+  store::LogIndex append(ShardId, std::string payload, std::vector<BlobId>) override {
+    last_ = last_.next();
+    records.push_back({last_, std::move(payload)});
+    return last_;
+  }
+  void trim(ShardId, store::LogIndex keep_from) override {
+    std::erase_if(records, [&](const store::Record& record) { return record.index < keep_from; });
+  }
+  void confirm(ShardId, Task done) override { done(); }
+  Hold put_blob(ShardId, BlobId id, std::shared_ptr<const std::string> bytes, bool,
+                Task done) override {
+    blobs[id] = *bytes;
+    done();
+    return {};
+  }
+  Result<std::string> read_blob(BlobId id) override {
+    if (!blobs.contains(id)) return fail(ENOENT);
+    return blobs.at(id);
+  }
+  [[nodiscard]] std::vector<store::ShardStatus> status() const override { return {}; }
+
+ private:
+  store::LogIndex last_;
+};
+
+}  // namespace perdure::testing

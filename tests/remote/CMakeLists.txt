@@ -1,0 +1,1 @@
+perdure_tests(remote DEPENDS perdure::remote)
