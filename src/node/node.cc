@@ -57,8 +57,6 @@ void Node::on_owned(ShardId id, Ballot ballot, std::vector<store::Record> log) {
     unreadable_[id] = fmt::format("shard {}: {}", id.value(), shard.error().message);
     return spdlog::error("{}", unreadable_[id]);
   }
-  spdlog::info("owns shard {} under ballot {}, with {} processes", id.value(), ballot.value(),
-               (*shard)->named().size());
   auto desk = std::make_unique<Desk>(*facilities_, **shard);
   shards_[id] = {std::move(*shard), std::move(desk)};
 }

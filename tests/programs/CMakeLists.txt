@@ -1,0 +1,16 @@
+# The programs that the end-to-end tests run under Perdure, as build/tests/programs/NAME.
+function(test_program name source)
+  add_executable(program_${name} ${source})
+  target_compile_options(program_${name} PRIVATE -O2 -fno-sanitize=all)
+  target_link_options(program_${name} PRIVATE -fno-sanitize=all ${ARGN})
+  target_link_libraries(program_${name} PRIVATE perdure::client)
+  set_target_properties(program_${name} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY
+                                                   ${PROJECT_BINARY_DIR}/tests/programs)
+endfunction()
+
+file(GLOB sources CONFIGURE_DEPENDS *.c)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  test_program(${name} ${source})
+endforeach()
+test_program(report_static report.c -static)
