@@ -49,8 +49,8 @@ CLI::App& add_command(CLI::App& parent, const Help& help, Action action) {
 }
 
 CLI::App& add_group(CLI::App& parent, const Help& help) {
-  const auto found = parent.get_subcommands(
-      [&](CLI::App* command) { return command->get_name() == help.name; });
+  const auto found =
+      parent.get_subcommands([&](CLI::App* command) { return command->get_name() == help.name; });
   return found.empty() ? *add_described(parent, help).require_subcommand(1) : *found.front();
 }
 
@@ -93,9 +93,10 @@ void add_part_command(CLI::App& parent, site::Kind kind, std::string summary,
                   .summary = std::move(summary),
                   .example = fmt::format("perdure {0}{1} --site site.toml --name {1}-0",
                                          is_server(kind) ? "serve " : "", name_of(kind))};
-  CLI::App& command = add_command(parent, help, [choice, kind, run = std::move(run)]() -> Result<int> {
-    return run(TRY(open_part(*choice, kind)));
-  });
+  CLI::App& command =
+      add_command(parent, help, [choice, kind, run = std::move(run)]() -> Result<int> {
+        return run(TRY(open_part(*choice, kind)));
+      });
   add_part_options(command, *choice);
 }
 

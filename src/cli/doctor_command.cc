@@ -92,7 +92,8 @@ void print_findings(const std::vector<Finding>& findings, bool fit, bool json) {
                       {"remedy", finding.remedy}});
     if (json) continue;
     const char* verdict = finding.required ? "FAILED" : "warning";
-    fmt::print("{:<8} {}{}{}\n", ok ? "ok" : verdict, finding.check, ok ? "" : ": ", finding.remedy);
+    fmt::print("{:<8} {}{}{}\n", ok ? "ok" : verdict, finding.check, ok ? "" : ": ",
+               finding.remedy);
   }
   if (json) print_json({{"ok", fit}, {"checks", checks}});
   if (!json && fit) fmt::print("\nThis machine can run Perdure.\n");
@@ -106,17 +107,17 @@ void add_doctor_command(CLI::App& app) {
     bool json = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command = add_command(
-      app,
-      {"doctor", "Check that this kernel, CPU and disk can run Perdure",
-       "perdure doctor --dir /var/lib/perdure"},
-      [options]() -> Result<int> {
-        const auto findings = examine(TRY(options->location.site_file()).parent_path());
-        const auto failed = std::ranges::find_if(findings, &Finding::fails);
-        print_findings(findings, failed == findings.end(), options->json);
-        if (failed == findings.end()) return 0;
-        return fail(ENOTSUP, "this machine cannot run Perdure: {}", failed->remedy);
-      });
+  CLI::App& command =
+      add_command(app,
+                  {"doctor", "Check that this kernel, CPU and disk can run Perdure",
+                   "perdure doctor --dir /var/lib/perdure"},
+                  [options]() -> Result<int> {
+                    const auto findings = examine(TRY(options->location.site_file()).parent_path());
+                    const auto failed = std::ranges::find_if(findings, &Finding::fails);
+                    print_findings(findings, failed == findings.end(), options->json);
+                    if (failed == findings.end()) return 0;
+                    return fail(ENOTSUP, "this machine cannot run Perdure: {}", failed->remedy);
+                  });
   add_site_options(command, options->location);
   command.add_flag("--json", options->json, "Print one JSON object");
 }

@@ -5,7 +5,7 @@
 #include "coordinator/coordinator.h"
 #include "names/replica/cache.h"
 #include "names/replica/replica.h"
-#include "site/etcd.h"
+#include "site/etcd/member.h"
 
 namespace perdure::cli {
 namespace {
@@ -17,11 +17,15 @@ Result<int> run_names(const site::PartContext& context) {
   std::erase(peers, context.part.address);
   const Path cache = context.part.dir / "cache";
   const auto control = context.control_store();
-  const names::Replica replica(*context.loop, *context.network, *context.port, *control,
-                               {.peers = std::move(peers),
-                                .cached = names::load_cache(cache),
-                                .save = std::bind_front(names::save_cache, cache)});
+  auto replica = std::make_unique<names::Replica>(
+      *context.loop, *context.network, *context.port, *control,
+      names::Replica::Options{.peers = std::move(peers),
+                              .cached = names::load_cache(cache),
+                              .save = std::bind_front(names::save_cache, cache)});
   context.run();
+  // Its own saver must have stopped before the last save.
+  std::vector<names::Entry> entries = std::exchange(replica, nullptr)->entries();
+  TRY(names::save_cache(cache, std::move(entries)));
   return 0;
 }
 

@@ -48,15 +48,9 @@ Result<int> serve(const site::PartContext& context) {
   return ending;
 }
 
-/// Runs the loop until the control store has answered.
 template <typename T>
-Result<T> await(const site::Context& context, auto ask) {
-  Result<T> answer;
-  ask([&](Result<T> result) {
-    answer = std::move(result);
-    context.loop->stop();
-  });
-  context.loop->run();
+Result<T> ask_control_store(const site::Context& context, auto ask) {
+  Result<T> answer = context.wait_for<T>(ask);
   if (answer) return answer;
   return fail(answer.error().code, "{}; once the site's etcd is running, repeat this command",
               answer.error().message);
@@ -74,10 +68,10 @@ Result<int> rebind(const site::Location& location, const std::string& name) {
   const Fd lock = TRY(site::lock_folder(*part));
   const auto control = context.control_store();
   // The folder is left as it is unless the control store answers.
-  TRY(await<std::vector<names::Entry>>(
+  TRY(ask_control_store<std::vector<names::Entry>>(
       context, [&](auto done) { names::list_bindings(*control, std::move(done)); }));
   const VolumeId volume = TRY(kit::sqlite::renew_volume(part->dir));
-  TRY(await<void>(context, [&](auto done) {
+  TRY(ask_control_store<void>(context, [&](auto done) {
     names::rebind(*control, name, std::string(name_of(part->kind)), volume, std::move(done));
   }));
   fmt::print(

@@ -32,7 +32,8 @@ struct Selection {
 
 void add_selection_options(CLI::App& command, Selection& selection) {
   add_site_options(command, selection.location);
-  command.add_option("--machine", selection.machine, "Only this machine's parts")->type_name("NAME");
+  command.add_option("--machine", selection.machine, "Only this machine's parts")
+      ->type_name("NAME");
   command.add_option("--only", selection.only, "Only these parts; globs too")->type_name("PART");
   command.add_option("--except", selection.except, "Not these parts; globs too")->type_name("PART");
 }
@@ -48,7 +49,8 @@ Result<std::vector<site::Part>> select_parts(const site::Site& site, const Selec
   }
   for (const auto* globs : {&selection.only, &selection.except}) {
     for (const std::string& glob : *globs) {
-      if (std::ranges::any_of(site.parts, [&](auto& part) { return matches(part, glob); })) continue;
+      if (std::ranges::any_of(site.parts, [&](auto& part) { return matches(part, glob); }))
+        continue;
       return fail(ENOENT, "the site has no part '{}'; `perdure status` lists them", glob);
     }
   }
@@ -178,17 +180,18 @@ void print_status(const site::Status& status) {
   }
   print_table(rows);
   const auto& [count, owned, trouble] = status.shards;
-  fmt::print("\n{} of {} shards are owned{}{}.\n", owned, count, trouble.empty() ? "" : "; ", trouble);
+  fmt::print("\n{} of {} shards are owned{}{}.\n", owned, count, trouble.empty() ? "" : "; ",
+             trouble);
 }
 
 void add_up(CLI::App& app) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App& command = add_command(
-      app,
-      {"up", "Make a site, or start those of its parts that are not running",
-       "perdure up --dir demo --nodes 8 --racks 4 --storage 2 --queue 1 --ledger 1\n"
-       "perdure up --site site.toml --machine machine-3"},
-      [options] { return up(*options); });
+  CLI::App& command =
+      add_command(app,
+                  {"up", "Make a site, or start those of its parts that are not running",
+                   "perdure up --dir demo --nodes 8 --racks 4 --storage 2 --queue 1 --ledger 1\n"
+                   "perdure up --site site.toml --machine machine-3"},
+                  [options] { return up(*options); });
   add_selection_options(command, options->selection);
   const auto add_size = [&](const char* name, std::optional<int>& size, const char* meaning,
                             int min, int max) {

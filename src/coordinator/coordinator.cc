@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/back_off.h"
+
 namespace perdure::coordinator {
 namespace {
 
@@ -76,7 +78,7 @@ void Coordinator::end_round(const Result<>& outcome) {
   if (std::exchange(last_trouble_, trouble) != trouble && !outcome) spdlog::info("{}", trouble);
   // A new site waits for its first rounds, so they follow each other closely.
   const bool is_idle = outcome && (!elected_ || stage_ == Stage::created);
-  const Duration pause = std::clamp((loop_.now() - started_at_) / 16, pause_min, pause_max);
+  const Duration pause = back_off(loop_.now() - started_at_, pause_min, pause_max);
   timer_ = loop_.after(is_idle ? pause_max : pause, [this] { begin_round(); });
 }
 
@@ -98,7 +100,8 @@ Result<> Coordinator::on_plan(const std::optional<control::Item>& item, const Re
     return fail(EPROTO, "the plan of the shards is damaged, or from a newer Perdure");
   }
   if (std::cmp_not_equal(plan.shards_size(), options_.shard_count)) {
-    return fail(EINVAL, "this site was made with {0} shards, not {1}; put shards = {0} in site.toml",
+    return fail(EINVAL,
+                "this site was made with {0} shards, not {1}; put shards = {0} in site.toml",
                 plan.shards_size(), options_.shard_count);
   }
   if (plan.uncreated().empty()) stage_ = Stage::created;

@@ -47,16 +47,16 @@ void list_bindings(control::Store& store, control::Done<std::vector<Entry>> done
 
 void bind(control::Store& store, const Entry& proposal, control::Done<Entry> done) {
   const control::Item wanted{.key = key_of(proposal.name()), .value = encode(proposal)};
-  store.compare_and_put(
-      wanted.key, control::Revision{0}, wanted.value,
-      [&store, wanted, done = std::move(done)](Result<bool> written) mutable {
-        if (!written) return done(std::unexpected(written.error()));
-        if (*written) return done(decode(wanted));
-        store.get(wanted.key, [wanted, done = std::move(done)](auto item) mutable {
-          if (!item) return done(std::unexpected(item.error()));
-          done(decode(item->value_or(control::Item{.key = wanted.key})));
-        });
-      });
+  store.compare_and_put(wanted.key, control::Revision{0}, wanted.value,
+                        [&store, wanted, done = std::move(done)](Result<bool> written) mutable {
+                          if (!written) return done(std::unexpected(written.error()));
+                          if (*written) return done(decode(wanted));
+                          store.get(
+                              wanted.key, [wanted, done = std::move(done)](auto item) mutable {
+                                if (!item) return done(std::unexpected(item.error()));
+                                done(decode(item->value_or(control::Item{.key = wanted.key})));
+                              });
+                        });
 }
 
 void rebind(control::Store& store, const std::string& name, const std::string& kind,

@@ -53,7 +53,8 @@ class ServerRegistrar final : public Registrar {
   void answer(std::size_t slot, const Position& challenge) {
     if (!events_.on_lineage(challenge)) {
       refuse(fmt::format(
-          "the folder of {0} lacks commit {1} of incarnation {2}, so it is a backup or a clone. Put "
+          "the folder of {0} lacks commit {1} of incarnation {2}, so it is a backup or a clone. "
+          "Put "
           "the current folder back, or accept the loss with `perdure server rebind {0}`",
           registration_.name, challenge.commit(), challenge.incarnation()));
       return;

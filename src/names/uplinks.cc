@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/back_off.h"
 #include "names/protocol.h"
 
 namespace perdure::names {
@@ -13,9 +14,9 @@ constexpr Duration first_answer_wait = 3s;
 constexpr Duration pause_min = 10ms;
 constexpr Duration pause_max = 1s;
 
-/// In proportion to the outage so far, so that backing off adds little to it.
+/// Jittered, so that clients that lost a replica together do not return together.
 Duration pause_after(Duration outage, std::uint64_t random) {
-  const Duration pause = std::clamp(outage / 16, pause_min, pause_max);
+  const Duration pause = back_off(outage, pause_min, pause_max);
   return pause / 2 + Duration(random % pause.count());
 }
 

@@ -12,7 +12,8 @@
 namespace perdure::net {
 
 /// Messages over one TLS stream. Each is a four-byte little-endian length and then its bytes. A
-/// length with its top bit set marks a refusal, whose bytes are the reason, and ends the connection.
+/// length with its top bit set marks a refusal, whose bytes are the reason, and ends the
+/// connection.
 ///
 /// It is shared only with its own running callback, so that the callback may drop its owner.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -31,7 +32,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close();
 
  private:
-  using Socket = boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>;
+  using Socket =
+      boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>;
   using Step = Result<> (Connection::*)();
 
   /// A callback that takes the step if the connection is still open, and ends it on an error.

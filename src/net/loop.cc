@@ -57,15 +57,13 @@ class PoolWorker final : public io::Worker {
       : loop_(loop), name_(name.substr(0, thread_name_bytes_max)), pool_(threads) {}
 
   void run(Task work, Task done) override {
-    asio::post(pool_,
-               [this, work = std::move(work), done = lifetime_.guard(std::move(done))]() mutable {
-                 [[maybe_unused]] thread_local const int named =
-                     ::pthread_setname_np(::pthread_self(), name_.c_str());
-                 work();
-                 asio::post(loop_, [work = std::move(work), done = std::move(done)]() mutable {
-                   done();
-                 });
-               });
+    asio::post(
+        pool_, [this, work = std::move(work), done = lifetime_.guard(std::move(done))]() mutable {
+          [[maybe_unused]] thread_local const int named =
+              ::pthread_setname_np(::pthread_self(), name_.c_str());
+          work();
+          asio::post(loop_, [work = std::move(work), done = std::move(done)]() mutable { done(); });
+        });
   }
 
  private:
@@ -122,8 +120,7 @@ Hold Loop::after(Duration delay, Task task) {
 }
 
 Hold Loop::watch(int fd, Task task) {
-  auto trigger =
-      std::make_shared<Trigger<Descriptor>>(state_->context, fd, std::move(task));
+  auto trigger = std::make_shared<Trigger<Descriptor>>(state_->context, fd, std::move(task));
   // Asio's first wait makes the file non-blocking, which would surprise whoever shares it.
   const int flags = ::fcntl(fd, F_GETFL);
   run_on_each_event(trigger);
@@ -135,8 +132,7 @@ Hold Loop::watch(int fd, Task task) {
 }
 
 Hold Loop::on_signal(int signal, Task task) {
-  auto trigger =
-      std::make_shared<Trigger<Signals>>(state_->context, signal, std::move(task));
+  auto trigger = std::make_shared<Trigger<Signals>>(state_->context, signal, std::move(task));
   run_on_each_event(trigger);
   return Hold([trigger = std::move(trigger)] { trigger->held = false; });
 }

@@ -36,6 +36,11 @@ std::unique_ptr<control::Store> Context::control_store() const {
   return control::open_etcd_store(*loop, keys, std::move(members));
 }
 
+void Context::run_for(Duration duration) const {
+  const Hold timer = loop->after(duration, [this] { loop->stop(); });
+  loop->run();
+}
+
 Result<PartContext> PartContext::open(Site site, Part part) {
   Fd lock = TRY(lock_folder(part));
   PartContext context{TRY(Context::open(std::move(site)))};

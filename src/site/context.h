@@ -21,6 +21,20 @@ struct Context {
 
   /// The site's etcd, or a folder beside site.toml if it has none.
   [[nodiscard]] std::unique_ptr<control::Store> control_store() const;
+
+  void run_for(Duration duration) const;
+
+  /// Calls `begin` with a callback, and runs the loop until that has been given its result.
+  template <typename T>
+  Result<T> wait_for(auto begin) const {
+    Result<T> outcome;
+    begin([&](Result<T> result) {
+      outcome = std::move(result);
+      loop->stop();
+    });
+    loop->run();
+    return outcome;
+  }
 };
 
 /// The same for a part that runs in the foreground. It holds the lock on the part's folder.

@@ -54,7 +54,8 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output) {
 
   const std::vector<char*> arguments = as_arguments(words);
   pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  const int error =
+      ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return fail(error, "cannot run {}: {}", words[0], std::strerror(error));

@@ -30,11 +30,12 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   };
 
   for (int number = 0; number < shape.nodes; ++number) {
-    site.machines.push_back({.name = fmt::format("machine-{}", number),
-                             .rack = fmt::format("rack-{}", number % shape.racks),
-                             .host = loopback,
-                             .port = static_cast<std::uint16_t>(first_port + number * ports_per_slot),
-                             .dir = file.parent_path()});
+    site.machines.push_back(
+        {.name = fmt::format("machine-{}", number),
+         .rack = fmt::format("rack-{}", number % shape.racks),
+         .host = loopback,
+         .port = static_cast<std::uint16_t>(first_port + number * ports_per_slot),
+         .dir = file.parent_path()});
   }
   deal(Kind::node, shape.nodes);
   deal(Kind::storage, shape.storage);
@@ -42,9 +43,9 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   deal(Kind::ledger, shape.ledger);
   // The first machines are in different racks. Two members of etcd would be no safer than one.
   const int copies = std::min(shape.nodes, 3);
-  for (const auto& [kind, count] : {std::pair(Kind::names, copies),
-                                    std::pair(Kind::coordinator, copies),
-                                    std::pair(Kind::etcd, copies == 3 ? 3 : copies - 1)}) {
+  for (const auto& [kind, count] :
+       {std::pair(Kind::names, copies), std::pair(Kind::coordinator, copies),
+        std::pair(Kind::etcd, copies == 3 ? 3 : copies - 1)}) {
     next_machine = 0;
     deal(kind, count);
   }

@@ -18,8 +18,8 @@ struct Shape {
 
 inline constexpr Shape personal_shape{.queue = 0, .ledger = 0, .personal = true};
 
-/// One machine for each node, with the racks and the servers dealt out in turn. Three nodes or more get
-/// three each of names, etcd and coordinators; one gets no etcd.
+/// One machine for each node, with the racks and the servers dealt out in turn. Three nodes or more
+/// get three each of names, etcd and coordinators; one gets no etcd.
 Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port);
 
 /// Reads the site, first writing one of this shape on free ports if there is none. Of several

@@ -55,9 +55,9 @@ Result<Site> find_site(const Location& location) {
 }
 
 Result<Site> ensure_site(const Location& location) {
-  Site site = TRY(location.file.empty()
-                      ? read_or_make_site(TRY(location.site_file()), personal_shape)
-                      : find_site(location));
+  Site site =
+      TRY(location.file.empty() ? read_or_make_site(TRY(location.site_file()), personal_shape)
+                                : find_site(location));
   if (site.personal) TRY(start_parts(site, site.parts, {}));
   return site;
 }

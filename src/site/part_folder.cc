@@ -18,7 +18,8 @@ Result<Fd> lock_folder(const Part& part) {
   struct flock lock{.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_SETLK, &lock) == 0) return file;
   if (errno != EAGAIN && errno != EACCES) return fail_errno("cannot lock {}", part.dir.string());
-  return fail(EBUSY, "{} is already running, as process {}, and its folder {} is in use; stop it first",
+  return fail(EBUSY,
+              "{} is already running, as process {}, and its folder {} is in use; stop it first",
               part.name, holder_of(part).value_or(0), part.dir.string());
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/back_off.h"
 #include "coordinator/node_admin.h"
 #include "names/subscriber.h"
 #include "site/context.h"
@@ -26,9 +27,8 @@ class Starter {
 
   Starter(const Site& site, std::vector<Part> parts) : site_(site) {
     // What holds data takes longest to start, and calls wait for it. Nothing waits for etcd.
-    std::ranges::stable_sort(parts, {}, [](const Part& part) {
-      return is_server(part.kind) ? Kind::node : part.kind;
-    });
+    std::ranges::stable_sort(
+        parts, {}, [](const Part& part) { return is_server(part.kind) ? Kind::node : part.kind; });
     for (Part& part : parts) members_.push_back({.part = std::move(part)});
   }
 
@@ -96,13 +96,12 @@ class Vigil {
 
       const Duration waited = context_.loop->now() - began;
       if (waited > options_.patience) {
-        return fail(ETIMEDOUT, "the site is not ready: {}; see `perdure status`, and each part's log",
+        return fail(ETIMEDOUT,
+                    "the site is not ready: {}; see `perdure status`, and each part's log",
                     awaited);
       }
       if (options_.on_progress) options_.on_progress(awaited);
-      const Hold pause = context_.loop->after(std::clamp<Duration>(waited / 16, 5ms, 200ms),
-                                              [this] { context_.loop->stop(); });
-      context_.loop->run();
+      context_.run_for(back_off(waited, 5ms, 200ms));
     }
   }
 

@@ -27,7 +27,8 @@ struct Running {
   }
 
   [[nodiscard]] bool ends_by(Instant deadline) const {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Instant::clock::now());
+    const auto left =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - Instant::clock::now());
     pollfd wanted{.fd = process.get(), .events = POLLIN};
     return TEMP_FAILURE_RETRY(::poll(&wanted, 1, std::max<std::int64_t>(left.count(), 0))) > 0;
   }
@@ -61,8 +62,9 @@ void quiesce(const Context& context, const std::vector<Part>& parts) {
     nodes.ask_again(requests, quiesce_patience, [&](const auto& quiesced) {
       for (const auto& [node, reply] : quiesced) {
         if (reply) continue;
-        spdlog::warn("node-{} took no last checkpoints ({}); its processes will catch up from the log",
-                     node.value(), reply.error().message);
+        spdlog::warn(
+            "node-{} took no last checkpoints ({}); its processes will catch up from the log",
+            node.value(), reply.error().message);
       }
       context.loop->stop();
     });

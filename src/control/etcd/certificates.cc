@@ -51,8 +51,8 @@ Certificate draft(const std::string& unit, EVP_PKEY* pair) {
 struct Authority {
   explicit Authority(const net::Key& key)
       : pair(derive_pair(key, "etcd authority/1")),
-        certificate(draft("Perdure site " + to_hex(key.derive("etcd name/1").substr(0, 8)),
-                          pair.get())) {
+        certificate(
+            draft("Perdure site " + to_hex(key.derive("etcd name/1").substr(0, 8)), pair.get())) {
     add_extension(certificate.get(), NID_basic_constraints, "critical,CA:TRUE");
     add_extension(certificate.get(), NID_key_usage, "critical,keyCertSign");
     sign(certificate.get());
@@ -98,9 +98,10 @@ Certificates derive_certificates(const net::Keys& keys, const std::vector<std::s
   Authority(keys.front()).sign(certificate.get());
 
   Certificates result{.certificate = pem_of(certificate), .private_key = to_pem([&](BIO* out) {
-                        return PEM_write_bio_PrivateKey(out, pair.get(), nullptr, nullptr, 0,
-                                                        nullptr, nullptr);
-                      })};
+                                                            return PEM_write_bio_PrivateKey(
+                                                                out, pair.get(), nullptr, nullptr,
+                                                                0, nullptr, nullptr);
+                                                          })};
   for (const net::Key& key : keys) result.authorities += pem_of(Authority(key).certificate);
   return result;
 }

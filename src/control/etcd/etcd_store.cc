@@ -25,9 +25,11 @@ std::string to_base64(std::string_view bytes) {
 
 std::string from_base64(const std::string& text) {
   std::string bytes(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                                   reinterpret_cast<const unsigned char*>(text.data()), text.size());
-  const int padding = static_cast<int>(text.ends_with("=")) + static_cast<int>(text.ends_with("=="));
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
+  const int padding =
+      static_cast<int>(text.ends_with("=")) + static_cast<int>(text.ends_with("=="));
   bytes.resize(size - padding);
   return bytes;
 }
@@ -46,8 +48,9 @@ std::vector<Item> items_of(const Json& range) {
 
 /// A transaction that does `put` if its key is at `expected`.
 Json conditional_put(const Json& put, Revision expected) {
-  const Json condition = {
-      {"key", put.at("key")}, {"target", "MOD"}, {"mod_revision", std::to_string(expected.value())}};
+  const Json condition = {{"key", put.at("key")},
+                          {"target", "MOD"},
+                          {"mod_revision", std::to_string(expected.value())}};
   return {{"compare", Json::array({condition})},
           {"success", Json::array({Json{{"request_put", put}}})}};
 }
@@ -121,10 +124,10 @@ class EtcdStore final : public Store {
   /// `read` turns the reply into a result, and may throw.
   template <typename T>
   void call(std::string path, const Json& request, Done<T> done, auto read) {
-    gateway_.post(std::move(path), request.dump(),
-                  [read, done = std::move(done)](Result<std::string> body) mutable {
-                    done(read_reply<T>(std::move(body), read));
-                  });
+    gateway_.request(std::move(path), request.dump(),
+                     [read, done = std::move(done)](Result<std::string> body) mutable {
+                       done(read_reply<T>(std::move(body), read));
+                     });
   }
 
   template <typename T>

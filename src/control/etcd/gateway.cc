@@ -51,7 +51,8 @@ asio::ssl::context make_tls(const net::Keys& keys) {
 
 /// Throws if the connection fails.
 awaitable<Result<std::string>> exchange(Stream& stream, const Job& job) {
-  http::request<http::string_body> request(http::verb::post, job.path, http_1_1, job.body);
+  http::request<http::string_body> request(job.body.empty() ? http::verb::get : http::verb::post,
+                                           job.path, http_1_1, job.body);
   request.set(http::field::host, "etcd");
   request.prepare_payload();
   beast::get_lowest_layer(stream).expires_after(request_time_max);
@@ -165,7 +166,7 @@ Gateway::Gateway(net::Loop& loop, const net::Keys& keys, std::vector<io::Address
 
 Gateway::~Gateway() { pool_->abandon(); }
 
-void Gateway::post(std::string path, std::string body, Done<std::string> done) {
+void Gateway::request(std::string path, std::string body, Done<std::string> done) {
   Pool::post(pool_, {std::move(path), std::move(body), std::move(done)});
 }
 

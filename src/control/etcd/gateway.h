@@ -20,8 +20,8 @@ class Gateway {
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway();
 
-  /// `done` gets the body of the reply, unless the Gateway is destroyed first.
-  void post(std::string path, std::string body, Done<std::string> done);
+  /// A POST, or without a body a GET. `done` gets the reply, unless the Gateway is destroyed first.
+  void request(std::string path, std::string body, Done<std::string> done);
 
  private:
   class Pool;

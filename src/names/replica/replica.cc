@@ -11,7 +11,7 @@ namespace {
 
 /// A lone change leaves at once. In a storm, changes gather for this long.
 constexpr Duration batch_gap = 10ms;
-constexpr Duration save_delay = 50ms;
+constexpr Duration save_delay = 20ms;
 constexpr Duration first_read_pause = 100ms;
 /// Picks up a rebind whose server has not started, and saves the servers' progress.
 constexpr Duration reread_pause = 30s;
@@ -33,6 +33,12 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
   for (const io::Address& peer : options.peers) follow(network, peer);
   read_bindings();
   beat();
+}
+
+std::vector<Entry> Replica::entries() const {
+  std::vector<Entry> entries;
+  for (const auto& [name, row] : table_.rows()) entries.push_back(row.entry);
+  return entries;
 }
 
 void Replica::follow(io::Network& network, const io::Address& peer) {
@@ -111,12 +117,10 @@ void Replica::save_soon() {
   if (save_timer_) return;
   save_timer_ = loop_.after(save_delay, [this] {
     unsaved_ = false;
-    std::vector<Entry> entries;
-    for (const auto& [name, row] : table_.rows()) entries.push_back(row.entry);
-    saver_->compute([this, entries = std::move(entries)]() mutable { return save_(std::move(entries)); },
+    saver_->compute([this, entries = entries()]() mutable { return save_(std::move(entries)); },
                     [this](const Result<>& saved) {
-save_timer_ = {};
-if (unsaved_) save_soon();
+                      save_timer_ = {};
+                      if (unsaved_) save_soon();
                       if (!saved) spdlog::warn("{}", saved.error().message);
                     });
   });

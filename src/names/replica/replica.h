@@ -27,6 +27,8 @@ class Replica {
   Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
           Options options);
 
+  [[nodiscard]] std::vector<Entry> entries() const;
+
  private:
   void follow(io::Network& network, const io::Address& peer);
   void on_peer_batch(Table::Source source, std::string_view message);

@@ -1,34 +1,27 @@
-#include "site/etcd.h"
+#include "site/etcd/member.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
 
 #include "control/etcd/certificates.h"
 #include "net/socket.h"
+#include "site/etcd/admission.h"
 #include "site/launch.h"
 
 namespace perdure::site {
 namespace {
 
-/// Clients use a member's port, and the other members the next.
-enum Door : std::uint8_t { clients, peers };
-
-std::string url(const io::Address& member, Door door) {
-  const bool is_ipv6 = member.host.contains(':');
-  return fmt::format("https://{}:{}", is_ipv6 ? "[" + member.host + "]" : member.host,
-                     member.port + door);
-}
-
 /// Writes the files, and gives the options that make both doors demand a certificate.
 Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
   const Part& self = context.part;
   const auto made = control::derive_certificates(context.keys, {self.address.host});
-  std::vector<std::string> options{"--client-cert-auth", "--peer-client-cert-auth",
-                                   // A peer's source address need not be the one that it listens on.
-                                   "--experimental-peer-skip-client-san-verification"};
-  for (const auto& [name, text] : {std::pair("trusted-ca", made.authorities),
-                                   std::pair("cert", made.certificate),
-                                   std::pair("key", made.private_key)}) {
+  std::vector<std::string> options{
+      "--client-cert-auth", "--peer-client-cert-auth",
+      // A peer's source address need not be the one that it listens on.
+      "--experimental-peer-skip-client-san-verification"};
+  for (const auto& [name, text] :
+       {std::pair("trusted-ca", made.authorities), std::pair("cert", made.certificate),
+        std::pair("key", made.private_key)}) {
     const Path file = self.dir / fmt::format("{}.pem", name);
     if (read_file(file).value_or("") != text) TRY(replace_file(file, text));
     options.push_back(fmt::format("--{}-file={}", name, file.string()));
@@ -41,7 +34,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   const Part& self = context.part;
   std::vector<std::string> members;
   for (const Part& member : context.site.parts_of(Kind::etcd)) {
-    members.push_back(member.name + "=" + url(member.address, peers));
+    members.push_back(member.name + "=" + etcd_url(member.address, Door::peers));
   }
   // etcd listens only on a numeric address.
   const io::Address local = net::bound_address(TRY(net::open_listener(self.address)).get());
@@ -50,10 +43,10 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "etcd",
       "--name=" + self.name,
       "--data-dir=" + (self.dir / "data").string(),
-      "--listen-client-urls=" + url(local, clients),
-      "--advertise-client-urls=" + url(self.address, clients),
-      "--listen-peer-urls=" + url(local, peers),
-      "--initial-advertise-peer-urls=" + url(self.address, peers),
+      "--listen-client-urls=" + etcd_url(local, Door::clients),
+      "--advertise-client-urls=" + etcd_url(self.address, Door::clients),
+      "--listen-peer-urls=" + etcd_url(local, Door::peers),
+      "--initial-advertise-peer-urls=" + etcd_url(self.address, Door::peers),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       "--heartbeat-interval=50",
       "--election-timeout=500",
@@ -63,6 +56,9 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--log-level=error",
   };
   for (std::string& option : TRY(set_up_tls(context))) words.push_back(std::move(option));
+  if (::access((self.dir / "data/member/wal").c_str(), F_OK) != 0) {
+    words.push_back(fmt::format("--initial-cluster-state={}", TRY(await_admission(context))));
+  }
   return words;
 }
 

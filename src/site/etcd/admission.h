@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "site/context.h"
+
+namespace perdure::site {
+
+/// Clients use a member's port, and the other members the next.
+enum class Door : std::uint8_t { clients, peers };
+
+std::string etcd_url(const io::Address& member, Door door);
+
+/// Waits until a member of etcd whose folder is empty may start, and gives its
+/// --initial-cluster-state.
+///
+/// An empty folder may be new or wiped, and a wiped member must not vote under its old identity. So
+/// it founds a cluster only once a majority have said that they are empty too. If a running member
+/// remembers it, it first has itself removed and added again.
+Result<std::string_view> await_admission(const PartContext& context);
+
+}  // namespace perdure::site

@@ -1,0 +1,121 @@
+"""Fixtures for tests that drive the built `perdure` as a user would."""
+
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("PERDURE_BUILD", ROOT / "build"))
+PERDURE = BUILD / "bin" / "perdure"
+# Only so that a hang ends the test. Nothing here asserts on speed.
+PATIENCE_S = 120
+
+
+def eventually(condition, what="the condition"):
+    """Polls until `condition` gives something true, and returns that."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+    return value
+
+
+class Site:
+    """A site's folder, and the commands that act on it. They run in the folder `work`."""
+
+    def __init__(self, folder):
+        self.dir = folder / "site"
+        self.work = folder / "work"
+        self.work.mkdir(parents=True)
+        self.env = {**os.environ, "PERDURE_DIR": str(self.dir)}
+
+    def start(self, *args, **options):
+        """Starts `perdure ARGS`, with its output piped as text."""
+        defaults = {"cwd": self.work, "env": self.env, "text": True, "stdin": subprocess.DEVNULL,
+                    "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen([PERDURE, *map(str, args)], **{**defaults, **options})
+
+    def run(self, *args, check=True, input=None, **options):
+        """Runs `perdure ARGS` to its end. It must succeed, unless `check` is false."""
+        if input is not None:
+            options["stdin"] = subprocess.PIPE
+        with self.start(*args, **options) as command:
+            try:
+                out, err = command.communicate(input, timeout=PATIENCE_S)
+            finally:
+                command.kill()
+        assert not check or command.returncode == 0, f"perdure {args}: {err}"
+        return subprocess.CompletedProcess(args, command.returncode, out, err)
+
+    def refusal(self, *args):
+        """Runs a command that must fail, and returns its standard error."""
+        result = self.run(*args, check=False)
+        assert result.returncode > 0, f"perdure {args} gave {result.returncode}: {result.stdout}"
+        return result.stderr
+
+    def json(self, *args):
+        return json.loads(self.run(*args, "--json").stdout)
+
+    def up(self, **sizes):
+        """As in `site.up(nodes=4, ledger=2)`."""
+        self.run("up", *(f"--{option}={size}" for option, size in sizes.items()))
+        return self
+
+    def parts(self):
+        return {part["name"]: part for part in self.json("status")["parts"]}
+
+    def kill(self, *names):
+        """SIGKILL for these parts, or for all. Returns once they are gone."""
+        processes = []
+        for name, part in self.parts().items():
+            if part["pid"] and (name in names or not names):
+                try:
+                    processes.append(os.pidfd_open(part["pid"]))
+                    signal.pidfd_send_signal(processes[-1], signal.SIGKILL)
+                except ProcessLookupError:
+                    pass
+        for process in processes:
+            ending = select.poll()
+            ending.register(process, select.POLLIN)
+            assert ending.poll(PATIENCE_S * 1000)
+            os.close(process)
+
+    def tear_down(self):
+        if self.run("status", check=False).returncode != 0:
+            return
+        self.kill()
+        # pytest shows this only for a test that failed.
+        for log in sorted(self.dir.glob("*/log")):
+            print(f"--- {log}\n{log.read_text(errors='replace')[-2000:]}")
+
+
+@pytest.fixture
+def make_site(tmp_path):
+    """Makes empty Sites, and ends all their parts after the test, however it went."""
+    sites = []
+
+    def make():
+        sites.append(Site(tmp_path / str(len(sites))))
+        return sites[-1]
+
+    yield make
+    for made in sites:
+        made.tear_down()
+
+
+@pytest.fixture
+def empty_site(make_site):
+    """Nothing is made or started yet. `run` would make it a personal site."""
+    return make_site()
+
+
+@pytest.fixture
+def site(empty_site):
+    """Running: four nodes in four racks, with storage-0, queue-0 and ledger-0."""
+    return empty_site.up(nodes=4)
