@@ -77,7 +77,7 @@ struct MachineSpec {
 };
 
 /// A set of machines, and the faults that strike several at once. Each fault returns the instant
-/// at which it struck. Only `usage` may be called from another thread.
+/// at which it struck. Different machines may be worked from different threads.
 class Rig {
  public:
   virtual ~Rig() = default;

@@ -1,0 +1,124 @@
+#include "lab/scenario/injector.h"
+
+#include <algorithm>
+
+#include "lab/plan/parse.h"
+#include "lab/rig/parallel.h"
+
+namespace perdure::lab {
+namespace {
+
+constexpr std::chrono::seconds clock_step = 600s;
+
+Time to_real_time(Instant instant) {
+  return real_time() - (std::chrono::steady_clock::now() - instant).count();
+}
+
+}  // namespace
+
+Result<Time> Injector::perform(const Cue& cue) {
+  const Time now = real_time();
+  if (cue.victims.empty()) return now;
+  const Victims machines = machines_of(layout_, cue.victims);
+  switch (cue.action) {
+    case Action::power_cut: {
+      const Time struck = to_real_time(TRY(rig_.cut_power(machines)));
+      end_faults(Action::pause, machines, struck);
+      return begin_fault(cue.action, machines, struck);
+    }
+    case Action::power_on:
+      return power_on(cue, machines);
+    case Action::pause:
+      return begin_fault(cue.action, machines, to_real_time(TRY(rig_.pause(machines))));
+    case Action::unpause:
+      return end_faults(Action::pause, machines, to_real_time(TRY(rig_.unpause(machines))));
+    case Action::cut_off:
+      begin_fault(cue.action, machines, now);
+      return to_real_time(TRY(isolate(cue)));
+    case Action::reconnect:
+      return end_faults(Action::cut_off, machines, to_real_time(TRY(isolate(cue))));
+    case Action::wipe_disk:
+    case Action::restore_old_disk:
+      TRY(in_parallel(machines, [&](int machine) { return replace_disk(cue.action, machine); }));
+      for (const int machine : machines) site_.note_replaced_disk(machine);
+      return begin_fault(cue.action, machines, now, now);
+    case Action::restart_servers:
+      return restart(cue.victims);
+    case Action::step_clock:
+      for (const int machine : machines) {
+        const bool backwards = cue.exceptions.contains(*layout_[machine].parts.begin());
+        TRY(rig_.machine(machine).step_clock(backwards ? -clock_step : clock_step));
+      }
+      return begin_fault(cue.action, machines, now, now);
+  }
+  std::unreachable();
+}
+
+Result<Time> Injector::power_on(const Cue& cue, const Victims& machines) {
+  if (cue.is_late_launch) return start(TRY(site_.prepare_launch(cue.victims)), cue.victims);
+  const Parts on_time =
+      those_of(cue.victims, [&](const std::string& part) { return !cue.exceptions.contains(part); });
+  TRY(site_.switch_on(machines));
+  const Operator::Launch launch = TRY(site_.prepare_launch(on_time));
+  return end_faults(Action::power_cut, machines, start(launch, on_time));
+}
+
+Result<Time> Injector::restart(const Parts& parts) {
+  const Operator::Launch launch = TRY(site_.prepare_launch(parts));
+  const Time began = real_time();
+  TRY(site_.crash(parts));
+  const Time launched = start(launch, parts);
+  run_.faults.push_back({.kind = std::string(name_of(Action::restart_servers)),
+                         .start = began,
+                         .end = launched,
+                         .parts = {parts.begin(), parts.end()}});
+  return launched;
+}
+
+Time Injector::start(const Operator::Launch& launch, const Parts& parts) {
+  const Time now = real_time();
+  for (const auto& job : launch) job->start();
+  for (const std::string& server : those_of(parts, is_server)) run_.launches.push_back({server, now});
+  return now;
+}
+
+Result<Instant> Injector::isolate(const Cue& cue) {
+  std::vector<Victims> islands;
+  islands.reserve(cue.islands.size());
+  for (const Parts& island : cue.islands) islands.push_back(machines_of(layout_, island));
+  return rig_.isolate(islands);
+}
+
+Result<> Injector::replace_disk(Action action, int index) {
+  Machine& machine = rig_.machine(index);
+  TRY(machine.read_disk([&](const Path& disk) { return site_.save_servers(index, disk); }));
+  return action == Action::wipe_disk ? machine.wipe_disk() : machine.restore_old_disk();
+}
+
+Time Injector::begin_fault(Action kind, const Victims& machines, Time start, Time end) {
+  FaultRecord& fault = run_.faults.emplace_back(std::string(name_of(kind)), start, end);
+  for (const int machine : machines) fault.machines.push_back(layout_[machine].name);
+  return start;
+}
+
+Time Injector::end_faults(Action kind, const Victims& machines, Time end) {
+  std::set<std::string> back;
+  for (const int machine : machines) back.insert(layout_[machine].name);
+  const auto is_back = [&](const std::string& name) { return back.contains(name); };
+
+  std::vector<FaultRecord> faults;
+  for (FaultRecord& fault : run_.faults) {
+    if (fault.kind == name_of(kind) && fault.end == never) {
+      FaultRecord ended{fault.kind, fault.start, end};
+      std::ranges::copy_if(fault.machines, std::back_inserter(ended.machines), is_back);
+      std::erase_if(fault.machines, is_back);
+      if (!ended.machines.empty()) faults.push_back(std::move(ended));
+      if (fault.machines.empty()) continue;
+    }
+    faults.push_back(std::move(fault));
+  }
+  run_.faults = std::move(faults);
+  return end;
+}
+
+}  // namespace perdure::lab

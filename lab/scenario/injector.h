@@ -1,0 +1,34 @@
+#pragma once
+
+#include "lab/scenario/operator.h"
+#include "lab/scenario/script.h"
+
+namespace perdure::lab {
+
+/// Carries out a script's cues, and writes each fault and each launch into the run's record.
+class Injector {
+ public:
+  Injector(Rig& rig, Operator& site, const Layout& layout, Run& run)
+      : rig_(rig), site_(site), layout_(layout), run_(run) {}
+
+  /// Returns when the cue took effect. That is after whatever the lab had to get ready for it.
+  Result<Time> perform(const Cue& cue);
+
+ private:
+  Result<Time> power_on(const Cue& cue, const Victims& machines);
+  Result<Time> restart(const Parts& parts);
+  Time start(const Operator::Launch& launch, const Parts& parts);
+  Result<Instant> isolate(const Cue& cue);
+  Result<> replace_disk(Action action, int machine);
+
+  /// Leaves the fault open, unless `end` is given.
+  Time begin_fault(Action kind, const Victims& machines, Time start, Time end = never);
+  Time end_faults(Action kind, const Victims& machines, Time end);
+
+  Rig& rig_;
+  Operator& site_;
+  const Layout& layout_;
+  Run& run_;
+};
+
+}  // namespace perdure::lab

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "lab/record/run.h"
+#include "lab/rig/rig.h"
+#include "lab/scenario/layout.h"
+
+namespace perdure::lab {
+
+/// Runs a site on a rig's machines as a person would: with site.toml and the perdure command.
+/// Every part's log goes to logs/ in the run's folder, where no fault reaches it.
+class Operator {
+ public:
+  /// Commands that stand ready on their machines.
+  using Launch = std::vector<std::shared_ptr<Job>>;
+
+  /// `programs` is the folder that holds perdure and the workload's program.
+  Operator(Rig& rig, const Layout& layout, Path folder, Path programs);
+
+  /// `trace_sockets` has one for each machine.
+  Result<> write_site_file(const std::vector<Path>& trace_sockets) const;
+  Result<> switch_on(const Victims& machines);
+  /// Starts the parts, and waits until they serve.
+  Result<> bring_up(const Parts& parts);
+  /// The same, left for the caller to start. It also rebinds the servers whose disk was replaced.
+  Result<Launch> prepare_launch(const Parts& parts);
+  Result<> crash(const Parts& parts);
+  /// The machine, which is off, has another disk now.
+  void note_replaced_disk(int machine);
+
+  Result<> start_planners(const Plan& plan) const;
+  Result<> tell_planners_to_drain() const;
+  Result<> save_journals() const;
+  /// Copies the folders of the machine's servers, from the disk at `disk`.
+  Result<> save_servers(int machine, const Path& disk);
+
+  /// For any thread. Fails if the site does not answer in a few seconds.
+  [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes) const;
+  [[nodiscard]] UsageSample sample_usage() const;
+  /// Those whose process has ended. Every machine must be on.
+  [[nodiscard]] Parts dead_parts() const;
+
+ private:
+  [[nodiscard]] Path site_file() const { return folder_ / "site.toml"; }
+  [[nodiscard]] Path log_of(const std::string& name) const;
+  [[nodiscard]] Path folder_of(const std::string& part) const;
+  /// As the part last published it, or 0.
+  [[nodiscard]] int pid_of(const std::string& part) const;
+  [[nodiscard]] std::vector<FamilyUsage> usage_of(const Parts& parts) const;
+  [[nodiscard]] Command perdure(std::vector<std::string> words) const;
+  Result<std::shared_ptr<Job>> prepare(int machine, const Command& command);
+  Result<Launch> prepare_up(const Parts& parts, bool wait);
+
+  Rig& rig_;
+  const Layout& layout_;
+  Path folder_;
+  Path programs_;
+  std::map<std::string, int> machine_of_;
+  /// Servers whose disk was replaced, each with its latest rebind, if any.
+  std::map<std::string, std::shared_ptr<Job>> unbound_;
+  /// How many of each machine's disks have been saved.
+  std::vector<int> saved_disks_;
+};
+
+}  // namespace perdure::lab

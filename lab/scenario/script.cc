@@ -1,0 +1,216 @@
+#include "lab/scenario/script.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+#include <random>
+
+namespace perdure::lab {
+namespace {
+
+/// Rounds down, but not to 28 for 0.29 of 100.
+std::size_t share_of(double share, std::size_t count) {
+  return static_cast<std::size_t>(std::floor(share * static_cast<double>(count) + 1e-9));
+}
+
+Parts merged(const std::vector<Parts>& units) {
+  Parts all;
+  for (const Parts& unit : units) all.insert(unit.begin(), unit.end());
+  return all;
+}
+
+/// Follows the state of every part through a scenario, to know what each step may pick.
+class Author {
+ public:
+  explicit Author(const Plan& plan) : layout_(spread_parts(plan.scale)), random_(plan.seed) {
+    for (const std::string& part : all_parts(layout_)) states_[part] = {};
+  }
+
+  std::vector<Cue> write(const std::vector<Step>& steps) {
+    std::vector<Cue> cues;
+    for (const Step& step : steps) {
+      launch_late_servers(step.at_s, cues);
+      now_s_ = step.at_s;
+      cues.push_back(cue_for(step));
+    }
+    launch_late_servers(std::numeric_limits<double>::infinity(), cues);
+    return cues;
+  }
+
+  [[nodiscard]] Layout layout() const { return set_apart(layout_, singled_out_); }
+
+ private:
+  struct State {
+    bool off = false;
+    bool paused = false;
+    /// From 1, while it is cut off.
+    int island = 0;
+    /// When it is to be launched, while it is late.
+    std::optional<double> due_s;
+  };
+
+  /// Whether the action would change the part.
+  [[nodiscard]] bool affects(const Step& step, const std::string& part) const {
+    const State& state = states_.at(part);
+    switch (step.action) {
+      case Action::power_on:
+      case Action::wipe_disk:
+      case Action::restore_old_disk:
+        return state.off;
+      case Action::unpause:
+        return state.paused;
+      case Action::reconnect:
+        return state.island != 0;
+      case Action::power_cut:
+      case Action::step_clock:
+        return !state.off;
+      case Action::pause:
+        return !state.off && !state.paused;
+      case Action::cut_off:
+        return !state.off && state.island == 0;
+      case Action::restart_servers:
+        return !state.off && !state.paused && !state.due_s &&
+               (step.what == Target::naming || is_server(part));
+    }
+    return false;
+  }
+
+  [[nodiscard]] std::vector<Parts> units_of(Target target) const {
+    std::map<std::string, Parts> units;
+    for (const MachineLayout& machine : layout_) {
+      for (const std::string& part : machine.parts) {
+        if (target == Target::site || target == Target::machine) units[machine.name].insert(part);
+        if (target == Target::rack) units[machine.rack].insert(part);
+        if (target == Target::servers && is_server(part)) units[part].insert(part);
+        if (target == Target::naming && is_naming(part)) units[part].insert(part);
+      }
+    }
+    std::vector<Parts> list;
+    list.reserve(units.size());
+    for (auto& [name, unit] : units) list.push_back(std::move(unit));
+    return list;
+  }
+
+  std::vector<Parts> pick(const Step& step) {
+    const bool draws = step.share || step.count;
+    const bool wants_running = step.action == Action::power_cut || step.action == Action::cut_off ||
+                               step.action == Action::step_clock;
+    const auto is_paused = [&](const std::string& part) { return states_.at(part).paused; };
+    std::vector<Parts> units;
+    for (const Parts& whole : units_of(step.what)) {
+      Parts unit = those_of(whole, [&](const std::string& part) { return affects(step, part); });
+      if (unit.empty() || (draws && wants_running && std::ranges::all_of(unit, is_paused))) continue;
+      units.push_back(std::move(unit));
+    }
+    std::ranges::shuffle(units, random_);
+    if (step.share) units.resize(share_of(*step.share, units.size()));
+    if (step.count) units.resize(std::min<std::size_t>(*step.count, units.size()));
+    return units;
+  }
+
+  Cue cue_for(const Step& step) {
+    const std::vector<Parts> units = pick(step);
+    Cue cue{.at_s = step.at_s, .action = step.action, .victims = merged(units)};
+    const bool single_parts = step.what == Target::servers || step.what == Target::naming;
+    if (single_parts && step.action != Action::restart_servers) {
+      singled_out_.insert(cue.victims.begin(), cue.victims.end());
+    }
+    for (const Parts& unit : units) change_states(step.action, unit);
+    if (step.action == Action::power_on) cue.exceptions = hold_back(cue.victims, step.late_servers);
+    if (step.action == Action::step_clock) cue.exceptions = half_of_the_machines(cue.victims);
+    if (step.action == Action::cut_off || step.action == Action::reconnect) cue.islands = islands();
+    return cue;
+  }
+
+  void change_states(Action action, const Parts& unit) {
+    if (action == Action::cut_off) ++islands_made_;
+    for (const std::string& part : unit) {
+      State& state = states_.at(part);
+      if (action == Action::power_cut) state = {.off = true, .island = state.island};
+      if (action == Action::power_on) state.off = false;
+      if (action == Action::pause) state.paused = true;
+      if (action == Action::unpause) state.paused = false;
+      if (action == Action::cut_off) state.island = islands_made_;
+      if (action == Action::reconnect) state.island = 0;
+    }
+  }
+
+  Parts hold_back(const Parts& victims, const LateServers& late) {
+    const Parts servers = those_of(victims, is_server);
+    Parts held;
+    std::sample(servers.begin(), servers.end(), std::inserter(held, held.end()),
+                share_of(late.share, servers.size()), random_);
+    std::uniform_real_distribution<double> delay_s(0, late.up_to_s);
+    for (const std::string& server : held) states_.at(server).due_s = now_s_ + delay_s(random_);
+    return held;
+  }
+
+  Parts half_of_the_machines(const Parts& victims) {
+    std::vector<int> machines = machines_of(layout_, victims);
+    std::ranges::shuffle(machines, random_);
+    machines.resize(machines.size() / 2);
+    Parts half;
+    for (const int machine : machines) {
+      half.merge(those_of(layout_[machine].parts, [&](auto& part) { return victims.contains(part); }));
+    }
+    return half;
+  }
+
+  [[nodiscard]] std::vector<Parts> islands() const {
+    std::vector<Parts> all(islands_made_);
+    for (const auto& [part, state] : states_) {
+      if (state.island != 0) all[state.island - 1].insert(part);
+    }
+    std::erase(all, Parts());
+    return all;
+  }
+
+  /// One whose machine is paused waits until it runs again.
+  void launch_late_servers(double until_s, std::vector<Cue>& cues) {
+    std::multimap<double, std::string> due;
+    for (auto& [part, state] : states_) {
+      if (!state.due_s || *state.due_s > until_s || state.paused) continue;
+      due.emplace(std::max(now_s_, *std::exchange(state.due_s, std::nullopt)), part);
+    }
+    for (const auto& [at_s, part] : due) {
+      cues.push_back({.at_s = at_s, .victims = {part}, .is_late_launch = true});
+    }
+  }
+
+  Layout layout_;
+  std::mt19937_64 random_;
+  std::map<std::string, State> states_;
+  Parts singled_out_;
+  int islands_made_ = 0;
+  double now_s_ = 0;
+};
+
+}  // namespace
+
+Parts Script::victims_of(Action action) const {
+  Parts victims;
+  for (const Cue& cue : cues) {
+    if (cue.action == action) victims.insert(cue.victims.begin(), cue.victims.end());
+  }
+  return victims;
+}
+
+Script write_script(const Plan& plan) {
+  Author author(plan);
+  Script script{.cues = author.write(plan.scenario.steps)};
+  script.finale = author.write(
+      {{.action = Action::unpause}, {.action = Action::reconnect}, {.action = Action::power_on}});
+  std::erase_if(script.finale, [](const Cue& cue) { return cue.victims.empty(); });
+  script.layout = author.layout();
+  return script;
+}
+
+bool is_rack_loss(const Scenario& scenario) {
+  const std::vector<Step>& steps = scenario.steps;
+  return !steps.empty() && steps[0].action == Action::power_cut && steps[0].what == Target::rack &&
+         std::all_of(steps.begin() + 1, steps.end(),
+                     [](const Step& step) { return step.action == Action::power_on; });
+}
+
+}  // namespace perdure::lab
