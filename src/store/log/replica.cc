@@ -43,6 +43,7 @@ void Replica::on_session(NodeId peer, bool restarted) {
   contact.told.reset();
   contact.feed.reset();
   if (intake_.source() == peer) intake_.stop();
+  asked_.reset();
 }
 
 void Replica::on_silence(NodeId peer) { on_session(peer, true); }
@@ -206,7 +207,7 @@ void Replica::choose_source() {
   }
   const NodeId node = log_.members()[*source];
   if (intake_.source() == node || !contacts_[*source].told) return;
-  asked_ = {*source, now_};
+  asked_.emplace(*source, now_);
   intake_.start(node);
 }
 

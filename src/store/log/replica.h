@@ -82,7 +82,7 @@ class Replica {
   bool proven_ = false;
   Intake intake_;
   /// The source that was last asked, and when.
-  std::pair<Rank, Ticks> asked_{members_max, 0};
+  std::optional<std::pair<Rank, Ticks>> asked_;
 
   Ballot claim_;
   std::optional<Tenure> tenure_;

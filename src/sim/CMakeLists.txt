@@ -1,0 +1,1 @@
+perdure_library(sim DEPENDS perdure::io)

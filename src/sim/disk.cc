@@ -1,0 +1,156 @@
+#include "sim/disk.h"
+
+namespace perdure::sim {
+namespace {
+
+constexpr std::uint64_t sector_bytes = 512;
+
+}  // namespace
+
+class Disk::OpenFile final : public io::File {
+ public:
+  OpenFile(Disk& disk, std::shared_ptr<Inode> inode) : disk_(disk), inode_(std::move(inode)) {}
+
+  Result<std::uint64_t> size() override { return inode_->cached.size(); }
+
+  Result<std::string> read(std::uint64_t offset, std::size_t size) override {
+    return inode_->cached.substr(std::min<std::size_t>(offset, inode_->cached.size()), size);
+  }
+
+  Result<> write(std::uint64_t offset, std::string_view bytes) override {
+    const std::uint64_t end = offset + bytes.size();
+    TRY(reserve(end));
+    inode_->cached.replace(offset, bytes.size(), bytes);
+    for (auto sector = offset / sector_bytes; sector * sector_bytes < end; ++sector) {
+      inode_->dirty_sectors.insert(sector);
+    }
+    return {};
+  }
+
+  Result<> reserve(std::uint64_t size) override {
+    TRY(disk_.allow_change());
+    if (size <= inode_->cached.size()) return {};
+    if (disk_.full_) return fail(ENOSPC, "No space left on device");
+    inode_->cached.resize(size);
+    return {};
+  }
+
+  Result<> sync() override {
+    TRY(disk_.allow_change());
+    const bool fails = disk_.syncs_to_fail_ > 0;
+    disk_.write_back(*inode_, fails ? 50 : 100);
+    if (!fails) return {};
+    --disk_.syncs_to_fail_;
+    return fail(EIO, "Input/output error");
+  }
+
+ private:
+  Disk& disk_;
+  std::shared_ptr<Inode> inode_;
+};
+
+Result<std::vector<std::string>> Disk::list() {
+  std::vector<std::string> names;
+  names.reserve(cached_.size());
+  for (const auto& [name, inode] : cached_) names.push_back(name);
+  return names;
+}
+
+Result<std::shared_ptr<io::File>> Disk::open(const std::string& name) {
+  if (!cached_.contains(name)) return fail(ENOENT, "cannot open {}: no such file", name);
+  return std::make_shared<OpenFile>(*this, cached_.at(name));
+}
+
+Result<std::shared_ptr<io::File>> Disk::create(const std::string& name) {
+  TRY(allow_change());
+  if (cached_.contains(name)) return fail(EEXIST, "cannot create {}: it exists", name);
+  if (full_) return fail(ENOSPC, "No space left on device");
+  cached_[name] = std::make_shared<Inode>();
+  return open(name);
+}
+
+Result<> Disk::remove(const std::string& name) {
+  TRY(allow_change());
+  if (cached_.erase(name) == 0) return fail(ENOENT, "cannot remove {}: no such file", name);
+  return {};
+}
+
+Result<> Disk::sync() {
+  TRY(allow_change());
+  synced_ = cached_;
+  return {};
+}
+
+Result<> Disk::allow_change() {
+  if (!changes_left_) return {};
+  if (*changes_left_ > 0) {
+    --*changes_left_;
+    return {};
+  }
+  if (on_frozen_) std::exchange(on_frozen_, nullptr)();
+  return fail(EIO, "the machine is going down");
+}
+
+void Disk::write_back(Inode& inode, std::uint64_t percent) {
+  if (chance_.percent(percent)) inode.synced.resize(inode.cached.size());
+  for (const std::uint64_t sector : std::exchange(inode.dirty_sectors, {})) {
+    const std::uint64_t offset = sector * sector_bytes;
+    if (offset >= inode.synced.size() || !chance_.percent(percent)) continue;
+    const std::size_t size = std::min(sector_bytes, inode.synced.size() - offset);
+    inode.synced.replace(offset, size, inode.cached, offset, size);
+  }
+}
+
+void Disk::lose_power() {
+  std::erase_if(synced_, [&](const auto& entry) {
+    const auto now = cached_.find(entry.first);
+    return (now == cached_.end() || now->second != entry.second) && chance_.percent(50);
+  });
+  for (const auto& entry : cached_) {
+    if (!synced_.contains(entry.first) && chance_.percent(50)) synced_.insert(entry);
+  }
+  for (const auto& [name, inode] : synced_) {
+    write_back(*inode, chance_.below(3) * 50);
+    inode->cached = inode->synced;
+  }
+  cached_ = synced_;
+}
+
+void Disk::freeze_after(std::uint64_t changes, std::function<void()> on_frozen) {
+  changes_left_ = changes;
+  on_frozen_ = std::move(on_frozen);
+}
+
+void Disk::thaw() {
+  changes_left_.reset();
+  on_frozen_ = nullptr;
+}
+
+Disk::Image Disk::image() const {
+  Image image;
+  for (const auto& [name, inode] : synced_) image[name] = inode->synced;
+  return image;
+}
+
+void Disk::restore(const Image& image) {
+  synced_.clear();
+  for (const auto& [name, bytes] : image) {
+    synced_[name] = std::make_shared<Inode>(Inode{.cached = bytes, .synced = bytes});
+  }
+  cached_ = synced_;
+}
+
+void Disk::flip_bit(const std::string& name, std::uint64_t offset) {
+  Inode& inode = *cached_.at(name);
+  for (std::string* bytes : {&inode.cached, &inode.synced}) {
+    if (offset < bytes->size()) (*bytes)[offset] ^= 1;
+  }
+}
+
+std::uint64_t Disk::used_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, inode] : cached_) bytes += inode->cached.size();
+  return bytes;
+}
+
+}  // namespace perdure::sim

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "io/disk.h"
+#include "sim/chance.h"
+
+namespace perdure::sim {
+
+/// A folder in memory that keeps no more than io::Disk promises. Use it on one thread.
+class Disk final : public io::Disk {
+ public:
+  /// Each file's bytes, by name.
+  using Image = std::map<std::string, std::string>;
+
+  explicit Disk(Chance& chance) : chance_(chance) {}
+
+  Result<std::vector<std::string>> list() override;
+  Result<std::shared_ptr<io::File>> open(const std::string& name) override;
+  Result<std::shared_ptr<io::File>> create(const std::string& name) override;
+  Result<> remove(const std::string& name) override;
+  Result<> sync() override;
+
+  /// Keeps or loses, at random, each unsynced sector, length, creation and removal.
+  void lose_power();
+  /// Lets `changes` more calls change the disk, then fails them all and calls `on_frozen`. So a
+  /// crash can fall between any two calls of one job.
+  void freeze_after(std::uint64_t changes, std::function<void()> on_frozen);
+  void thaw();
+
+  /// What is synced.
+  [[nodiscard]] Image image() const;
+  /// Replaces everything: with an earlier image for an old disk, or an empty one for a wiped disk.
+  void restore(const Image& image);
+  void flip_bit(const std::string& name, std::uint64_t offset);
+
+  /// While the disk is full, no file can be created or grow.
+  void set_full(bool full) { full_ = full; }
+  /// A failed sync forgets which sectors were unsynced, as Linux does. They can still be read.
+  void fail_syncs(std::uint64_t count) { syncs_to_fail_ = count; }
+
+  [[nodiscard]] std::uint64_t used_bytes() const;
+
+ private:
+  class OpenFile;
+
+  struct Inode {
+    std::string cached;
+    std::string synced;
+    std::set<std::uint64_t> dirty_sectors;
+  };
+  using Folder = std::map<std::string, std::shared_ptr<Inode>>;
+
+  Result<> allow_change();
+  void write_back(Inode& inode, std::uint64_t percent);
+
+  Chance& chance_;
+  Folder cached_;
+  Folder synced_;
+  bool full_ = false;
+  std::uint64_t syncs_to_fail_ = 0;
+  std::optional<std::uint64_t> changes_left_;
+  std::function<void()> on_frozen_;
+};
+
+}  // namespace perdure::sim

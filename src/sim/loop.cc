@@ -1,0 +1,97 @@
+#include "sim/loop.h"
+
+#include "base/invariant.h"
+
+namespace perdure::sim {
+namespace {
+
+class Worker final : public io::Worker {
+ public:
+  Worker(io::Loop& loop, Chance& chance, const Latency& latency, int threads)
+      : loop_(loop), chance_(chance), latency_(latency), idle_threads_(threads) {}
+
+  void run(Task work, Task done) override {
+    waiting_.push_back({std::move(work), std::move(done)});
+    start_next();
+  }
+
+ private:
+  struct Job {
+    Task work;
+    Task done;
+    Hold timer;
+  };
+
+  void start_next() {
+    if (idle_threads_ == 0 || waiting_.empty()) return;
+    --idle_threads_;
+    const std::uint64_t number = ++started_;
+    Job& job = running_[number] = std::move(waiting_.front());
+    waiting_.pop_front();
+    job.timer = loop_.after(latency_.draw(chance_), [this, &job, number] {
+      job.work();
+      job.timer = loop_.after(latency_.draw(chance_), [this, number] { finish(number); });
+    });
+  }
+
+  void finish(std::uint64_t number) {
+    Job job = std::move(running_.extract(number).mapped());
+    ++idle_threads_;
+    start_next();
+    job.done();
+  }
+
+  io::Loop& loop_;
+  Chance& chance_;
+  const Latency& latency_;
+  int idle_threads_;
+  std::uint64_t started_ = 0;
+  std::deque<Job> waiting_;
+  std::map<std::uint64_t, Job> running_;
+};
+
+}  // namespace
+
+Loop::Loop(Clock& clock, Chance& chance, const Latency& job_latency)
+    : clock_(clock), chance_(chance), job_latency_(job_latency) {}
+
+Duration Loop::wall_time() const { return now().time_since_epoch() + wall_offset_; }
+
+Hold Loop::after(Duration delay, Task task) {
+  const std::uint64_t number = schedule(delay, std::move(task));
+  // The task is destroyed outside the map, since it may own other timers.
+  return Hold(lifetime_.guard([this, number] { const auto task = tasks_.extract(number); }));
+}
+
+Hold Loop::watch(int /*fd*/, Task /*task*/) {
+  broken_invariant("simulated code watches no descriptor", __FILE__, __LINE__);
+}
+
+std::unique_ptr<io::Worker> Loop::make_worker(std::string_view /*name*/, int threads) {
+  return std::make_unique<Worker>(*this, chance_, job_latency_, threads);
+}
+
+void Loop::pause(Duration duration) {
+  paused_until_ = std::max(paused_until_, now() + duration);
+  clock_.after(duration, lifetime_.guard([this] { run_due_tasks(); }));
+}
+
+std::uint64_t Loop::schedule(Duration delay, Task task) {
+  const std::uint64_t number = ++scheduled_;
+  tasks_.emplace(number, std::move(task));
+  clock_.after(std::max(delay, Duration{}), lifetime_.guard([this, number] {
+    due_.push_back(number);
+    run_due_tasks();
+  }));
+  return number;
+}
+
+void Loop::run_due_tasks() {
+  while (!due_.empty() && now() >= paused_until_) {
+    auto task = tasks_.extract(due_.front());
+    due_.pop_front();
+    if (!task.empty()) task.mapped()();
+  }
+}
+
+}  // namespace perdure::sim

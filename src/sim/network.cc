@@ -1,0 +1,224 @@
+#include "sim/network.h"
+
+#include <deque>
+
+#include "base/invariant.h"
+
+namespace perdure::sim {
+namespace {
+
+constexpr Duration first_retry = 200ms;
+/// A sender gives up after about a minute. One that is gone gives up much sooner.
+constexpr Duration retry_max = 30s;
+constexpr Duration orphan_retry_max = 1s;
+
+struct Segment {
+  enum class Kind { open, message, close };
+
+  Kind kind;
+  /// The service, the message, or the reason.
+  std::string bytes;
+  Instant arrival;
+};
+
+}  // namespace
+
+/// One end of a connection, with what it has sent that has not arrived. It outlives its Link.
+struct Fabric::End : std::enable_shared_from_this<End> {
+  End(Fabric& fabric, Route route) : fabric(fabric), route(std::move(route)) {}
+
+  void send(Segment::Kind kind, std::string_view bytes);
+  void carry_later(Duration delay);
+  void carry();
+  void arrive(Segment segment);
+  void connect(const std::string& service);
+  void tell(std::move_only_function<void(const io::Link::Events&)> call);
+  void tell_closed(const std::string& reason);
+
+  Fabric& fabric;
+  Route route;
+  std::uint16_t dialled_port = 0;
+  /// These are null once the Link is destroyed.
+  io::Loop* loop = nullptr;
+  std::shared_ptr<io::Link::Events> events;
+  std::shared_ptr<End> far;
+  bool closed = false;
+
+  std::deque<Segment> in_flight;
+  std::size_t backlog_bytes = 0;
+  Duration retry = first_retry;
+};
+
+class Fabric::Link final : public io::Link {
+ public:
+  Link(std::shared_ptr<End> end, io::Loop& loop) : end_(std::move(end)) { end_->loop = &loop; }
+
+  ~Link() override {
+    end_->loop = nullptr;
+    end_->events.reset();
+    if (!end_->fabric.unpowered_.contains(end_->route.first)) {
+      end_->send(Segment::Kind::close, farewell_);
+    }
+    if (end_->in_flight.empty()) end_->far.reset();
+  }
+
+  void start(Events events) override { end_->events = std::make_shared<Events>(std::move(events)); }
+  void send(std::string_view message) override {
+    INVARIANT(message.size() <= io::message_bytes_max);
+    end_->send(Segment::Kind::message, message);
+  }
+  [[nodiscard]] std::size_t backlog_bytes() const override { return end_->backlog_bytes; }
+
+  void set_farewell(std::string reason) { farewell_ = std::move(reason); }
+
+ private:
+  std::shared_ptr<End> end_;
+  std::string farewell_ = "the peer closed the connection";
+};
+
+class Fabric::Port final : public io::Port {
+ public:
+  Port(Fabric& fabric, io::Loop& loop, io::Address address)
+      : fabric_(fabric), loop_(loop), address_(std::move(address)) {
+    fabric_.ports_[address_] = this;
+  }
+  ~Port() override { fabric_.ports_.erase(address_); }
+
+  [[nodiscard]] io::Address address() const override { return address_; }
+
+  Hold serve(std::string service, std::function<void(std::unique_ptr<io::Link>)> accept) override {
+    INVARIANT(services_.emplace(service, std::move(accept)).second);
+    return Hold(lifetime_.guard([this, service] { services_.erase(service); }));
+  }
+
+  void accept(std::shared_ptr<End> end, const std::string& service) {
+    auto link = std::make_unique<Link>(std::move(end), loop_);
+    loop_.post(lifetime_.guard([this, service, link = std::move(link)]() mutable {
+      const auto found = services_.find(service);
+      if (found != services_.end()) return found->second(std::move(link));
+      link->set_farewell(fmt::format("{} does not serve {}", address_.text(), service));
+    }));
+  }
+
+ private:
+  Fabric& fabric_;
+  io::Loop& loop_;
+  io::Address address_;
+  std::map<std::string, std::function<void(std::unique_ptr<io::Link>)>> services_;
+  Lifetime lifetime_;
+};
+
+void Fabric::End::send(Segment::Kind kind, std::string_view bytes) {
+  const Duration latency = fabric.draw_latency(route);
+  in_flight.push_back({kind, std::string(bytes), fabric.clock_.now() + latency});
+  backlog_bytes += bytes.size();
+  fabric.bytes_sent_ += bytes.size();
+  if (in_flight.size() == 1) carry_later(latency);
+}
+
+void Fabric::End::carry_later(Duration delay) {
+  fabric.clock_.after(delay, [end = shared_from_this()] { end->carry(); });
+}
+
+void Fabric::End::carry() {
+  if (fabric.is_open(route)) {
+    retry = first_retry;
+    for (; !in_flight.empty(); in_flight.pop_front()) {
+      const Duration wait = in_flight.front().arrival - fabric.clock_.now();
+      if (wait > Duration{}) return carry_later(wait);
+      backlog_bytes -= in_flight.front().bytes.size();
+      arrive(std::move(in_flight.front()));
+    }
+    tell([](const io::Link::Events& to) {
+      if (to.on_drained) to.on_drained();
+    });
+  } else if (retry < (loop != nullptr ? retry_max : orphan_retry_max)) {
+    return carry_later(std::exchange(retry, retry * 2));
+  } else {
+    in_flight.clear();
+    tell_closed("the connection timed out");
+    far.reset();
+  }
+  if (loop == nullptr) far.reset();
+}
+
+void Fabric::End::arrive(Segment segment) {
+  if (segment.kind == Segment::Kind::open) return connect(segment.bytes);
+  if (!far || far->loop == nullptr) {
+    // An orderly close that is on its way delivers the last messages first.
+    const bool closing = far && !far->in_flight.empty();
+    if (!closing && fabric.is_open({route.second, route.first})) {
+      tell_closed("the connection was refused or reset");
+    }
+  } else if (segment.kind == Segment::Kind::close) {
+    far->tell_closed(segment.bytes);
+  } else {
+    far->tell([bytes = std::move(segment.bytes)](const auto& to) { to.on_message(bytes); });
+  }
+}
+
+void Fabric::End::connect(const std::string& service) {
+  const auto port = fabric.ports_.find({route.second, dialled_port});
+  if (port == fabric.ports_.end()) return arrive({.kind = Segment::Kind::close});
+  far = std::make_shared<End>(fabric, Route{route.second, route.first});
+  far->far = shared_from_this();
+  port->second->accept(far, service);
+}
+
+void Fabric::End::tell(std::move_only_function<void(const io::Link::Events&)> call) {
+  if (loop == nullptr || closed) return;
+  loop->post([end = shared_from_this(), call = std::move(call)]() mutable {
+    // The copy lets a callback destroy its Link.
+    if (const auto events = end->events) call(*events);
+  });
+}
+
+void Fabric::End::tell_closed(const std::string& reason) {
+  tell([reason](const io::Link::Events& to) { to.on_close(Error{ECONNRESET, reason}); });
+  closed = true;
+}
+
+void Fabric::delay(const std::string& from, const std::string& to, Duration extra) {
+  delays_[{from, to}] = extra;
+}
+
+void Fabric::heal() {
+  delays_.clear();
+  cuts_.clear();
+  isolated_.clear();
+}
+
+void Fabric::set_power(const std::string& host, bool on) {
+  if (on) {
+    unpowered_.erase(host);
+  } else {
+    unpowered_.insert(host);
+  }
+}
+
+// What a host sent before it lost power may still arrive.
+bool Fabric::is_open(const Route& route) const {
+  const auto& [from, to] = route;
+  const bool isolated = from != to && (isolated_.contains(from) || isolated_.contains(to));
+  return !isolated && !cuts_.contains(route) && !unpowered_.contains(to);
+}
+
+Duration Fabric::draw_latency(const Route& route) {
+  const auto extra = delays_.find(route);
+  return latency_.draw(chance_) + (extra == delays_.end() ? Duration{} : extra->second);
+}
+
+std::unique_ptr<io::Link> Network::dial(const io::Address& to, std::string_view service) {
+  auto end = std::make_shared<Fabric::End>(fabric_, Fabric::Route{host_, to.host});
+  end->dialled_port = to.port;
+  end->send(Segment::Kind::open, service);
+  return std::make_unique<Fabric::Link>(std::move(end), loop_);
+}
+
+Result<std::unique_ptr<io::Port>> Network::listen(const io::Address& at) {
+  io::Address address{host_, at.port != 0 ? at.port : fabric_.next_free_port_++};
+  if (fabric_.ports_.contains(address)) return fail(EADDRINUSE, "{} is in use", address.text());
+  return std::make_unique<Fabric::Port>(fabric_, loop_, std::move(address));
+}
+
+}  // namespace perdure::sim

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "io/loop.h"
+#include "io/network.h"
+#include "sim/chance.h"
+#include "sim/clock.h"
+
+namespace perdure::sim {
+
+class Network;
+
+/// The wires between machines, which are known by their host names.
+///
+/// As with TCP, a link loses and reorders nothing. What cannot get through is tried again, less and
+/// less often. A machine without power answers nothing, and once it is back it resets old links.
+class Fabric {
+ public:
+  Fabric(Clock& clock, Chance& chance) : clock_(clock), chance_(chance) {}
+
+  void set_latency(Latency latency) { latency_ = latency; }
+  /// Adds to the latency from one host to another, until `heal`.
+  void delay(const std::string& from, const std::string& to, Duration extra);
+  /// Stops what one host sends to another, and not the reverse, until `heal`.
+  void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
+  void isolate(const std::string& host) { isolated_.insert(host); }
+  void heal();
+  void set_power(const std::string& host, bool on);
+
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  friend class Network;
+  class Link;
+  class Port;
+  struct End;
+  using Route = std::pair<std::string, std::string>;
+
+  [[nodiscard]] bool is_open(const Route& route) const;
+  [[nodiscard]] Duration draw_latency(const Route& route);
+
+  Clock& clock_;
+  Chance& chance_;
+  Latency latency_{100us, 1ms};
+  std::map<Route, Duration> delays_;
+  std::set<Route> cuts_;
+  std::set<std::string> isolated_;
+  std::set<std::string> unpowered_;
+  std::map<io::Address, Port*> ports_;
+  std::uint16_t next_free_port_ = 32768;
+  std::uint64_t bytes_sent_ = 0;
+};
+
+/// One program's way onto the fabric. It must outlive its links and ports.
+class Network final : public io::Network {
+ public:
+  Network(Fabric& fabric, io::Loop& loop, std::string host)
+      : fabric_(fabric), loop_(loop), host_(std::move(host)) {}
+
+  [[nodiscard]] std::unique_ptr<io::Link> dial(const io::Address& to,
+                                               std::string_view service) override;
+  /// The port is on this program's host, whichever host `at` names.
+  [[nodiscard]] Result<std::unique_ptr<io::Port>> listen(const io::Address& at) override;
+
+ private:
+  Fabric& fabric_;
+  io::Loop& loop_;
+  std::string host_;
+};
+
+}  // namespace perdure::sim

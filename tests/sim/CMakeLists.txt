@@ -1,0 +1,1 @@
+perdure_tests(sim DEPENDS perdure::sim)

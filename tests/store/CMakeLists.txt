@@ -1,0 +1,1 @@
+perdure_tests(store DEPENDS perdure::store perdure::sim perdure::net)

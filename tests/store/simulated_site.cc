@@ -1,0 +1,213 @@
+#include "tests/store/simulated_site.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace perdure::store::testing {
+namespace {
+
+io::Address address_of(std::size_t node) { return {fmt::format("host-{}", node), 1}; }
+
+}  // namespace
+
+std::string content_of(BlobId id) {
+  std::string bytes(id.low, '\0');
+  for (std::size_t at = 0; at < bytes.size(); ++at)
+    bytes[at] = static_cast<char>(id.high + at % 251);
+  return bytes;
+}
+
+TestNode::TestNode(sim::Machine& machine, SimulatedSite& site, std::size_t number)
+    : site_(site), number_(number), port_(machine.network().listen(address_of(number)).value()) {
+  auto opened = open(machine.loop(), machine.network(), *port_, machine.disk(),
+                     site.options_of(number), *this);
+  if (opened) {
+    store_ = std::move(*opened);
+  } else {
+    refusal_ = opened.error();
+  }
+}
+
+TestNode::~TestNode() = default;
+
+bool TestNode::all_committed(ShardId shard) const {
+  return tenures_.at(shard).uncommitted.empty() && tenures_.at(shard).puts.empty();
+}
+
+void TestNode::append(ShardId shard, std::size_t bytes, std::vector<BlobId> blobs) {
+  Tenure& tenure = tenures_.at(shard);
+  const std::string payload = fmt::format("{:<{}}", ++site_.records_made, bytes);
+  const LogIndex index = store_->append(shard, payload, blobs);
+  site_.history(shard).on_appended(payload, {tenure.ballot, index, std::move(blobs)});
+  tenure.untrimmed.push_back(index);
+  tenure.uncommitted.push_back({index, payload});
+}
+
+void TestNode::append_blob(ShardId shard, BlobId id) {
+  const std::uint64_t put = ++puts_made_;
+  const auto bytes = std::make_shared<const std::string>(content_of(id));
+  tenures_.at(shard).puts[put] = store_->put_blob(shard, id, bytes, true, [this, shard, id, put] {
+    append(shard, 20, {id});
+    tenures_.at(shard).puts.erase(put);
+  });
+}
+
+void TestNode::trim(ShardId shard, std::size_t records) {
+  // As a real owner does, it first writes the record that makes the earlier ones needless.
+  append(shard);
+  Tenure& tenure = tenures_.at(shard);
+  while (tenure.untrimmed.size() > records + 1) tenure.untrimmed.pop_front();
+  store_->trim(shard, tenure.untrimmed.front());
+  site_.history(shard).on_trim(tenure.ballot, tenure.untrimmed.front(), tenure.untrimmed.back());
+}
+
+void TestNode::confirm(ShardId shard) {
+  History& history = site_.history(shard);
+  store_->confirm(shard, [this, &history, ballot = tenures_.at(shard).ballot,
+                          latest = history.latest_ballot()] {
+    ++confirmations;
+    history.on_confirmed(ballot, latest);
+  });
+}
+
+void TestNode::check_blobs(ShardId shard, const Record& record) {
+  for (const BlobId id : site_.history(shard).written(record.payload).blobs) {
+    const auto bytes = store_->read_blob(id);
+    if (bytes ? *bytes != content_of(id) : !site_.rotten.contains({number_, id})) {
+      site_.violations.push_back(
+          fmt::format("node {} lacks a blob of record {}", number_, record.index.value()));
+    }
+  }
+}
+
+void TestNode::on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) {
+  INVARIANT(!owns(shard));
+  site_.history(shard).on_owned(ballot, log);
+  Tenure& tenure = tenures_[shard];
+  tenure.ballot = ballot;
+  for (const Record& record : log) {
+    check_blobs(shard, record);
+    tenure.untrimmed.push_back(record.index);
+  }
+}
+
+void TestNode::on_committed(ShardId shard, LogIndex through) {
+  Tenure& tenure = tenures_.at(shard);
+  for (auto& records = tenure.uncommitted; !records.empty() && records.front().index <= through;
+       records.pop_front()) {
+    site_.history(shard).on_committed(tenure.ballot, records.front());
+  }
+}
+
+void TestNode::on_lost(ShardId shard) {
+  ++losses;
+  INVARIANT(tenures_.erase(shard) == 1);
+}
+
+void TestNode::on_quiesce(Task done) { finish_quiescing = std::move(done); }
+
+SimulatedSite::SimulatedSite(std::uint64_t seed, Shape shape)
+    : world(seed), shape_(shape), nodes_(shape.nodes) {
+  spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
+  for (std::size_t node = 0; node < shape.nodes; ++node) {
+    machines_.push_back(std::make_unique<sim::Machine>(world, address_of(node).host));
+  }
+  start_stopped_nodes();
+}
+
+Options SimulatedSite::options_of(std::size_t node) const {
+  Options options{.self = NodeId{node}, .log_file_bytes = shape_.log_file_bytes};
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    options.nodes[NodeId{each}] = address_of(each);
+  }
+  return options;
+}
+
+ShardConfig SimulatedSite::config_of(ShardId shard) const {
+  ShardConfig config;
+  config.set_shard(shard.value());
+  config.set_shard_count(shape_.shards);
+  config.set_version(1);
+  for (std::size_t rank = 0; rank < std::min<std::size_t>(shape_.nodes, 4); ++rank) {
+    config.add_members((shard.value() + rank) % shape_.nodes);
+  }
+  return config;
+}
+
+TestNode& SimulatedSite::node(std::size_t node) {
+  INVARIANT(machine(node).running());
+  return *nodes_[node];
+}
+
+History& SimulatedSite::history(ShardId shard) {
+  return histories_.try_emplace(shard, violations).first->second;
+}
+
+void SimulatedSite::start(std::size_t node) {
+  nodes_[node] = &machine(node).start<TestNode>(*this, node);
+}
+
+void SimulatedSite::start_stopped_nodes() {
+  for (std::size_t node = 0; node < shape_.nodes; ++node) {
+    if (!machine(node).running()) start(node);
+  }
+}
+
+const std::optional<AdminReply>& SimulatedSite::ask(std::size_t node, const AdminRequest& request) {
+  Exchange& exchange = exchanges_.emplace_back();
+  exchange.link = operator_network_.dial(address_of(node), "store.admin/1");
+  exchange.link->start({.on_message =
+                            [&exchange](std::string_view message) {
+                              exchange.reply.emplace().ParseFromString(std::string(message));
+                            },
+                        .on_close = [](const Error&) {}});
+  exchange.link->send(request.SerializeAsString());
+  return exchange.reply;
+}
+
+bool SimulatedSite::create_shards() {
+  std::vector<AdminRequest> requests(shape_.nodes);
+  for (std::size_t shard = 0; shard < shape_.shards; ++shard) {
+    const ShardConfig config = config_of(ShardId{shard});
+    for (const std::uint64_t member : config.members()) *requests[member].add_create() = config;
+  }
+  for (std::size_t node = 0; node < shape_.nodes; ++node) ask(node, requests[node]);
+  return run_until([&] { return is_settled(); });
+}
+
+std::optional<std::size_t> SimulatedSite::owner_of(ShardId shard) {
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    if (machine(each).running() && node(each).owns(shard)) return each;
+  }
+  return std::nullopt;
+}
+
+bool SimulatedSite::is_proven(std::size_t number) {
+  if (!machine(number).running() || node(number).refusal()) return false;
+  std::ptrdiff_t replicas = 0;
+  for (std::size_t shard = 0; shard < shape_.shards; ++shard) {
+    replicas += std::ranges::count(config_of(ShardId{shard}).members(), number);
+  }
+  return std::ranges::count_if(node(number).store().status(), &ShardStatus::proven) == replicas;
+}
+
+bool SimulatedSite::is_settled() {
+  for (std::size_t shard = 0; shard < shape_.shards; ++shard) {
+    const auto owner = owner_of(ShardId{shard});
+    if (!owner || !node(*owner).all_committed(ShardId{shard})) return false;
+  }
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    if (!is_proven(each)) return false;
+  }
+  return true;
+}
+
+bool SimulatedSite::run_until(const std::function<bool()>& done, Duration limit) {
+  for (Duration waited{}; waited < limit && !done(); waited += 1ms) run_for(1ms);
+  return done();
+}
+
+}  // namespace perdure::store::testing

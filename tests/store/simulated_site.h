@@ -1,0 +1,123 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "sim/machine.h"
+#include "store/open.h"
+#include "tests/store/history.h"
+
+namespace perdure::store::testing {
+
+class SimulatedSite;
+
+/// The bytes that the tests give the blob `id`, whose low half is their size.
+std::string content_of(BlobId id);
+
+/// A store with an Owner that reports all that it is told to the site's histories.
+class TestNode final : public Owner {
+ public:
+  TestNode(sim::Machine& machine, SimulatedSite& site, std::size_t number);
+  ~TestNode() override;
+
+  /// Why the store did not open, if it did not.
+  [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  [[nodiscard]] Store& store() { return *store_; }
+  [[nodiscard]] bool owns(ShardId shard) const { return tenures_.contains(shard); }
+  [[nodiscard]] bool all_committed(ShardId shard) const;
+
+  void append(ShardId shard, std::size_t bytes = 20, std::vector<BlobId> blobs = {});
+  /// Puts the blob, and then appends a record that names it.
+  void append_blob(ShardId shard, BlobId id);
+  /// Keeps only the last `records`.
+  void trim(ShardId shard, std::size_t records);
+  void confirm(ShardId shard);
+
+  void on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) override;
+  void on_committed(ShardId shard, LogIndex through) override;
+  void on_lost(ShardId shard) override;
+  void on_quiesce(Task done) override;
+
+  int confirmations = 0;
+  int losses = 0;
+  Task finish_quiescing;
+
+ private:
+  struct Tenure {
+    Ballot ballot;
+    std::deque<LogIndex> untrimmed;
+    std::deque<Record> uncommitted;
+    std::map<std::uint64_t, Hold> puts;
+  };
+
+  void check_blobs(ShardId shard, const Record& record);
+
+  SimulatedSite& site_;
+  std::size_t number_;
+  std::unique_ptr<io::Port> port_;
+  std::unique_ptr<Store> store_;
+  std::optional<Error> refusal_;
+  std::map<ShardId, Tenure> tenures_;
+  std::uint64_t puts_made_ = 0;
+};
+
+/// Nodes under the simulator. Shard S lives on nodes S, S + 1 and so on, counted round.
+class SimulatedSite {
+ public:
+  struct Shape {
+    std::size_t nodes = 4;
+    std::size_t shards = 1;
+    std::uint64_t log_file_bytes = 16 << 10;
+  };
+
+  /// Starts the nodes.
+  SimulatedSite(std::uint64_t seed, Shape shape);
+
+  [[nodiscard]] const Shape& shape() const { return shape_; }
+  [[nodiscard]] Options options_of(std::size_t node) const;
+  [[nodiscard]] ShardConfig config_of(ShardId shard) const;
+  [[nodiscard]] sim::Machine& machine(std::size_t node) { return *machines_.at(node); }
+  [[nodiscard]] TestNode& node(std::size_t node);
+  [[nodiscard]] History& history(ShardId shard);
+
+  void start(std::size_t node);
+  void start_stopped_nodes();
+  /// Sends a request from a machine of its own. The reply is filled in when it comes.
+  const std::optional<AdminReply>& ask(std::size_t node, const AdminRequest& request);
+  /// Creates every shard, and returns whether each was soon owned and proven everywhere.
+  [[nodiscard]] bool create_shards();
+
+  /// The running node that believes it owns the shard, or of several the first.
+  [[nodiscard]] std::optional<std::size_t> owner_of(ShardId shard);
+  /// Whether the node runs, and has a proven replica of each of its shards.
+  [[nodiscard]] bool is_proven(std::size_t node);
+  /// Whether every node is proven, and every shard has an owner with nothing uncommitted.
+  [[nodiscard]] bool is_settled();
+
+  void run_for(Duration duration) { world.clock.run_for(duration); }
+  /// Looks at `done` every simulated millisecond.
+  [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration limit = 20s);
+
+  sim::World world;
+  std::vector<std::string> violations;
+  std::uint64_t records_made = 0;
+  /// Blobs that the test has damaged on some disk, which may therefore fail to be read there.
+  std::set<std::pair<std::size_t, BlobId>> rotten;
+
+ private:
+  struct Exchange {
+    std::unique_ptr<io::Link> link;
+    std::optional<AdminReply> reply;
+  };
+
+  Shape shape_;
+  std::map<ShardId, History> histories_;
+  std::vector<TestNode*> nodes_;
+  std::vector<std::unique_ptr<sim::Machine>> machines_;
+  sim::Latency operator_latency_;
+  sim::Loop operator_loop_{world.clock, world.chance, operator_latency_};
+  sim::Network operator_network_{world.fabric, operator_loop_, "operator"};
+  std::list<Exchange> exchanges_;
+};
+
+}  // namespace perdure::store::testing
