@@ -24,6 +24,8 @@ class BlockingClient {
   /// Calls `end`.
   ~BlockingClient();
 
+  void set_patience(Duration patience) { patience_ = patience; }
+
   /// Opens a server's root or a folder under it. A server of another `kind` is an error.
   Result<HandleId> attach(const std::string& server, std::string_view kind,
                           std::string_view folder = {});

@@ -13,7 +13,7 @@
 #include "calls/blocking_client.h"
 #include "net/network.h"
 #include "servers/ledger/ledger.h"
-#include "tests/kit/fake_names.h"
+#include "tests/kit/support/fake_names.h"
 
 namespace perdure {
 namespace {
@@ -53,11 +53,12 @@ class Load {
 
     std::ranges::sort(latencies_);
     const auto calls = static_cast<double>(latencies_.size());
-    fmt::print("{:8} x{:<4} {:7.0f}/s  p50 {:5} us  p99 {:5} us  CPU {:4.0f} us  {:5.0f} B written\n",
-               code_ == PERDURE_OP_TRANSFER ? "transfer" : "balance", handles,
-               calls / ((loop_.now() - start) / 1.0s), latencies_[latencies_.size() / 2] / 1us,
-               latencies_[latencies_.size() * 99 / 100] / 1us, (std::clock() - cpu) / calls,
-               (bytes_written() - written) / calls);
+    fmt::print(
+        "{:8} x{:<4} {:7.0f}/s  p50 {:5} us  p99 {:5} us  CPU {:4.0f} us  {:5.0f} B written\n",
+        code_ == PERDURE_OP_TRANSFER ? "transfer" : "balance", handles,
+        calls / ((loop_.now() - start) / 1.0s), latencies_[latencies_.size() / 2] / 1us,
+        latencies_[latencies_.size() * 99 / 100] / 1us, (std::clock() - cpu) / calls,
+        (bytes_written() - written) / calls);
   }
 
  private:

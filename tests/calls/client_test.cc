@@ -1,0 +1,227 @@
+#include "servers/ledger/ledger.h"
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+struct Client : LedgerTest {
+  std::string trouble() const { return node.client->state_of(ledger.name).trouble; }
+};
+
+TEST_F(Client, SessionsShareOneConnectionAndOneTurnIsOneMessage) {
+  Life second(node);
+  Handle second_root = second.attach(ledger.name);
+  node.tap.sent.clear();
+
+  life.start(root, transfer(1));
+  second.wait(second.start(second_root, transfer(1)));
+
+  EXPECT_EQ(node.tap.dials, 1);
+  ASSERT_EQ(node.tap.sent.size(), 1);
+  EXPECT_EQ(node.tap.sent[0].calls_size(), 2);
+}
+
+TEST_F(Client, FirstCallsRideWithTheHello) {
+  EXPECT_TRUE(node.tap.sent.front().has_hello());
+  EXPECT_EQ(node.tap.sent.front().calls_size(), 1);
+}
+
+TEST_F(Client, AbsentServerGetsNoTrafficUntilItIsPushed) {
+  const CallId call = life.start_attach("ledger-1");
+  world.run_for(1min);
+  EXPECT_EQ(node.tap.dials, 1);
+  EXPECT_FALSE(node.client->state_of("ledger-1").known);
+
+  const Instant launched = world.loop().now();
+  const TestServer late(world, "ledger-1", servers::open_ledger);
+
+  EXPECT_THAT(life.wait(call), HasString("ledger"));
+  EXPECT_GE(node.client->state_of("ledger-1").rebuilt_at, launched);
+}
+
+TEST_F(Client, ServerListedAsDownIsTriedOnce) {
+  ledger.stop();
+  names::Entry entry = world.names.entry(ledger.name);
+  entry.set_running(false);
+  world.names.publish(entry);
+  world.run_for(1s);
+
+  const CallId call = life.start(root, transfer(1));
+  world.run_for(1min);
+
+  EXPECT_EQ(node.tap.dials, 2);
+  EXPECT_EQ(trouble(), "not running");
+  ledger.restart();
+  EXPECT_THAT(life.wait(call), Succeeds());
+}
+
+TEST_F(Client, QuietLinkIsDroppedAsSoonAsANewIncarnationIsAnnounced) {
+  node.tap.lose_replies = node.tap.lose_requests = true;
+  const CallId call = life.start(root, transfer(1));
+  ledger.stop();
+  world.run_for(100ms);
+  node.tap.lose_replies = node.tap.lose_requests = false;
+
+  ledger.restart();
+  world.run_for(100ms);
+
+  EXPECT_TRUE(life.answered(call));
+}
+
+TEST_F(Client, DeadLinkIsNoticedWithoutTheNameService) {
+  node.tap.lose_requests = true;
+  const CallId call = life.start(root, transfer(1));
+  world.run_for(100ms);
+  node.tap.lose_requests = false;
+
+  EXPECT_THAT(life.wait(call), HasNumbers(1, 99, 1));
+}
+
+TEST_F(Client, IdleConnectionCarriesNothing) {
+  node.tap.sent.clear();
+  world.run_for(1min);
+
+  EXPECT_THAT(node.tap.sent, ::testing::IsEmpty());
+  EXPECT_EQ(trouble(), "");
+}
+
+TEST_F(Client, AnotherServerOnTheAddressRunsNothing) {
+  const TestServer other(world, "ledger-1", servers::open_ledger);
+  names::Entry entry = world.names.entry(ledger.name);
+  entry.set_address(other.address().text());
+  ledger.stop();
+  world.names.publish(entry);
+
+  const CallId call = life.start_attach(ledger.name);
+  world.run_for(10s);
+
+  EXPECT_FALSE(life.answered(call));
+  EXPECT_THAT(trouble(), HasSubstr("belongs to ledger-1"));
+  EXPECT_FALSE(other.fatal);
+}
+
+TEST_F(Client, UnannouncedIncarnationOnTheAddressRunsNothing) {
+  names::Entry entry = world.names.entry(ledger.name);
+  world.names.frozen = true;
+  ledger.restart();
+  entry.set_address(ledger.address().text());
+  world.names.publish(entry);
+
+  life.start(root, transfer(1));
+  world.run_for(10s);
+
+  EXPECT_THAT(trouble(), HasSubstr("has restarted"));
+  EXPECT_EQ(balance_on_disk("b"), 0);
+}
+
+TEST_F(Client, UnansweredCallsAreSentAgainInOrder) {
+  std::vector<CallId> started;
+  life.answer_order.clear();
+  node.tap.lose_replies = true;
+  for (int count = 0; count < 100; ++count) {
+    started.push_back(life.start(root, transfer(1)));
+    world.run_for(1ms);
+    node.tap.lose_requests = count > 50;
+  }
+
+  node.tap.reset_links();
+
+  EXPECT_THAT(life.wait(started.back()), HasNumbers(100, 0, 100));
+  EXPECT_EQ(life.answer_order, started);
+}
+
+TEST_F(Client, OverloadedServerHoldsBackOnlyItsOwnCalls) {
+  const TestServer other(world, "ledger-1", servers::open_ledger);
+  node.tap.sent.clear();
+  node.tap.lose_requests = true;
+  CallId last;
+  for (int count = 0; count < 1000; ++count) last = life.start(root, balance("a"));
+  world.run_for(100ms);
+  node.tap.lose_requests = false;
+  ASSERT_EQ(node.tap.sent.size(), 1);
+  EXPECT_EQ(node.tap.sent[0].calls_size(), 256);
+
+  life.attach(other.name);
+
+  EXPECT_FALSE(life.answered(last));
+  EXPECT_THAT(life.wait(last), HasNumbers(100));
+}
+
+TEST_F(Client, SettleRidesWithTheNextCallAndSurvivesALostLink) {
+  life.call(root, make_operation(PERDURE_OP_CLOSE));
+  node.tap.sent.clear();
+  life.settle(root, true);
+  world.run_for(1s);
+  EXPECT_THAT(node.tap.sent, ::testing::IsEmpty());
+
+  node.tap.lose_requests = true;
+  const CallId carrier = life.start_attach(ledger.name);
+  world.run_for(100ms);
+  EXPECT_EQ(node.tap.sent.at(0).settles_size(), 1);
+  node.tap.reset_links();
+  life.wait(carrier);
+
+  EXPECT_EQ(ledger.count("kit_completions"), 0);
+}
+
+TEST_F(Client, CancelEndsAReadAtOnceAndAWriteWhenTheServerReturns) {
+  ledger.stop();
+  const CallId read = life.start(root, balance("a"));
+  const CallId write = life.start(root, transfer(1));
+
+  life.session->cancel(read);
+  life.session->cancel(write);
+
+  EXPECT_THAT(life.wait(read), FailsWith(ECANCELED));
+  EXPECT_FALSE(life.answered(write));
+  ledger.restart();
+  EXPECT_THAT(life.wait(write), FailsWith(ECANCELED));
+  EXPECT_THAT(life.call(root, transfer(2)), HasNumbers(1, 98, 2));
+}
+
+TEST_F(Client, TableThatIsBehindMakesAHandleWaitAndNotGoStale) {
+  const names::Entry current = world.names.entry(ledger.name);
+  names::Entry behind;
+  behind.set_name(ledger.name);
+  behind.set_volume(VolumeId::random().bytes());
+  behind.add_former_volumes(VolumeId::random().bytes());
+  world.names.publish(behind);
+  const CallId call = life.start(root, transfer(1));
+  world.run_for(10s);
+
+  world.names.publish(current);
+
+  EXPECT_THAT(life.wait(call), Succeeds());
+}
+
+TEST_F(Client, RetiredNameFailsEveryCall) {
+  world.names.rebind(ledger.name, "");
+
+  EXPECT_THAT(life.call(root, transfer(1)), FailsWith(ESTALE));
+  EXPECT_THAT(life.wait(life.end(ledger.name)), FailsWith(ESTALE));
+}
+
+TEST_F(Client, CallbackMayDestroyItsSession) {
+  int outcomes = 0;
+  life.session = node.client->open_session(life.caller, {.on_outcome = [&](CallId, const Outcome&) {
+                                             life.session.reset();
+                                             ++outcomes;
+                                           }});
+  life.start(root, transfer(1));
+  life.start(root, transfer(1));
+  world.run_for(1s);
+
+  EXPECT_EQ(outcomes, 1);
+}
+
+TEST_F(Client, PrepareConnectsBeforeAnyCall) {
+  Node other(world);
+
+  other.client->prepare(ledger.name);
+  world.run_for(100ms);
+
+  EXPECT_EQ(other.client->state_of(ledger.name).trouble, "");
+}
+
+}  // namespace
+}  // namespace perdure::testing

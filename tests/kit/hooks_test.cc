@@ -1,0 +1,109 @@
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore };
+
+/// Writes down what the kit asks of it.
+struct Recorder final : kit::Service {
+  Recorder(std::string& trace, const bool& apply_fails) : trace(trace), apply_fails(apply_fails) {}
+
+  Result<> start(kit::Context&) override { return note("start"); }
+  Result<kit::Object> attach(kit::Context&, std::string_view) override { return kit::Object{7}; }
+  Result<Outcome> perform(const kit::Call& call) override {
+    if (call.code() == barrier) call.context.end_batch();
+    if (call.code() == halting) call.context.halt({ENOSPC, "a sync failed"});
+    chores |= call.code() == chore;
+    TRY(note(call.string(0)));
+    return kit::success();
+  }
+  void close(kit::Context&, const kit::Holder&, const kit::Object& object) override {
+    std::ignore = note(fmt::format("close-{}", object.id));
+  }
+  bool must_follow_commit(const kit::Call& call) override { return call.code() == follower; }
+  Result<> after_commit() override {
+    if (apply_fails) return fail(EIO, "cannot apply");
+    return trace.ends_with("| ") ? Result<>() : note("|");
+  }
+  bool has_chores() const override { return chores; }
+  Result<> do_chores(kit::Context&) override {
+    chores = false;
+    return note("chores");
+  }
+
+  Result<> note(std::string_view event) {
+    trace += fmt::format("{} ", event);
+    return {};
+  }
+
+  std::string& trace;
+  const bool& apply_fails;
+  bool chores = false;
+};
+
+struct Hooks : WorldTest {
+  CallId start(Code code, std::string_view label) {
+    return life.start(root, make_operation(code, {}, {label}));
+  }
+
+  std::string trace;
+  bool apply_fails = false;
+  TestServer server{world, "custom-0", [this](const Path& folder) {
+                      return kit::sqlite::open_program(folder, "custom", [this](auto&) {
+                        return std::make_unique<Recorder>(trace, apply_fails);
+                      });
+                    }};
+  Handle root = life.attach(server.name);
+};
+
+TEST_F(Hooks, BarrierEndsItsBatchAndAFollowerStartsOne) {
+  start(plain, "a");
+  start(barrier, "b");
+  start(follower, "c");
+  start(plain, "d");
+  life.wait(start(follower, "e"));
+
+  EXPECT_EQ(trace, "start | a b | c d | e | ");
+}
+
+TEST_F(Hooks, RepliesWaitForTheWorkAfterACommitWhichARestartRedoes) {
+  apply_fails = true;
+  const CallId call = start(plain, "a");
+  world.run_for(1s);
+  EXPECT_TRUE(server.fatal);
+  EXPECT_FALSE(life.answered(call));
+
+  apply_fails = false;
+  server.restart();
+
+  EXPECT_THAT(life.wait(call), Succeeds());
+  EXPECT_EQ(trace, "start | a start | ");
+}
+
+TEST_F(Hooks, HaltCommitsNothingOfItsBatch) {
+  start(plain, "a");
+  start(halting, "b");
+  world.run_for(1s);
+
+  EXPECT_EQ(server.fatal->message, "a sync failed");
+  EXPECT_EQ(server.count("kit_completions"), 0);
+}
+
+TEST_F(Hooks, ChoresRunWithNoFurtherCalls) {
+  start(chore, "a");
+  world.run_for(10s);
+
+  EXPECT_EQ(trace, "start | a | chores | ");
+}
+
+TEST_F(Hooks, RepeatedCloseReachesTheServiceOnce) {
+  Handle checkpoint = root;
+  life.call(root, make_operation(PERDURE_OP_CLOSE));
+  life.call(checkpoint, make_operation(PERDURE_OP_CLOSE));
+
+  EXPECT_EQ(trace, "start | close-7 | ");
+}
+
+}  // namespace
+}  // namespace perdure::testing

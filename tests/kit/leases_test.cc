@@ -1,0 +1,115 @@
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+struct Leases : LedgerTest {
+  static calls::Operation acquire(std::string_view name = "lock", Duration term = 10s) {
+    return make_operation(PERDURE_OP_LEASE_ACQUIRE, {term.count()}, {name});
+  }
+  static calls::Operation under(std::int64_t token, calls::Operation guarded) {
+    guarded.set_lease_token(token);
+    return guarded;
+  }
+  Outcome rival_tries() { return rival.call(rival_root, acquire()); }
+
+  Life rival{node};
+  Handle rival_root = rival.attach(ledger.name);
+  std::int64_t token = life.call(root, acquire()).numbers(0);
+};
+
+TEST_F(Leases, HeldForOneTermAndThenGrantedWithAHigherToken) {
+  world.run_for(9s);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+  EXPECT_THAT(rival.call(rival_root, acquire("another")), Succeeds());
+
+  world.run_for(1s);
+
+  EXPECT_EQ(ledger.audit().back().kind, kit::audit_kind::lease_expired);
+  EXPECT_GT(rival_tries().numbers(0), token);
+}
+
+TEST_F(Leases, CallUnderAnEndedLeaseHasNoEffect) {
+  EXPECT_THAT(life.call(root, under(token, transfer(1))), Succeeds());
+  world.run_for(10s);
+
+  EXPECT_THAT(life.call(root, under(token, transfer(1))), FailsWith(ENOLCK));
+  EXPECT_THAT(life.call(root, under(token, balance("a"))), FailsWith(ENOLCK));
+  EXPECT_THAT(life.call(root, make_operation(PERDURE_OP_LEASE_RENEW, {token})), FailsWith(ENOLCK));
+  EXPECT_EQ(balance_on_disk("b"), 1);
+}
+
+TEST_F(Leases, RenewalStartsANewTermButItsRepeatDoesNot) {
+  const auto renew = make_operation(PERDURE_OP_LEASE_RENEW, {token});
+  world.run_for(8s);
+  Handle checkpoint = root;
+  life.call(root, renew);
+  world.run_for(8s);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+
+  EXPECT_THAT(life.call(checkpoint, renew), Succeeds());
+  world.run_for(2s);
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(Leases, DowntimeDoesNotCountAndRestartsGiveNoFreshTerm) {
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    world.run_for(3s);
+    ledger.stop();
+    world.run_for(1min);
+    ledger.restart();
+  }
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+
+  world.run_for(2s);
+
+  EXPECT_GT(rival_tries().numbers(0), token);
+}
+
+TEST_F(Leases, OnlyTheHolderReleases) {
+  const auto release = make_operation(PERDURE_OP_LEASE_RELEASE, {token});
+  EXPECT_THAT(rival.call(rival_root, release), FailsWith(ENOLCK));
+
+  EXPECT_THAT(life.call(root, release), Succeeds());
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(Leases, CloseReleasesOnlyThatHandlesLeases) {
+  Handle second = life.attach(ledger.name);
+  life.call(second, make_operation(PERDURE_OP_CLOSE));
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+
+  life.call(root, make_operation(PERDURE_OP_CLOSE));
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(Leases, EndOfProcessReleasesAndTheTicksStop) {
+  life.wait(life.end(ledger.name));
+  const int before = fake_disk().syncs;
+  world.run_for(5s);
+
+  EXPECT_EQ(fake_disk().syncs, before);
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(Leases, TokensRiseEvenAcrossAWipedDisk) {
+  world.run_for(1s);
+  ledger.stop();
+  std::filesystem::remove_all(ledger.folder);
+  ledger.rebind();
+  ledger.restart();
+  rival_root = rival.attach(ledger.name);
+
+  EXPECT_GT(rival_tries().numbers(0), token);
+}
+
+TEST_F(Leases, SenselessTermIsRefused) {
+  EXPECT_THAT(life.call(root, acquire("x", 0s)), FailsWith(EINVAL));
+  EXPECT_THAT(life.call(root, acquire("x", Duration::max())), FailsWith(EINVAL));
+}
+
+}  // namespace
+}  // namespace perdure::testing
