@@ -1,5 +1,7 @@
 #include "kit/sqlite/open.h"
 
+#include <fcntl.h>
+
 #include <utility>
 
 #include "kit/core/identity.h"
@@ -8,8 +10,17 @@
 namespace perdure::kit::sqlite {
 namespace {
 
+/// After a failed sync, Linux keeps the unwritten pages in its cache as if they were on the disk. A
+/// restart that believed them would confirm commits that the next power cut takes away.
+void forget_cached_log(const Path& folder) {
+  if (const auto log = open_file(database_file(folder) += "-wal", O_RDONLY)) {
+    posix_fadvise(log->get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
 Result<std::unique_ptr<Database>> open_database(const Path& folder) {
   TRY(make_folders(folder));
+  forget_cached_log(folder);
   return Database::open(database_file(folder), Database::Mode::read_write);
 }
 

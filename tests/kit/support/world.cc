@@ -1,5 +1,7 @@
 #include "tests/kit/support/world.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "servers/ledger/ledger.h"
@@ -20,6 +22,11 @@ calls::Caller new_caller(io::Loop& loop) {
 }
 
 }  // namespace
+
+World::World() {
+  fake_disk() = {};
+  spdlog::set_level(spdlog::level::err);
+}
 
 std::int64_t count_rows(const Path& folder, const std::string& what) {
   const auto database = open_database(folder, Database::Mode::read_only);

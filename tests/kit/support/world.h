@@ -26,7 +26,7 @@ using ::testing::HasSubstr;
 
 class World {
  public:
-  World() { fake_disk() = {}; }
+  World();
 
   io::Loop& loop() { return loop_; }
   io::Network& network() { return network_; }
