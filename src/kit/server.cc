@@ -24,9 +24,10 @@ class BatchingServer final : public Server {
         lineage_(engine_->lineage()),
         worker_(loop.make_worker("batches", 1)),
         due_(loop.now()) {
-    front_.emplace(port, engine_->identity(), lineage_,
-                   Front::Events{.on_work = [this] { run_soon(); },
-                                 .on_disproved = [this](std::string why) { disprove(why); }});
+    front_.emplace(
+        port, engine_->identity(), lineage_,
+        Front::Events{.on_work = [this] { run_soon(); },
+                      .on_disproved = [this](const std::string& why) { disprove(why); }});
     register_at(port.address());
     run_soon();
   }

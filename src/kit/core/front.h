@@ -20,7 +20,7 @@ class Front {
     /// `take` has something to give.
     std::function<void()> on_work;
     /// A client has seen a position that is not on the lineage. It must not destroy the Front.
-    std::function<void(std::string evidence)> on_disproved;
+    std::function<void(const std::string& evidence)> on_disproved;
   };
 
   Front(io::Port& port, const Identity& identity, const Lineage& lineage, Events events);
