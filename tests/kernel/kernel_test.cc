@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "base/file.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+using State = kernel::Kernel::State;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Process = testing::Run;
+
+std::vector<std::string> scenario(const char* name) { return {program("scenarios"), name}; }
+
+std::string write_program(const ScratchFolder& folder, std::string_view content) {
+  const Path path = folder.path() / "program";
+  replace_file(path, content, 0755).value();
+  return path;
+}
+
+TEST(Start, RunsAScriptThroughItsInterpreterWithOneArgument) {
+  const ScratchFolder folder;
+  Process run({write_program(folder, "#! /bin/sh -e \necho $1; false; echo not reached\n"), "hi"});
+  run.crash_every = 1;
+  EXPECT_EQ(run.finish(), (Outcome{1, "hi\n"}));
+}
+
+TEST(Start, AMissingInterpreterEndsWith127AndNamesIt) {
+  const ScratchFolder folder;
+  Process run({write_program(folder, "#!/no/such/shell\n")});
+  EXPECT_EQ(run.finish().status, 127);
+  EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("/no/such/shell: No such file"));
+}
+
+TEST(Start, AScriptWithWindowsLineEndingsSaysSo) {
+  const ScratchFolder folder;
+  Process run({write_program(folder, "#!/bin/sh\r\necho hi\r\n")});
+  EXPECT_EQ(run.finish().status, 127);
+  EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("carriage return"));
+}
+
+TEST(Start, AFileThatIsNoProgramEndsWith126) {
+  const ScratchFolder folder;
+  Process run({write_program(folder, "NAME : depot\n")});
+  EXPECT_EQ(run.finish().status, 126);
+  EXPECT_THAT(run.kernel().ending().reason, HasSubstr("cannot run"));
+}
+
+TEST(Start, AProgramThatCannotFitNamesTheMemoryLimit) {
+  Process run({program("hello")});
+  run.spec.set_memory_bytes_max(1 << 20);
+  EXPECT_EQ(run.finish().status, 126);
+  EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("--memory"));
+}
+
+TEST(Ending, AFaultEndsTheProgramAndGivesItsAddress) {
+  Process run(scenario("fault"));
+  EXPECT_EQ(run.finish().status, 128 + SIGSEGV);
+  EXPECT_EQ(run.kernel().ending().reason, "SIGSEGV at 0x10");
+}
+
+TEST(Ending, AbortEndsTheProgram) {
+  Process run(scenario("abort"));
+  EXPECT_EQ(run.finish().status, 128 + SIGABRT);
+}
+
+TEST(Ending, AKillOnTheHostIsALossAndNotAnEnding) {
+  Process run(scenario("pause"));
+  ASSERT_EQ(run.advance(), State::blocked);
+  ::kill(run.kernel().host_pid(), SIGKILL);
+  run.await_stop();
+  EXPECT_EQ(run.kernel().state(), State::lost);
+}
+
+TEST(Limits, AnUnsupportedCallFailsAndIsReportedOnceByName) {
+  Process run(scenario("unsupported"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "ENOSYS ENOSYS\n"}));
+  EXPECT_THAT(run.outside.reports, ElementsAre("unsupported system call io_uring_setup"));
+}
+
+TEST(Limits, AllocationStopsAtTheMemoryLimit) {
+  Process run(scenario("allocate"));
+  run.spec.set_memory_bytes_max(64 << 20);
+  EXPECT_EQ(run.finish(), (Outcome{0, "3 blocks of 16 MiB\n"}));
+}
+
+TEST(Limits, AForkThatWouldUnshareMemoryIsRefused) {
+  Process run(scenario("shared-fork"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "ENOSYS\n"}));
+  EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("MAP_SHARED")));
+}
+
+TEST(Signals, OneFromOutsideSurvivesACrashAndReachesItsHandler) {
+  Process run(scenario("pause"));
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGTERM);
+  run.crash();
+  EXPECT_EQ(run.finish(), (Outcome{0, "caught 15\n"}));
+}
+
+TEST(Signals, SigkillEndsABlockedProgram) {
+  Process run(scenario("pause"));
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGKILL);
+  EXPECT_EQ(run.finish().status, 128 + SIGKILL);
+}
+
+TEST(Preemption, AnAlarmReachesAComputeLoop) {
+  Process run(scenario("spin-for-alarm"));
+  run.preempts = true;
+  run.crash_every = 1;
+  EXPECT_EQ(run.finish(), (Outcome{0, "caught 14\n"}));
+}
+
+TEST(Preemption, ASpinningThreadLetsAnotherRun) {
+  Process run(scenario("spin-for-thread"));
+  run.preempts = true;
+  run.crash_every = 1;
+  EXPECT_EQ(run.finish(), (Outcome{0, "released\n"}));
+}
+
+TEST(Resume, WakesCollectAndMovesEveryClockButTheMonotonic) {
+  Process run(scenario("await-resume"));
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.crash();
+  run.outside.resumes_so_far = {1, 60s};
+  EXPECT_EQ(run.finish(),
+            (Outcome{0, "resumes 1, away 60, readable 1, monotonic +0, boot +60, wall +60\n"}));
+}
+
+class Calls : public ::testing::TestWithParam<std::size_t> {};
+
+TEST_P(Calls, KeepThePromisesOfTheHeader) {
+  Process run({program("calls")});
+  run.crash_every = GetParam();
+  EXPECT_EQ(run.finish(), (Outcome{0, "done\n"}));
+  EXPECT_EQ(run.stream("plans"), "firstsecond");
+  EXPECT_EQ(read_file(run.folder.path() / "made").value(), "through a handle");
+  EXPECT_EQ(run.outside.calls_remembered(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(CrashingEvery, Calls, ::testing::Values(0, 1));
+
+TEST(Overload, RefusesCallsWithNoEffectUntilResultsAreCollected) {
+  Process run(scenario("flood"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "started 3840, then EAGAIN, collected 3840\n"}));
+  EXPECT_EQ(run.outside.echoes, 3840);
+}
+
+TEST(Library, FailsWithEnosysOutsidePerdure) {
+  EXPECT_EQ(run_natively(scenario("attach")), (Outcome{0, "ENOSYS\n"}));
+}
+
+}  // namespace
+}  // namespace perdure::testing

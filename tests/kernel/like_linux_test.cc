@@ -1,0 +1,76 @@
+// Each program prints what it observes. It must print the same as on the host's own kernel, and
+// make exactly the same traps whether or not it is saved and restored along the way.
+
+#include <gmock/gmock.h>
+
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+struct Case {
+  std::string name;
+  std::vector<std::string> command;
+  std::size_t crash_every = 1;
+
+  friend std::ostream& operator<<(std::ostream& out, const Case& each) { return out << each.name; }
+};
+
+Case small(const std::string& name) { return {name, {program(name), "one", "two words"}}; }
+
+class Program : public ::testing::TestWithParam<Case> {};
+
+TEST_P(Program, BehavesAsOnLinuxThroughCrashes) {
+  const Outcome native = run_natively(GetParam().command);
+  ASSERT_NE(native.output, "");
+
+  testing::Run calm(GetParam().command);
+  ASSERT_EQ(calm.finish(), native) << calm.stream(outside::standard_error);
+  EXPECT_THAT(calm.outside.reports, ::testing::IsEmpty());
+  EXPECT_EQ(calm.outside.calls_remembered(), 0);
+
+  testing::Run crashing(GetParam().command);
+  crashing.crash_every = GetParam().crash_every;
+  EXPECT_EQ(crashing.finish(), native);
+  EXPECT_EQ(crashing.traps, calm.traps);
+}
+
+INSTANTIATE_TEST_SUITE_P(Small, Program,
+                         ::testing::Values(small("hello"), small("hello_dynamic"), small("memory"),
+                                           small("time"), small("signals"), small("polling"),
+                                           small("threads"), small("children"), small("identity")),
+                         ::testing::PrintToStringParamName());
+
+constexpr const char* pipeline = R"sh(
+  seq 1 30000 | sort -r | awk '{ sum += $1 } END { print sum, NR }'
+  echo "$(printf 'b\na\n' | sort | tr -d '\n')" > kept; cat kept
+  yes | head -n 2
+  (exit 3); echo $?
+  sleep 0.01 & wait
+  cp /bin/echo /tmp/copied-$$ && /tmp/copied-$$ from tmp; rm /tmp/copied-$$
+  printf '#!/bin/sh\necho script "$@"\n' > script; chmod +x script; ./script a b
+)sh";
+
+constexpr const char* python = R"(
+import asyncio, hashlib, subprocess, threading
+sums = {}
+def work(n): sums[n] = sum(range(n))
+threads = [threading.Thread(target=work, args=(n,)) for n in (10, 1000)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+async def later(word): return await asyncio.sleep(0.01, word)
+print(sorted(sums.items()), asyncio.run(later("async")), hashlib.sha256(b"x").hexdigest())
+print(subprocess.run(["tr", "a", "b"], input="banana", text=True, capture_output=True).stdout)
+)";
+
+INSTANTIATE_TEST_SUITE_P(
+    Debian, Program,
+    ::testing::Values(Case{"sha256sum", {"/usr/bin/sha256sum", "/bin/sh"}},
+                      Case{"awk", {"/usr/bin/awk", "BEGIN { print sqrt(2), length(\"four\") }"}},
+                      Case{"shell", {"/bin/sh", "-c", pipeline}, 23},
+                      Case{"bash", {"/bin/bash", "-c", pipeline}, 29},
+                      Case{"python", {"/usr/bin/python3", "-c", python}, 101}),
+    ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace perdure::testing

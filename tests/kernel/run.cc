@@ -1,0 +1,140 @@
+#include "tests/kernel/run.h"
+
+#include <sys/wait.h>
+
+#include <cstdio>
+#include <stdexcept>
+
+#include "base/file.h"
+
+namespace perdure::testing {
+namespace {
+
+using State = kernel::Kernel::State;
+
+constexpr const char* environment = "PATH=/usr/bin:/bin";
+
+template <typename T>
+T checked(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
+
+std::string quoted_for_shell(std::string_view word) {
+  std::string text = "'";
+  for (const char letter : word) text += letter == '\'' ? R"('\'')" : std::string(1, letter);
+  return text + "'";
+}
+
+}  // namespace
+
+std::string program(std::string_view name) { return fmt::format("{}/{}", PROGRAMS, name); }
+
+Outcome run_natively(const std::vector<std::string>& command) {
+  const ScratchFolder folder;
+  std::string line = fmt::format("cd {} && ulimit -c 0 && exec </dev/null env -i {}",
+                                 quoted_for_shell(folder.path().string()), environment);
+  for (const std::string& word : command) line += " " + quoted_for_shell(word);
+  FILE* pipe = ::popen(line.c_str(), "r");
+  std::string output = checked(read_all(::fileno(pipe)));
+  const int status = ::pclose(pipe);
+  return {WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status), std::move(output)};
+}
+
+Run::Run(const std::vector<std::string>& command) : outside(folder.path(), 1) {
+  const std::string content = checked(read_file(command.front()));
+  spec.set_name("test");
+  spec.set_executable(outside.pin(content).bytes());
+  spec.set_executable_size(content.size());
+  spec.set_executable_path(command.front());
+  for (const std::string& word : command) spec.add_arguments(word);
+  spec.add_environment(environment);
+  spec.set_working_folder("/mnt/work");
+  outside::Mount& mount = *spec.add_mounts();
+  mount.set_path("/mnt/work");
+  mount.set_server("storage-0");
+  spec.set_uid(::geteuid() == 0 ? 1000 : ::geteuid());
+  spec.set_gid(::getegid() == 0 ? 1000 : ::getegid());
+  spec.set_umask(022);
+  spec.set_memory_bytes_max(1ULL << 30);
+}
+
+State Run::advance() {
+  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}));
+  kernel_->wake();
+  while (true) {
+    switch (kernel_->state()) {
+      case State::ready:
+        crash_if_due();
+        execute();
+        break;
+      case State::trapped:
+        traps.push_back(kernel_->trap_fingerprint());
+        kernel_->step();
+        break;
+      case State::blocked:
+        if (!outside.answer_one() && !outside.pass_time()) return State::blocked;
+        crash_if_due();
+        kernel_->wake();
+        break;
+      default:
+        return kernel_->state();
+    }
+  }
+}
+
+Outcome Run::finish() {
+  const State state = advance();
+  if (state != State::ended) {
+    throw std::runtime_error(fmt::format("{} after:\n{}{}",
+                                         state == State::lost ? kernel_->ending().reason : "stuck",
+                                         stream(outside::standard_output),
+                                         stream(outside::standard_error)));
+  }
+  return {kernel_->ending().status, stream(outside::standard_output)};
+}
+
+void Run::await_stop() { loop_.run(); }
+
+void Run::execute() {
+  kernel_->proceed();
+  Hold timer;
+  if (preempts) timer = loop_.after(5ms, [this] { kernel_->interrupt(); });
+  await_stop();
+  if (kernel_->state() != State::ready) return;
+  if (!kernel_->wants_preemption()) outside.pass_time();
+  if (kernel_->wants_preemption()) kernel_->preempt();
+}
+
+void Run::crash_if_due() {
+  if (crash_every != 0 && ++chances_ % crash_every == 0) crash();
+}
+
+void Run::crash() {
+  image::Snapshot snapshot;
+  const std::string saved = checked(kernel_->save(snapshot));
+  kernel_.reset();
+  std::erase_if(blobs_, [&](const auto& entry) { return !snapshot.kept.contains(entry.first); });
+  for (auto& [id, bytes] : snapshot.added) blobs_[id] = std::move(bytes);
+  files_ = snapshot.files;
+  // A restored Outside has no news.
+  (void)outside.take_news();
+  adopt(kernel::Kernel::restore(*launcher_, outside, spec, {}, saved, *this));
+}
+
+void Run::adopt(Result<std::unique_ptr<kernel::Kernel>> made) {
+  kernel_ = checked(std::move(made));
+  kernel_->attach(loop_, [this] { loop_.stop(); });
+}
+
+Result<std::string> Run::blob(BlobId id) {
+  if (!blobs_.contains(id)) return fail(ENOENT, "the snapshot did not keep a blob");
+  return blobs_.at(id);
+}
+
+Result<image::PinnedFile> Run::file(FileId id) {
+  if (!files_.contains(id)) return fail(ENOENT, "the snapshot did not keep a file");
+  return outside.pinned(id);
+}
+
+}  // namespace perdure::testing

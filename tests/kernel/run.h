@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "guest/launcher.h"
+#include "kernel/kernel.h"
+#include "net/loop.h"
+#include "tests/base/scratch_folder.h"
+#include "tests/kernel/timed_outside.h"
+
+namespace perdure::testing {
+
+/// The path of one of programs/.
+std::string program(std::string_view name);
+
+struct Outcome {
+  int status = 0;
+  std::string output;
+
+  bool operator==(const Outcome&) const = default;
+  friend std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
+    return out << "status " << outcome.status << ", output:\n" << outcome.output;
+  }
+};
+
+/// What the command does on the host's own kernel.
+Outcome run_natively(const std::vector<std::string>& command);
+
+/// Plays the owner of one Kernel. Its working folder is a mount of `folder`.
+class Run final : private image::Source {
+ public:
+  explicit Run(const std::vector<std::string>& command);
+
+  /// Runs until the program ends or is lost, or nothing more can happen.
+  kernel::Kernel::State advance();
+  /// The same, for a program that must end.
+  Outcome finish();
+  /// Saves the kernel, destroys it, and carries on with a restored one.
+  void crash();
+  [[nodiscard]] std::string stream(std::string_view name) { return outside.streams[std::string(name)]; }
+
+  ScratchFolder folder;
+  TimedOutside outside;
+  /// It may be changed until the first `advance`, like the next two.
+  outside::Spec spec;
+  /// Crashes at every Nth chance. 0 for never.
+  std::size_t crash_every = 0;
+  /// Interrupts a program that computes for long, lets time pass, and pre-empts it.
+  bool preempts = false;
+  /// The fingerprint of each trap so far.
+  std::vector<std::uint64_t> traps;
+
+  [[nodiscard]] kernel::Kernel& kernel() { return *kernel_; }
+  /// Lets the kernel hear from the host.
+  void await_stop();
+
+ private:
+  void adopt(Result<std::unique_ptr<kernel::Kernel>> made);
+  void execute();
+  void crash_if_due();
+
+  Result<std::string> blob(BlobId id) override;
+  Result<image::PinnedFile> file(FileId id) override;
+
+  net::Loop loop_;
+  std::unique_ptr<guest::Launcher> launcher_ = guest::Launcher::create().value();
+  std::unique_ptr<kernel::Kernel> kernel_;
+  /// Only what the last snapshot reaches.
+  std::map<BlobId, std::string> blobs_;
+  std::set<FileId> files_;
+  std::size_t chances_ = 0;
+};
+
+}  // namespace perdure::testing

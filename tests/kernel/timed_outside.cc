@@ -1,0 +1,87 @@
+#include "tests/kernel/timed_outside.h"
+
+#include <algorithm>
+
+namespace perdure::testing {
+
+bool TimedOutside::pass_time() {
+  std::optional<Duration> next = wake_at_;
+  for (const auto& [call, at] : timeouts_) {
+    if (at > running_) next = std::min(at, next.value_or(at));
+  }
+  if (!next || *next <= running_) return false;
+  running_ = *next;
+  return true;
+}
+
+outside::Clocks TimedOutside::read_clocks() {
+  running_ += 1us;
+  return last_clocks();
+}
+
+outside::Clocks TimedOutside::last_clocks() const {
+  const Duration boot = running_ + resumes_so_far.away;
+  return {running_, boot, 1'700'000'000s + boot};
+}
+
+Result<CallId> TimedOutside::attach(std::string_view server, std::string_view folder) {
+  if (server != "storage-0") return fail(EACCES);
+  return FakeOutside::attach(server, folder);
+}
+
+Result<CallId> TimedOutside::call(HandleId handle, calls::Operation operation) {
+  if (operation.code() == echo) {
+    return start(handle, [this, operation] {
+      ++echoes;
+      outside::Answer answer;
+      *answer.outcome.mutable_numbers() = operation.numbers();
+      *answer.outcome.mutable_strings() = operation.strings();
+      return answer;
+    });
+  }
+  if (operation.code() != hang) return FakeOutside::call(handle, std::move(operation));
+  const CallId call = start(handle, [] {
+    outside::Answer answer;
+    answer.outcome.set_error(ECANCELED);
+    return answer;
+  });
+  hanging_.insert(call);
+  return call;
+}
+
+const outside::Answer* TimedOutside::answer(CallId call) const {
+  return hanging_.contains(call) ? nullptr : FakeOutside::answer(call);
+}
+
+void TimedOutside::set_timeout(CallId call, Duration allowance) {
+  timeouts_[call] = running_ + allowance;
+}
+
+bool TimedOutside::timed_out(CallId call) const {
+  return timeouts_.contains(call) && timeouts_.at(call) <= running_;
+}
+
+std::vector<CallId> TimedOutside::take_news() {
+  std::vector<CallId> news = FakeOutside::take_news();
+  for (const CallId call : std::exchange(cancelled_, {})) news.push_back(call);
+  for (const auto& [call, at] : timeouts_) {
+    if (at <= running_) news.push_back(call);
+  }
+  return news;
+}
+
+void TimedOutside::cancel(CallId call) {
+  // Answers appear only between steps.
+  forget(start({}, [this, call] {
+    hanging_.erase(call);
+    cancelled_.push_back(call);
+    return outside::Answer{};
+  }));
+}
+
+void TimedOutside::forget(CallId call) {
+  timeouts_.erase(call);
+  FakeOutside::forget(call);
+}
+
+}  // namespace perdure::testing
