@@ -1,0 +1,1 @@
+perdure_tests(coordinator DEPENDS perdure::coordinator perdure::sim)

@@ -1,0 +1,203 @@
+"""Making, starting, stopping and inspecting a site."""
+
+import os
+import re
+import shutil
+import signal
+import socket
+import ssl
+import urllib.request
+
+import pytest
+
+from conftest import PATIENCE_S, eventually
+
+CONTROL_KINDS = ("names", "coordinator", "etcd")
+
+
+def pids(site):
+    return {name: part["pid"] for name, part in site.parts().items()}
+
+
+def all_shards_are_owned(site):
+    shards = site.json("status")["shards"]
+    return shards["owned"] == shards["count"] > 0
+
+
+def test_up_makes_a_ready_site_of_the_asked_size(empty_site):
+    site = empty_site.up(nodes=8, racks=4, storage=2, queue=1, ledger=1)
+
+    parts = site.parts().values()
+    kinds = [part["kind"] for part in parts]
+    assert {kind: kinds.count(kind) for kind in kinds} == {
+        "node": 8, "names": 3, "coordinator": 3, "etcd": 3, "storage": 2, "queue": 1, "ledger": 1}
+    assert {part["state"] for part in parts} == {"running"}
+    assert len({part["rack"] for part in parts}) == 4
+    assert all_shards_are_owned(site)
+
+
+def test_up_again_starts_only_what_is_not_running(site):
+    before = pids(site)
+    site.kill("ledger-0", "node-1")
+    assert site.parts()["ledger-0"]["state"] == "stopped"
+
+    site.up(nodes=4)
+
+    after = pids(site)
+    assert {name for name in after if after[name] != before[name]} == {"ledger-0", "node-1"}
+    assert all(after.values())
+
+
+def test_a_site_restarts_without_etcd_or_a_coordinator(site):
+    site.run("down")
+    assert not any(pids(site).values())
+
+    site.run("up", "--except", "etcd-*", "coordinator-*")
+
+    assert all_shards_are_owned(site)
+
+
+def test_several_ups_at_once_make_one_site(empty_site):
+    ups = [empty_site.start("up", "--nodes", 3) for _ in range(4)]
+
+    errors = [up.communicate(timeout=PATIENCE_S)[1] for up in ups]
+
+    assert [up.returncode for up in ups] == [0] * 4, errors
+    assert all_shards_are_owned(empty_site)
+
+
+def test_up_cannot_resize_a_site(empty_site):
+    site = empty_site.up(nodes=1)
+
+    assert "--nodes 1, not 2" in site.refusal("up", "--nodes", 2)
+
+
+def test_up_gives_the_words_of_a_part_that_dies(empty_site):
+    site = empty_site.up(nodes=1)
+    host, port = site.parts()["node-0"]["address"].split(":")
+    site.run("down")
+
+    with socket.create_server((host, int(port))):
+        error = site.refusal("up")
+
+    assert "node-0" in error and f"cannot listen on {host}:{port}" in error
+
+
+def test_a_second_part_on_a_folder_is_refused(empty_site):
+    site = empty_site.up(nodes=1)
+    before = pids(site)
+
+    assert f"already running, as process {before['node-0']}" in site.refusal("node")
+    assert "already running" in site.refusal("serve", "ledger")
+    assert "already running" in site.refusal("server", "rebind", "ledger-0")
+    assert pids(site) == before
+
+
+def test_status_and_down_cope_with_frozen_parts(site):
+    for name in ("node-0", "names-0"):
+        os.kill(site.parts()[name]["pid"], signal.SIGSTOP)
+
+    eventually(lambda: site.parts()["node-0"]["state"] == "frozen")
+    site.run("down")
+
+    assert not any(pids(site).values())
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_an_emptied_server_is_refused_until_it_is_rebound(empty_site, nodes):
+    site = empty_site.up(nodes=nodes)
+    site.kill("ledger-0")
+    shutil.rmtree(site.dir / "ledger-0")
+
+    assert "perdure server rebind ledger-0" in site.refusal("up")
+    site.run("server", "rebind", "ledger-0")
+    site.up()
+
+
+def test_a_server_restored_from_a_backup_is_refused_until_its_folder_is_back(empty_site):
+    site = empty_site.up(nodes=1)
+    folder = site.dir / "ledger-0"
+    site.run("down")
+    shutil.copytree(folder, site.work / "backup")
+    site.up().run("down")
+    folder.rename(site.work / "current")
+    (site.work / "backup").rename(folder)
+
+    for _ in range(3):  # Each try raises the backup's incarnation.
+        assert "backup" in site.refusal("up")
+    shutil.rmtree(folder)
+    (site.work / "current").rename(folder)
+    site.up()
+
+
+def test_a_wiped_machine_rejoins_and_its_etcd_counts_again(site):
+    wiped = [f"{kind}-0" for kind in ("node", *CONTROL_KINDS)]
+    site.kill()
+    for name in wiped:
+        shutil.rmtree(site.dir / name)
+
+    site.up()
+    eventually(lambda: (site.dir / "etcd-0/data/member/wal").exists(), "etcd-0 to start")
+    site.kill("etcd-1", "queue-0")
+
+    # A rebind needs a majority of etcd, which now needs etcd-0.
+    eventually(lambda: site.run("server", "rebind", "queue-0", check=False).returncode == 0)
+
+
+def test_etcd_answers_nobody_who_lacks_the_key(site):
+    address = site.parts()["etcd-0"]["address"]
+    tls = ssl.create_default_context(cafile=site.dir / "etcd-0/trusted-ca.pem")
+    tls.check_hostname = False
+
+    def read(scheme):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=tls))
+        return opener.open(f"{scheme}://{address}/v3/kv/range", b'{"key": "eA=="}', PATIENCE_S)
+
+    for scheme in ("http", "https"):
+        with pytest.raises(OSError):
+            read(scheme)
+    tls.load_cert_chain(site.dir / "etcd-0/cert.pem", site.dir / "etcd-0/key.pem")
+    assert read("https").status == 200
+
+
+def test_machines_can_be_started_one_by_one(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 3, "--only", "names-0")
+    file = site.dir / "site.toml"
+
+    for number in range(3):
+        site.run("up", "--site", file, "--machine", f"machine-{number}")
+
+    eventually(lambda: all_shards_are_owned(site))
+    assert "no machine named" in site.refusal("up", "--site", file, "--machine", "machine-3")
+
+
+def test_with_no_site_named_up_makes_a_personal_one(empty_site):
+    site = empty_site
+    del site.env["PERDURE_DIR"]
+    site.env["XDG_STATE_HOME"] = str(site.work)
+    assert "there is no site" in site.refusal("status")
+
+    site.up()
+
+    assert set(site.parts()) == {"node-0", "names-0", "coordinator-0", "storage-0"}
+    assert (site.work / "perdure/key").stat().st_mode & 0o077 == 0
+
+
+def test_doctor_passes_here_and_names_a_folder_that_cannot_be_used(empty_site):
+    assert empty_site.json("doctor")["ok"]
+
+    (empty_site.work / "file").touch()
+    assert "--dir" in empty_site.refusal("doctor", "--dir", "file")
+
+
+def test_every_command_has_help_with_an_example(empty_site):
+    def check(*command):
+        text = empty_site.run(*command, "--help").stdout
+        assert re.search(r"Example:\n.*perdure ", text), command
+        for name in re.findall(r"^  (\S+)", text.partition("Subcommands:")[2].split("\n\n")[0],
+                               re.MULTILINE):
+            check(*command, name)
+
+    check()

@@ -1,0 +1,1 @@
+perdure_tests(names DEPENDS perdure::names perdure::sim)

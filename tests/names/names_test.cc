@@ -1,0 +1,299 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "names/bindings.h"
+#include "names/registrar.h"
+#include "names/replica/cache.h"
+#include "names/replica/replica.h"
+#include "names/subscriber.h"
+#include "sim/machine.h"
+#include "tests/base/scratch_folder.h"
+#include "tests/control/memory_store.h"
+
+namespace perdure::names {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr int replica_count = 5;
+constexpr VolumeId volume{1, 1};
+constexpr VolumeId other_volume{2, 2};
+/// Of simulated time: well under every timeout, so nothing can have waited for one.
+constexpr Duration at_once = 100ms;
+
+std::vector<io::Address> replica_addresses() {
+  std::vector<io::Address> addresses(replica_count);
+  for (int i = 0; i < replica_count; ++i) addresses[i] = {fmt::format("names-{}", i), 1};
+  return addresses;
+}
+
+struct ReplicaProgram {
+  ReplicaProgram(sim::Machine& machine, testing::ControlData& data, std::vector<Entry>& cache)
+      : port(machine.network().listen({machine.host(), 1}).value()),
+        control(machine.loop(), data),
+        replica(machine.loop(), machine.network(), *port, control, options(machine, cache)) {}
+
+  static Replica::Options options(const sim::Machine& machine, std::vector<Entry>& cache) {
+    Replica::Options options{.peers = replica_addresses(), .cached = cache};
+    std::erase(options.peers, io::Address{machine.host(), 1});
+    options.save = [&cache](std::vector<Entry> entries) -> Result<> {
+      cache = std::move(entries);
+      return {};
+    };
+    return options;
+  }
+
+  std::unique_ptr<io::Port> port;
+  testing::MemoryStore control;
+  Replica replica;
+};
+
+struct ServerProgram {
+  /// Its lineage holds every commit up to `lineage_end`.
+  ServerProgram(sim::Machine& machine, const Registration& registration, std::uint64_t lineage_end)
+      : commit(lineage_end),
+        registrar(register_server(
+            machine.loop(), machine.network(), replica_addresses(), registration,
+            {.commit = [this] { return commit; },
+             .on_lineage = [this](const Position& at) { return at.commit() <= commit; },
+             .on_accepted = [this] { accepted = true; },
+             .on_refused = [this](const Error& error) { refusal = error.message; }})) {}
+
+  std::uint64_t commit;
+  bool accepted = false;
+  std::string refusal;
+  std::unique_ptr<Registrar> registrar;
+};
+
+struct NodeProgram {
+  explicit NodeProgram(sim::Machine& machine)
+      : table(subscribe(machine.loop(), machine.network(), replica_addresses(),
+                        [this](const auto&) { ++batches; })) {}
+
+  int batches = 0;
+  std::unique_ptr<Subscriber> table;
+};
+
+/// Five replicas and one subscriber, under the seed that is the parameter.
+class Names : public ::testing::TestWithParam<int> {
+ protected:
+  Names() {
+    for (const io::Address& address : replica_addresses()) replicas.emplace_back(world, address.host);
+    start_site();
+    world.clock.run_for(1s);
+  }
+
+  void start_site() {
+    for (int i = 0; i < replica_count; ++i) replicas[i].start<ReplicaProgram>(control, caches[i]);
+    node = &node_machine.start<NodeProgram>();
+  }
+
+  void cut_all_power() {
+    for (auto* group : {&replicas, &servers}) {
+      for (sim::Machine& machine : *group) machine.cut_power();
+    }
+    node_machine.cut_power();
+  }
+
+  /// On a machine of its own, which is `servers.back()`.
+  ServerProgram& start_server(std::uint64_t incarnation, VolumeId with = volume,
+                              std::uint64_t lineage_end = 0, const std::string& name = "ledger-0") {
+    sim::Machine& machine = servers.emplace_back(world, fmt::format("server-{}", servers.size()));
+    return machine.start<ServerProgram>(
+        Registration{name, "ledger", with, incarnation, world.chance.next(), {machine.host(), 7}},
+        lineage_end);
+  }
+
+  [[nodiscard]] Entry entry() const {
+    const Entry* found = node->table->find("ledger-0");
+    return found == nullptr ? Entry{} : *found;
+  }
+
+  /// Whether the subscriber comes to see the newest server.
+  bool is_found(Duration within = at_once) {
+    return world.clock.run_until(
+        [&] { return entry().running() && entry().address() == servers.back().host() + ":7"; },
+        within);
+  }
+
+  /// Runs incarnation 1 until its commit 10 is known everywhere, and kills it.
+  void run_first_incarnation() {
+    start_server(1).commit = 10;
+    world.clock.run_for(1s);
+    servers.back().kill();
+  }
+
+  sim::World world{static_cast<std::uint64_t>(GetParam())};
+  testing::ControlData control;
+  std::array<std::vector<Entry>, replica_count> caches;
+  std::deque<sim::Machine> replicas;
+  std::deque<sim::Machine> servers;
+  sim::Machine node_machine{world, "node"};
+  NodeProgram* node = nullptr;
+};
+
+TEST_P(Names, AnUnknownNameDiffersFromOneThatIsDown) {
+  run_first_incarnation();
+  world.clock.run_for(at_once);
+
+  EXPECT_TRUE(node->table->complete());
+  EXPECT_EQ(node->table->find("ledger-9"), nullptr);
+  EXPECT_EQ(entry().volume(), volume.bytes());
+  EXPECT_FALSE(entry().running());
+}
+
+TEST_P(Names, AHigherIncarnationReplacesASilentOneAtOnce) {
+  start_server(1);
+  ASSERT_TRUE(is_found());
+  servers.back().cut_power();
+
+  start_server(2);
+
+  EXPECT_TRUE(is_found());
+}
+
+TEST_P(Names, LosingAnyOneReplicaSilentlyDelaysNothing) {
+  run_first_incarnation();
+  replicas[GetParam() % replica_count].cut_power();
+
+  start_server(2, volume, 10);
+
+  EXPECT_TRUE(is_found());
+}
+
+TEST_P(Names, ClientsFindTheOnlyReplicaThatIsLeft) {
+  for (int i = 1; i < replica_count; ++i) replicas[i].cut_power();
+
+  start_server(1);
+
+  EXPECT_TRUE(is_found(30s));
+}
+
+TEST_P(Names, ARestartDoesNotWaitForTheControlStore) {
+  run_first_incarnation();
+  cut_all_power();
+  control.available = false;
+
+  start_site();
+  start_server(2, volume, 10);
+
+  EXPECT_TRUE(is_found());
+  EXPECT_FALSE(node->table->complete());
+}
+
+TEST_P(Names, AnEmptyFolderIsRefusedEvenIfEveryCacheIsLost) {
+  run_first_incarnation();
+  cut_all_power();
+  caches = {};
+  start_site();
+
+  const ServerProgram& impostor = start_server(1, other_volume);
+
+  EXPECT_FALSE(is_found(10s));
+  EXPECT_FALSE(impostor.accepted);
+  EXPECT_THAT(impostor.refusal, HasSubstr("perdure server rebind ledger-0"));
+}
+
+TEST_P(Names, AnEmptyFolderIsRefusedEvenIfTheControlStoreIsLost) {
+  run_first_incarnation();
+  control.items.clear();
+
+  const ServerProgram& impostor = start_server(1, other_volume);
+
+  EXPECT_FALSE(is_found(10s));
+  EXPECT_THAT(impostor.refusal, HasSubstr("is bound to volume"));
+}
+
+TEST_P(Names, OfTwoNewVolumesOnlyOneGetsTheName) {
+  const ServerProgram& first = start_server(1, volume);
+  const ServerProgram& second = start_server(1, other_volume);
+
+  world.clock.run_for(1s);
+
+  EXPECT_NE(first.accepted, second.accepted);
+  EXPECT_NE(first.refusal.empty(), second.refusal.empty());
+}
+
+TEST_P(Names, ABackupIsRefusedWhateverItsIncarnation) {
+  run_first_incarnation();
+
+  for (const std::uint64_t incarnation : {1, 2, 9}) {
+    const ServerProgram& restored = start_server(incarnation, volume, 9);
+    EXPECT_FALSE(is_found(1s));
+    EXPECT_THAT(restored.refusal, HasSubstr("backup"));
+  }
+}
+
+TEST_P(Names, AServerThatHasBeenReplacedIsToldToStop) {
+  const ServerProgram& zombie = start_server(1);
+  ASSERT_TRUE(is_found());
+
+  start_server(2);
+  world.clock.run_for(1s);
+
+  EXPECT_TRUE(is_found());
+  EXPECT_THAT(zombie.refusal, HasSubstr("incarnation 2"));
+}
+
+TEST_P(Names, ARebindAdmitsTheNewVolumeAndNeverAgainTheOld) {
+  run_first_incarnation();
+  testing::MemoryStore operator_store(node_machine.loop(), control);
+  rebind(operator_store, "ledger-0", "ledger", other_volume,
+         [](const Result<>& done) { EXPECT_TRUE(done); });
+  world.clock.run_for(at_once);
+
+  start_server(1, other_volume);
+  EXPECT_TRUE(is_found());
+  world.clock.run_for(at_once);
+  const ServerProgram& old = start_server(2, volume, 10);
+
+  EXPECT_FALSE(is_found(1s));
+  EXPECT_FALSE(old.refusal.empty());
+  EXPECT_THAT(entry().former_volumes(), ElementsAre(volume.bytes()));
+}
+
+TEST_P(Names, AStormOfRegistrationsArrivesInAFewBatches) {
+  constexpr int count = 300;
+  for (int i = 0; i < count; ++i) start_server(1, volume, 0, fmt::format("ledger-{}", i));
+
+  world.clock.run_for(at_once);
+
+  for (int i = 0; i < count; ++i) {
+    const Entry* found = node->table->find(fmt::format("ledger-{}", i));
+    EXPECT_TRUE(found != nullptr && found->running()) << i;
+  }
+  EXPECT_LT(node->batches, count / 20);
+}
+
+TEST_P(Names, AMalformedNameIsRefused) {
+  const ServerProgram& server = start_server(1, volume, 0, "../shards");
+
+  world.clock.run_for(at_once);
+
+  EXPECT_THAT(server.refusal, HasSubstr("malformed"));
+  EXPECT_TRUE(control.items.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Names, ::testing::Range(0, replica_count));
+
+TEST(NamesCache, KeepsBindingsButNoAddressAndIsDroppedIfDamaged) {
+  const testing::ScratchFolder scratch;
+  const Path file = scratch.path() / "cache";
+  Entry entry;
+  entry.set_name("ledger-0");
+  entry.set_address("host:1");
+  ASSERT_TRUE(save_cache(file, {entry}));
+
+  EXPECT_EQ(load_cache(file).at(0).name(), "ledger-0");
+  EXPECT_EQ(load_cache(file).at(0).address(), "");
+
+  std::string bytes = read_file(file).value();
+  bytes.back() ^= 1;
+  ASSERT_TRUE(replace_file(file, bytes));
+  EXPECT_TRUE(load_cache(file).empty());
+}
+
+}  // namespace
+}  // namespace perdure::names

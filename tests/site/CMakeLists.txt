@@ -1,0 +1,1 @@
+perdure_tests(site DEPENDS perdure::site)

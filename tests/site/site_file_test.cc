@@ -1,0 +1,126 @@
+#include "site/site_file.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <regex>
+#include <set>
+
+#include "site/layout.h"
+#include "site/ports.h"
+
+namespace perdure::site {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr const char* file = "/srv/site/site.toml";
+constexpr const char* example = R"(version = 1
+key = "../key"
+
+[[machine]]
+name = "a"
+rack = "r"
+host = "10.0.0.1"
+port = 11000
+dir = "data"
+parts = ["node-0", "names-0", "etcd-0", "coordinator-0", "node-7", "storage-3"]
+
+[roots]
+storage-3 = "/exports"
+)";
+
+std::string edited(const std::string& from, const std::string& to) {
+  return std::regex_replace(example, std::regex(from), to);
+}
+
+TEST(SiteFile, GivesEachPartItsFolderAndPort) {
+  const Site site = parse_site(example, file).value();
+
+  EXPECT_EQ(site.key_file, "/srv/key");
+  EXPECT_EQ(site.shard_count, 16);
+  EXPECT_EQ(site.find("node-7")->dir, "/srv/site/data/node-7");
+  EXPECT_EQ(site.node_addresses().at(NodeId{7}).text(), "10.0.0.1:11004");
+  EXPECT_EQ(site.find("names-0")->address.port, 11001);
+  EXPECT_EQ(site.find("etcd-0")->address.port, 11002);
+  EXPECT_EQ(site.find("storage-3")->address.port, 0);
+  EXPECT_EQ(site.find("storage-3")->root, "/exports");
+}
+
+TEST(SiteFile, ReadsTheSameWithCrlfAndAByteOrderMark) {
+  EXPECT_EQ(format_site(parse_site("\xEF\xBB\xBF" + edited("\n", "\r\n"), file).value()),
+            format_site(parse_site(example, file).value()));
+}
+
+TEST(SiteFile, AwkwardTextSurvivesWriting) {
+  Site site = parse_site(example, file).value();
+  site.machines[0].rack = "a \"rack\"\n\\ é";
+
+  EXPECT_EQ(parse_site(format_site(site), file).value().machines[0].rack, site.machines[0].rack);
+}
+
+TEST(SiteFile, EachMistakeIsNamedWithItsLine) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"version = 1", "version = 2", "site.toml:1: this Perdure reads version 1, not 2"},
+      {"rack =", "Rack =", "site.toml:6: unknown key 'Rack'"},
+      {"rack = .*", "", "site.toml:4: 'rack' is missing"},
+      {"10.0.0.1", "a b", "site.toml:7: 'host' must be"},
+      {"11000", "\"11000\"", "site.toml:8: 'port' must be a whole number"},
+      {"11000", "70000", "site.toml:8: 'port' must be from 1 to 65535"},
+      {"11000", "65534", "site.toml:10: etcd-0 needs port 65536"},
+      {"\"data\"", "\"data", "site.toml:9: "},
+      {"node-7", "node-07", "site.toml:10: 'node-07' is not a part"},
+      {"node-7", "node-0", "site.toml:10: node-0 is listed twice"},
+      {"storage-3 =", "node-0 =", "site.toml:13: 'node-0' is not a storage server"},
+      {"names-0", "queue-0", "a site needs a names part"},
+  };
+  for (const auto& [from, to, message] : cases) {
+    const auto site = parse_site(edited(from, to), file);
+    EXPECT_THAT(site ? "accepted" : site.error().message, HasSubstr(message));
+  }
+}
+
+TEST(SiteFile, DamageIsRefusedOrGivesASiteThatCanBeWritten) {
+  std::mt19937 chance(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string text = example;
+    for (int edit = 0; edit < 2; ++edit) {
+      const char letter = text[chance() % text.size()];
+      text.replace(chance() % text.size(), chance() % 3, chance() % 2, letter);
+    }
+    if (const auto site = parse_site(text, file)) {
+      ASSERT_TRUE(parse_site(format_site(*site), file)) << text;
+    }
+  }
+}
+
+TEST(Layout, SpreadsEachKindOfControlPartOverThreeRacks) {
+  const Site site =
+      parse_site(format_site(lay_out({.nodes = 8, .racks = 4}, file, 12000)), file).value();
+
+  for (const Kind kind : {Kind::names, Kind::coordinator, Kind::etcd}) {
+    std::set<std::string> racks;
+    for (const Part& part : site.parts_of(kind)) racks.insert(part.machine.rack);
+    EXPECT_EQ(racks.size(), 3) << name_of(kind);
+  }
+}
+
+TEST(Layout, APersonalSiteHasNoEtcdAndServesTheRoot) {
+  const Site site = parse_site(format_site(lay_out(personal_shape, file, 12000)), file).value();
+
+  EXPECT_TRUE(site.personal);
+  EXPECT_TRUE(site.parts_of(Kind::etcd).empty());
+  EXPECT_EQ(site.find("storage-0")->root, "/");
+}
+
+TEST(Ports, SitesThatHaveNotStartedYetStillGetDifferentOnes) {
+  std::set<int> taken;
+  for (int site = 0; site < 50; ++site) {
+    const int first = find_free_ports("127.0.0.1", 4).value();
+    for (int port = first; port < first + 4; ++port) EXPECT_TRUE(taken.insert(port).second);
+  }
+  EXPECT_LT(*taken.rbegin(), 32768);
+}
+
+}  // namespace
+}  // namespace perdure::site
