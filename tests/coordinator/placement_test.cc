@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 namespace perdure::coordinator {
@@ -57,8 +58,8 @@ TEST_P(Placement, ALostRackLoadsTheSurvivorsEvenly) {
     for (const store::ShardConfig& shard : shards) {
       if (nodes[shard.members(0)].rack == lost) ++gains.at(shard.members(1));
     }
-    const auto [least, most] = std::ranges::minmax(gains, {}, [](auto& gain) { return gain.second; });
-    EXPECT_LE(most.second - least.second, 1) << lost;
+    const auto [least, most] = std::ranges::minmax(std::views::values(gains));
+    EXPECT_LE(most - least, 1) << lost;
   }
 }
 
