@@ -65,11 +65,11 @@ class MemoryStore final : public control::Store {
     Result<T> result = fail(EIO, "the control store is down");
     if (data_.available) result = operation();
     const int number = ++asked_;
-    replies_[number] = loop_.after(
-        data_.latency, [this, number, result = std::move(result), done = std::move(done)]() mutable {
-          replies_.erase(number);
-          done(std::move(result));
-        });
+    replies_[number] = loop_.after(data_.latency, [this, number, result = std::move(result),
+                                                   done = std::move(done)]() mutable {
+      replies_.erase(number);
+      done(std::move(result));
+    });
   }
 
   io::Loop& loop_;

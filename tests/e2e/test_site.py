@@ -124,7 +124,7 @@ def test_a_server_restored_from_a_backup_is_refused_until_its_folder_is_back(emp
     (site.work / "backup").rename(folder)
 
     for _ in range(3):  # Each try raises the backup's incarnation.
-        assert "backup" in site.refusal("up")
+        assert "perdure server rebind ledger-0" in site.refusal("up")
     shutil.rmtree(folder)
     (site.work / "current").rename(folder)
     site.up()

@@ -80,7 +80,8 @@ struct NodeProgram {
 class Names : public ::testing::TestWithParam<int> {
  protected:
   Names() {
-    for (const io::Address& address : replica_addresses()) replicas.emplace_back(world, address.host);
+    for (const io::Address& address : replica_addresses())
+      replicas.emplace_back(world, address.host);
     start_site();
     world.clock.run_for(1s);
   }
