@@ -1,9 +1,11 @@
 """Fixtures for tests that drive the built `perdure` as a user would."""
 
+import contextlib
 import json
 import os
 import select
 import signal
+import sqlite3
 import subprocess
 import time
 from pathlib import Path
@@ -13,6 +15,7 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("PERDURE_BUILD", ROOT / "build"))
 PERDURE = BUILD / "bin" / "perdure"
+PROGRAMS = BUILD / "tests" / "programs"
 # Only so that a hang ends the test. Nothing here asserts on speed.
 PATIENCE_S = 120
 
@@ -26,6 +29,23 @@ def eventually(condition, what="the condition"):
     return value
 
 
+def kill_and_wait(pids):
+    """SIGKILL for these processes at one instant, so that none sees another go."""
+    processes = []
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            processes.append(os.pidfd_open(pid))
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process, number)
+    for process in processes:
+        ending = select.poll()
+        ending.register(process, select.POLLIN)
+        assert ending.poll(PATIENCE_S * 1000)
+        os.close(process)
+
+
 class Site:
     """A site's folder, and the commands that act on it. They run in the folder `work`."""
 
@@ -33,7 +53,8 @@ class Site:
         self.dir = folder / "site"
         self.work = folder / "work"
         self.work.mkdir(parents=True)
-        self.env = {**os.environ, "PERDURE_DIR": str(self.dir)}
+        # Debian's own programs, which any user may read.
+        self.env = {**os.environ, "PERDURE_DIR": str(self.dir), "PATH": "/usr/bin:/bin"}
 
     def start(self, *args, **options):
         """Starts `perdure ARGS`, with its output piped as text."""
@@ -72,19 +93,32 @@ class Site:
 
     def kill(self, *names):
         """SIGKILL for these parts, or for all. Returns once they are gone."""
-        processes = []
-        for name, part in self.parts().items():
-            if part["pid"] and (name in names or not names):
-                try:
-                    processes.append(os.pidfd_open(part["pid"]))
-                    signal.pidfd_send_signal(processes[-1], signal.SIGKILL)
-                except ProcessLookupError:
-                    pass
-        for process in processes:
-            ending = select.poll()
-            ending.register(process, select.POLLIN)
-            assert ending.poll(PATIENCE_S * 1000)
-            os.close(process)
+        kill_and_wait(part["pid"] for name, part in self.parts().items()
+                      if part["pid"] and (name in names or not names))
+
+    def processes(self):
+        return {process["name"]: process for process in self.json("ps")["processes"]}
+
+    def wait_for(self, name, condition):
+        """Returns the process's entry in `ps` once it meets the condition."""
+        def look():
+            process = self.processes().get(name)
+            return process if process and condition(process) else None
+        return eventually(look, name)
+
+    def wait_for_state(self, name, *states):
+        return self.wait_for(name, lambda process: process["state"] in states)
+
+    def wait_for_lines(self, name, count):
+        """Waits until the process has printed this many lines."""
+        eventually(lambda: self.run("logs", name, check=False).stdout.count("\n") >= count,
+                   f"{name}'s output")
+
+    def query(self, server, sql):
+        """Rows from a server's own database."""
+        address = f"file:{self.dir / server / 'server.db'}?mode=ro"
+        with contextlib.closing(sqlite3.connect(address, uri=True)) as database:
+            return database.execute(sql).fetchall()
 
     def tear_down(self):
         if self.run("status", check=False).returncode != 0:

@@ -1,0 +1,115 @@
+"""The commands that name, watch and steer processes."""
+
+import signal
+
+import pytest
+from conftest import kill_and_wait
+
+JOURNALLING = "echo $0 >> /perdure/journal/notes; echo said $0"
+
+
+@pytest.fixture
+def site(empty_site):
+    """The first `run` makes it a personal site."""
+    return empty_site
+
+
+def test_repeating_a_run_starts_nothing_twice_and_a_different_one_needs_replace(site):
+    run = ["run", "--detach", "--name", "nap"]
+    site.run(*run, "--", "sleep", 1000)
+    first = site.wait_for_state("nap", "running")
+
+    site.run(*run, "--", "sleep", 1000)
+    assert "--replace" in site.refusal(*run, "--", "sleep", 999)
+    assert site.processes()["nap"]["pid"] == first["pid"]
+
+    site.run(*run, "--replace", "--", "true")
+    site.run("wait", "nap")
+    assert "--replace" in site.refusal(*run, "--", "true")
+
+
+def test_count_numbers_the_processes(site):
+    site.run("run", "--detach", "--name", "n", "--count", 12, "--", "sh", "-c", "echo $PERDURE_INDEX")
+    site.run("wait", "n-*")
+
+    assert list(site.processes()) == [f"n-{i}" for i in range(12)]
+    assert site.run("logs", "n-11").stdout == "11\n"
+
+
+def test_journals_outlive_replace_and_rm_until_they_are_purged(site):
+    site.run("run", "--name", "diary", "--", "sh", "-c", JOURNALLING, "one")
+    site.run("run", "--name", "diary", "--replace", "--", "sh", "-c", JOURNALLING, "two")
+    assert site.run("logs", "diary").stdout == "said two\n"
+
+    site.run("rm", "diary")
+    site.kill()
+    site.run("up")
+    assert site.processes() == {}
+    assert site.run("journal", "diary", "notes").stdout == "one\ntwo\n"
+
+    site.run("rm", "--purge", "diary")
+    assert "no process is named diary" in site.refusal("journal", "diary")
+
+
+def test_a_long_journal_is_whole_after_a_crash(site):
+    site.run("run", "--name", "long", "--", "sh", "-c", "seq 2000000 >> /perdure/journal/numbers")
+    site.kill()
+    site.run("up")
+
+    assert site.run("journal", "long").stdout == "".join(f"{i}\n" for i in range(1, 2000001))
+
+
+def test_destroying_several_needs_yes_and_rm_spares_the_living(site):
+    site.run("run", "--detach", "--name", "nap", "--count", 3, "--", "sleep", 1000)
+
+    assert "nap-0 nap-1 nap-2" in site.refusal("kill", "nap-*")
+    assert "perdure kill nap-1" in site.refusal("rm", "nap-1")
+    assert all(one["state"] != "exited" for one in site.processes().values())
+
+    site.run("kill", "--yes", "nap-*")
+    assert site.run("wait", "nap-2", check=False).returncode == 128 + signal.SIGKILL
+    site.run("rm", "--yes", "nap-*")
+    assert site.processes() == {}
+
+
+def test_a_paused_process_stays_paused_across_a_restart_until_it_is_resumed(site):
+    site.run("run", "--detach", "--name", "nap", "--", "sh", "-c", "echo a; sleep 3; echo b")
+    site.wait_for_lines("nap", 1)
+    site.run("pause", "nap")
+    site.kill()
+    site.run("up")
+
+    assert site.processes()["nap"]["state"] == "paused"
+    assert site.run("resume", "nap").stdout == "a\nb\n"
+
+
+def test_checkpoint_completes_one_now(site):
+    site.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600, "--", "sleep", 1000)
+    assert site.wait_for_state("nap", "running")["checkpoints"] == 0
+
+    site.run("checkpoint", "nap")
+
+    assert site.processes()["nap"]["checkpoints"] == 1
+
+
+def test_a_process_that_the_host_keeps_killing_is_parked_with_its_state_kept(site):
+    site.run("run", "--detach", "--name", "victim", "--", "sh", "-c", "echo born; sleep 1000")
+    site.run("run", "--detach", "--name", "neighbour", "--", "sleep", 1000)
+    site.wait_for_lines("victim", 1)
+    while (victim := site.wait_for_state("victim", "running", "parked"))["state"] == "running":
+        kill_and_wait([victim["pid"]])
+
+    assert "times in a row" in victim["reason"]
+    assert site.processes()["neighbour"]["resumes"] == 0
+    site.run("resume", "--detach", "victim")
+    site.wait_for_state("victim", "running")
+    assert site.run("logs", "victim").stdout == "born\n"
+
+
+def test_a_name_that_does_not_exist_is_an_error(site):
+    site.run("run", "--", "true")
+
+    for command in ("wait", "logs", "kill", "rm", "resume", "journal", "pause"):
+        assert "no process is named ghost" in site.refusal(command, "ghost")
+    assert "no process matches" in site.refusal("kill", "ghost-*")
+    assert "cannot name a process" in site.refusal("run", "--name", "a b", "--", "true")
