@@ -38,6 +38,10 @@ enum class Op : std::uint8_t {
   journal,
 };
 
+[[nodiscard]] constexpr bool is_lease_call(Op op) {
+  return op == Op::lease_acquire || op == Op::lease_renew || op == Op::lease_release;
+}
+
 enum class ServerKind : std::uint8_t { storage, queue, ledger };
 
 struct ServerId {
@@ -81,6 +85,8 @@ struct Issue {
   std::int64_t due_ns = 0;
 
   [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
+  /// The lease that it is made under. For a call about a lease, the token is an argument instead.
+  [[nodiscard]] std::uint64_t guard_token() const { return is_lease_call(op) ? 0 : token; }
 };
 
 struct Outcome {

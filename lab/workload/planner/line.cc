@@ -14,7 +14,6 @@
 namespace perdure::lab::planner {
 namespace {
 
-using trace::Op;
 using trace::Outcome;
 
 /// These keep a step's message well under trace::message_bytes_max.
@@ -47,7 +46,7 @@ perdure_request to_c(const Call& call, const Request& request, const std::string
   perdure_request sent{.handle = call.handle->descriptor.get(),
                        .code = request.code,
                        .tag = {tag.data(), tag.size()},
-                       .lease_token = call.issue.op == Op::transfer ? call.issue.token : 0,
+                       .lease_token = call.issue.guard_token(),
                        .timeout_ns = timeout_ns};
   for (const std::int64_t number : request.numbers) sent.numbers[sent.number_count++] = number;
   for (const std::string& string : request.strings) {

@@ -1,0 +1,83 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "lab/check/evidence/load.h"
+#include "lab/record/trace_file.h"
+
+namespace perdure::lab::check {
+namespace {
+
+Result<std::string_view> map_file(const Path& path, Evidence& evidence) {
+  const Fd file = TRY(open_file(path, O_RDONLY));
+  const auto size = static_cast<std::size_t>(::lseek(file.get(), 0, SEEK_END));
+  void* start = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+  if (start == MAP_FAILED) return fail_errno("cannot be read");
+  evidence.storage.emplace_back(start, [size](void* mapped) { ::munmap(mapped, size); });
+  return std::string_view(static_cast<const char*>(start), size);
+}
+
+/// Adds to `lives`, and keeps what it has read if it then fails.
+Result<> read_frames(std::string_view bytes, const Run& run, std::vector<TracedLife>& lives) {
+  if (!bytes.starts_with(trace_magic)) return fail(EINVAL, "is not a trace of this version");
+  bytes.remove_prefix(trace_magic.size());
+  while (bytes.size() >= sizeof(Frame)) {
+    const auto& frame = *reinterpret_cast<const Frame*>(bytes.data());
+    bytes.remove_prefix(sizeof frame);
+    if (frame.kind == Frame::finished) return {};
+    if (padded(frame.size) > bytes.size()) break;
+    if (frame.kind == Frame::opened) lives.push_back({frame.machine, frame.time});
+    if (frame.life >= lives.size() || frame.machine >= run.machines.size()) {
+      return fail(EINVAL, "names a life or a machine that does not exist");
+    }
+    TracedLife& life = lives[frame.life];
+    if (frame.kind == Frame::closed) life.closed = frame.time;
+    if (frame.kind == Frame::message) {
+      const trace::Step* step = trace::parse_step(bytes.substr(0, frame.size));
+      if (step == nullptr || step->process >= run.processes) {
+        return fail(EINVAL, "holds a message that is no planner's");
+      }
+      life.messages.push_back({step, frame.time});
+    }
+    bytes.remove_prefix(padded(frame.size));
+  }
+  return fail(EINVAL, "is cut short");
+}
+
+/// What was sent before the recorder accepted the connection was stamped only when it was read.
+void mend_late_stamps(TracedLife& life) {
+  Time bound = never;
+  for (Message& message : std::views::reverse(life.messages)) {
+    bound = message.time = std::min(message.time, bound);
+  }
+  life.opened = std::min(life.opened, bound);
+}
+
+Result<> load_trace(const Path& file, Evidence& evidence) {
+  std::vector<TracedLife> lives;
+  Result<> whole = read_frames(TRY(map_file(file, evidence)), evidence.run, lives);
+  for (TracedLife& life : lives) {
+    if (life.messages.empty()) continue;
+    mend_late_stamps(life);
+    evidence.lives[life.messages.front().step->process].push_back(std::move(life));
+  }
+  return whole;
+}
+
+}  // namespace
+
+void load_traces(const Path& folder, Evidence& evidence) {
+  evidence.lives.resize(evidence.run.processes);
+  std::error_code problem;
+  for (const auto& entry : std::filesystem::directory_iterator(trace_folder(folder), problem)) {
+    if (auto loaded = load_trace(entry.path(), evidence); !loaded) {
+      evidence.gaps.push_back(fmt::format("{} {}", entry.path().string(), loaded.error().message));
+    }
+  }
+  if (evidence.storage.empty()) evidence.gaps.emplace_back("the run has no trace");
+  for (auto& lives : evidence.lives) std::ranges::sort(lives, {}, &TracedLife::opened);
+}
+
+}  // namespace perdure::lab::check

@@ -1,0 +1,162 @@
+#include "lab/check/figures/figures.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace perdure::lab::check {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json rounded(std::optional<double> value) {
+  return value ? Json(std::round(*value * 1000) / 1000) : Json();
+}
+
+Json seconds_since(Time from, Time time) {
+  return time == never ? Json() : rounded(to_seconds(time - from));
+}
+
+Json details_of(const std::optional<Recovery>& recovery) {
+  if (!recovery) return {};
+  Json details = {{"processes", recovery->went_down.size()},
+                  {"restored_s", seconds_since(recovery->from, recovery->restored)},
+                  {"caught_up_s", seconds_since(recovery->from, recovery->caught_up)},
+                  {"ready_s", seconds_since(recovery->from, recovery->ready)},
+                  {"probed_s", seconds_since(recovery->from, recovery->probed)},
+                  {"settled_s", seconds_since(recovery->from, recovery->settled)}};
+  if (!recovery->trouble.empty()) details["trouble"] = recovery->trouble;
+  return details;
+}
+
+Json total_of(const std::optional<Recovery>& recovery) {
+  return recovery ? seconds_since(recovery->from, recovery->settled) : Json();
+}
+
+std::size_t served_in(std::span<const Timing> timings, Span span) {
+  return std::ranges::count_if(timings, [&](const Timing& timing) {
+    return timing.succeeded && span.from <= timing.answered && timing.answered < span.until;
+  });
+}
+
+/// The samples taken in the steady span, allowing for the time that taking one takes.
+std::vector<UsageSample> steady_usage(const Run& run) {
+  std::vector<UsageSample> samples;
+  std::ranges::copy_if(run.usage, std::back_inserter(samples), [&](const UsageSample& sample) {
+    return sample.time + second >= run.steady.from && sample.time - second <= run.steady.until &&
+           std::ranges::all_of(run.faults, [&](const auto& f) { return sample.time < f.start; });
+  });
+  return samples;
+}
+
+/// All the CPU of nodes and processes, less the bursts that the workload itself asks for.
+std::optional<double> cpu_us_per_call(const History& history, std::span<const Timing> timings) {
+  const std::vector<UsageSample> usage = steady_usage(history.run);
+  if (usage.size() < 2) return std::nullopt;
+  const Span span{usage.front().time, usage.back().time};
+  std::size_t bursts = 0;
+  for (const Process& process : history.processes) {
+    bursts += std::ranges::count_if(process.nodes, [&](const Node& node) {
+      return node.step->has(trace::Step::burst) && span.from <= node.seen && node.seen < span.until;
+    });
+  }
+  const std::size_t calls = served_in(timings, span);
+  if (calls == 0) return std::nullopt;
+  const double burst_s = static_cast<double>(bursts) * history.run.cpu_burst_ms / 1000;
+  return (usage.back().cpu_s - usage.front().cpu_s - burst_s) * 1e6 / static_cast<double>(calls);
+}
+
+/// All the memory of nodes and processes, less the workload's heaps.
+std::optional<double> added_kib_per_process(const History& history) {
+  std::uint64_t pss_bytes = 0;
+  for (const UsageSample& sample : steady_usage(history.run)) {
+    pss_bytes = std::max(pss_bytes, sample.pss_bytes);
+  }
+  if (pss_bytes == 0) return std::nullopt;
+  double kib = static_cast<double>(pss_bytes) / 1024;
+  for (const Process& process : history.processes) {
+    if (!process.nodes.empty()) kib -= process.nodes.front().step->heap_kib;
+  }
+  return kib / history.run.processes;
+}
+
+std::optional<double> checkpoint_age_p99_s(const Run& run) {
+  std::vector<double> ages;
+  for (const CheckpointSample& sample : run.checkpoints) {
+    if (sample.asked < run.steady.from || sample.answered > run.steady.until) continue;
+    std::ranges::copy_if(sample.ages_s, std::back_inserter(ages), [](double s) { return s >= 0; });
+  }
+  return quantile(ages, 0.99);
+}
+
+/// Of the processes that stayed up, from the fault until the site had resumed, or for a second.
+std::optional<double> survivor_p99_ms(const History& history, const Measurements& measurements) {
+  const std::optional<Recovery>& resume = measurements.resume;
+  if (!resume || resume->went_down.empty()) return std::nullopt;
+  const Time resumed = resume->settled == never ? resume->probed : resume->settled;
+  const Span span{history.faults.first_start(), std::max(resumed, resume->from + second)};
+  std::vector<Timing> timings;
+  std::ranges::copy_if(due_in(measurements.timings, span), std::back_inserter(timings),
+                       [&](const Timing& timing) {
+                         return !std::ranges::binary_search(resume->went_down, timing.process);
+                       });
+  std::vector<double> latencies = latencies_ms(timings);
+  return quantile(latencies, 0.99);
+}
+
+struct Counts {
+  std::uint64_t calls = 0;
+  std::uint64_t timeouts = 0;
+  std::uint64_t false_timeouts = 0;
+  std::uint64_t restores = 0;
+  std::uint64_t failovers = 0;
+};
+
+void count(const History& history, const Process& process, Counts& counts) {
+  counts.calls += process.calls.size();
+  for (const auto& [call, outcome, node] : process.timeouts) {
+    if (call->issue->op == trace::Op::dequeue_wait) continue;
+    ++counts.timeouts;
+    const Time from = node->seen - from_seconds(history.run.timeout_s);
+    const std::uint32_t machine = process.lives[node->life].traced->machine;
+    const bool reachable = !history.faults.was_down(call->issue->server, from, node->seen) &&
+                           !history.faults.was_harmed(machine, from, node->seen);
+    if (reachable) ++counts.false_timeouts;
+  }
+  for (std::size_t i = 1; i < process.lives.size(); ++i) {
+    ++counts.restores;
+    if (process.lives[i].traced->machine != process.lives[i - 1].traced->machine) {
+      ++counts.failovers;
+    }
+  }
+}
+
+}  // namespace
+
+Json figures_of(const History& history, const Measurements& measurements) {
+  const Run& run = history.run;
+  Counts counts;
+  for (const Process& process : history.processes) count(history, process, counts);
+  std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
+  const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
+  const auto failed = std::ranges::count(due_in(measurements.timings, {run.steady.from, never}),
+                                         false, &Timing::succeeded);
+  return {{"resume_s", total_of(measurements.resume)},
+          {"rack_return_s", total_of(measurements.rack_return)},
+          {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
+          {"call_p50_ms", rounded(quantile(latencies, 0.5))},
+          {"call_p99_ms", rounded(quantile(latencies, 0.99))},
+          {"survivor_p99_ms", rounded(survivor_p99_ms(history, measurements))},
+          {"cpu_us_per_call", rounded(cpu_us_per_call(history, measurements.timings))},
+          {"added_kib_per_process", rounded(added_kib_per_process(history))},
+          {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
+          {"false_timeouts", counts.false_timeouts},
+          {"timeouts", counts.timeouts},
+          {"failovers", counts.failovers},
+          {"restores", counts.restores},
+          {"calls", counts.calls},
+          {"failed_calls", failed},
+          {"resume", details_of(measurements.resume)},
+          {"rack_return", details_of(measurements.rack_return)}};
+}
+
+}  // namespace perdure::lab::check

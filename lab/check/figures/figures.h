@@ -1,0 +1,31 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <vector>
+
+#include "lab/check/figures/resume.h"
+#include "lab/check/figures/timings.h"
+
+namespace perdure::lab::check {
+
+/// What the figures and the plot are both made from.
+struct Measurements {
+  explicit Measurements(const History& history)
+      : timings(time_calls(history)),
+        resume(time_resume(history, timings)),
+        rack_return(time_return(history, timings)) {}
+
+  std::vector<Timing> timings;
+  std::optional<Recovery> resume;
+  std::optional<Recovery> rack_return;
+};
+
+/// One JSON object. A figure that this run cannot give is null.
+[[nodiscard]] nlohmann::ordered_json figures_of(const History& history,
+                                                const Measurements& measurements);
+
+/// Throughput and latency over time, with the faults marked, as SVG.
+[[nodiscard]] std::string plot_of(const History& history, const Measurements& measurements);
+
+}  // namespace perdure::lab::check

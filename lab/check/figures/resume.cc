@@ -1,0 +1,184 @@
+#include "lab/check/figures/resume.h"
+
+#include <algorithm>
+
+namespace perdure::lab::check {
+namespace {
+
+constexpr Time stretch = 30 * second;
+constexpr Time window_min = 250 * millisecond;
+constexpr std::size_t window_calls_min = 2000;
+constexpr Time latency_max = 50 * millisecond;
+
+/// The counts of the calls that are in a window now.
+class Window {
+ public:
+  void add(const Timing& timing, int sign) {
+    if (!timing.server_running) return;
+    calls_ += sign;
+    if (!timing.succeeded) failed_ += sign;
+    if (timing.has_latency()) timed_ += sign;
+    if (timing.has_latency() && timing.latency() > latency_max) slow_ += sign;
+  }
+  [[nodiscard]] bool holds_enough() const { return calls_ >= std::int64_t{window_calls_min}; }
+  /// At least 95% succeed, and p99 is within the limit.
+  [[nodiscard]] bool good() const { return 20 * failed_ <= calls_ && 100 * slow_ <= timed_; }
+
+ private:
+  std::int64_t calls_ = 0;
+  std::int64_t failed_ = 0;
+  std::int64_t timed_ = 0;
+  std::int64_t slow_ = 0;
+};
+
+/// A handle that must answer before the clock stops, if its server is running.
+struct Probe {
+  trace::ServerId server;
+  Time answered = never;
+};
+
+/// When the journal write that follows this life's resume was acknowledged.
+Time ready_time(const Life& life) {
+  for (const Message& message : life.traced->messages) {
+    if (message.time >= life.caught_up && message.step->has(trace::Step::ready)) {
+      return message.time;
+    }
+  }
+  return never;
+}
+
+/// The life that ends a process's time down, if it went down within `span`.
+const Life* recovered_life(const Process& process, Span span) {
+  auto life = process.lives.end();
+  for (auto other = process.lives.begin(); other != process.lives.end(); ++other) {
+    const auto within = [&](Time time) { return span.from <= time && time < span.until; };
+    if (other != process.lives.begin() && within(other->traced->opened)) life = other;
+    const bool ended = within(other->running.until) && other->running.until < process.drained();
+    if (ended && (life == process.lives.end() || life == other)) {
+      life = std::min(std::next(other), std::prev(process.lives.end()));
+    }
+  }
+  if (life == process.lives.end()) return nullptr;
+  while (ready_time(*life) == never && std::next(life) != process.lives.end()) ++life;
+  return &*life;
+}
+
+/// An error is no answer, so a stale handle counts once the handle that replaced it has answered.
+void add_probes(const Process& process, Span issued, std::vector<Probe>& probes) {
+  std::map<trace::ServerId, bool> replaced;
+  const auto first = std::ranges::lower_bound(process.calls, issued.from, {}, &Call::issued);
+  for (const Call& call : std::span(first, process.calls.end())) {
+    if (call.issued() >= issued.until) break;
+    if (call.issue->op != trace::Op::probe) continue;
+    const trace::ServerId server = call.issue->server;
+    if (call.succeeded()) probes.push_back({server, call.answered()});
+    if (call.outcome == nullptr) probes.push_back({server, never});
+    if (!call.succeeded() || replaced.contains(server)) replaced[server] = call.succeeded();
+  }
+  for (const auto& [server, answered] : replaced) {
+    if (!answered) probes.push_back({server, never});
+  }
+}
+
+/// The first time from `time` on when every probe of a server that is then running has answered.
+Time all_answered(const History& history, std::span<const Probe> probes, Time time) {
+  for (Time previous = 0; time != previous && time != never;) {
+    previous = time;
+    for (const Probe& probe : probes) {
+      if (probe.answered > time && !history.faults.was_down(probe.server, previous, previous)) {
+        time = probe.answered;
+      }
+    }
+  }
+  return time;
+}
+
+/// A server that is being started is not yet running, but the clock must not stop without it.
+Time last_launch(const Run& run, Span span) {
+  Time last = 0;
+  for (const LaunchRecord& launch : run.launches) {
+    if (span.from <= launch.time && launch.time < span.until) last = std::max(last, launch.time);
+  }
+  return last;
+}
+
+/// Counts the processes that went down in `span`. `probes` may already hold some.
+Recovery time_recovery(const History& history, std::span<const Timing> timings, Time from,
+                       Span span, std::vector<Probe> probes) {
+  Recovery recovery{.from = from, .restored = from, .caught_up = from, .ready = from};
+  for (const Process& process : history.processes) {
+    const Life* life = recovered_life(process, span);
+    if (life == nullptr) continue;
+    recovery.went_down.push_back(process.index);
+    const bool came_back = life->traced->opened >= span.from && life->running.until >= from;
+    recovery.restored = std::max(recovery.restored, came_back ? life->traced->opened : never);
+    recovery.caught_up = std::max(recovery.caught_up, came_back ? life->caught_up : never);
+    recovery.ready = std::max(recovery.ready, came_back ? ready_time(*life) : never);
+    add_probes(process, {life->caught_up, std::min(life->running.until, history.run.load.until)},
+               probes);
+  }
+  recovery.probed =
+      all_answered(history, probes, std::max(recovery.ready, last_launch(history.run, span)));
+  recovery.settled = first_good_stretch(timings, recovery.probed, history.run.load.until);
+
+  if (recovery.ready == never) {
+    recovery.trouble = "a process never had a journal write acknowledged after its resume";
+  } else if (recovery.probed == never) {
+    recovery.trouble = "a handle to a running server never answered its probe";
+  } else if (recovery.settled == never) {
+    recovery.trouble = "the load never again ran for 30 s with 95% success and p99 within 50 ms";
+  }
+  return recovery;
+}
+
+}  // namespace
+
+Time first_good_stretch(std::span<const Timing> timings, Time from, Time until) {
+  if (from == never) return never;
+  const std::span<const Timing> calls = due_in(timings, {from, until});
+  Window window;
+  auto end = calls.begin();
+  for (auto start = calls.begin(); start != calls.end(); window.add(*start++, -1)) {
+    // A stretch with too few calls to fill a window is one window.
+    const Time stretch_end = from + stretch;
+    const auto wants_more = [&] {
+      return !window.holds_enough() || end->due < start->due + window_min;
+    };
+    while (end != calls.end() && end->due < stretch_end && wants_more()) window.add(*end++, 1);
+    if (!window.good()) {
+      from = start->due + 1;
+    } else if (end == calls.end() || end->due >= stretch_end) {
+      return stretch_end <= until ? from : never;
+    }
+  }
+  return never;
+}
+
+std::optional<Recovery> time_resume(const History& history, std::span<const Timing> timings) {
+  const Run& run = history.run;
+  if (!run.resume_from) return std::nullopt;
+  // Processes may move again when machines come back. That is the return's time, not this one's.
+  Span span{history.faults.first_start(),
+            std::min(run.load.until, run.return_from.value_or(never))};
+  for (const FaultRecord& fault : run.faults) {
+    if (fault.end > *run.resume_from + stretch) span.until = std::min(span.until, fault.end);
+  }
+  return time_recovery(history, timings, *run.resume_from, span, {});
+}
+
+std::optional<Recovery> time_return(const History& history, std::span<const Timing> timings) {
+  if (!history.run.return_from) return std::nullopt;
+  const Time from = *history.run.return_from;
+  std::vector<Probe> waiting;
+  for (const Process& process : history.processes) {
+    for (const Call& call : process.calls) {
+      if (call.due < from && from < call.answered() && call.on_server() &&
+          call.issue->op != trace::Op::dequeue_wait) {
+        waiting.push_back({call.issue->server, call.answered()});
+      }
+    }
+  }
+  return time_recovery(history, timings, from, {from, history.run.load.until}, std::move(waiting));
+}
+
+}  // namespace perdure::lab::check

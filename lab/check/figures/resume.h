@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "lab/check/figures/timings.h"
+
+namespace perdure::lab::check {
+
+/// When each condition of the time to resume came true, or `never`. None is before `from`.
+struct Recovery {
+  Time from = 0;
+  /// The indexes of the processes that went down, in order.
+  std::vector<std::uint32_t> went_down;
+  /// Those processes had all been restored, and then had all re-executed up to their crashes.
+  Time restored = 0;
+  Time caught_up = 0;
+  /// 1: they had all read their working sets and had a journal write acknowledged.
+  Time ready = 0;
+  /// 2: their handles to running servers had all answered. For a rack's return, so had every call
+  /// that waited for it.
+  Time probed = 0;
+  /// 3: both held, and 30 s of good windows began.
+  Time settled = 0;
+  /// Why it never settled.
+  std::string trouble;
+};
+
+/// Each is empty if the run has no such clock.
+[[nodiscard]] std::optional<Recovery> time_resume(const History& history,
+                                                  std::span<const Timing> timings);
+[[nodiscard]] std::optional<Recovery> time_return(const History& history,
+                                                  std::span<const Timing> timings);
+
+/// The first time at or after `from` that starts 30 s in which every window is good, all before
+/// `until`; or `never`. A window starts at each call that was due to a running server.
+[[nodiscard]] Time first_good_stretch(std::span<const Timing> timings, Time from, Time until);
+
+}  // namespace perdure::lab::check

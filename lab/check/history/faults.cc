@@ -1,0 +1,111 @@
+#include "lab/check/history/faults.h"
+
+#include <algorithm>
+#include <set>
+
+#include "lab/workload/request.h"
+
+namespace perdure::lab::check {
+namespace {
+
+bool touches(Span span, Time from, Time until) { return span.from <= until && from < span.until; }
+bool kills(const FaultRecord& fault) {
+  return fault.kind == "power_cut" || fault.kind == "restart_servers";
+}
+bool silences(const FaultRecord& fault) { return fault.kind == "pause" || fault.kind == "cut_off"; }
+
+template <typename T>
+std::span<const T> lookup(const std::map<trace::ServerId, std::vector<T>>& table,
+                          trace::ServerId server) {
+  const auto found = table.find(server);
+  return found == table.end() ? std::span<const T>{} : found->second;
+}
+
+}  // namespace
+
+Time overlap(Span span, Time from, Time until) {
+  return std::max<Time>(0, std::min(span.until, until) - std::max(span.from, from));
+}
+
+Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_end_(run.load.from) {
+  for (const LaunchRecord& launch : run.launches) {
+    launches_.emplace(launch.server, launch.time);
+    last_end_ = std::max(last_end_, launch.time);
+  }
+  std::vector<FaultRecord> faults = run.faults;
+  std::ranges::stable_sort(faults, {}, &FaultRecord::start);
+  for (const FaultRecord& fault : faults) {
+    last_end_ = std::max(last_end_, fault.end == never ? fault.start : fault.end);
+    for (const std::string& part : fault.parts) add_to_server(fault, part);
+    for (std::size_t i = 0; i < run.machines.size(); ++i) {
+      if (std::ranges::count(fault.machines, run.machines[i].name) == 0) continue;
+      for (const std::string& server : run.machines[i].servers) add_to_server(fault, server);
+      if (kills(fault) || silences(fault)) {
+        harms_[i].push_back({{fault.start, fault.end}, fault.kind == "power_cut"});
+      }
+    }
+  }
+}
+
+void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
+  const auto server = parse_server(name);
+  if (!server) return;
+  if (fault.kind == "wipe_disk" || fault.kind == "restore_old_disk") {
+    disk_losses_[*server].push_back(fault.start);
+  } else if (silences(fault)) {
+    outages_[*server].push_back({{fault.start, fault.end}, false});
+  } else if (kills(fault)) {
+    Time launched = never;
+    for (auto [launch, end] = launches_.equal_range(name); launch != end; ++launch) {
+      if (launch->second >= fault.start) launched = std::min(launched, launch->second);
+    }
+    outages_[*server].push_back({{fault.start, launched == never ? fault.end : launched}, true});
+  }
+}
+
+std::span<const Faults::Outage> Faults::outages(trace::ServerId server) const {
+  return lookup(outages_, server);
+}
+
+std::span<const Time> Faults::disk_losses(trace::ServerId server) const {
+  return lookup(disk_losses_, server);
+}
+
+bool Faults::was_down(trace::ServerId server, Time from, Time until) const {
+  return std::ranges::any_of(
+      outages(server), [&](const Outage& outage) { return touches(outage.span, from, until); });
+}
+
+Time Faults::next_power_cut(std::uint32_t machine, Time from) const {
+  for (const Harm& harm : harms_[machine]) {
+    if (harm.power_cut && harm.span.from >= from) return harm.span.from;
+  }
+  return never;
+}
+
+bool Faults::was_harmed(std::uint32_t machine, Time from, Time until) const {
+  return std::ranges::any_of(harms_[machine],
+                             [&](const Harm& harm) { return touches(harm.span, from, until); });
+}
+
+std::size_t Faults::racks_harmed(Time from, Time until) const {
+  std::set<std::string_view> racks;
+  for (std::uint32_t machine = 0; machine < harms_.size(); ++machine) {
+    if (was_harmed(machine, from, until)) racks.insert(run_.machines[machine].rack);
+  }
+  return racks.size();
+}
+
+bool Faults::calm(Time from, Time until) const {
+  return std::ranges::none_of(run_.faults, [&](const FaultRecord& fault) {
+    return fault.start <= until && from <= fault.end;
+  });
+}
+
+Time Faults::first_start() const {
+  Time first = never;
+  for (const FaultRecord& fault : run_.faults) first = std::min(first, fault.start);
+  return first;
+}
+
+}  // namespace perdure::lab::check

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "lab/record/run.h"
+#include "lab/workload/trace.h"
+
+namespace perdure::lab::check {
+
+/// How much of `span` lies between `from` and `until`.
+[[nodiscard]] Time overlap(Span span, Time from, Time until);
+
+/// What the injected faults meant for each server and machine.
+class Faults {
+ public:
+  struct Outage {
+    Span span;
+    /// The server was killed, not just paused or cut off.
+    bool crash = false;
+  };
+
+  explicit Faults(const Run& run);
+
+  /// When it was not running or not reachable, in order of start.
+  [[nodiscard]] std::span<const Outage> outages(trace::ServerId server) const;
+  /// Whether any outage touches the time from `from` to `until`, both included.
+  [[nodiscard]] bool was_down(trace::ServerId server, Time from, Time until) const;
+  /// When its disk was wiped or replaced by an old one.
+  [[nodiscard]] std::span<const Time> disk_losses(trace::ServerId server) const;
+
+  /// The first power cut on a machine after `from`.
+  [[nodiscard]] Time next_power_cut(std::uint32_t machine, Time from) const;
+  [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
+  /// How many racks had a machine harmed at any time in this span.
+  [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
+
+  /// No fault at all touches this span.
+  [[nodiscard]] bool calm(Time from, Time until) const;
+  /// `never` in a run without faults.
+  [[nodiscard]] Time first_start() const;
+  /// When the last fault ended or the last server was launched, or else when the load began.
+  [[nodiscard]] Time last_end() const { return last_end_; }
+
+ private:
+  struct Harm {
+    Span span;
+    bool power_cut = false;
+  };
+
+  void add_to_server(const FaultRecord& fault, const std::string& name);
+
+  const Run& run_;
+  std::map<trace::ServerId, std::vector<Outage>> outages_;
+  std::map<trace::ServerId, std::vector<Time>> disk_losses_;
+  std::multimap<std::string, Time> launches_;
+  /// For each machine.
+  std::vector<std::vector<Harm>> harms_;
+  Time last_end_;
+};
+
+}  // namespace perdure::lab::check

@@ -1,0 +1,83 @@
+#include "lab/check/history/history.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "lab/check/parallel.h"
+
+namespace perdure::lab::check {
+namespace {
+
+/// A server's rows are in the order that they happened, so each one's times bound its neighbours'.
+void narrow_times(std::vector<Effect>& effects) {
+  Time earliest = 0;
+  for (Effect& effect : effects) {
+    if (effect.call != nullptr) earliest = std::max(earliest, effect.call->issued());
+    effect.earliest = earliest;
+  }
+  Time latest = never;
+  for (Effect& effect : std::views::reverse(effects)) {
+    if (effect.call != nullptr && effect.call->effect->row->position == effect.row->position) {
+      latest = std::min(latest, effect.call->answered());
+    }
+    effect.latest = latest;
+  }
+}
+
+void mark_exposed_steps(Process& process) {
+  for (const Call& call : process.lost_calls) {
+    if (call.is_exposed()) process.nodes[call.issued_in - process.nodes.data()].exposed = true;
+  }
+  for (const Node& node : std::views::reverse(process.nodes)) {
+    if (!node.exposed || node.parent == Node::none) continue;
+    process.nodes[node.parent].exposed = !process.nodes[node.parent].surviving;
+  }
+}
+
+}  // namespace
+
+bool Call::is_exposed() const {
+  return on_server() ? effect != nullptr && effect->applied() : succeeded();
+}
+
+History::History(const Evidence& from)
+    : evidence(from),
+      run(from.run),
+      faults(from.run),
+      processes(from.lives.size()),
+      volumes(from.disks.size()),
+      gaps(from.gaps) {
+  std::vector<std::optional<std::string>> trace_gaps(processes.size());
+  in_parallel(processes.size(), [&](std::size_t i) {
+    processes[i].index = i;
+    trace_gaps[i] = build_process(evidence.lives[i], faults, processes[i]);
+  });
+  for (auto& gap : trace_gaps) {
+    if (gap) gaps.push_back(std::move(*gap));
+  }
+  for (std::size_t i = 0; i < volumes.size(); ++i) {
+    volumes[i].disk = &evidence.disks[i];
+    join_effects(volumes[i]);
+  }
+  for (Process& process : processes) mark_exposed_steps(process);
+}
+
+void History::join_effects(Volume& volume) {
+  volume.effects.reserve(volume.disk->rows.size());
+  for (const Row& row : volume.disk->rows) {
+    Effect& effect = volume.effects.emplace_back(Effect{&row, &volume});
+    if (!row.tag || row.tag->process >= processes.size()) continue;
+    Call* call = processes[row.tag->process].find(*row.tag);
+    if (call == nullptr) continue;
+    effect.call = call;
+    if (call->effect == nullptr) call->effect = &effect;
+    const Effect& first = *call->effect;
+    effect.inherited = first.volume != &volume && first.volume->disk->destroyed &&
+                       first.volume->disk->server == volume.disk->server &&
+                       first.row->position == row.position &&
+                       first.row->incarnation == row.incarnation;
+  }
+  narrow_times(volume.effects);
+}
+
+}  // namespace perdure::lab::check

@@ -1,0 +1,216 @@
+#include <algorithm>
+#include <unordered_map>
+
+#include "lab/check/history/history.h"
+
+namespace perdure::lab::check {
+namespace {
+
+using trace::Step;
+
+std::uint32_t number_of(const Call& call) { return call.issue->call; }
+
+Call* find_surviving(Process& process, std::uint32_t number) {
+  std::vector<Call>& calls = process.calls;
+  if (number < calls.size() && number_of(calls[number]) == number) return &calls[number];
+  const auto found = std::ranges::lower_bound(calls, number, {}, number_of);
+  return found != calls.end() && number_of(*found) == number ? &*found : nullptr;
+}
+
+/// Builds a process's tree of steps from its lives.
+class TreeBuilder {
+ public:
+  explicit TreeBuilder(Process& process) : process_(process) {}
+
+  void add_life(const TracedLife& traced) {
+    Life& life = process_.lives.emplace_back(Life{&traced});
+    life.nodes.reserve(traced.messages.size());
+    std::uint32_t expected = life.first_step();
+    for (const Message& message : traced.messages) {
+      if (message.step->number != expected++) note_gap(expected - 1);
+      life.nodes.push_back(add_step(message));
+    }
+  }
+
+  [[nodiscard]] const std::optional<std::string>& gap() const { return gap_; }
+
+ private:
+  std::uint32_t add_step(const Message& message) {
+    const Step& step = *message.step;
+    const std::uint64_t state = trace::next_state(step.before, step.inputs, step.outcomes());
+    const auto [entry, is_new] = by_state_.try_emplace(state, process_.nodes.size());
+    const std::uint32_t index = entry->second;
+    if (is_new) {
+      const auto life = static_cast<std::uint32_t>(process_.lives.size() - 1);
+      process_.nodes.push_back({&step, state, message.time, life, parent_of(step, index)});
+      if (step.number <= by_number_.size()) {
+        by_number_.resize(std::max<std::size_t>(by_number_.size(), step.number + 1));
+        by_number_[step.number] = index;
+      }
+    }
+    process_.nodes[index].seen = std::min(process_.nodes[index].seen, message.time);
+    return index;
+  }
+
+  /// A step that follows from no known state breaks P2. It is hung on the latest step of the number
+  /// before, so that the rest can still be checked.
+  std::uint32_t parent_of(const Step& step, std::uint32_t index) {
+    if (step.number == 0) return Node::none;
+    const auto found = by_state_.find(step.before);
+    if (found != by_state_.end() && found->second < index) return found->second;
+    if (step.number <= by_number_.size()) return by_number_[step.number - 1];
+    note_gap(by_number_.size());
+    return Node::none;
+  }
+
+  void note_gap(std::size_t number) {
+    if (!gap_) gap_ = fmt::format("the trace of plan-{} lacks step {}", process_.index, number);
+  }
+
+  Process& process_;
+  std::unordered_map<std::uint64_t, std::uint32_t> by_state_;
+  std::vector<std::uint32_t> by_number_;
+  std::optional<std::string> gap_;
+};
+
+void time_life(Process& process, std::uint32_t number, const Faults& faults) {
+  Life& life = process.lives[number];
+  const TracedLife& traced = *life.traced;
+  const std::vector<Message>& messages = traced.messages;
+  const Time cut = faults.next_power_cut(traced.machine, traced.opened);
+  life.running.until = std::max(messages.back().time, std::min(traced.closed, cut));
+  life.running.from = messages.back().time;
+  if (number == 0) life.caught_up = life.running.from = traced.opened;
+  // Earlier resumes are replayed like any other step, so only the last one can be this life's own.
+  for (std::size_t i = 0; i < messages.size(); ++i) {
+    if (number == 0 || !messages[i].step->has(Step::resumed)) continue;
+    if (process.nodes[life.nodes[i]].life != number) continue;
+    life.caught_up = messages[i].time;
+    life.running.from = i == 0 ? traced.opened : messages[i - 1].time;
+  }
+}
+
+/// The surviving history ends at the step that drained, or else at the one traced last.
+void find_chain(Process& process) {
+  const auto rank = [](const Life& life) {
+    const Message& last = life.traced->messages.back();
+    return std::pair(last.step->has(Step::drained), last.time);
+  };
+  std::uint32_t index = std::ranges::max_element(process.lives, {}, rank)->nodes.back();
+  for (; index != Node::none; index = process.nodes[index].parent) {
+    process.nodes[index].surviving = true;
+    process.chain.push_back(&process.nodes[index]);
+  }
+  std::ranges::reverse(process.chain);
+}
+
+/// A step is traced just after its clock is read, so the smallest difference is the truest.
+void find_clock_offsets(Process& process) {
+  for (const Node* node : process.chain) {
+    const trace::Inputs& inputs = node->step->inputs;
+    std::vector<Time>& offsets = process.clock_offsets;
+    if (inputs.resumes >= offsets.size()) offsets.resize(inputs.resumes + 1, never);
+    offsets[inputs.resumes] = std::min(offsets[inputs.resumes], node->seen - inputs.running_ns);
+  }
+}
+
+void collect_calls(Process& process) {
+  for (const Node& node : process.nodes) {
+    for (const trace::Issue& issue : node.step->issues()) {
+      if (node.surviving) {
+        process.calls.push_back(
+            {.issue = &issue, .issued_in = &node, .due = process.real_time_of(node, issue.due_ns)});
+      } else {
+        process.lost_calls.push_back(
+            {.issue = &issue, .issued_in = &node, .due = node.seen, .caught = true});
+      }
+    }
+  }
+  std::ranges::stable_sort(process.lost_calls, {}, number_of);
+}
+
+/// The call of this number that `node` knows of: its branch's own, or one from before it forked.
+Call* call_known_to(Process& process, const Node* node, std::uint32_t number) {
+  while (!node->surviving) {
+    if (Call* call = process.find({process.index, number, node->state})) return call;
+    if (node->parent == Node::none) return nullptr;
+    node = &process.nodes[node->parent];
+  }
+  return find_surviving(process, number);
+}
+
+void collect_outcomes(Process& process) {
+  for (const Node& node : process.nodes) {
+    for (const trace::Outcome& outcome : node.step->outcomes()) {
+      Call* call = call_known_to(process, &node, outcome.call);
+      const Report report{call, &outcome, &node};
+      const bool is_timeout = outcome.has(trace::Outcome::timed_out);
+      if (node.surviving && (call == nullptr || call->outcome != nullptr)) {
+        process.stray_outcomes.push_back(report);
+      } else if (node.surviving && is_timeout) {
+        process.timeouts.push_back(report);
+      } else if (call != nullptr && !is_timeout) {
+        if (!node.surviving) process.lost_outcomes.push_back(report);
+        if (node.surviving != call->issued_in->surviving) continue;
+        call->outcome = &outcome;
+        call->answered_in = &node;
+      }
+    }
+  }
+}
+
+bool was_caught(const Process& process, const Call& call, const Faults& faults) {
+  const std::uint32_t issued = call.issued_in->step->number;
+  const std::uint32_t answered =
+      call.answered_in == nullptr ? UINT32_MAX : call.answered_in->step->number;
+  for (const Life& life : std::span(process.lives).subspan(1)) {
+    if (issued < life.first_step() && life.first_step() <= answered) return true;
+    if (call.issued() < life.traced->opened && life.traced->opened <= call.answered()) return true;
+  }
+  return call.on_server() &&
+         std::ranges::any_of(faults.outages(call.issue->server), [&](const Faults::Outage& outage) {
+           return outage.crash && call.issued() < outage.span.from &&
+                  outage.span.until <= call.answered();
+         });
+}
+
+}  // namespace
+
+std::optional<std::string> build_process(const std::vector<TracedLife>& lives, const Faults& faults,
+                                         Process& process) {
+  if (lives.empty()) return std::nullopt;
+  TreeBuilder tree(process);
+  for (const TracedLife& life : lives) tree.add_life(life);
+  for (std::uint32_t i = 0; i < lives.size(); ++i) time_life(process, i, faults);
+  find_chain(process);
+  find_clock_offsets(process);
+  collect_calls(process);
+  collect_outcomes(process);
+  for (Call& call : process.calls) call.caught = was_caught(process, call, faults);
+  return tree.gap();
+}
+
+Call* Process::find(const CallTag& tag) {
+  Call* surviving = find_surviving(*this, tag.call);
+  if (surviving != nullptr && surviving->issued_in->state == tag.state) return surviving;
+  for (Call& lost : std::ranges::equal_range(lost_calls, tag.call, {}, number_of)) {
+    if (lost.issued_in->state == tag.state) return &lost;
+  }
+  return nullptr;
+}
+
+Time Process::real_time_of(const Node& node, std::int64_t running_ns) const {
+  return running_ns + clock_offsets[node.step->inputs.resumes];
+}
+
+Time Process::running_between(Time from, Time until) const {
+  Time total = 0;
+  for (const Life& life : lives) total += overlap(life.running, from, until);
+  return total;
+}
+
+Time Process::drained() const {
+  return !chain.empty() && chain.back()->step->has(Step::drained) ? chain.back()->seen : never;
+}
+
+}  // namespace perdure::lab::check

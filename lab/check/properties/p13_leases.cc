@@ -1,0 +1,117 @@
+// P13. Leases. Times are the recorder's, so no server's clock is trusted, and a violation is
+// reported only if it holds wherever in its bounds each effect fell.
+
+#include <algorithm>
+#include <cerrno>
+#include <map>
+
+#include "lab/check/properties/properties.h"
+
+namespace perdure::lab::check {
+namespace {
+
+using trace::Op;
+
+constexpr Time term_slack = 100 * millisecond;
+/// A term runs on the server's running time, of which a crash may lose up to this much.
+constexpr Time restart_grace = 1 * second;
+
+class LeaseBook {
+ public:
+  LeaseBook(const History& history, const Volume& volume, Findings& findings)
+      : history_(history), findings_(findings), term_(from_seconds(history.run.lease_term_s)) {
+    for (const Faults::Outage& outage : history.faults.outages(volume.disk->server)) {
+      const auto back =
+          std::ranges::lower_bound(volume.effects, outage.span.until, {}, &Effect::earliest);
+      not_serving_.push_back(
+          {outage.span.from - restart_grace, back == volume.effects.end() ? never : back->latest});
+    }
+  }
+
+  void add(const Effect& effect) {
+    if (effect.call->issue->op == Op::lease_acquire) return acquire(effect);
+    if (effect.call->issue->token != 0) use(effect);
+  }
+
+ private:
+  struct Lease {
+    /// Its grant, or its latest renewal.
+    const Effect* renewed = nullptr;
+    bool ended = false;
+  };
+
+  [[nodiscard]] bool surely_held(const Lease& lease, const Effect& now) const {
+    const Process& holder = history_.processes[lease.renewed->call->process()];
+    return !lease.ended && now.latest - lease.renewed->earliest < term_ &&
+           now.latest < holder.drained();
+  }
+
+  [[nodiscard]] bool surely_over(const Lease& lease, const Effect& now) const {
+    if (lease.ended) return true;
+    if (lease.renewed->latest >= now.earliest) return false;
+    Time elapsed = now.earliest - lease.renewed->latest;
+    for (const Span span : not_serving_) {
+      elapsed -= overlap(span, lease.renewed->latest, now.earliest);
+    }
+    return elapsed > term_ + term_slack;
+  }
+
+  void acquire(const Effect& effect) {
+    const Call& call = *effect.call;
+    Lease*& current = by_name_[{effect.row->object, call.issue->object}];
+    if (effect.row->error == EAGAIN && (current == nullptr || surely_over(*current, effect))) {
+      findings_.add(p13, call, "was told that the lease was held, after its term");
+    }
+    if (!effect.applied()) return;
+
+    if (current != nullptr && surely_held(*current, effect)) {
+      findings_.add(p13, call, "was granted a lease that plan-{} still held",
+                    current->renewed->call->process());
+    }
+    const auto token = static_cast<std::uint64_t>(effect.row->first);
+    if (!by_token_.empty() && token <= by_token_.rbegin()->first) {
+      findings_.add(p13, call, "was given token {}, after {}", token, by_token_.rbegin()->first);
+    }
+    if (current != nullptr) current->ended = true;
+    current = &(by_token_[token] = {&effect});
+  }
+
+  void use(const Effect& effect) {
+    const Call& call = *effect.call;
+    const auto found = by_token_.find(call.issue->token);
+    Lease* lease = found == by_token_.end() ? nullptr : &found->second;
+    if (effect.row->error == ENOLCK && lease != nullptr) {
+      if (surely_held(*lease, effect)) findings_.add(p13, call, "lost its lease within its term");
+      lease->ended = true;
+    }
+    if (!effect.applied()) return;
+
+    if (lease == nullptr || surely_over(*lease, effect)) {
+      return findings_.add(p13, call, "was accepted under lease {}, which had ended",
+                           call.issue->token);
+    }
+    if (call.issue->op == Op::lease_renew) lease->renewed = &effect;
+    if (call.issue->op == Op::lease_release) lease->ended = true;
+  }
+
+  const History& history_;
+  Findings& findings_;
+  Time term_;
+  /// From just before each outage until the server was seen to serve again.
+  std::vector<Span> not_serving_;
+  std::map<std::uint64_t, Lease> by_token_;
+  /// By the object that the name belongs to, and the name.
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Lease*> by_name_;
+};
+
+}  // namespace
+
+void check_leases(const History& history, const Volume& volume, Findings& findings) {
+  LeaseBook book(history, volume, findings);
+  for (const Effect& effect : volume.effects) {
+    // A rebind ends the leases that an old disk brings back.
+    if (effect.call != nullptr && !effect.inherited) book.add(effect);
+  }
+}
+
+}  // namespace perdure::lab::check
