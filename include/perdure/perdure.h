@@ -3,7 +3,7 @@
  * There is nothing to retry and nothing to recover: across any crash, a call takes effect at most
  * once and its outcome arrives once. A function returns 0 or more, or a negated errno value;
  * -ENOSYS means that the program is not running under Perdure. Times are nanoseconds of running
- * time, and a timeout of -1 never runs out.
+ * time, and a timeout of -1 never runs out. A signal's handler never ends a wait with EINTR.
  */
 #ifndef PERDURE_PERDURE_H
 #define PERDURE_PERDURE_H
@@ -39,7 +39,8 @@ struct perdure_request {
 };
 
 enum {
-  /* Not the call's outcome: its timeout ran out. It is still in flight, and will report again. */
+  /* Not the call's outcome: its timeout ran out, and the error is ETIMEDOUT. It is still in
+   * flight, and will report again. */
   PERDURE_TIMED_OUT = 1,
   /* With ESTALE: the write may have been applied to a volume that is now lost. */
   PERDURE_EFFECT_UNKNOWN = 2
@@ -71,7 +72,8 @@ struct perdure_status {
 int perdure_attach(const char* server);
 
 /* Starts `count` calls without waiting, and gives each one's number in `calls`, or a negated errno
- * value if it was refused with no effect. Calls on one handle apply in the order started. */
+ * value if it was refused with no effect. Calls on one handle apply in the order started. Returns
+ * 0. Once too much is in flight or uncollected, a call and all after it are refused with EAGAIN. */
 int perdure_start(const struct perdure_request* requests, size_t count, int64_t* calls);
 
 /* Waits for one call's result, for at most `timeout_ns` if that is above 0, else as its request

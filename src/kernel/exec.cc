@@ -4,7 +4,6 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "guest/loader.h"
 #include "kernel/executable.h"
@@ -19,7 +18,7 @@ constexpr int status_not_found = 127;
 constexpr int status_cannot_run = 126;
 
 /// Replaces each mapping of a host copy with anonymous memory that holds the same.
-Result<> absorb_copy(const Space& space, const Executable& executable) {
+Result<> absorb_copy(Space& space, const Executable& executable) {
   if (!executable.copy) return {};
   for (const guest::Region& region : space.memory().layout().within(guest::user_range)) {
     if (!region.file || region.file->id != executable.file.id) continue;
@@ -41,8 +40,7 @@ Result<> load(const Syscall& call, Space& space, const Program& program, guest::
   if (program.loader) loader = program.loader->file;
   const Address heap =
       TRY(guest::load_program(space.guest(), program.main.file, loader, startup)).heap_start;
-  space.heap = {heap, heap};
-  space.has_shared_memory = false;
+  space.notes = {.heap = {heap, heap}};
   TRY(absorb_copy(space, program.main));
   return program.loader ? absorb_copy(space, *program.loader) : Result<>{};
 }
@@ -85,9 +83,9 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
   // After vfork(2), the memory is the parent's to keep.
   const bool borrowed = process.space.use_count() > 1;
   std::shared_ptr<Space> space = process.space;
-  if (borrowed) space = TRY(system.make_space());
-  const Result<> loaded =
-      load(call, *space, program, {.path = command.path, .environment = std::move(command.environment)});
+  if (borrowed) space = TRY(system.empty_space_like(*space));
+  const Result<> loaded = load(
+      call, *space, program, {.path = command.path, .environment = std::move(command.environment)});
   if (const auto& cause = space->guest().lost()) system.lose(*cause);
   if (!loaded) {
     const bool intact = loaded.error().code == ENOEXEC || loaded.error().code == E2BIG;
@@ -99,10 +97,8 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
   if (system.lost()) return fail(ESRCH);
 
   enter_program(system, call.thread(), std::move(space));
-  const std::filesystem::path folder = process.context.working_folder.text();
-  process.context.executable = (folder / program.path).lexically_normal();
-  call.thread().name =
-      command.path.substr(command.path.rfind('/') + 1, thread_name_bytes_max - 1);
+  process.context.executable = program.path;
+  call.thread().name = command.path.substr(command.path.rfind('/') + 1, thread_name_bytes_max - 1);
   return 0;
 }
 

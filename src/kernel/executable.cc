@@ -49,6 +49,9 @@ Result<std::vector<std::string>> read_script_line(const Syscall& call, const Exe
   const Result<std::string> start = read_at(script.file.content.fd, 0, script_line_bytes_max);
   if (!start) call.system().lose(start.error());
   const std::string text = TRY(start);
+  if (text.starts_with("\xEF\xBB\xBF#!")) {
+    return fail(ENOEXEC, "a byte-order mark stands before its #! line: save it without one");
+  }
   if (!text.starts_with("#!")) return {};
 
   const std::string_view line = trim(std::string_view(text).substr(2, text.find('\n') - 2));
@@ -93,7 +96,7 @@ Result<Program> find_program(const Syscall& call, files::FileRef file, std::stri
     Executable executable = TRY(read_executable(call, *file, depth));
     const std::vector<std::string> words = TRY(read_script_line(call, executable));
     if (words.empty()) {
-      Program program{std::move(executable), {}, std::move(path), std::move(arguments)};
+      Program program{std::move(executable), {}, file->name(), std::move(arguments)};
       if (const auto loader = TRY(guest::interpreter_of(program.main.file.content))) {
         const files::FileRef loader_file = TRY(open_interpreter(call, *loader));
         program.loader = TRY(read_executable(call, *loader_file, depth + 1));

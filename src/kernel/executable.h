@@ -24,6 +24,7 @@ struct Program {
   Executable main;
   /// ld.so.
   std::optional<Executable> loader;
+  /// Of `main`, with no links.
   std::string path;
   std::vector<std::string> arguments;
 };

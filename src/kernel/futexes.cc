@@ -48,11 +48,13 @@ std::vector<Thread*> futex_waiters(System& system, const Space& space, Address a
   for (auto& [id, thread] : system.threads()) {
     if (!thread.progress || !thread.progress->futex) continue;
     const FutexWait& wait = *thread.progress->futex;
-    if (thread.process.space.get() == &space && wait.address == address && (wait.bits & bits) != 0) {
+    if (thread.process.space.get() == &space && wait.address == address &&
+        (wait.bits & bits) != 0) {
       waiters.push_back(&thread);
     }
   }
-  std::ranges::sort(waiters, {}, [](const Thread* thread) { return thread->progress->futex->ticket; });
+  std::ranges::sort(waiters, {},
+                    [](const Thread* thread) { return thread->progress->futex->ticket; });
   return waiters;
 }
 

@@ -81,7 +81,8 @@ Result<> ResultBatch::deliver(Address results) {
     if (answer != nullptr && answer->opened) {
       // With no descriptor to hold it, the handle closes here.
       const auto handle = std::make_shared<Handle>(*answer->opened, call_.vfs(), requests);
-      if (result.opened >= 0) INVARIANT(call_.process().descriptors.put(result.opened, handle, true).has_value());
+      if (result.opened >= 0)
+        INVARIANT(call_.process().descriptors.put(result.opened, handle, true).has_value());
     }
     requests.on_reported(id);
   }

@@ -145,12 +145,24 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   return {};
 }
 
+void save_range(guest::Range range, SavedRange& saved) {
+  saved.set_start(range.start);
+  saved.set_end(range.end);
+}
+
 Result<> save_space(const Space& space, SavedSpace& saved, image::Snapshot& snapshot) {
   saved.set_guest(TRY(space.guest().save(snapshot)));
-  saved.set_heap_start(space.heap.start);
-  saved.set_heap_end(space.heap.end);
-  saved.set_has_shared_memory(space.has_shared_memory);
+  save_range(space.notes.heap, *saved.mutable_heap());
+  for (const auto range : space.notes.shared.within()) save_range(range, *saved.add_shared());
+  for (const auto range : space.notes.copied.within()) save_range(range, *saved.add_copied());
   return {};
+}
+
+MemoryNotes restore_notes(const SavedSpace& saved) {
+  MemoryNotes notes{.heap = {saved.heap().start(), saved.heap().end()}};
+  for (const SavedRange& range : saved.shared()) notes.shared.add({range.start(), range.end()});
+  for (const SavedRange& range : saved.copied()) notes.copied.add({range.start(), range.end()});
+  return notes;
 }
 
 void save_schedule(const Schedule& schedule, SavedKernel& saved) {
@@ -219,11 +231,9 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   for (const SavedSpace& entry : saved.spaces()) {
     // Only the first process has the trace socket.
     const guest::HostOptions options = host_options(all_spaces.empty() ? trace : -1);
-    auto guest = TRY(guest::AddressSpace::restore(launcher_, options, entry.guest(), source));
-    Space& space =
-        *all_spaces.emplace_back(std::make_shared<Space>(std::move(guest), cpu_time_spent_));
-    space.heap = {entry.heap_start(), entry.heap_end()};
-    space.has_shared_memory = entry.has_shared_memory();
+    all_spaces.push_back(
+        TRY(make_space(guest::AddressSpace::restore(launcher_, options, entry.guest(), source))));
+    all_spaces.back()->notes = restore_notes(entry);
   }
   for (const SavedProcess& entry : saved.processes()) {
     Process& process = add_process(entry.id(), vfs_.restore_context(entry.context()));

@@ -42,7 +42,8 @@ bool may_move(System& system, const Thread& thread) {
 bool serve(System& system, int thread_id) {
   Thread* thread = system.find_thread(thread_id);
   if (thread == nullptr || system.lost()) return false;
-  bool changed = thread->progress && may_move(system, *thread) && attempt_system_call(system, *thread);
+  bool changed =
+      thread->progress && may_move(system, *thread) && attempt_system_call(system, *thread);
   if (!thread->ended && !system.lost()) changed |= deliver_signals(system, *thread);
   if (changed) system.sweep();
   return changed;
@@ -94,6 +95,8 @@ std::optional<Duration> nearest_deadline(System& system) {
 
 void settle(System& system) {
   system.requests().refresh();
+  // What this frees may be what a blocked call waits for.
+  system.vfs().tidy();
   ring_alarms(system);
   // A handler that reads the clock may bring an alarm due.
   do {

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
+#include <utility>
 
 #include "guest/loader.h"
 #include "kernel/records.h"
@@ -10,20 +10,8 @@
 namespace perdure::kernel {
 namespace {
 
-/// Writes only the pages that differ, so that untouched ones cost the copy nothing.
-Result<> copy_pages(guest::Memory& from, guest::Memory& to, guest::Range range, bool is_zero) {
-  constexpr std::uint64_t piece_bytes = 256 << 10;
-  const std::string zeros(piece_bytes, 0);
-  for (Address at = range.start; at < range.end; at += piece_bytes) {
-    const std::uint64_t size = std::min(piece_bytes, range.end - at);
-    const std::string wanted = TRY(from.read_bytes(at, size));
-    const std::string present = is_zero ? zeros : TRY(to.read_bytes(at, size));
-    for (std::uint64_t offset = 0; offset < size; offset += guest::page_bytes) {
-      const auto page = std::string_view(wanted).substr(offset, guest::page_bytes);
-      if (present.compare(offset, page.size(), page) != 0) TRY(to.write(at + offset, page));
-    }
-  }
-  return {};
+guest::Range pages_at(Address address, std::uint64_t size) {
+  return {address, address + guest::page_ceil(size)};
 }
 
 }  // namespace
@@ -68,7 +56,7 @@ std::string Space::describe() const {
       return (region.protection & right) != 0 ? shown : '-';
     };
     const char* label = "";
-    if (holds(region.range, heap.start)) label = "[heap]";
+    if (holds(region.range, notes.heap.start)) label = "[heap]";
     if (holds(region.range, guest::stack_range.end - 1)) label = "[stack]";
     text += fmt::format("{:08x}-{:08x} {}{}{}p {:08x} 00:00 0 {}\n", start, region.range.end,
                         letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'),
@@ -77,29 +65,52 @@ std::string Space::describe() const {
   return text;
 }
 
-Result<> Space::fill_from(const Space& original, const outside::Outside& outside) {
-  heap = original.heap;
-  for (const auto& [start, region] : original.memory().layout().regions()) {
-    const std::uint64_t size = region.range.size();
-    guest::Mapping mapping{start, size, PROT_READ | PROT_WRITE, guest::Placement::fixed};
-    if (region.file) {
-      mapping.file = {region.file->id, outside.pinned(region.file->id)};
-      mapping.offset = region.file->offset;
-    }
-    TRY(memory().map(mapping));
-    const std::uint64_t readable = original.memory().accessible(start, size, PROT_READ);
-    TRY(copy_pages(original.memory(), memory(), {start, start + readable}, !region.file));
-    TRY(memory().protect(start, size, region.protection));
-  }
+Result<Address> Space::map(const guest::Mapping& mapping) {
+  const Address address = TRY(memory().map(mapping));
+  forget_origin(pages_at(address, mapping.size));
+  return address;
+}
+
+Result<Address> Space::map_shared(const guest::Mapping& mapping) {
+  const Address address = TRY(map(mapping));
+  notes.shared.add(pages_at(address, mapping.size));
+  return address;
+}
+
+Result<Address> Space::map_copy(guest::Mapping mapping, std::string_view bytes) {
+  const int protection = std::exchange(mapping.protection, PROT_READ | PROT_WRITE);
+  const Address address = TRY(map(mapping));
+  TRY(memory().write(address, bytes));
+  TRY(memory().protect(address, mapping.size, protection));
+  notes.copied.add(pages_at(address, mapping.size));
+  return address;
+}
+
+Result<> Space::unmap(Address address, std::uint64_t size) {
+  TRY(memory().unmap(address, size));
+  forget_origin(pages_at(address, size));
   return {};
 }
 
-Result<Address> Space::map_copy(guest::Mapping mapping, std::string_view bytes) const {
-  const int protection = std::exchange(mapping.protection, PROT_READ | PROT_WRITE);
-  const Address address = TRY(memory().map(mapping));
-  TRY(memory().write(address, bytes));
-  TRY(memory().protect(address, mapping.size, protection));
-  return address;
+Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint64_t new_size,
+                             int flags, Address new_address) {
+  const bool shared = notes.shared.contains(address);
+  const bool copied = notes.copied.contains(address);
+  // The new pages would be zeros, not the file's. Callers fall back to mapping it afresh.
+  if (copied && guest::page_ceil(new_size) > guest::page_ceil(old_size)) return fail(ENOMEM);
+
+  const Address moved_to = TRY(memory().remap(address, old_size, new_size, flags, new_address));
+  const guest::Range range = pages_at(moved_to, new_size);
+  forget_origin(pages_at(address, old_size));
+  forget_origin(range);
+  if (shared) notes.shared.add(range);
+  if (copied) notes.copied.add(range);
+  return moved_to;
+}
+
+void Space::forget_origin(guest::Range range) {
+  notes.shared.remove(range);
+  notes.copied.remove(range);
 }
 
 }  // namespace perdure::kernel

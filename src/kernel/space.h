@@ -5,12 +5,22 @@
 
 #include "base/lifetime.h"
 #include "guest/address_space.h"
-#include "outside/outside.h"
+#include "kernel/range_set.h"
 
 namespace perdure::kernel {
 
 using guest::Address;
 struct Thread;
+
+/// What a program takes some of its pages for. To the host they are all private and anonymous.
+struct MemoryNotes {
+  /// brk(2).
+  guest::Range heap;
+  /// Anonymous MAP_SHARED, which fork(2) could not keep shared.
+  RangeSet shared;
+  /// Mappings of a file that is not pinned.
+  RangeSet copied;
+};
 
 /// An address space, and what the kernel keeps about it. Its threads take turns in it.
 class Space {
@@ -39,22 +49,25 @@ class Space {
   /// The text of /proc/self/maps.
   [[nodiscard]] std::string describe() const;
 
-  /// Maps anonymous memory where `mapping` says, holding `bytes` and then zeros.
-  Result<Address> map_copy(guest::Mapping mapping, std::string_view bytes) const;
+  // As guest::Memory has them, but keeping `notes` true.
 
-  /// Makes this empty one a copy, for fork(2). Only the host can make it fail.
-  Result<> fill_from(const Space& original, const outside::Outside& outside);
+  Result<Address> map(const guest::Mapping& mapping);
+  Result<Address> map_shared(const guest::Mapping& mapping);
+  /// Maps anonymous memory that holds `bytes`, and then zeros.
+  Result<Address> map_copy(guest::Mapping mapping, std::string_view bytes);
+  Result<> unmap(Address address, std::uint64_t size);
+  Result<Address> remap(Address address, std::uint64_t old_size, std::uint64_t new_size, int flags,
+                        Address new_address);
 
   /// Keeps the watch on the guest's descriptor for as long as that is open.
   void keep_watch(Hold watch) { watch_ = std::move(watch); }
   [[nodiscard]] bool watched() const { return static_cast<bool>(watch_); }
 
-  /// brk(2).
-  guest::Range heap;
-  /// It has had a writable MAP_SHARED mapping, which fork(2) could not keep shared.
-  bool has_shared_memory = false;
+  MemoryNotes notes;
 
  private:
+  void forget_origin(guest::Range range);
+
   std::unique_ptr<guest::AddressSpace> guest_;
   Duration& cpu_time_spent_;
   Thread* loaded_ = nullptr;

@@ -20,7 +20,7 @@ System::System(guest::Launcher& launcher, outside::Outside& outside, outside::Sp
 Result<> System::create(int trace) {
   Process& process = add_process(new_id(), vfs_.first_context());
   process.descriptors = vfs_.first_descriptors();
-  process.space = TRY(make_space(trace));
+  process.space = TRY(make_space(guest::AddressSpace::create(launcher_, host_options(trace))));
   Thread& thread = add_thread(process.id, process);
   process.space->adopt(thread);
   thread.progress.emplace();
@@ -70,17 +70,22 @@ guest::HostOptions System::host_options(int trace) const {
   return {.uid = spec_.uid(), .gid = spec_.gid(), .trace = trace};
 }
 
-Result<std::shared_ptr<Space>> System::make_space(int trace) {
-  auto guest = guest::AddressSpace::create(launcher_, host_options(trace));
+Result<std::shared_ptr<Space>> System::make_space(
+    Result<std::unique_ptr<guest::AddressSpace>> guest) {
   if (!guest) lose(guest.error());
   return std::make_shared<Space>(TRY(std::move(guest)), cpu_time_spent_);
 }
 
+Result<std::shared_ptr<Space>> System::empty_space_like(const Space& original) {
+  return make_space(
+      guest::AddressSpace::create(launcher_, host_options(-1), original.guest().cpu()));
+}
+
 Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
-  const std::shared_ptr<Space> copy = TRY(make_space());
-  const Result<> filled = copy->fill_from(original, outside_);
-  if (!filled) lose(filled.error());
-  TRY(filled);
+  const auto find_file = [this](FileId file) { return outside_.pinned(file); };
+  const std::shared_ptr<Space> copy =
+      TRY(make_space(original.guest().fork(launcher_, host_options(-1), find_file)));
+  copy->notes = original.notes;
   return copy;
 }
 

@@ -66,9 +66,8 @@ class System {
   /// Removes ended threads and reaped processes. Call it when nothing refers to them.
   void sweep();
 
-  /// An empty one. If the host cannot start it, the image is lost.
-  Result<std::shared_ptr<Space>> make_space(int trace = -1);
-  /// The same, holding what `original` does.
+  /// If the host cannot start either of these, the image is lost.
+  Result<std::shared_ptr<Space>> empty_space_like(const Space& original);
   Result<std::shared_ptr<Space>> copy_space(const Space& original);
   /// Each once, in the order of their first processes.
   [[nodiscard]] std::vector<Space*> spaces() const;
@@ -96,6 +95,7 @@ class System {
 
  private:
   [[nodiscard]] guest::HostOptions host_options(int trace) const;
+  Result<std::shared_ptr<Space>> make_space(Result<std::unique_ptr<guest::AddressSpace>> guest);
 
   guest::Launcher& launcher_;
   outside::Outside& outside_;

@@ -44,6 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
 constexpr const char* pipeline = R"sh(
   seq 1 30000 | sort -r | awk '{ sum += $1 } END { print sum, NR }'
   echo "$(printf 'b\na\n' | sort | tr -d '\n')" > kept; cat kept
+  /bin/readlink /proc/self/exe
   yes | head -n 2
   (exit 3); echo $?
   sleep 0.01 & wait

@@ -86,10 +86,9 @@ State Run::advance() {
 Outcome Run::finish() {
   const State state = advance();
   if (state != State::ended) {
-    throw std::runtime_error(fmt::format("{} after:\n{}{}",
-                                         state == State::lost ? kernel_->ending().reason : "stuck",
-                                         stream(outside::standard_output),
-                                         stream(outside::standard_error)));
+    throw std::runtime_error(
+        fmt::format("{} after:\n{}{}", state == State::lost ? kernel_->ending().reason : "stuck",
+                    stream(outside::standard_output), stream(outside::standard_error)));
   }
   return {kernel_->ending().status, stream(outside::standard_output)};
 }

@@ -40,7 +40,9 @@ class Run final : private image::Source {
   Outcome finish();
   /// Saves the kernel, destroys it, and carries on with a restored one.
   void crash();
-  [[nodiscard]] std::string stream(std::string_view name) { return outside.streams[std::string(name)]; }
+  [[nodiscard]] std::string stream(std::string_view name) {
+    return outside.streams[std::string(name)];
+  }
 
   ScratchFolder folder;
   TimedOutside outside;

@@ -10,7 +10,8 @@
 namespace perdure::kernel {
 namespace {
 
-/// Absent for a file that keeps no count. It reports for as long as it is ready, and so loses no edge.
+/// Absent for a file that keeps no count. It reports for as long as it is ready, and so loses no
+/// edge.
 std::optional<std::uint64_t> changes_of(const files::File& file) {
   const auto* source = dynamic_cast<const EdgeSource*>(&file);
   return source != nullptr ? std::optional(source->changes()) : std::nullopt;

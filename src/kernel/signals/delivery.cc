@@ -28,6 +28,7 @@ void run_handler(Thread& thread, const siginfo_t& info) {
   if (!enter_handler(thread, info, action, mask_afterwards)) {
     // A handler for the fault would need a frame too.
     if (signal == SIGSEGV) thread.process.actions.erase(SIGSEGV);
+    thread.mask = mask_afterwards;
     force_signal(thread, signal == SIGSEGV ? info : signal_from_kernel(SIGSEGV));
     return;
   }

@@ -136,7 +136,8 @@ Result<> set_signal_stack(Thread& thread, const SignalStack& stack) {
   }
   if (mode != 0 && mode != SS_ONSTACK) return fail(EINVAL);
   if (stack.size < signal_stack_bytes_min) return fail(ENOMEM);
-  thread.signal_stack = {.base = stack.base, .flags = stack.flags & stack_auto_disarm, .size = stack.size};
+  thread.signal_stack = {
+      .base = stack.base, .flags = stack.flags & stack_auto_disarm, .size = stack.size};
   return {};
 }
 

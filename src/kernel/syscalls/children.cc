@@ -13,16 +13,17 @@ namespace {
 /// What a thread shares with the rest of its process. It is all of these or none.
 constexpr std::uint64_t thread_flags =
     CLONE_THREAD | CLONE_SIGHAND | CLONE_FS | CLONE_FILES | CLONE_VM;
-constexpr std::uint64_t other_known_flags =
-    CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_SYSVSEM | CLONE_DETACHED | CLONE_SETTLS |
-    CLONE_PARENT_SETTID | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
+constexpr std::uint64_t other_known_flags = CSIGNAL | CLONE_VM | CLONE_VFORK | CLONE_SYSVSEM |
+                                            CLONE_DETACHED | CLONE_SETTLS | CLONE_PARENT_SETTID |
+                                            CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID;
 
 const files::Key vfork_child("vfork child");
 
 Result<std::shared_ptr<Space>> space_for_child(const Syscall& call, std::uint64_t flags) {
   const std::shared_ptr<Space>& space = call.process().space;
   if ((flags & CLONE_VM) != 0) return space;
-  if (space->has_shared_memory) return call.unsupported("fork with writable MAP_SHARED memory");
+  if (!space->notes.shared.empty())
+    return call.unsupported("fork with anonymous MAP_SHARED memory");
   TRY(call.system().check_memory_for(space->charged_bytes()));
   return call.system().copy_space(*space);
 }
@@ -131,7 +132,8 @@ Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Add
   if ((options & (WEXITED | WSTOPPED | WCONTINUED)) == 0) return fail(EINVAL);
   Process* child = TRY(await_child(call, static_cast<idtype_t>(type), id, options));
   if (child != nullptr && (options & WNOWAIT) == 0) child->reaped = true;
-  TRY(call.write_if_asked(info, child != nullptr ? child_ended(call.system(), *child) : siginfo_t{}));
+  TRY(call.write_if_asked(info,
+                          child != nullptr ? child_ended(call.system(), *child) : siginfo_t{}));
   TRY(call.write_if_asked(usage, rusage{}));
   return 0;
 }

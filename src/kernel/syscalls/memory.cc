@@ -16,7 +16,8 @@ using guest::Range;
 
 constexpr int all_rights = PROT_READ | PROT_WRITE | PROT_EXEC;
 
-guest::Memory& memory_of(const Syscall& call) { return call.process().space->memory(); }
+Space& space_of(const Syscall& call) { return *call.process().space; }
+guest::Memory& memory_of(const Syscall& call) { return space_of(call).memory(); }
 
 /// The whole pages of a program's address and size.
 Result<Range> pages_of(Address address, std::uint64_t size) {
@@ -35,19 +36,19 @@ Result<> check_limit(const Syscall& call, const guest::Mapping& mapping) {
   if (!Space::is_charged(mapping.protection, mapping.file.has_value())) return {};
   const bool replaces = mapping.placement == guest::Placement::fixed;
   const Range range = TRY(pages_of(replaces ? mapping.address : 0, mapping.size));
-  const std::uint64_t freed = replaces ? call.process().space->charged_bytes(range) : 0;
+  const std::uint64_t freed = replaces ? space_of(call).charged_bytes(range) : 0;
   return call.system().check_memory_for(range.size() - freed);
 }
 
 Reply map(const Syscall& call, const guest::Mapping& mapping) {
   TRY(check_limit(call, mapping));
-  return TRY(memory_of(call).map(mapping));
+  return TRY(space_of(call).map(mapping));
 }
 
 Reply map_anonymous(const Syscall& call, const guest::Mapping& mapping, bool shared) {
-  const std::int64_t address = TRY(map(call, mapping));
-  if (shared) call.process().space->has_shared_memory = true;
-  return address;
+  if (!shared) return map(call, mapping);
+  TRY(check_limit(call, mapping));
+  return TRY(space_of(call).map_shared(mapping));
 }
 
 Reply map_file(const Syscall& call, guest::Mapping mapping, files::File& file, bool shared) {
@@ -64,11 +65,14 @@ Reply map_file(const Syscall& call, guest::Mapping mapping, files::File& file, b
       mapping.offset = offset;
       return map(call, mapping);
     case files::Mapping::Kind::copy: {
-      if (writes_through) return call.unsupported("writable MAP_SHARED of a file", ENODEV);
+      // A copy would neither reach the file nor show the program's own writes to it.
+      if (shared && file.writable()) {
+        return call.unsupported("MAP_SHARED of a file that is open for writing", ENODEV);
+      }
       TRY(check_limit(call, mapping));
       const std::string bytes =
           TRY(read_content(call, file, files::Key("mapped"), offset, page_ceil(mapping.size)));
-      return TRY(call.process().space->map_copy(mapping, bytes));
+      return TRY(space_of(call).map_copy(mapping, bytes));
     }
     case files::Mapping::Kind::none:
       break;
@@ -86,7 +90,8 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
                int descriptor, std::uint64_t offset) {
   const int type = flags & MAP_TYPE;
   const bool shared = type == MAP_SHARED || type == MAP_SHARED_VALIDATE;
-  if (size == 0 || offset % page_bytes != 0 || (!shared && type != MAP_PRIVATE)) return fail(EINVAL);
+  if (size == 0 || offset % page_bytes != 0 || (!shared && type != MAP_PRIVATE))
+    return fail(EINVAL);
   if ((flags & MAP_HUGETLB) != 0) return fail(ENOMEM);
 
   guest::Mapping mapping{address, size, protection & all_rights, placement_of(flags)};
@@ -96,7 +101,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
 }
 
 Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
-  TRY(memory_of(call).unmap(address, size));
+  TRY(space_of(call).unmap(address, size));
   return 0;
 }
 
@@ -105,7 +110,8 @@ Reply sys_mprotect(Syscall& call, Address address, std::uint64_t size, int prote
   std::uint64_t added = 0;
   for (const auto& region : memory_of(call).layout().within(TRY(pages_of(address, size)))) {
     const bool has_file = region.file.has_value();
-    if (Space::is_charged(protection, has_file) && !Space::is_charged(region.protection, has_file)) {
+    if (Space::is_charged(protection, has_file) &&
+        !Space::is_charged(region.protection, has_file)) {
       added += region.range.size();
     }
   }
@@ -121,19 +127,19 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
       Space::is_charged(region->protection, region->file.has_value())) {
     TRY(call.system().check_memory_for(new_size - old_size));
   }
-  return TRY(memory_of(call).remap(address, old_size, new_size, flags, new_address));
+  return TRY(space_of(call).remap(address, old_size, new_size, flags, new_address));
 }
 
 Result<> move_heap_end(const Syscall& call, Address from, Address to) {
   if (to == from) return {};
-  if (to < from) return memory_of(call).unmap(to, from - to);
+  if (to < from) return space_of(call).unmap(to, from - to);
   TRY(map(call, {from, to - from, PROT_READ | PROT_WRITE, guest::Placement::fixed_if_free}));
   return {};
 }
 
 /// It fails by returning the old end.
 Reply sys_brk(Syscall& call, Address end) {
-  Range& heap = call.process().space->heap;
+  Range& heap = space_of(call).notes.heap;
   if (end >= heap.start && end <= guest::user_range.end &&
       move_heap_end(call, page_ceil(heap.end), page_ceil(end))) {
     heap.end = end;
@@ -141,11 +147,30 @@ Reply sys_brk(Syscall& call, Address end) {
   return heap.end;
 }
 
+/// Shared pages keep what they hold. A file's go back to its bytes, which a copy has lost if it can
+/// have been written.
+Reply discard(const Syscall& call, Address address, std::uint64_t size) {
+  const Range range = TRY(pages_of(address, size));
+  if (size == 0) return 0;
+  const MemoryNotes& notes = space_of(call).notes;
+  RangeSet rest;
+  rest.add(range);
+  for (const Range shared : notes.shared.within(range)) rest.remove(shared);
+  for (const Range copied : notes.copied.within(range)) {
+    for (const guest::Region& region : memory_of(call).layout().within(copied)) {
+      if ((region.protection & PROT_WRITE) == 0) continue;
+      return call.unsupported("MADV_DONTNEED of a writable mapping of a file", EINVAL);
+    }
+    rest.remove(copied);
+  }
+  for (const Range part : rest.within(range)) TRY(memory_of(call).discard(part.start, part.size()));
+  return 0;
+}
+
 Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice) {
   switch (advice) {
     case MADV_DONTNEED:
-      TRY(memory_of(call).discard(address, size));
-      return 0;
+      return discard(call, address, size);
     // Hints, which a kernel may ignore.
     case MADV_NORMAL:
     case MADV_RANDOM:

@@ -47,7 +47,8 @@ Result<SignalSet> changed_mask(SignalSet mask, int how, SignalSet signals) {
   }
 }
 
-Reply sys_sigprocmask(Syscall& call, int how, Address set_at, Address old_at, std::size_t set_size) {
+Reply sys_sigprocmask(Syscall& call, int how, Address set_at, Address old_at,
+                      std::size_t set_size) {
   if (set_size != sizeof(SignalSet)) return fail(EINVAL);
   const SignalSet old = call.thread().mask;
   if (set_at != 0) {
@@ -102,8 +103,14 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
 
 // Only the image's own processes can be reached. Signal 0 just asks whether the target exists.
 
+Result<> check_sendable(const Syscall& call, int signal) {
+  if (signal != 0 && !is_signal(signal)) return fail(EINVAL);
+  if (signal == SIGSTOP) return call.unsupported("signal SIGSTOP", EPERM);
+  return {};
+}
+
 Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) {
-  if (info.si_signo != 0 && !is_signal(info.si_signo)) return fail(EINVAL);
+  TRY(check_sendable(call, info.si_signo));
   const auto is_target = [&](const Process& process) {
     if (target > 0) return process.id == target;
     if (target == -1) return &process != &call.process();
@@ -120,7 +127,8 @@ Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) 
 
 /// `process` is 0 for any.
 Reply send_to_thread(const Syscall& call, int process, int id, const siginfo_t& info) {
-  if (id <= 0 || (info.si_signo != 0 && !is_signal(info.si_signo))) return fail(EINVAL);
+  if (id <= 0) return fail(EINVAL);
+  TRY(check_sendable(call, info.si_signo));
   Thread* thread = call.system().find_thread(id);
   if (thread == nullptr || (process != 0 && thread->process.id != process)) return fail(ESRCH);
   if (info.si_signo != 0) TRY(send_signal(*thread, info));
@@ -128,7 +136,8 @@ Reply send_to_thread(const Syscall& call, int process, int id, const siginfo_t& 
 }
 
 Reply sys_kill(Syscall& call, int target, int signal) {
-  return send_to_processes(call, target, signal_from(call.system(), call.process(), signal, SI_USER));
+  return send_to_processes(call, target,
+                           signal_from(call.system(), call.process(), signal, SI_USER));
 }
 
 Reply sys_tkill(Syscall& call, int id, int signal) {

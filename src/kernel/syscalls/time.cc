@@ -60,7 +60,8 @@ Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
 }
 
 Reply sys_times(Syscall& call, Address times) {
-  if (times != 0) TRY(call.write(times, tms{.tms_utime = call.outside().read_cpu_time() / clock_tick}));
+  if (times != 0)
+    TRY(call.write(times, tms{.tms_utime = call.outside().read_cpu_time() / clock_tick}));
   return call.outside().read_clocks().running / clock_tick;
 }
 

@@ -32,6 +32,15 @@ static void anonymous(void) {
   SHOW(mmap(NULL, -page, read_write, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
 }
 
+static void shared(void) {
+  char* pages = mmap(NULL, page, read_write, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  *pages = 4;
+  SHOW(madvise(pages, page, MADV_DONTNEED) + *pages);
+  CHECK(mmap(pages, page, read_write, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == pages);
+  *pages = 4;
+  SHOW(madvise(pages, page, MADV_DONTNEED) + *pages);
+}
+
 static void of_files(void) {
   const int host = open("/bin/sh", O_RDONLY);
   char* shell = mmap(NULL, page, read_write, MAP_PRIVATE, host, 0);
@@ -42,12 +51,15 @@ static void of_files(void) {
 
   const int own = open("data", O_RDWR | O_CREAT, 0600);
   SHOW(pwrite(own, "second page", 11, page));
-  puts(mmap(NULL, page, PROT_READ, MAP_SHARED, own, page));
+  char* text = mmap(NULL, page, PROT_READ, MAP_SHARED, open("data", O_RDONLY), page);
+  SHOW(madvise(text, page, MADV_DONTNEED));
+  puts(text);
   SHOW(mmap(NULL, page, PROT_READ, MAP_PRIVATE, 99, 0));
 }
 
 int main(void) {
   heap();
   anonymous();
+  shared();
   of_files();
 }

@@ -71,7 +71,8 @@ static long seconds(clockid_t clock) {
 
 static void await_resume(void) {
   struct pollfd resumed = {perdure_open_resumed(), POLLIN, 0};
-  const long before[] = {seconds(CLOCK_MONOTONIC), seconds(CLOCK_BOOTTIME), seconds(CLOCK_REALTIME)};
+  const long before[] = {seconds(CLOCK_MONOTONIC), seconds(CLOCK_BOOTTIME),
+                         seconds(CLOCK_REALTIME)};
   struct perdure_status status = {};
   CHECK(poll(&resumed, 1, 0) == 0 && perdure_collect(NULL, 0, NULL, 0, -1, &status) == 0);
   printf("resumes %lu, away %ld, readable %d, monotonic +%ld, boot +%ld, wall +%ld\n",
