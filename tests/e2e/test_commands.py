@@ -29,7 +29,8 @@ def test_repeating_a_run_starts_nothing_twice_and_a_different_one_needs_replace(
 
 
 def test_count_numbers_the_processes(site):
-    site.run("run", "--detach", "--name", "n", "--count", 12, "--", "sh", "-c", "echo $PERDURE_INDEX")
+    site.run("run", "--detach", "--name", "n", "--count", 12,
+             "--", "sh", "-c", "echo $PERDURE_INDEX")
     site.run("wait", "n-*")
 
     assert list(site.processes()) == [f"n-{i}" for i in range(12)]

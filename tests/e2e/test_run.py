@@ -123,7 +123,8 @@ def test_a_signal_from_the_host_leads_to_a_resume_and_never_reaches_the_program(
 
 
 def test_a_program_that_crashes_has_ended_and_is_not_retried(site):
-    done = site.run("run", "--name", "bad", "--", "sh", "-c", "echo once; kill -SEGV $$", check=False)
+    done = site.run("run", "--name", "bad", "--", "sh", "-c", "echo once; kill -SEGV $$",
+                    check=False)
 
     assert (done.returncode, done.stdout) == (128 + signal.SIGSEGV, "once\n")
     assert "SEGV" in done.stderr
@@ -131,7 +132,8 @@ def test_a_program_that_crashes_has_ended_and_is_not_retried(site):
 
 
 def test_an_outage_stops_running_time_and_neither_shortens_nor_restarts_a_sleep(site):
-    site.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600, "--", PROGRAMS / "sleeper", 8)
+    site.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600,
+             "--", PROGRAMS / "sleeper", 8)
     site.wait_for_lines("nap", 1)
     time.sleep(4)
     killed = time.monotonic()
