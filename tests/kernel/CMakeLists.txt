@@ -2,7 +2,8 @@ perdure_tests(kernel DEPENDS perdure::kernel perdure::net)
 target_sources(kernel_test PRIVATE ../files/fake_outside.cc ../files/fake_storage.cc)
 
 set(programs_folder ${PROJECT_BINARY_DIR}/tests/kernel_programs)
-target_compile_definitions(kernel_test PRIVATE PROGRAMS="${programs_folder}")
+target_compile_definitions(kernel_test PRIVATE PROGRAMS="${programs_folder}"
+                           PROGRAM_SOURCES="${CMAKE_CURRENT_SOURCE_DIR}/programs")
 
 # kernel_program(NAME SOURCE [link option...])
 function(kernel_program name source)

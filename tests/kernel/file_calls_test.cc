@@ -1,0 +1,63 @@
+// The file system calls, as Debian's own programs make them, on a mount and on private files.
+
+#include <gmock/gmock.h>
+
+#include "base/file.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+constexpr const char* tools = R"(
+  set -e; exec 2>&1; umask 022
+  mkdir -p tree/a/b tree/empty
+  seq 1 200000 > tree/a/numbers
+  echo one > tree/note; echo two >> tree/note
+  ln -s a/numbers tree/way; ln tree/note tree/a/b/twin
+  chmod 750 tree/a/b; touch -d '2001-02-03 04:05:06 UTC' tree/note
+  cp -a tree copy; diff -r tree copy
+  tar czf tree.tgz tree; mkdir out; tar xzf tree.tgz -C out --warning=no-timestamp
+  diff -r tree out/tree
+  TZ=UTC stat -c '%n %F %a %h %s %y' out/tree/note copy/a/b/twin
+  mv copy /var/tmp/moved-$$; mv /var/tmp/moved-$$ back
+  find back -printf '%p %y %m %l\n' | sort
+  sort -S 64K -r tree/way | sha256sum
+  sed -i s/one/three/ tree/note; tac tree/note; grep -rl two tree | sort
+  dd if=tree/way of=part bs=1000 skip=3 count=2 conv=fsync status=none; truncate -s 10 part; cat part
+  install -m 555 /bin/echo tool; ./tool runs
+  realpath --relative-to=. tree/a/b/../../way; du -sb --apparent-size tree/a/numbers
+  head -c 100000 /dev/urandom | wc -c
+  cat missing || rmdir tree || mkdir tree || true
+  rm -r tree back out; ls -A
+)";
+
+class FileCalls : public ::testing::TestWithParam<const char*> {
+ protected:
+  static void expect_as_on_linux(const std::vector<std::string>& command, std::size_t crash_every) {
+    const Outcome native = run_natively(command);
+    ASSERT_EQ(native.status, 0) << native.output;
+
+    testing::Run run(command);
+    run.spec.set_working_folder(GetParam());
+    run.crash_every = crash_every;
+
+    EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+    EXPECT_THAT(run.outside.reports, ::testing::IsEmpty());
+    EXPECT_EQ(run.outside.calls_remembered(), 0);
+  }
+};
+
+TEST_P(FileCalls, OfPythonGiveWhatLinuxGivesThroughCrashes) {
+  const Path script = Path(PROGRAM_SOURCES) / "file_calls.py";
+  expect_as_on_linux({"/usr/bin/python3", "-c", read_file(script).value()}, 13);
+}
+
+TEST_P(FileCalls, OfShellToolsGiveWhatLinuxGivesThroughCrashes) {
+  expect_as_on_linux({"/bin/sh", "-c", tools}, 97);
+}
+
+INSTANTIATE_TEST_SUITE_P(In, FileCalls, ::testing::Values("/mnt/work", "/tmp"),
+                         [](const auto& info) { return info.index == 0 ? "AMount" : "Tmp"; });
+
+}  // namespace
+}  // namespace perdure::testing
