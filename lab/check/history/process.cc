@@ -82,9 +82,10 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   life.running.from = messages.back().time;
   if (number == 0) life.caught_up = life.running.from = traced.opened;
   // Earlier resumes are replayed like any other step, so only the last one can be this life's own.
+  // A life that took no new step did not get that far.
+  if (number == 0 || process.nodes[life.nodes.back()].life != number) return;
   for (std::size_t i = 0; i < messages.size(); ++i) {
-    if (number == 0 || !messages[i].step->has(Step::resumed)) continue;
-    if (process.nodes[life.nodes[i]].life != number) continue;
+    if (!messages[i].step->has(Step::resumed)) continue;
     life.caught_up = messages[i].time;
     life.running.from = i == 0 ? traced.opened : messages[i - 1].time;
   }

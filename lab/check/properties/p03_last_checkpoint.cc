@@ -44,11 +44,14 @@ void check_against_claim(const History& history, const Process& process,
 /// Needs no claim: the restore shows how old the restorable state was at the crash.
 void check_restore_age(const History& history, const Process& process, const Life& crashed,
                        const Life& restored, Findings& findings) {
-  Time crash = crashed.traced->messages.back().time;
+  const std::vector<Message>& messages = crashed.traced->messages;
+  const std::size_t first_redone = restored.first_step() - crashed.first_step();
+  if (first_redone >= messages.size()) return;
+  Time crash = messages.back().time;
   for (const FaultRecord& fault : history.run.faults) {
     if (fault.start > crashed.caught_up) crash = std::min(crash, fault.start);
   }
-  const Time age = crash - process.nodes[restored.nodes.front()].seen;
+  const Time age = crash - messages[first_redone].time;
   if (age > age_max(history.run) && ran_free_of_faults(history, crashed, crash)) {
     findings.add(p3, process, "restarted at step {}, {:.1f} s before its crash",
                  restored.first_step(), to_seconds(age));

@@ -1,0 +1,1 @@
+perdure_tests(lab_check DEPENDS perdure::lab_check)

@@ -1,0 +1,103 @@
+#include "lab/check/figures/figures.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/lab_check/stage.h"
+
+namespace perdure::lab::check {
+namespace {
+
+using trace::Op;
+
+/// 10,000 calls a second from time 0, each answered in a millisecond.
+std::vector<Timing> steady_calls(Time until) {
+  std::vector<Timing> timings;
+  for (Time due = 0; due < until; due += millisecond / 10) {
+    timings.push_back(
+        {.due = due, .answered = due + millisecond, .succeeded = true, .server_running = true});
+  }
+  return timings;
+}
+
+/// Changes `count` calls in a row, the first of them due at `from`.
+void spoil(std::vector<Timing>& timings, Time from, std::size_t count, auto change) {
+  std::ranges::for_each(std::span(timings).subspan(from / (millisecond / 10), count), change);
+}
+
+void slow_down(Timing& timing) { timing.answered += 50 * millisecond; }
+
+TEST(GoodStretch, StartsAtOnceIfOnlyOneCallInAHundredIsSlow) {
+  auto timings = steady_calls(40 * second);
+  spoil(timings, 5 * second, 25, slow_down);
+  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), second);
+}
+
+TEST(GoodStretch, StartsAfterTheLastSlowWindow) {
+  auto timings = steady_calls(40 * second);
+  spoil(timings, 5 * second, 26, slow_down);
+  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), 5 * second + 1);
+}
+
+TEST(GoodStretch, StartsAfterTheLastWindowWithTooManyErrors) {
+  auto timings = steady_calls(40 * second);
+  spoil(timings, 5 * second, 126, [](Timing& timing) { timing.succeeded = false; });
+  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), 5 * second + 1);
+}
+
+TEST(GoodStretch, IgnoresTroubleAfterThirtySecondsAndServersThatAreDown) {
+  auto timings = steady_calls(40 * second);
+  spoil(timings, 32 * second, 1000, slow_down);
+  spoil(timings, 5 * second, 1000, [](Timing& timing) { timing = {.due = timing.due}; });
+  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), second);
+}
+
+TEST(GoodStretch, NeedsThirtySecondsOfLoad) {
+  EXPECT_EQ(first_good_stretch(steady_calls(30 * second), second, 30 * second), never);
+}
+
+/// One process that comes back from a site restart on another machine, and then runs for 31 s.
+class Restart : public ::testing::Test, public Stage {
+ public:
+  Restart() : Stage(1) {}
+
+  nlohmann::ordered_json figures_with_probe(const Reply& reply) {
+    Actor actor = start(0);
+    restart_site(20 * second);
+    evidence.run.resume_from = now;
+    now += second;
+    actor = restore(actor, 1);
+    learn_of_resume(actor);
+    const Sent probe = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+    sleep(actor, 497 * millisecond);
+    step(actor, {.flags = trace::Step::ready});
+    sleep(actor, 499 * millisecond);
+    deliver(actor, serve(probe, reply));
+
+    evidence.run.steady = {now, now + 30 * second};
+    for (int i = 0; i < 310; ++i) {
+      call(actor, {.op = Op::read, .flags = trace::Issue::offered, .server = storage}, {{0}});
+      sleep(actor, 98 * millisecond);
+    }
+    evidence.run.load.until = now;
+    step(actor, {.flags = trace::Step::drained});
+    const History history(evidence);
+    return figures_of(history, Measurements(history));
+  }
+};
+
+TEST_F(Restart, TheClockStopsAtTheLastCondition) {
+  const auto figures = figures_with_probe({{2, 1}});
+  EXPECT_EQ(figures["resume"]["restored_s"], 1.0);
+  EXPECT_EQ(figures["resume"]["ready_s"], 1.5);
+  EXPECT_EQ(figures["resume_s"], 2.0);
+  EXPECT_EQ(figures["failovers"], 1);
+  EXPECT_EQ(figures["calls_per_s"], 10.0);
+  EXPECT_EQ(figures["call_p99_ms"], 1.0);
+}
+
+TEST_F(Restart, AnErrorIsNoAnswerToAProbe) {
+  EXPECT_TRUE(figures_with_probe({.error = EIO})["resume_s"].is_null());
+}
+
+}  // namespace
+}  // namespace perdure::lab::check

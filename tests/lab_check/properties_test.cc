@@ -1,0 +1,249 @@
+// What the story in defects_test.cc does not reach.
+
+#include <gmock/gmock.h>
+
+#include <cerrno>
+
+#include "base/hash.h"
+#include "tests/lab_check/stage.h"
+
+namespace perdure::lab::check {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using trace::Op;
+
+constexpr trace::Issue open_file{.op = Op::open_file, .server = storage, .handle = 1, .opens = 2};
+constexpr trace::Issue append{.op = Op::append, .server = storage, .handle = 2, .size = 100};
+constexpr trace::Issue read{.op = Op::read, .server = storage, .handle = 2, .size = 500};
+constexpr trace::Issue probe{.op = Op::probe, .server = ledger, .handle = 3};
+constexpr trace::Issue acquire{.op = Op::lease_acquire, .server = ledger, .handle = 3};
+
+class Properties : public ::testing::Test, public Stage {
+ public:
+  Properties() : Stage(2), actor(start(0)), other(start(1)) {}
+
+  std::set<std::string> verdict() {
+    step(actor, {.flags = trace::Step::drained});
+    step(other, {.flags = trace::Step::drained});
+    return broken();
+  }
+
+  /// Returns the file's bytes.
+  std::string open_and_append() {
+    call(actor, open_file, {.opened = 7});
+    std::string bytes = call(actor, append, {.numbers = {0}, .object = 7}).payload();
+    disk(storage).data.files["shared-0"] = {bytes.size(), hash64(bytes)};
+    return bytes;
+  }
+
+  /// Leaves two messages in a queue, with IDs 1 and 2.
+  std::vector<std::string> fill_queue() {
+    call(actor, {.op = Op::open_queue, .server = queue, .handle = 4, .opens = 5}, {.opened = 2});
+    const trace::Issue enqueue{.op = Op::enqueue, .server = queue, .handle = 5, .size = 20};
+    return {call(actor, enqueue, {.numbers = {1}, .object = 2}).payload(),
+            call(actor, enqueue, {.numbers = {2}, .object = 2}).payload()};
+  }
+
+  void dequeue(std::int64_t id, const std::string& body) {
+    call(actor, {.op = Op::dequeue, .server = queue, .handle = 5}, {{id}, body, 0, 2});
+  }
+
+  void transfer() {
+    call(actor, {.op = Op::open_account, .server = ledger, .handle = 3, .object = 0}, {});
+    call(actor, {.op = Op::open_account, .server = ledger, .handle = 3, .object = 1}, {});
+    const Sent sent =
+        call(actor, {.op = Op::transfer, .server = ledger, .handle = 3, .other = 1, .number = 30},
+             {{1, opening_balance - 30, opening_balance + 30}});
+    disk(ledger).data = {
+        .balances = {{"account-0", opening_balance - 30}, {"account-1", opening_balance + 30}},
+        .entries = {hash64(sent.tag.text())}};
+  }
+
+  void resume_both() {
+    for (Actor* one : {&actor, &other}) {
+      *one = restore(*one);
+      learn_of_resume(*one);
+    }
+  }
+
+  Actor actor;
+  Actor other;
+};
+
+TEST_F(Properties, AMissingStepMakesTheRunInconclusive) {
+  call(actor, probe, {{1, 1}});
+  std::vector<Message>& messages = evidence.lives[0][0].messages;
+  messages.erase(messages.begin() + 1);
+  EXPECT_THAT(verdict(), ElementsAre("gap"));
+}
+
+TEST_F(Properties, UnexposedWorkMayVanish) {
+  const Actor checkpoint = actor;
+  issue(actor, open_file);
+  restart_site(second);
+  actor = checkpoint;
+  resume_both();
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Properties, AJournalMayNotBeTrimmedFurtherThanAsked) {
+  call(actor, {.op = Op::journal, .size = 64}, {{64}});
+  const Sent last = call(actor, {.op = Op::journal, .size = 64, .number = 64}, {{128}});
+  evidence.journals[0] = {64, last.payload()};
+  EXPECT_THAT(verdict(), IsEmpty());
+  evidence.journals[0] = {128, ""};
+  EXPECT_THAT(broken(), ElementsAre("P1"));
+}
+
+TEST_F(Properties, ALifeMayNotStartFromAnInventedState) {
+  restart_site(second);
+  actor.state ^= 1;
+  resume_both();
+  EXPECT_THAT(verdict(), ElementsAre("P2"));
+}
+
+TEST_F(Properties, ARepeatedStepMustHaveTheSameMemory) {
+  const Actor checkpoint = actor;
+  step(actor, {.heap_tally = 1});
+  restart_site(second);
+  actor = restore(checkpoint);
+  step(actor, {.heap_tally = 2});
+  EXPECT_THAT(verdict(), ElementsAre("P2"));
+}
+
+TEST_F(Properties, ARestoreShowsACheckpointOlderThanTwoIntervals) {
+  const Actor checkpoint = actor;
+  step(actor);
+  sleep(actor, 11 * second);
+  step(actor);
+  restart_site(second);
+  actor = checkpoint;
+  resume_both();
+  EXPECT_THAT(verdict(), ElementsAre("P3"));
+}
+
+TEST_F(Properties, AFinalFileMustHoldWhatItsEffectsGive) {
+  open_and_append();
+  EXPECT_THAT(verdict(), IsEmpty());
+  disk(storage).data.files["shared-0"].hash ^= 1;
+  EXPECT_THAT(broken(), ElementsAre("P5"));
+}
+
+TEST_F(Properties, ASuccessNeedsAnEffect) {
+  deliver(actor, outcome_of(issue(actor, open_file), {}));
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+}
+
+TEST_F(Properties, AnEffectNeedsACall) {
+  serve({{0, 9, 1234}, acquire}, {{1}});
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+}
+
+TEST_F(Properties, EachMessageIsTakenOnceOrStillQueued) {
+  const std::vector<std::string> bodies = fill_queue();
+  dequeue(1, bodies[0]);
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+  disk(queue).data.queues["shared-0"] = {{2, hash64(bodies[1])}};
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Properties, AMessageMayNotBeTakenTwice) {
+  const std::vector<std::string> bodies = fill_queue();
+  dequeue(1, bodies[0]);
+  dequeue(1, bodies[0]);
+  disk(queue).data.queues["shared-0"] = {{2, hash64(bodies[1])}};
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+}
+
+TEST_F(Properties, MoneyIsConserved) {
+  transfer();
+  EXPECT_THAT(verdict(), IsEmpty());
+  disk(ledger).data.balances["account-1"] += 30;
+  EXPECT_THAT(broken(), ElementsAre("P5"));
+}
+
+TEST_F(Properties, AHandleMayNotGoStaleWithItsDiskIntact) {
+  call(actor, probe, {.error = ESTALE});
+  EXPECT_THAT(verdict(), ElementsAre("P7"));
+}
+
+TEST_F(Properties, AWipedDiskExcusesItsDataAndItsHandles) {
+  open_and_append();
+  restart_site(2 * second);
+  wipe(storage, now - second);
+  resume_both();
+  call(actor, read, {.error = ESTALE});
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Properties, AHandleMayNotReachTheDiskThatReplacedItsOwn) {
+  call(actor, probe, {{1, 1}});
+  restart_site(2 * second);
+  wipe(ledger, now - second);
+  resume_both();
+  call(actor, probe, {{1, 1}});
+  EXPECT_THAT(verdict(), ElementsAre("P7"));
+}
+
+TEST_F(Properties, AReadSeesTheWriteBeforeIt) {
+  const std::string bytes = open_and_append();
+  call(actor, read, {{100}, bytes});
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Properties, AReadMayNotMissTheWriteBeforeIt) {
+  open_and_append();
+  call(actor, read, {{0}});
+  EXPECT_THAT(verdict(), ElementsAre("P8"));
+}
+
+TEST_F(Properties, AReadMayNotSeeTheWriteAfterIt) {
+  call(actor, open_file, {.opened = 7});
+  const Sent early = issue(actor, read);
+  const std::string bytes = call(actor, append, {.numbers = {0}, .object = 7}).payload();
+  deliver(actor, serve(early, {{100}, bytes}));
+  disk(storage).data.files["shared-0"] = {bytes.size(), hash64(bytes)};
+  EXPECT_THAT(verdict(), ElementsAre("P8"));
+}
+
+TEST_F(Properties, RefusingCallsForNoReasonDoesNotPass) {
+  call(actor, read, {.error = EIO});
+  EXPECT_THAT(verdict(), ElementsAre("P9"));
+}
+
+TEST_F(Properties, TheMonotonicClockMayNotGoBack) {
+  actor.inputs.running_ns -= 5 * millisecond;
+  EXPECT_THAT(verdict(), ElementsAre("P12"));
+}
+
+TEST_F(Properties, ATimeoutMustFireWhileAServerIsDown) {
+  evidence.run.faults.push_back({"pause", now, now + 10 * second, {}, {"ledger-0"}});
+  const Sent sent = issue(actor, probe);
+  sleep(actor, 10 * second);
+  deliver(actor, serve(sent, {{1, 1}}));
+  EXPECT_THAT(verdict(), ElementsAre("P12"));
+}
+
+TEST_F(Properties, TwoProcessesMayNotHoldOneLease) {
+  call(actor, acquire, {{1}});
+  sleep(actor, 11 * second);
+  call(other, acquire, {{2}});
+  EXPECT_THAT(verdict(), ElementsAre("P13"));
+}
+
+TEST_F(Properties, ALeasePassesOnAfterItsTermAndMayNotBeKeptLonger) {
+  call(actor, acquire, {{1}});
+  call(other, acquire, {.error = EAGAIN});
+  sleep(actor, 13 * second);
+  call(other, acquire, {{2}});
+  EXPECT_THAT(broken(), ::testing::Not(Contains("P13")));
+  sleep(actor, 13 * second);
+  call(actor, acquire, {.error = EAGAIN});
+  EXPECT_THAT(verdict(), ElementsAre("P13"));
+}
+
+}  // namespace
+}  // namespace perdure::lab::check

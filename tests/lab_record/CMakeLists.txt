@@ -1,0 +1,1 @@
+perdure_tests(lab_record DEPENDS perdure::lab_check)
