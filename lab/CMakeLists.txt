@@ -4,3 +4,7 @@ foreach(list_file IN LISTS folders)
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+add_executable(perdure-lab main.cc)
+target_link_libraries(perdure-lab PRIVATE perdure::lab_scenario perdure::lab_check CLI11::CLI11)
+add_dependencies(perdure-lab perdure perdure-lab-keeper perdure-lab-planner)
