@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cstring>
 #include <thread>
+#include <tuple>
 
 #include "lab/record/live_view.h"
 #include "lab/record/scribe.h"
@@ -46,7 +47,7 @@ void raise_file_limit() {
 class SocketRecorder final : public Recorder {
  public:
   explicit SocketRecorder(std::uint32_t processes) : view_(processes) {}
-  ~SocketRecorder() override { (void)SocketRecorder::stop(); }
+  ~SocketRecorder() override { std::ignore = SocketRecorder::stop(); }
 
   Result<> open(const Path& folder, const std::vector<Path>& sockets, std::uint32_t scribes) {
     TRY(make_folders(folder));

@@ -21,7 +21,7 @@ using trace::Op;
 constexpr std::array<std::string_view, 3> server_prefixes = {"storage-", "queue-", "ledger-"};
 constexpr std::int64_t file_mode = 0644;
 
-std::string payload(const CallTag& tag, std::uint32_t size) {
+std::string payload(const CallLabel& tag, std::uint32_t size) {
   std::string bytes(std::max(size, payload_bytes_min), '\0');
   std::memcpy(bytes.data(), &tag, sizeof tag);
   Chance(hash64(tag.call, tag.state)).fill(std::span(bytes).subspan(sizeof tag));
@@ -51,16 +51,16 @@ bool take_number(std::string_view& text, char separator, int base, Number& numbe
 
 }  // namespace
 
-std::string CallTag::text() const { return fmt::format("{}:{}:{:x}", process, call, state); }
+std::string CallLabel::text() const { return fmt::format("{}:{}:{:x}", process, call, state); }
 
-std::optional<CallTag> CallTag::parse(std::string_view text) {
-  CallTag tag;
+std::optional<CallLabel> CallLabel::parse(std::string_view text) {
+  CallLabel tag;
   const bool whole = take_number(text, ':', 10, tag.process) &&
                      take_number(text, ':', 10, tag.call) && take_number(text, '\0', 16, tag.state);
   return whole ? std::optional(tag) : std::nullopt;
 }
 
-Request make_request(const CallTag& tag, const trace::Issue& issue) {
+Request make_request(const CallLabel& tag, const trace::Issue& issue) {
   const auto token = static_cast<std::int64_t>(issue.token);
   switch (issue.op) {
     case Op::read:

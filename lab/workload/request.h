@@ -15,19 +15,19 @@ namespace perdure::lab {
 
 /// A call's name, and the state hash of the step that issued it. Two calls of one name with
 /// different states lie on different branches of their process's history.
-struct CallTag {
+struct CallLabel {
   std::uint32_t process = 0;
   std::uint32_t call = 0;
   std::uint64_t state = 0;
 
   /// "PROCESS:CALL:STATE", the last in hexadecimal.
   [[nodiscard]] std::string text() const;
-  [[nodiscard]] static std::optional<CallTag> parse(std::string_view text);
-  bool operator==(const CallTag&) const = default;
+  [[nodiscard]] static std::optional<CallLabel> parse(std::string_view text);
+  bool operator==(const CallLabel&) const = default;
 };
 
-/// Every payload starts with its CallTag.
-inline constexpr std::uint32_t payload_bytes_min = sizeof(CallTag);
+/// Every payload starts with its CallLabel.
+inline constexpr std::uint32_t payload_bytes_min = sizeof(CallLabel);
 inline constexpr const char* journal_stream = "plans";
 inline constexpr std::int64_t opening_balance = 1'000'000'000'000;
 /// Marks the `object` of a queue that belongs to one process.
@@ -40,7 +40,7 @@ struct Request {
   std::vector<std::string> strings;
 };
 
-[[nodiscard]] Request make_request(const CallTag& tag, const trace::Issue& issue);
+[[nodiscard]] Request make_request(const CallLabel& tag, const trace::Issue& issue);
 
 /// "storage-0" and so on.
 [[nodiscard]] std::string name_of(trace::ServerId server);

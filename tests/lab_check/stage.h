@@ -23,7 +23,7 @@ struct Actor {
 };
 
 struct Sent {
-  CallTag tag;
+  CallLabel tag;
   trace::Issue issue;
 
   [[nodiscard]] std::string payload() const { return make_request(tag, issue).strings.at(0); }

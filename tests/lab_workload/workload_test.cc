@@ -96,11 +96,11 @@ TEST(Settings, AMissingOrUnknownOneIsNamed) {
   EXPECT_THAT(parse_settings(arguments).error().message, HasSubstr("term_s"));
 }
 
-TEST(CallTag, IsReadBackFromItsTextAndNothingElseIs) {
-  const CallTag tag{12, 345, 0xfedcba9876543210};
-  EXPECT_EQ(CallTag::parse(tag.text()), tag);
+TEST(CallLabel, IsReadBackFromItsTextAndNothingElseIs) {
+  const CallLabel tag{12, 345, 0xfedcba9876543210};
+  EXPECT_EQ(CallLabel::parse(tag.text()), tag);
   for (const char* text : {"", "1:2", "1:2:", "1:2:3:4", "a:2:3"}) {
-    EXPECT_FALSE(CallTag::parse(text)) << text;
+    EXPECT_FALSE(CallLabel::parse(text)) << text;
   }
 }
 

@@ -33,7 +33,7 @@ struct Row {
   std::uint64_t position = 0;
   std::uint64_t incarnation = 0;
   /// Empty if the row names no call of the planner's.
-  std::optional<CallTag> tag;
+  std::optional<CallLabel> tag;
   /// Of the handle that it came on, and of the one that it opened.
   std::uint64_t object = 0;
   std::uint64_t opened = 0;

@@ -21,7 +21,7 @@ Row row_of(const kit::AuditRow& audit) {
   return {
       .position = audit.position,
       .incarnation = audit.incarnation,
-      .tag = CallTag::parse(audit.tag),
+      .tag = CallLabel::parse(audit.tag),
       .object = audit.object,
       .opened = audit.opened,
       .request = request_digest(audit.code, audit.lease_token, numbers_of(audit.arguments), hashes),

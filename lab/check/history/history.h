@@ -60,7 +60,7 @@ struct Call {
   bool caught = false;
 
   [[nodiscard]] std::uint32_t process() const { return issued_in->step->process; }
-  [[nodiscard]] CallTag tag() const { return {process(), issue->call, issued_in->state}; }
+  [[nodiscard]] CallLabel tag() const { return {process(), issue->call, issued_in->state}; }
   [[nodiscard]] Time issued() const { return issued_in->seen; }
   [[nodiscard]] Time answered() const { return answered_in == nullptr ? never : answered_in->seen; }
   [[nodiscard]] bool succeeded() const { return outcome != nullptr && outcome->error == 0; }
@@ -99,7 +99,7 @@ struct Process {
   /// For each count of resumes: real time less running time, at its smallest.
   std::vector<Time> clock_offsets;
 
-  [[nodiscard]] Call* find(const CallTag& tag);
+  [[nodiscard]] Call* find(const CallLabel& tag);
   /// The real time at which the clock of a surviving step read `running_ns`.
   [[nodiscard]] Time real_time_of(const Node& node, std::int64_t running_ns) const;
   /// At most how much running time can have passed between two real times.

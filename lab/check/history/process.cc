@@ -191,7 +191,7 @@ std::optional<std::string> build_process(const std::vector<TracedLife>& lives, c
   return tree.gap();
 }
 
-Call* Process::find(const CallTag& tag) {
+Call* Process::find(const CallLabel& tag) {
   Call* surviving = find_surviving(*this, tag.call);
   if (surviving != nullptr && surviving->issued_in->state == tag.state) return surviving;
   for (Call& lost : std::ranges::equal_range(lost_calls, tag.call, {}, number_of)) {

@@ -174,7 +174,7 @@ void Line::start_on_servers(std::span<Call> calls, std::uint64_t state) {
   std::vector<std::string> tags(calls.size());
   std::vector<perdure_request> sent(calls.size());
   for (std::size_t i = 0; i < calls.size(); ++i) {
-    const CallTag tag{process_, calls[i].issue.call, state};
+    const CallLabel tag{process_, calls[i].issue.call, state};
     requests[i] = make_request(tag, calls[i].issue);
     tags[i] = tag.text();
     sent[i] = to_c(calls[i], requests[i], tags[i], std::llround(plan_.timeout_s * 1e9));
