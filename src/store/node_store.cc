@@ -19,7 +19,7 @@ NodeStore::NodeStore(io::Loop& loop, io::Network& network, io::Port& port, io::D
                      Recovered recovered)
     : loop_(loop),
       options_(std::move(options)),
-      strays_to_remove_(!recovered.damaged),
+      strays_to_remove_(!recovered.has_damaged_series),
       mesh_(loop, network, port, options_,
             {.on_session = std::bind_front(&NodeStore::on_session, this),
              .on_silence = std::bind_front(&NodeStore::on_silence, this),
@@ -40,14 +40,13 @@ NodeStore::NodeStore(io::Loop& loop, io::Network& network, io::Port& port, io::D
 }
 
 LogIndex NodeStore::append(ShardId shard, std::string payload, std::vector<BlobId> blobs) {
-  return tenure_of(shard).append(std::move(payload), blobs);
+  return tenure_of(shard).append(std::move(payload), std::move(blobs));
 }
 
 void NodeStore::trim(ShardId shard, LogIndex keep_from) { tenure_of(shard).trim(keep_from); }
 
 void NodeStore::confirm(ShardId shard, Task done) { tenure_of(shard).confirm(std::move(done)); }
 
-// Replicas are always asked first, so `may_exist` changes nothing.
 Hold NodeStore::put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes,
                          bool /*may_exist*/, Task done) {
   INVARIANT(bytes && bytes->size() <= blob_bytes_max && slots_.contains(shard));
@@ -131,7 +130,7 @@ void NodeStore::on_silence(NodeId peer) {
   stir_all();
 }
 
-void NodeStore::on_packet(NodeId peer, wire::Packet& packet) {
+void NodeStore::on_packet(NodeId peer, const wire::Packet& packet) {
   wake();
   for (const wire::BlobNotice& notice : packet.notices()) blobs_.on_notice(peer, notice);
   for (const wire::Report& report : packet.reports()) {
@@ -146,8 +145,8 @@ void NodeStore::on_packet(NodeId peer, wire::Packet& packet) {
   for (const wire::Fetch& fetch : packet.fetches()) {
     if (Replica* replica = stir(ShardId{fetch.shard()})) replica->on_fetch(peer, fetch);
   }
-  for (wire::Slice& slice : *packet.mutable_slices()) {
-    if (Replica* replica = stir(ShardId{slice.shard()})) replica->on_slice(peer, std::move(slice));
+  for (const wire::Slice& slice : packet.slices()) {
+    if (Replica* replica = stir(ShardId{slice.shard()})) replica->on_slice(peer, slice);
   }
 }
 

@@ -54,7 +54,7 @@ class NodeStore final : public Store {
 
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer);
-  void on_packet(NodeId peer, wire::Packet& packet);
+  void on_packet(NodeId peer, const wire::Packet& packet);
   void on_synced();
 
   void on_admin(const AdminRequest& request, AdminService::Respond respond);

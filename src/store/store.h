@@ -50,13 +50,15 @@ class Store {
   /// Each of `blobs` has reached a quorum through `put_blob`, or is named by an untrimmed record.
   virtual LogIndex append(ShardId shard, std::string payload, std::vector<BlobId> blobs) = 0;
   /// Once everything appended so far is committed, the records before `keep_from` are not needed.
+  /// They are dropped only if no record of an earlier ballot is still needed.
   virtual void trim(ShardId shard, LogIndex keep_from) = 0;
   /// Calls `done` once a quorum, asked after this call, still follows this owner.
   virtual void confirm(ShardId shard, Task done) = 0;
 
   /// Calls `done` once a quorum that includes this node has synced the blob, without delaying the
-  /// log. An ID always names the same bytes, so a node keeps one copy for all its shards. If
-  /// `may_exist`, replicas are asked before the bytes are sent.
+  /// log. An ID always names the same bytes, so a node keeps one copy for all its shards. A
+  /// replica that has the blob is not sent it, whatever `may_exist` hints. Dropping the Hold
+  /// cancels `done`.
   virtual Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes,
                         bool may_exist, Task done) = 0;
   /// Blocks, and is safe on any thread. A blob that fails its checksum is fetched again from the

@@ -36,9 +36,10 @@ class Ordeal {
     if (!site_.create_shards()) return {"the shards were not created"};
     site_.world.fabric.set_latency({50us, chance_.between(100us, 8ms)});
     const Duration gap_max = chance_.between(20ms, 1500ms);
+    const std::uint64_t ambush_percent = chance_.below(3) * 40;
     offer_load();
     for (int fault = 0; fault < 80 && site_.violations.empty(); ++fault) {
-      site_.run_for(chance_.percent(30) ? chance_.between(0ms, 5ms) : chance_.between({}, gap_max));
+      chance_.percent(ambush_percent) ? wait_for_an_election() : wait_up_to(gap_max);
       inject();
     }
     expect_progress();
@@ -62,6 +63,24 @@ class Ordeal {
 
   [[nodiscard]] std::size_t nodes() const { return site_.shape().nodes; }
   const std::string& any_host() { return site_.machine(chance_.below(nodes())).host(); }
+
+  void wait_up_to(Duration most) {
+    site_.run_for(chance_.between({}, chance_.percent(30) ? 5ms : most));
+  }
+
+  /// The dangerous moments are short, so some faults lie in wait for them.
+  void wait_for_an_election() {
+    const auto ballots = [&] {
+      std::uint64_t sum = 0;
+      for (std::size_t node = 0; node < nodes(); ++node) {
+        if (!site_.machine(node).running() || site_.node(node).refusal()) continue;
+        for (const ShardStatus& status : site_.node(node).store().status()) sum += status.ballot();
+      }
+      return sum;
+    };
+    const std::uint64_t before = ballots();
+    if (site_.run_until([&] { return ballots() != before; }, 800ms)) wait_up_to(25ms);
+  }
 
   void offer_load() {
     site_.world.clock.after(chance_.between({}, 30ms), [this] { offer_load(); });

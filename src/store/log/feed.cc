@@ -38,9 +38,10 @@ std::optional<wire::Slice> Feed::next(Ballot leading, std::uint64_t committed) {
   sent_.copy_to(slice.mutable_previous());
   for (std::size_t bytes = 0; can_send() && bytes < slice_bytes;) {
     sent_ = log_.position_at(sent_.index + 1);
-    const std::size_t weight = weight_of(*slice.add_entries() = log_.at(sent_.index));
-    bytes += weight;
-    credit_bytes_ -= static_cast<std::int64_t>(weight);
+    const Entry& entry = log_.at(sent_.index);
+    pack(entry, *slice.mutable_entries());
+    bytes += entry.weight();
+    credit_bytes_ -= static_cast<std::int64_t>(entry.weight());
   }
   ended_ = is_over();
   slice.set_last(ended_);

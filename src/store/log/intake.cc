@@ -18,11 +18,11 @@ void Intake::start(NodeId source) {
 }
 
 void Intake::stop() {
-  for (const wire::Slice& slice : std::exchange(queue_, {})) {
-    for (int at = std::exchange(next_entry_, 0); at < slice.entries_size(); ++at) {
-      for (const BlobId id : blobs_of(slice.entries(at))) shelf_.release(id);
-    }
+  for (const Arrival& arrival : queue_) {
+    for (const BlobId id : arrival.entry.blobs) shelf_.release(id);
   }
+  queue_.clear();
+  feed_ended_ = false;
   source_.reset();
   taken_bytes_ = 0;
 }
@@ -36,58 +36,51 @@ void Intake::send_fetch(std::size_t credit_bytes, std::optional<Position> head) 
   mesh_.send(*source_, std::move(fetch));
 }
 
-void Intake::on_slice(NodeId from, wire::Slice slice) {
+void Intake::on_slice(NodeId from, const wire::Slice& slice) {
   if (from != source_ || slice.ticket() != ticket_) return;
+  auto entries = unpack(slice.entries());
+  if (!entries) return stop();
   log_.rebase(Position::from(slice.base()));
-  for (const wire::Entry& entry : slice.entries()) {
-    for (const BlobId id : blobs_of(entry)) {
-      std::vector<NodeId> sources = log_.members();
-      sources.insert(sources.begin(), from);
-      shelf_.retain(id, sources);
-    }
+  feed_ended_ = slice.last();
+
+  std::vector<NodeId> sources = log_.members();
+  sources.insert(sources.begin(), from);
+  Position previous = Position::from(slice.previous());
+  for (Entry& entry : *entries) {
+    for (const BlobId id : entry.blobs) shelf_.retain(id, sources);
+    const Position position{entry.ballot, previous.index + 1};
+    queue_.push_back({std::move(entry), std::exchange(previous, position), Ballot{slice.ballot()},
+                      Position::from(slice.head())});
   }
-  if (!slice.entries().empty() || slice.last()) queue_.push_back(std::move(slice));
 }
 
-Intake::Outcome Intake::take_entry(wire::Slice& slice) {
-  wire::Entry& entry = *slice.mutable_entries(next_entry_);
-  const Position previous = Position::from(slice.previous());
-  const Position position{Ballot{entry.ballot()}, previous.index + 1};
-  const std::vector<BlobId> blobs = blobs_of(entry);
-  const std::size_t weight = weight_of(entry);
-
+Intake::Outcome Intake::take(Arrival& arrival) {
+  const Position position{arrival.entry.ballot, arrival.previous.index + 1};
+  const std::vector<BlobId> blobs = arrival.entry.blobs;
+  const std::size_t weight = arrival.entry.weight();
   if (position.index > log_.base().index && !log_.holds(position)) {
-    const bool from_owner = slice.ballot() == log_.promise().value();
-    const bool better = slice.ballot() == 0 && Position::from(slice.head()) > log_.head();
-    if (!(from_owner || better) || !log_.holds(previous)) return Outcome::refused;
+    const bool may_replace_ours = arrival.leading == Ballot{} ? arrival.head > log_.head()
+                                                              : arrival.leading == log_.promise();
+    if (!may_replace_ours || !log_.holds(arrival.previous)) return Outcome::refused;
     if (!std::ranges::all_of(blobs, [&](BlobId id) { return shelf_.has(id); })) {
       return Outcome::waiting;
     }
-    log_.put(position.index, std::move(entry));
+    log_.put(position.index, std::move(arrival.entry));
   }
   for (const BlobId id : blobs) shelf_.release(id);
-  position.copy_to(slice.mutable_previous());
-  ++next_entry_;
   taken_bytes_ += weight;
   return Outcome::taken;
 }
 
 bool Intake::step() {
   bool took = false;
-  while (!queue_.empty()) {
-    wire::Slice& slice = queue_.front();
-    if (next_entry_ < slice.entries_size()) {
-      const Outcome outcome = take_entry(slice);
-      if (outcome == Outcome::waiting) break;
-      if (outcome == Outcome::refused) stop();
-      took |= outcome == Outcome::taken;
-    } else if (slice.last()) {
-      stop();
-    } else {
-      queue_.pop_front();
-      next_entry_ = 0;
-    }
+  Outcome outcome = Outcome::taken;
+  for (; !queue_.empty(); queue_.pop_front()) {
+    outcome = take(queue_.front());
+    if (outcome != Outcome::taken) break;
+    took = true;
   }
+  if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
   // A slow disk holds the credit back, so memory stays bounded here too.
   if (taken_bytes_ >= window_bytes / 4 && log_.unwritten_bytes() < window_bytes) {
     send_fetch(std::exchange(taken_bytes_, 0), std::nullopt);

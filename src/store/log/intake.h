@@ -18,22 +18,30 @@ class Intake {
   Intake(Log& log, Shelf& shelf, Mesh& mesh) : log_(log), shelf_(shelf), mesh_(mesh) {}
 
   [[nodiscard]] std::optional<NodeId> source() const { return source_; }
-  [[nodiscard]] bool waits_for_blobs() const { return !queue_.empty(); }
 
   /// Drops what has not been taken, and asks `source` for its log.
   void start(NodeId source);
   void stop();
 
   /// Our promise must already be as high as any ballot in the slice.
-  void on_slice(NodeId from, wire::Slice slice);
+  void on_slice(NodeId from, const wire::Slice& slice);
   /// Takes what it can, and returns whether it took anything. It stops at the end of the feed, and
-  /// at a slice that it may not take.
+  /// at an entry that it may not take.
   bool step();
 
  private:
   enum class Outcome { taken, waiting, refused };
 
-  Outcome take_entry(wire::Slice& slice);
+  /// An entry that has arrived. Its blobs are retained.
+  struct Arrival {
+    Entry entry;
+    Position previous;
+    /// The sender's ballot, if it led, and its head.
+    Ballot leading;
+    Position head;
+  };
+
+  Outcome take(Arrival& arrival);
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 
   Log& log_;
@@ -42,9 +50,8 @@ class Intake {
   std::optional<NodeId> source_;
   std::uint64_t ticket_ = 0;
   std::size_t taken_bytes_ = 0;
-  /// The blobs of its entries are retained, from the first slice's `next_entry_` on.
-  std::deque<wire::Slice> queue_;
-  int next_entry_ = 0;
+  std::deque<Arrival> queue_;
+  bool feed_ended_ = false;
 };
 
 }  // namespace perdure::store

@@ -17,10 +17,10 @@ Log::Log(SavedLog saved, Shelf& shelf)
 }
 
 Position Log::position_at(std::uint64_t index) const {
-  return index == base().index ? base() : Position{Ballot{at(index).ballot()}, index};
+  return index == base().index ? base() : Position{at(index).ballot, index};
 }
 
-const wire::Entry& Log::at(std::uint64_t index) const {
+const Entry& Log::at(std::uint64_t index) const {
   INVARIANT(index > base().index && index - base().index <= state_.entries.size());
   return state_.entries[index - base().index - 1].entry;
 }
@@ -34,7 +34,7 @@ Position Log::shared_with(Position other_head) const {
   if (holds(other_head)) return other_head;
   // Both logs' entries of one ballot are prefixes of what its owner wrote.
   const auto later = std::ranges::partition_point(state_.entries, [&](const SavedEntry& each) {
-    return each.entry.ballot() <= other_head.ballot.value();
+    return each.entry.ballot <= other_head.ballot;
   });
   const Position last = position_at(base().index + (later - state_.entries.begin()));
   return last.ballot == other_head.ballot && last.index < other_head.index ? last : base();
@@ -42,7 +42,7 @@ Position Log::shared_with(Position other_head) const {
 
 bool Log::has_every_blob() const {
   return std::ranges::all_of(state_.entries, [&](const SavedEntry& each) {
-    return std::ranges::all_of(blobs_of(each.entry), [&](BlobId id) { return shelf_.has(id); });
+    return std::ranges::all_of(each.entry.blobs, [&](BlobId id) { return shelf_.has(id); });
   });
 }
 
@@ -57,12 +57,12 @@ void Log::make_whole() {
   state_.whole = true;
 }
 
-void Log::put(std::uint64_t index, wire::Entry entry) {
+void Log::put(std::uint64_t index, Entry entry) {
   INVARIANT(index > base().index && index <= head().index + 1);
-  INVARIANT(entry.ballot() <= promise().value());
+  INVARIANT(entry.ballot <= promise());
   cut_from(index);
   count_in(entry);
-  unwritten_bytes_ += weight_of(entry);
+  unwritten_bytes_ += entry.weight();
   state_.entries.push_back({std::move(entry)});
 }
 
@@ -87,14 +87,14 @@ void Log::cut_from(std::uint64_t index) {
   changed_ = true;
 }
 
-void Log::count_in(const wire::Entry& entry) {
-  bytes_ += weight_of(entry);
-  for (const BlobId id : blobs_of(entry)) shelf_.retain(id, members_);
+void Log::count_in(const Entry& entry) {
+  bytes_ += entry.weight();
+  for (const BlobId id : entry.blobs) shelf_.retain(id, members_);
 }
 
-void Log::count_out(const wire::Entry& entry) {
-  bytes_ -= weight_of(entry);
-  std::ranges::copy(blobs_of(entry), std::back_inserter(dropped_blobs_));
+void Log::count_out(const Entry& entry) {
+  bytes_ -= entry.weight();
+  std::ranges::copy(entry.blobs, std::back_inserter(dropped_blobs_));
 }
 
 std::uint64_t Log::oldest_batch() const {
@@ -117,7 +117,7 @@ disk::Change Log::take_change(std::uint64_t batch) {
   for (const auto last = head().index; first_unwritten_ <= last; ++first_unwritten_) {
     SavedEntry& saved = state_.entries[first_unwritten_ - base().index - 1];
     saved.batch = batch;
-    *change.add_entries() = saved.entry;
+    pack(saved.entry, *change.mutable_entries());
   }
   state_.batch = batch;
   changed_ = false;

@@ -6,12 +6,13 @@
 
 #include "store/blobs/shelf.h"
 #include "store/log/change.pb.h"
+#include "store/log/entry.h"
 #include "store/log/position.h"
 
 namespace perdure::store {
 
 struct SavedEntry {
-  wire::Entry entry;
+  Entry entry;
   /// The batch of the write-ahead log that holds it.
   std::uint64_t batch = 0;
 };
@@ -53,7 +54,7 @@ class Log {
   /// From the base through the head.
   [[nodiscard]] Position position_at(std::uint64_t index) const;
   /// After the base, through the head.
-  [[nodiscard]] const wire::Entry& at(std::uint64_t index) const;
+  [[nodiscard]] const Entry& at(std::uint64_t index) const;
   [[nodiscard]] bool holds(Position position) const;
   /// A position that a log with this head shares with ours, or else our base.
   [[nodiscard]] Position shared_with(Position other_head) const;
@@ -62,7 +63,7 @@ class Log {
   void raise_promise(Ballot ballot);
   void make_whole();
   /// Replaces the entries from `index` on, which is at most one past the head.
-  void put(std::uint64_t index, wire::Entry entry);
+  void put(std::uint64_t index, Entry entry);
   /// Drops the entries through `base`, and all of them if the log does not hold it.
   void rebase(Position base);
 
@@ -82,8 +83,8 @@ class Log {
   bool on_synced();
 
  private:
-  void count_in(const wire::Entry& entry);
-  void count_out(const wire::Entry& entry);
+  void count_in(const Entry& entry);
+  void count_out(const Entry& entry);
   void cut_from(std::uint64_t index);
 
   SavedLog state_;

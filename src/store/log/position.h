@@ -2,7 +2,6 @@
 
 #include <compare>
 #include <cstdint>
-#include <vector>
 
 #include "base/id.h"
 #include "store/wire.pb.h"
@@ -33,19 +32,5 @@ struct Position {
   }
   friend auto operator<=>(const Position&, const Position&) = default;
 };
-
-inline std::vector<BlobId> blobs_of(const wire::Entry& entry) {
-  std::vector<BlobId> ids;
-  for (std::string_view rest = entry.blobs(); rest.size() >= sizeof(BlobId);
-       rest.remove_prefix(sizeof(BlobId))) {
-    ids.push_back(*BlobId::parse(rest.substr(0, sizeof(BlobId))));
-  }
-  return ids;
-}
-
-/// About what an entry takes in a message, for budgets.
-inline std::size_t weight_of(const wire::Entry& entry) {
-  return entry.payload().size() + entry.blobs().size() + 16;
-}
 
 }  // namespace perdure::store

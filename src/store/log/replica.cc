@@ -76,11 +76,11 @@ void Replica::on_fetch(NodeId peer, const wire::Fetch& fetch) {
   }
 }
 
-void Replica::on_slice(NodeId peer, wire::Slice slice) {
+void Replica::on_slice(NodeId peer, const wire::Slice& slice) {
   if (!introduced_rank_of(peer)) return;
   raise_promise(Ballot{std::max(slice.ballot(), slice.head().ballot())});
   committed_ = std::max(committed_, slice.committed());
-  intake_.on_slice(peer, std::move(slice));
+  intake_.on_slice(peer, slice);
 }
 
 void Replica::raise_promise(Ballot ballot) {

@@ -42,7 +42,7 @@ class Replica {
   void on_silence(NodeId peer);
   void on_report(NodeId peer, const wire::Report& message);
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
-  void on_slice(NodeId peer, wire::Slice slice);
+  void on_slice(NodeId peer, const wire::Slice& slice);
 
   void tick();
   /// Call it after any event, and after the log or the shelf has changed.

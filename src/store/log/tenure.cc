@@ -12,24 +12,14 @@ Tenure::Tenure(Log& log, Owner& owner, std::uint64_t& probe)
       probe_(probe),
       ballot_(log.promise()),
       opening_(log.head().index + 1) {
-  wire::Entry entry;
-  entry.set_opening(true);
-  add(std::move(entry));
+  append({}, {});
 }
 
-LogIndex Tenure::add(wire::Entry entry) {
-  const std::uint64_t index = log_.head().index + 1;
-  entry.set_ballot(ballot_.value());
-  log_.put(index, std::move(entry));
-  return LogIndex{index};
-}
-
-LogIndex Tenure::append(std::string payload, const std::vector<BlobId>& blobs) {
+LogIndex Tenure::append(std::string payload, std::vector<BlobId> blobs) {
   INVARIANT(payload.size() <= record_bytes_max && blobs.size() <= record_blobs_max);
-  wire::Entry entry;
-  entry.set_payload(std::move(payload));
-  for (const BlobId id : blobs) *entry.mutable_blobs() += id.bytes();
-  return add(std::move(entry));
+  const std::uint64_t index = log_.head().index + 1;
+  log_.put(index, {ballot_, std::move(payload), std::move(blobs)});
+  return LogIndex{index};
 }
 
 void Tenure::trim(LogIndex keep_from) {
@@ -60,8 +50,9 @@ void Tenure::hand_over_log() {
   std::vector<Record> records;
   records.reserve(opening_ - log_.base().index);
   for (std::uint64_t index = log_.base().index + 1; index < opening_; ++index) {
-    const wire::Entry& entry = log_.at(index);
-    if (!entry.opening()) records.push_back({LogIndex{index}, entry.payload()});
+    const Entry& entry = log_.at(index);
+    const bool opens_ballot = entry.ballot != log_.position_at(index - 1).ballot;
+    if (!opens_ballot) records.push_back({LogIndex{index}, entry.payload});
   }
   owned_ = true;
   spdlog::info("shard {}: owned at ballot {}", log_.shard().value(), ballot_.value());

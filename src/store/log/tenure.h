@@ -11,7 +11,7 @@ namespace perdure::store {
 /// One ballot's time as the writer of a shard, from a won election until it resigns.
 class Tenure {
  public:
-  /// Appends the ballot's opening entry, whose commit commits the adopted tail with it.
+  /// Appends the ballot's empty opening entry, whose commit commits the adopted tail with it.
   Tenure(Log& log, Owner& owner, std::uint64_t& probe);
 
   /// Whether the Owner has been told.
@@ -19,7 +19,7 @@ class Tenure {
   [[nodiscard]] bool tail_committed() const { return committed_ >= opening_; }
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
 
-  LogIndex append(std::string payload, const std::vector<BlobId>& blobs);
+  LogIndex append(std::string payload, std::vector<BlobId> blobs);
   void trim(LogIndex keep_from);
   void confirm(Task done);
 
@@ -37,7 +37,6 @@ class Tenure {
     Task done;
   };
 
-  LogIndex add(wire::Entry entry);
   void hand_over_log();
   void apply_trims();
   void run_confirmations(const Roster& roster);

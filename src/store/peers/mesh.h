@@ -29,7 +29,7 @@ class Mesh {
   struct Events {
     std::function<void(NodeId peer, bool restarted)> on_session;
     std::function<void(NodeId peer)> on_silence;
-    std::function<void(NodeId peer, wire::Packet& packet)> on_packet;
+    std::function<void(NodeId peer, const wire::Packet& packet)> on_packet;
   };
 
   Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options, Events events);

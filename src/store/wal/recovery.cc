@@ -61,8 +61,8 @@ Result<std::vector<disk::Batch>> read_batches(io::Disk& disk, const WalFile& fil
 /// with gaps, which later changes trim away or rewrite.
 class Replay {
  public:
-  void apply(disk::Change& change, std::uint64_t batch) {
-    log_.config = std::move(*change.mutable_config());
+  Result<> apply(const disk::Change& change, std::uint64_t batch) {
+    log_.config = change.config();
     log_.promise = Ballot{change.promise()};
     log_.whole = change.whole();
     log_.base = Position::from(change.base());
@@ -72,10 +72,10 @@ class Replay {
       first_ = change.first_index();
     }
     entries.resize(change.first_index() - first_);
-    for (wire::Entry& entry : *change.mutable_entries()) {
-      entries.push_back({std::move(entry), batch});
-    }
+    std::vector<Entry> added = TRY(unpack(change.entries()));
+    for (Entry& entry : added) entries.push_back({std::move(entry), batch});
     for (; first_ <= log_.base.index && !entries.empty(); ++first_) entries.pop_front();
+    return {};
   }
 
   Result<SavedLog> finish() {
@@ -134,11 +134,13 @@ Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFil
   auto batches = TRY(read_needed(disk, std::move(files), recovered.layout));
   if (!batches.empty()) recovered.last_batch = batches.back();
   std::map<std::uint64_t, Replay> replays;
-  for (disk::Batch& batch : batches) {
-    for (disk::Change& change : *batch.mutable_changes()) {
-      replays[change.config().shard()].apply(change, batch.number());
+  for (; !batches.empty(); batches.pop_front()) {
+    for (const disk::Change& change : batches.front().changes()) {
+      TRY(replays[change.config().shard()].apply(change, batches.front().number()));
     }
   }
+  // Growing would copy the logs.
+  recovered.logs.reserve(replays.size());
   for (auto& [shard, replay] : replays) recovered.logs.push_back(TRY(replay.finish()));
   return recovered;
 }
@@ -147,10 +149,11 @@ Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFil
 
 Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                           const Options& options) {
-  std::map<std::uint64_t, std::vector<WalFile>> all_series{{0, {}}};
+  std::map<std::uint64_t, std::vector<WalFile>> all_series;
   for (const std::string& text : files) {
     if (const auto name = WalFileName::parse(text)) all_series[name->series].push_back({*name});
   }
+  if (all_series.empty()) return empty_log({});
   auto& [series, in_use] = *all_series.rbegin();
   WalFileName next_name{series, 0};
   for (const WalFile& file : in_use) {
@@ -158,6 +161,7 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
   }
 
   auto recovered = read_series(disk, std::move(in_use), next_name, options.self);
+  if (recovered) recovered->has_damaged_series = all_series.size() > 1;
   if (recovered || recovered.error().code != EIO) return recovered;
   if (options.nodes.size() <= 1) {
     return fail(EIO, "{}, and no other node has a copy; restore the folder from a backup",
@@ -166,7 +170,7 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
   spdlog::error("{}; refilling from the other nodes, after which log-{}-* can be deleted",
                 recovered.error().message, series);
   Recovered fresh = empty_log({series + 1, 0});
-  fresh.damaged = true;
+  fresh.has_damaged_series = true;
   return fresh;
 }
 

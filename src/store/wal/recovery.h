@@ -13,8 +13,9 @@ struct Recovered {
   WalLayout layout;
   /// It can be read, but its sync may have failed or never have run. So it is written again.
   disk::Batch last_batch;
-  /// The old files were damaged and are left aside. The replicas must be refilled.
-  bool damaged = false;
+  /// Files that were found damaged, now or earlier, lie aside. They may name blobs that no other
+  /// node has, so those are left too.
+  bool has_damaged_series = false;
 };
 
 /// Reads the write-ahead log, given the disk's `files`. It changes nothing.

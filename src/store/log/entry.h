@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "base/result.h"
+#include "store/wire.pb.h"
+
+namespace perdure::store {
+
+/// A record of the Owner's, unless it is the first of its ballot, which is the store's own.
+struct Entry {
+  Ballot ballot;
+  std::string payload;
+  std::vector<BlobId> blobs;
+
+  /// About what it takes in a message, for budgets.
+  [[nodiscard]] std::size_t weight() const {
+    return payload.size() + (blobs.size() * sizeof(BlobId)) + 16;
+  }
+};
+
+/// Adds `entry` at the end of `entries`.
+void pack(const Entry& entry, wire::Entries& entries);
+[[nodiscard]] Result<std::vector<Entry>> unpack(const wire::Entries& entries);
+
+}  // namespace perdure::store
