@@ -29,6 +29,7 @@ Result<int> DescriptorTable::add(FileRef file, bool close_on_exec, int lowest) {
 
 Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
   if (number < 0 || number >= limit_) return fail(EBADF);
+  std::ignore = remove(number);
   entries_[number] = Entry{std::move(file), close_on_exec};
   return {};
 }
@@ -36,6 +37,7 @@ Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
 Result<FileRef> DescriptorTable::remove(int number) {
   FileRef file = TRY(get(number));
   entries_.erase(number);
+  locks_.holders.erase(file->lock_domain());
   return file;
 }
 
@@ -51,7 +53,10 @@ Result<> DescriptorTable::set_close_on_exec(int number, bool close) {
 }
 
 void DescriptorTable::on_exec() {
-  std::erase_if(entries_, [](const auto& entry) { return entry.second.close_on_exec; });
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto& [number, entry] = *next++;
+    if (entry.close_on_exec) std::ignore = remove(number);
+  }
 }
 
 void DescriptorTable::set_limit(int limit) { limit_ = std::clamp(limit, 0, descriptors_max); }
@@ -64,6 +69,11 @@ SavedTable DescriptorTable::save(Saver& saver) const {
     saved_entry.set_file(saver.add(*entry.file));
     saved_entry.set_close_on_exec(entry.close_on_exec);
   }
+  for (const auto& [domain, holder] : locks_.holders) {
+    SavedTable::Locks& saved_locks = *saved.add_locks();
+    saved_locks.set_domain(domain);
+    saved_locks.set_file(saver.add(*holder));
+  }
   saved.set_limit(limit_);
   return saved;
 }
@@ -73,6 +83,9 @@ Result<> DescriptorTable::restore(const SavedTable& saved, Restorer& restorer) {
   for (const auto& entry : saved.entries()) {
     FileRef file = TRY(restorer.file(entry.file()));
     entries_[entry.number()] = Entry{std::move(file), entry.close_on_exec()};
+  }
+  for (const auto& locks : saved.locks()) {
+    locks_.holders[locks.domain()] = TRY(restorer.file(locks.file()));
   }
   limit_ = saved.limit();
   return {};

@@ -32,6 +32,12 @@ class DescriptorTable {
   /// Closes those marked close-on-exec.
   void on_exec();
 
+  /// What holds this process's record locks on the file, or else null, for the caller to fill. As
+  /// POSIX says, it is dropped when any descriptor of that file closes, and no child inherits it.
+  [[nodiscard]] FileRef& record_locks(const File& file) {
+    return locks_.holders[file.lock_domain()];
+  }
+
   [[nodiscard]] const std::map<int, Entry>& entries() const { return entries_; }
   /// The soft RLIMIT_NOFILE.
   [[nodiscard]] int limit() const { return limit_; }
@@ -42,7 +48,21 @@ class DescriptorTable {
   Result<> restore(const SavedTable& saved, Restorer& restorer);
 
  private:
+  /// A copy is empty.
+  struct Locks {
+    Locks() = default;
+    Locks(const Locks&) {}
+    Locks& operator=(const Locks& other) {
+      if (this != &other) holders.clear();
+      return *this;
+    }
+
+    /// By File::lock_domain.
+    std::map<std::uint64_t, FileRef> holders;
+  };
+
   std::map<int, Entry> entries_;
+  Locks locks_;
   /// Programs loop up to the soft limit to close descriptors, so it starts lower than the hard one.
   int limit_ = 4096;
 };

@@ -36,6 +36,8 @@ Result<> File::change(Memo&, const Change& change) { return fail(change.size ? E
 Result<> File::sync(Memo&) { return fail(EINVAL); }
 Result<> File::flush(Memo&) { return {}; }
 Result<> File::lock(int) { return {}; }
+std::optional<RecordLock> File::find_conflict(const RecordLock&) const { return std::nullopt; }
+Result<> File::lock_records(DescriptorTable&, const RecordLock&) { return {}; }
 int File::poll() { return POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM; }
 Result<std::uint64_t> File::bytes_ready(Memo&) { return fail(ENOTTY); }
 std::string File::name() const { return fmt::format("anon_inode:[{}]", kind()); }

@@ -47,6 +47,17 @@ struct Change {
 /// Where to read or write. Absent for the file's own cursor, which then moves.
 using Offset = std::optional<std::uint64_t>;
 
+/// A lock of fcntl(2) on the bytes from `start` up to `end`.
+struct RecordLock {
+  /// F_RDLCK, F_WRLCK or F_UNLCK.
+  int type = F_UNLCK;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  int pid = 0;
+};
+
+class DescriptorTable;
+
 /// How mmap(2) and the loader get at a file's bytes.
 struct Mapping {
   enum class Kind {
@@ -97,6 +108,12 @@ class File {
   [[nodiscard]] virtual bool lockable() const { return false; }
   /// flock(2), on a lockable file. By default the file never changes, so no lock conflicts.
   virtual Result<> lock(int operation);
+  /// Another process's lock that stands in the way of `wanted`.
+  [[nodiscard]] virtual std::optional<RecordLock> find_conflict(const RecordLock& wanted) const;
+  /// Takes a lock that has no conflict, or gives one up, for the process that has this table.
+  virtual Result<> lock_records(DescriptorTable& table, const RecordLock& lock);
+  /// The same for all open files that share their record locks, or 0 if it keeps none.
+  [[nodiscard]] virtual std::uint64_t lock_domain() const { return 0; }
 
   /// The POLL bits that hold now. By default a file is always ready.
   virtual int poll();

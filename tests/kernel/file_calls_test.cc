@@ -31,6 +31,30 @@ constexpr const char* tools = R"(
   rm -r tree back out; ls -A
 )";
 
+constexpr const char* locks = R"(
+import fcntl, os, struct, tempfile, time
+file = tempfile.NamedTemporaryFile()
+def probe():
+    if os.fork() == 0:
+        for start in (0, 12, 15, 25, 40):
+            asked = struct.pack("hhqqi", fcntl.F_WRLCK, 0, start, 1, 0)
+            print(struct.unpack("hhqqi", fcntl.fcntl(file, fcntl.F_GETLK, asked))[:4], flush=True)
+        try: fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError: print("refused", flush=True)
+        os._exit(0)
+    os.wait()
+fcntl.lockf(file, fcntl.LOCK_EX, 20); fcntl.lockf(file, fcntl.LOCK_EX, 10, 20)
+fcntl.lockf(file, fcntl.LOCK_UN, 5, 10); fcntl.lockf(file, fcntl.LOCK_SH, 0, 28)
+probe()
+os.close(os.open(file.name, os.O_RDONLY))
+probe()
+fcntl.lockf(file, fcntl.LOCK_EX)
+if os.fork() == 0:
+    fcntl.lockf(file, fcntl.LOCK_EX); print("second", flush=True); os._exit(0)
+time.sleep(0.01); print("first", flush=True); fcntl.lockf(file, fcntl.LOCK_UN); os.wait()
+fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+)";
+
 class FileCalls : public ::testing::TestWithParam<const char*> {
  protected:
   static void expect_as_on_linux(const std::vector<std::string>& command, std::size_t crash_every) {
@@ -54,6 +78,17 @@ TEST_P(FileCalls, OfPythonGiveWhatLinuxGivesThroughCrashes) {
 
 TEST_P(FileCalls, OfShellToolsGiveWhatLinuxGivesThroughCrashes) {
   expect_as_on_linux({"/bin/sh", "-c", tools}, 97);
+}
+
+TEST(RecordLocks, OnPrivateFilesHoldBetweenProcessesThroughCrashes) {
+  const std::vector<std::string> command{"/usr/bin/python3", "-c", locks};
+  const Outcome native = run_natively(command);
+  ASSERT_THAT(native.output, ::testing::EndsWith("first\nsecond\n"));
+
+  testing::Run run(command);
+  run.crash_every = 17;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
 }
 
 INSTANTIATE_TEST_SUITE_P(In, FileCalls, ::testing::Values("/mnt/work", "/tmp"),

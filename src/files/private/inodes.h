@@ -14,6 +14,8 @@ namespace perdure::files {
 /// The most private files, folders and links that an image may have, and the most names for them.
 inline constexpr std::size_t private_inodes_max = 100'000;
 
+class RecordLocks;
+
 struct Inode {
   Status status;
   /// A regular file's bytes, or a link's target.
@@ -27,6 +29,8 @@ struct Inode {
   std::size_t opens = 0;
   std::size_t shared_locks = 0;
   std::size_t exclusive_locks = 0;
+  /// By process ID.
+  std::map<int, const RecordLocks*> record_locks;
 };
 
 using InodeMap = std::map<std::uint64_t, Inode>;

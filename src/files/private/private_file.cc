@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "files/private/record_locks.h"
 #include "files/tree/status.h"
 
 namespace perdure::files {
@@ -79,6 +80,16 @@ void PrivateFile::set_lock(int lock) {
   if (lock_ != 0) --holders(lock_);
   lock_ = lock;
   if (lock_ != 0) ++holders(lock_);
+}
+
+std::optional<RecordLock> PrivateFile::find_conflict(const RecordLock& wanted) const {
+  return RecordLocks::find_conflict(inode_, wanted);
+}
+
+Result<> PrivateFile::lock_records(DescriptorTable& table, const RecordLock& lock) {
+  FileRef& holder = table.record_locks(*this);
+  if (!holder) holder = std::make_shared<RecordLocks>(inodes_, inode_, lock.pid);
+  return dynamic_cast<RecordLocks&>(*holder).set(lock);
 }
 
 Mapping PrivateFile::mapping() const {

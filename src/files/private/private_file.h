@@ -24,6 +24,9 @@ class PrivateFile final : public NamedFile {
   Result<Status> stat(Memo&) override { return inode_.status; }
   Result<> change(Memo& memo, const Change& change) override;
   Result<> lock(int operation) override;
+  [[nodiscard]] std::optional<RecordLock> find_conflict(const RecordLock& wanted) const override;
+  Result<> lock_records(DescriptorTable& table, const RecordLock& lock) override;
+  [[nodiscard]] std::uint64_t lock_domain() const override { return inode_.status.inode; }
   [[nodiscard]] Mapping mapping() const override;
   [[nodiscard]] std::string_view kind() const override;
 

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "files/private/private_file.h"
+#include "files/private/record_locks.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
 
@@ -51,6 +52,7 @@ SavedPrivate PrivateSystem::save(image::Snapshot& snapshot) {
 
 Result<> PrivateSystem::restore(const SavedPrivate& saved, Restorer& restorer) {
   PrivateFile::add_kind(restorer, services_, inodes_);
+  RecordLocks::add_kind(restorer, inodes_);
   return archive_.restore(inodes_, saved, restorer.source());
 }
 

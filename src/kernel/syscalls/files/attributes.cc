@@ -132,6 +132,7 @@ Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset
   if (offset < 0 || size <= 0) return fail(EINVAL);
   if (!file->writable()) return fail(EBADF);
   if (!file->seekable()) return fail(ESPIPE);
+  if (file->mapping().kind != files::Mapping::Kind::copy) return fail(ENODEV);
   if (mode != 0 || (file->flags() & O_APPEND) != 0) return fail(EOPNOTSUPP);
   if (offset > INT64_MAX - size) return fail(EFBIG);
 

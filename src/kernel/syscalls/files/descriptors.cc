@@ -21,6 +21,8 @@ using files::FileRef;
 
 /// The C library defines O_LARGEFILE as 0 on x86-64, but the kernel reports this.
 constexpr int large_file_flag = 0100000;
+/// The end of a lock that reaches however far the file grows.
+constexpr std::uint64_t to_the_end = UINT64_MAX;
 constexpr std::size_t memfd_name_max = 250;
 
 /// As in Linux, the number is free at once, whatever the flush then waits for or finds.
@@ -99,23 +101,55 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
   return zero_or_error(file->lock(operation));
 }
 
-/// A process's record locks never conflict with each other, and no other process can change a
-/// lockable file. So each is granted.
-Reply lock_records(Syscall& call, const File& file, int command, Address address) {
-  auto lock = TRY(call.read<struct flock>(address));
-  if (lock.l_type != F_RDLCK && lock.l_type != F_WRLCK && lock.l_type != F_UNLCK) {
+Result<files::RecordLock> wanted_lock(Syscall& call, File& file, const struct flock& given) {
+  if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
     return fail(EINVAL);
   }
-  if (!file.lockable()) return fail(ENOLCK);
-  if (command == F_GETLK) {
-    lock.l_type = F_UNLCK;
-    return zero_or_error(call.write(address, lock));
+  const files::Caller caller = call.caller();
+  std::int64_t origin = 0;
+  if (given.l_whence == SEEK_CUR) {
+    origin = static_cast<std::int64_t>(TRY(file.seek(caller.memo, 0, SEEK_CUR)));
+  } else if (given.l_whence == SEEK_END) {
+    origin = static_cast<std::int64_t>(TRY(file.stat(caller.memo)).size);
+  } else if (given.l_whence != SEEK_SET) {
+    return fail(EINVAL);
   }
-  if ((lock.l_type == F_RDLCK && !file.readable()) ||
-      (lock.l_type == F_WRLCK && !file.writable())) {
+
+  std::int64_t start = 0;
+  std::int64_t end = 0;
+  if (__builtin_add_overflow(origin, given.l_start, &start) ||
+      __builtin_add_overflow(start, given.l_len, &end)) {
+    return fail(EOVERFLOW);
+  }
+  if (end < start) std::swap(start, end);
+  if (start < 0) return fail(EINVAL);
+  return files::RecordLock{given.l_type, static_cast<std::uint64_t>(start),
+                           given.l_len == 0 ? to_the_end : static_cast<std::uint64_t>(end),
+                           caller.process.pid()};
+}
+
+Reply lock_records(Syscall& call, File& file, int command, Address address) {
+  auto given = TRY(call.read<struct flock>(address));
+  if (!file.lockable()) return fail(ENOLCK);
+  const files::RecordLock wanted = TRY(wanted_lock(call, file, given));
+  const std::optional<files::RecordLock> held = file.find_conflict(wanted);
+  if (command == F_GETLK) {
+    given.l_type = static_cast<short>(held ? held->type : F_UNLCK);
+    if (held) {
+      given.l_whence = SEEK_SET;
+      given.l_start = static_cast<off_t>(held->start);
+      given.l_len = held->end == to_the_end ? 0 : static_cast<off_t>(held->end - held->start);
+      given.l_pid = held->pid;
+    }
+    return zero_or_error(call.write(address, given));
+  }
+
+  if ((wanted.type == F_RDLCK && !file.readable()) ||
+      (wanted.type == F_WRLCK && !file.writable())) {
     return fail(EBADF);
   }
-  return 0;
+  if (held) return command == F_SETLKW ? files::waiting() : fail(EAGAIN);
+  return zero_or_error(file.lock_records(call.caller().descriptors, wanted));
 }
 
 Reply sys_fcntl(Syscall& call, int descriptor, int command) {
