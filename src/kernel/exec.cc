@@ -121,7 +121,8 @@ Reply start_first_program(Syscall& call) {
   const std::string reason =
       fmt::format("cannot run {}: {}", spec.executable_path(), reason_of(reply.error()));
   // The Ending gives the reason too, should the stream refuse it.
-  (void)call.outside().append(outside::standard_error, fmt::format("perdure: {}\n", reason));
+  std::ignore =
+      call.outside().append(outside::standard_error, fmt::format("perdure: {}\n", reason));
   const int status = reply.error().code == ENOENT ? status_not_found : status_cannot_run;
   end_process(system, call.process(), W_EXITCODE(status, 0), reason);
   return reply;

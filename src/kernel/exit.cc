@@ -46,7 +46,7 @@ void tell_parent(System& system, Process& child) {
   if (child.exit_signal == 0) return;
   siginfo_t info = child_ended(system, child);
   info.si_signo = child.exit_signal;
-  (void)send_signal(system, *parent, info);
+  std::ignore = send_signal(system, *parent, info);
 }
 
 }  // namespace

@@ -72,7 +72,7 @@ int wake_futex(System& system, const Space& space, Address address, int count, s
 void release_futexes(System& system, Thread& thread) {
   Space& space = *thread.process.space;
   // Like Linux, this gives up quietly at a bad address.
-  if (thread.robust_list != 0) (void)release_robust_list(system, thread);
+  if (thread.robust_list != 0) std::ignore = release_robust_list(system, thread);
   if (thread.clear_id_at != 0 && space.memory().write_value(thread.clear_id_at, 0)) {
     wake_futex(system, space, thread.clear_id_at, 1);
   }

@@ -78,7 +78,7 @@ class HostedKernel final : public Kernel {
     const bool to_group = number == SIGINT || number == SIGQUIT;
     for (auto& [id, process] : system_.processes()) {
       if (id == first_process_id || (to_group && process.group == first_process_id)) {
-        (void)send_signal(system_, process, signal_from_kernel(number));
+        std::ignore = send_signal(system_, process, signal_from_kernel(number));
       }
     }
   }

@@ -31,8 +31,8 @@ struct Alarm {
 
 /// What a process's threads share.
 struct Process final : files::ProcessView {
-  Process(int process_id, files::Context files_context)
-      : id(process_id), context(std::move(files_context)) {}
+  Process(int process_id, const files::Context& files_context)
+      : id(process_id), context(files_context) {}
 
   int id;
   int parent = init_process_id;

@@ -20,7 +20,7 @@ bool ring_alarms(System& system) {
   bool rang = false;
   for (auto& [id, process] : system.processes()) {
     if (!process.alarm || !is_due(system, process.alarm->at)) continue;
-    (void)send_signal(system, process, signal_from_kernel(SIGALRM));
+    std::ignore = send_signal(system, process, signal_from_kernel(SIGALRM));
     rang = true;
     Alarm& alarm = *process.alarm;
     if (alarm.interval == 0ns) {

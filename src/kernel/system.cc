@@ -45,8 +45,8 @@ std::vector<Thread*> System::threads_of(const Process& process) {
   return found;
 }
 
-Process& System::add_process(int id, files::Context context) {
-  return processes_.try_emplace(id, id, std::move(context)).first->second;
+Process& System::add_process(int id, const files::Context& context) {
+  return processes_.try_emplace(id, id, context).first->second;
 }
 
 Thread& System::add_thread(int id, Process& process) {
@@ -83,7 +83,7 @@ Result<std::shared_ptr<Space>> System::empty_space_like(const Space& original) {
 
 Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
   const auto find_file = [this](FileId file) { return outside_.pinned(file); };
-  const std::shared_ptr<Space> copy =
+  std::shared_ptr<Space> copy =
       TRY(make_space(original.guest().fork(launcher_, host_options(-1), find_file)));
   copy->notes = original.notes;
   return copy;

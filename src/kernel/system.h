@@ -59,7 +59,7 @@ class System {
   [[nodiscard]] int new_id() { return ++last_id_; }
   /// For whatever else needs a rising number.
   [[nodiscard]] std::uint64_t new_serial() { return ++last_serial_; }
-  Process& add_process(int id, files::Context context);
+  Process& add_process(int id, const files::Context& context);
   Thread& add_thread(int id, Process& process);
   /// Gives a thread its process's ID, as execve(2) does. Any other that has it must have ended.
   void make_leader(Thread& thread);

@@ -42,6 +42,13 @@ TEST(Start, AScriptWithWindowsLineEndingsSaysSo) {
   EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("carriage return"));
 }
 
+TEST(Start, AScriptWithAByteOrderMarkSaysSo) {
+  const ScratchFolder folder;
+  Process run({write_program(folder, "\xEF\xBB\xBF#!/bin/sh\n")});
+  EXPECT_EQ(run.finish().status, 126);
+  EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("byte-order mark"));
+}
+
 TEST(Start, AFileThatIsNoProgramEndsWith126) {
   const ScratchFolder folder;
   Process run({write_program(folder, "NAME : depot\n")});

@@ -12,6 +12,8 @@ namespace {
 
 using State = kernel::Kernel::State;
 
+constexpr Duration trap_time = 40us;
+constexpr std::size_t traps_per_answer = 7;
 constexpr const char* environment = "PATH=/usr/bin:/bin";
 
 template <typename T>
@@ -70,6 +72,9 @@ State Run::advance() {
         break;
       case State::trapped:
         traps.push_back(kernel_->trap_fingerprint());
+        // Neither time nor servers wait for a busy program to block.
+        outside.elapse(trap_time);
+        if (traps.size() % traps_per_answer == 0) outside.answer_one();
         kernel_->step();
         break;
       case State::blocked:
@@ -117,7 +122,7 @@ void Run::crash() {
   for (auto& [id, bytes] : snapshot.added) blobs_[id] = std::move(bytes);
   files_ = snapshot.files;
   // A restored Outside has no news.
-  (void)outside.take_news();
+  std::ignore = outside.take_news();
   adopt(kernel::Kernel::restore(*launcher_, outside, spec, {}, saved, *this));
 }
 

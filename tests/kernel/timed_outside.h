@@ -22,6 +22,8 @@ class TimedOutside final : public FakeOutside {
   /// Jumps to the next wake or timeout. False if there is none.
   bool pass_time();
 
+  void elapse(Duration time) { running_ += time; }
+
   std::size_t echoes = 0;
 
   outside::Clocks read_clocks() override;

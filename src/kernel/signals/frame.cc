@@ -117,7 +117,7 @@ Result<> leave_handler(Thread& thread) {
   std::memcpy(static_cast<void*>(&thread.registers), context.machine.gregs, framed_register_bytes);
   thread.mask = context.mask & ~uncatchable_signals;
   // Like Linux, this passes over a stack that cannot be set.
-  (void)set_signal_stack(thread, context.stack);
+  std::ignore = set_signal_stack(thread, context.stack);
   return {};
 }
 

@@ -76,7 +76,7 @@ void force_signal(Thread& thread, const siginfo_t& info) {
     thread.mask &= ~signal_bit(signal);
     thread.process.actions.erase(signal);
   }
-  (void)send_signal(thread, info);
+  std::ignore = send_signal(thread, info);
 }
 
 std::string describe(const siginfo_t& info) {

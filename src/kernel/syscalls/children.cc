@@ -86,9 +86,9 @@ Reply sys_clone(Syscall& call, std::uint32_t flags, Address stack, Address id_fo
   if ((flags & CLONE_SETTLS) != 0) thread.registers.fs_base = tls;
   if ((flags & CLONE_CHILD_CLEARTID) != 0) thread.clear_id_at = id_for_child;
   // Linux passes over a bad address in these two.
-  if ((flags & CLONE_PARENT_SETTID) != 0) (void)call.write(id_for_parent, thread.id);
+  if ((flags & CLONE_PARENT_SETTID) != 0) std::ignore = call.write(id_for_parent, thread.id);
   if ((flags & CLONE_CHILD_SETTID) != 0) {
-    (void)process.space->memory().write_value(id_for_child, thread.id);
+    std::ignore = process.space->memory().write_value(id_for_child, thread.id);
   }
   return is_thread ? thread.id : wait_for_vfork_child(call, thread.id);
 }

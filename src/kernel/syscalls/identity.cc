@@ -197,6 +197,8 @@ void add_identity_calls(Table& table) {
   table.add<Id, Id, Id>(SYS_setresuid, "setresuid", set_ids<uid, Id, Id, Id>);
   table.add<Id, Id, Id>(SYS_setresgid, "setresgid", set_ids<gid, Id, Id, Id>);
   table.add(SYS_getgroups, "getgroups", sys_getgroups);
+  // As on a kernel from before capabilities: there are none to have.
+  table.add_constant(SYS_capget, "capget", -ENOSYS);
   table.add_constant(SYS_setgroups, "setgroups", -EPERM);
 
   table.add(SYS_prlimit64, "prlimit64", sys_prlimit);

@@ -17,7 +17,7 @@ template <typename Time>
 Reply tell_time_left(const Syscall& call, Reply reply, Address timeout, Time (*convert)(Duration)) {
   const bool finished = reply || reply.error().code == EINTR;
   if (finished && timeout != 0 && call.thread().progress->deadline) {
-    (void)call.write(timeout, convert(Wait(call).time_left()));
+    std::ignore = call.write(timeout, convert(Wait(call).time_left()));
   }
   return reply;
 }
