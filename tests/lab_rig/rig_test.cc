@@ -1,0 +1,168 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "lab/rig/host_rig.h"
+#include "tests/base/scratch_folder.h"
+
+namespace perdure::lab {
+namespace {
+
+/// Entered before any test starts a thread. Without root, the tests that need it are skipped.
+const Result<Sandbox> sandbox = Sandbox::enter();
+
+/// Says what came of a connection to port 7 of $1, where nothing listens.
+constexpr const char* knock = R"(
+  timeout 1 bash -c ": </dev/tcp/$1/7" 2>&1 | grep -q refused && echo reset || echo silence)";
+
+class FolderRig : public ::testing::Test {
+ protected:
+  void SetUp() override { start(fail(EPERM, "not asked for")); }
+
+  void start(const Result<Sandbox>& rights) {
+    const std::vector<MachineSpec> specs{
+        {.name = "a", .steps_clock = true}, {.name = "b", .keeps_old_disk = true}, {.name = "c"}};
+    auto made = make_host_rig(rights, specs, scratch_.path() / "machines", KEEPER);
+    ASSERT_TRUE(made) << made.error().message;
+    rig_ = std::move(*made);
+    for (const int index : {0, 1, 2}) switch_on(index);
+  }
+
+  void switch_on(int index) {
+    const Result<> switched = rig_->machine(index).switch_on();
+    ASSERT_TRUE(switched) << switched.error().message;
+  }
+
+  /// Runs a script in the machine's folder, and returns what it printed.
+  std::string shell(int index, const std::string& script, const std::string& argument = "") {
+    const Path log = scratch_.path() / fmt::format("log-{}", ++scripts_);
+    Machine& machine = rig_->machine(index);
+    const auto job =
+        machine.prepare({{"bash", "-c", "cd $0; " + script, machine.folder(), argument}}, log).value();
+    job->start();
+    const Result<> done = job->wait(60s);
+    return read_file(log).value() + (done ? "" : done.error().message);
+  }
+
+  int start_daemon(int index) { return std::stoi(shell(index, "setsid sleep 600 & echo $!")); }
+
+  static bool becomes(int pid, char state) {
+    for (int tries = 0; tries < 6000; ++tries, std::this_thread::sleep_for(10ms)) {
+      const auto stat = read_file(fmt::format("/proc/{}/stat", pid));
+      if (stat && stat->contains(fmt::format(") {} ", state))) return true;
+    }
+    return false;
+  }
+
+  testing::ScratchFolder scratch_;
+  std::unique_ptr<Rig> rig_;
+  int scripts_ = 0;
+};
+
+class TrueRig : public FolderRig {
+ protected:
+  void SetUp() override {
+    if (!sandbox) GTEST_SKIP() << sandbox.error().message;
+    start(sandbox);
+  }
+
+  void TearDown() override {
+    if (rig_) EXPECT_TRUE(rig_->cut_power({0, 1, 2}));
+  }
+
+  std::string knock_on(int from, int to) { return shell(from, knock, rig_->machine(to).host()); }
+};
+
+TEST_F(FolderRig, SaysThatItsFaultsAreMild) {
+  EXPECT_THAT(rig_->shortcomings(), ::testing::ElementsAre(::testing::HasSubstr("unsynced")));
+  EXPECT_FALSE(rig_->isolate({{0}}));
+}
+
+TEST_F(FolderRig, APowerCutEndsTheVictimsDetachedProcessesAndNoOthers) {
+  const int victim = start_daemon(0);
+  const int bystander = start_daemon(1);
+  ASSERT_TRUE(rig_->cut_power({0}));
+  EXPECT_NE(::kill(victim, 0), 0);
+  EXPECT_EQ(::kill(bystander, 0), 0);
+  rig_.reset();
+  EXPECT_NE(::kill(bystander, 0), 0);
+}
+
+TEST_F(FolderRig, APauseLastsUntilItIsUndone) {
+  const int daemon = start_daemon(2);
+  ASSERT_TRUE(rig_->pause({2}));
+  EXPECT_TRUE(becomes(daemon, 'T'));
+  ASSERT_TRUE(rig_->unpause({2}));
+  EXPECT_TRUE(becomes(daemon, 'S'));
+}
+
+TEST_F(FolderRig, AMachineCrashesOnlyItsOwnProcesses) {
+  const int daemon = start_daemon(0);
+  EXPECT_FALSE(rig_->machine(1).crash(daemon));
+  EXPECT_EQ(rig_->usage({&daemon, 1}).at(0).head.processes, 1);
+  EXPECT_TRUE(rig_->machine(0).crash(daemon));
+}
+
+TEST_F(FolderRig, AFailedCommandIsReported) {
+  EXPECT_THAT(shell(0, "exit 3"), ::testing::HasSubstr("exited with 3"));
+}
+
+TEST_F(FolderRig, AStepMovesOnlyTheVictimsWallClockEvenInARunningProgram) {
+  const std::time_t before = std::time(nullptr);
+  shell(0, "mkfifo go told; (read <go; sleep 1.1; printf '%(%s)T' -1 >told) &");
+  ASSERT_TRUE(rig_->machine(0).step_clock(-600s));
+  EXPECT_NEAR(std::stol(shell(0, "echo >go; cat told")), before - 600, 200);
+  EXPECT_NEAR(std::stol(shell(1, "date +%s")), before, 200);
+}
+
+TEST_F(TrueRig, APowerCutDropsOnlyUnsyncedWrites) {
+  EXPECT_THAT(rig_->shortcomings(), ::testing::IsEmpty());
+  shell(0, "echo safe >file; sync file .; echo lost >>file");
+  ASSERT_TRUE(rig_->cut_power({0}));
+  switch_on(0);
+  EXPECT_EQ(shell(0, "cat file"), "safe\n");
+}
+
+TEST_F(TrueRig, AMachineWithoutPowerIsSilentUntilItReturns) {
+  EXPECT_EQ(knock_on(0, 1), "reset\n");
+  ASSERT_TRUE(rig_->cut_power({1}));
+  EXPECT_EQ(knock_on(0, 1), "silence\n");
+  switch_on(1);
+  EXPECT_EQ(knock_on(0, 1), "reset\n");
+}
+
+TEST_F(TrueRig, AnIslandReachesOnlyItself) {
+  ASSERT_TRUE(rig_->isolate({{0, 1}}));
+  EXPECT_EQ(knock_on(0, 1), "reset\n");
+  EXPECT_EQ(knock_on(0, 2), "silence\n");
+  EXPECT_EQ(knock_on(2, 1), "silence\n");
+  ASSERT_TRUE(rig_->isolate({}));
+  EXPECT_EQ(knock_on(2, 1), "reset\n");
+}
+
+TEST_F(TrueRig, AnOldDiskHoldsWhatWasSyncedWhenItWasKept) {
+  shell(1, "echo old >file; sync file .; echo unsynced >>file");
+  ASSERT_TRUE(rig_->machine(1).keep_old_disk());
+  shell(1, "echo new >>file; sync file");
+  ASSERT_TRUE(rig_->cut_power({1, 2}));
+  ASSERT_TRUE(rig_->machine(1).read_disk([](const Path& disk) -> Result<> {
+    EXPECT_EQ(read_file(disk / "file").value_or(""), "old\nunsynced\nnew\n");
+    return {};
+  }));
+  ASSERT_TRUE(rig_->machine(1).restore_old_disk());
+  switch_on(1);
+  switch_on(2);
+  EXPECT_EQ(shell(1, "cat file"), "old\n");
+}
+
+TEST_F(TrueRig, AWipedDiskIsEmpty) {
+  shell(2, "echo data >file; sync file .");
+  ASSERT_TRUE(rig_->cut_power({2}));
+  ASSERT_TRUE(rig_->machine(2).wipe_disk());
+  switch_on(2);
+  EXPECT_EQ(shell(2, "ls"), "lost+found\n");
+}
+
+}  // namespace
+}  // namespace perdure::lab

@@ -1,0 +1,1 @@
+perdure_tests(lab_scenario DEPENDS perdure::lab_scenario)

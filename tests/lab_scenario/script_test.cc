@@ -1,0 +1,108 @@
+#include "lab/scenario/script.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/plan/parse.h"
+
+namespace perdure::lab {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+Plan reference(std::string_view scenario, std::uint64_t seed = 1) {
+  return choose_plan(parse_workload("", "").value(), "box", scenario, seed).value();
+}
+
+Script script_of(std::string_view steps) {
+  const auto workload = parse_workload(fmt::format("scenario.x.steps = [{}]", steps), "").value();
+  return write_script(choose_plan(workload, "box", "x", 1).value());
+}
+
+std::set<std::string> racks_of(const Layout& layout, const Parts& parts) {
+  std::set<std::string> racks;
+  for (const int machine : machines_of(layout, parts)) racks.insert(layout[machine].rack);
+  return racks;
+}
+
+TEST(Layout, NoRackHoldsTwoOfAControlService) {
+  const Layout layout = spread_parts(reference("steady").scale);
+  for (const std::string kind : {"etcd-", "names-", "coordinator-"}) {
+    const Parts parts = those_of(all_parts(layout), [&](auto& part) { return part.starts_with(kind); });
+    EXPECT_GE(parts.size(), 2);
+    EXPECT_EQ(racks_of(layout, parts).size(), parts.size());
+  }
+  EXPECT_THAT(those_of(all_parts(layout), is_server), SizeIs(133));
+}
+
+TEST(Script, ThePowerReturnsToTheRackThatLostIt) {
+  const Script script = write_script(reference("rack-loss"));
+  EXPECT_THAT(machines_of(script.layout, script.cues[0].victims), SizeIs(2));
+  EXPECT_THAT(racks_of(script.layout, script.cues[0].victims), SizeIs(1));
+  EXPECT_EQ(script.cues[1].victims, script.cues[0].victims);
+  EXPECT_THAT(script.finale, IsEmpty());
+}
+
+TEST(Script, TheSeedChoosesTheVictims) {
+  const auto victims = [](int seed) { return write_script(reference("hiccup", seed)).cues[0].victims; };
+  EXPECT_EQ(victims(1), victims(1));
+  EXPECT_NE(victims(1), victims(2));
+}
+
+TEST(Script, TheFinaleRestoresTheRackThatAShareLeftDark) {
+  const Script script = write_script(reference("dark-rack"));
+  EXPECT_THAT(machines_of(script.layout, script.victims_of(Action::restore_old_disk)), SizeIs(1));
+  EXPECT_THAT(racks_of(script.layout, script.cues[2].victims), SizeIs(9));
+  ASSERT_THAT(script.finale, ElementsAre(Field(&Cue::action, Action::power_on)));
+  EXPECT_THAT(racks_of(script.layout, script.finale[0].victims), SizeIs(1));
+}
+
+TEST(Script, LateServersLaunchOnceEachAndAreNotRestartedBeforeThat) {
+  const Script script = write_script(reference("storm"));
+  Parts waiting = script.cues[1].exceptions;
+  EXPECT_THAT(waiting, SizeIs(13));
+  EXPECT_TRUE(std::ranges::is_sorted(script.cues, {}, &Cue::at_s));
+  for (const Cue& cue : script.cues) {
+    if (cue.is_late_launch) {
+      EXPECT_EQ(waiting.erase(*cue.victims.begin()), 1);
+      EXPECT_LE(cue.at_s, 190);
+    } else if (cue.action == Action::restart_servers) {
+      EXPECT_THAT(cue.victims, SizeIs((133 - waiting.size()) / 20));
+      for (const std::string& server : cue.victims) EXPECT_FALSE(waiting.contains(server));
+    }
+  }
+  EXPECT_THAT(waiting, IsEmpty());
+}
+
+TEST(Script, APartThatIsStruckAloneGetsAMachineOfItsOwn) {
+  const Script script = script_of("{ at_s = 0, do = 'power_cut', what = 'naming', count = 2 }");
+  ASSERT_THAT(script.layout, SizeIs(22));
+  EXPECT_THAT(machines_of(script.layout, script.cues[0].victims), ElementsAre(20, 21));
+  EXPECT_THAT(script.layout[20].parts, ElementsAre(::testing::StartsWith("names-")));
+}
+
+TEST(Script, EachCutOffRackIsAnIslandUntilItReconnects) {
+  const Script script = script_of(R"({ at_s = 0, do = 'cut_off', what = 'rack', count = 2 },
+                                     { at_s = 1, do = 'reconnect', what = 'rack', count = 1 })");
+  ASSERT_THAT(script.cues[0].islands, SizeIs(2));
+  EXPECT_THAT(racks_of(script.layout, script.cues[0].islands[0]), SizeIs(1));
+  EXPECT_THAT(script.cues[1].islands, ElementsAre(script.finale.at(0).victims));
+}
+
+TEST(Script, HalfOfTheClocksStepBackwards) {
+  const Script script = script_of("{ at_s = 0, do = 'step_clock', what = 'machine', share = 0.3 }");
+  EXPECT_THAT(machines_of(script.layout, script.cues[0].victims), SizeIs(6));
+  EXPECT_THAT(machines_of(script.layout, script.cues[0].exceptions), SizeIs(3));
+}
+
+TEST(Script, OnlyARackLossIsTimedFromItsCut) {
+  EXPECT_TRUE(is_rack_loss(reference("rack-loss").scenario));
+  for (const auto* other : {"steady", "site-restart", "storm", "dark-rack", "hiccup"}) {
+    EXPECT_FALSE(is_rack_loss(reference(other).scenario)) << other;
+  }
+}
+
+}  // namespace
+}  // namespace perdure::lab

@@ -1,0 +1,1 @@
+perdure_tests(storage DEPENDS perdure::servers)

@@ -1,0 +1,162 @@
+#include "tests/storage/fixture.h"
+
+#include <sys/stat.h>
+
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+namespace perdure::testing {
+
+void StorageTest::serve(const Path& root, std::vector<Path> hidden) {
+  program_.reset();
+  std::filesystem::remove_all(folder());
+  root_path_ = root;
+  hidden_ = std::move(hidden);
+  restart();
+  root_ = attach("").value();
+}
+
+void StorageTest::restart() {
+  program_.reset();
+  in_batch_ = false;
+  program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
+  begin();
+  const Result<> started = program_->service->start(*this);
+  ASSERT_TRUE(started) << started.error().message;
+  commit();
+  apply();
+}
+
+void StorageTest::restart_forgetting_what_was_applied() {
+  std::filesystem::remove(folder() / "applied");
+  restart();
+}
+
+void StorageTest::begin() {
+  if (!std::exchange(in_batch_, true)) program_->backend->begin();
+}
+
+void StorageTest::commit() {
+  const Result<> committed = program_->backend->commit();
+  ASSERT_TRUE(committed) << committed.error().message;
+  in_batch_ = batch_has_ended_ = false;
+}
+
+void StorageTest::apply() {
+  const Result<> applied = program_->service->after_commit();
+  ASSERT_TRUE(applied) << applied.error().message;
+}
+
+void StorageTest::roll_back() {
+  program_->backend->roll_back();
+  program_->service->after_rollback();
+  in_batch_ = batch_has_ended_ = false;
+}
+
+kit::Outcome StorageTest::perform(const Handle& handle, std::uint32_t code, Numbers numbers,
+                                  Strings strings) {
+  const calls::Operation operation = calls::make_operation(code, numbers, strings);
+  const kit::Call call{*this, holder_, "test", 1, handle, operation};
+  if (in_batch_ && (batch_has_ended_ || program_->service->must_follow_commit(call))) {
+    commit();
+    apply();
+  }
+  begin();
+  program_->backend->begin_operation();
+  const Result<kit::Outcome> result = program_->service->perform(call);
+  kit::Outcome outcome = result ? *result : calls::refusal(result.error().code);
+  program_->backend->end_operation(outcome.error() == 0);
+  return outcome;
+}
+
+kit::Outcome StorageTest::call(const Handle& handle, std::uint32_t code, Numbers numbers,
+                               Strings strings) {
+  kit::Outcome outcome = perform(handle, code, numbers, strings);
+  commit();
+  apply();
+  return outcome;
+}
+
+void StorageTest::settle() {
+  for (; program_->service->has_chores(); std::this_thread::sleep_for(1ms)) {
+    begin();
+    ASSERT_TRUE(program_->service->do_chores(*this));
+    commit();
+    apply();
+  }
+}
+
+calls::Capability StorageTest::grant(const kit::Object& object) {
+  calls::Capability capability;
+  capability.set_object(object.id);
+  capability.set_rights(object.rights);
+  return capability;
+}
+
+StorageTest::Handle StorageTest::handle_of(const kit::Outcome& opened) {
+  EXPECT_EQ(opened.error(), 0);
+  return {.id = opened.opened().object(), .rights = opened.opened().rights()};
+}
+
+Result<StorageTest::Handle> StorageTest::attach(std::string_view folder) {
+  begin();
+  Result<Handle> handle = program_->service->attach(*this, folder);
+  commit();
+  return handle;
+}
+
+StorageTest::Handle StorageTest::open(std::string_view path, int flags) {
+  return handle_of(call(root_, PERDURE_OP_OPEN, {flags, 0644}, {path}));
+}
+
+void StorageTest::close(const Handle& handle) {
+  begin();
+  program_->service->close(*this, holder_, handle);
+  commit();
+  apply();
+}
+
+void StorageTest::end_process() {
+  begin();
+  program_->service->end_process(*this, holder_.process);
+  commit();
+  apply();
+}
+
+std::string StorageTest::read(const Handle& handle) {
+  const kit::Outcome outcome = call(handle, PERDURE_OP_READ, {0, 1 << 20}, {});
+  return outcome.error() == 0 ? outcome.strings(0) : ::strerrorname_np(outcome.error());
+}
+
+int StorageTest::append(const Handle& handle, std::string_view bytes) {
+  return call(handle, PERDURE_OP_APPEND, {}, {bytes}).error();
+}
+
+int StorageTest::ask(std::uint32_t code, Numbers numbers, Strings strings) {
+  return call(root_, code, numbers, strings).error();
+}
+
+void StorageTest::put(const Path& path, std::string_view bytes) const {
+  std::filesystem::create_directories((files() / path).parent_path());
+  std::ofstream(files() / path) << bytes;
+}
+
+std::string StorageTest::get(const Path& path) const {
+  return read_file(files() / path).value_or("ENOENT");
+}
+
+std::map<std::string, std::string> describe_tree(const Path& folder) {
+  std::map<std::string, std::string> tree;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
+    struct stat status {};
+    ::lstat(entry.path().c_str(), &status);
+    std::string& text = tree[entry.path().lexically_relative(folder)];
+    text = fmt::format("mode {:o}, {} links: ", status.st_mode, status.st_nlink);
+    if (S_ISLNK(status.st_mode)) text += std::filesystem::read_symlink(entry.path());
+    if (S_ISREG(status.st_mode)) text += read_file(entry.path()).value();
+  }
+  return tree;
+}
+
+}  // namespace perdure::testing

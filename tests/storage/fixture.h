@@ -1,0 +1,78 @@
+#pragma once
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "servers/storage/storage.h"
+#include "tests/base/scratch_folder.h"
+
+namespace perdure::testing {
+
+/// Drives a storage service as the kit does, and can stop between any two of the kit's steps.
+class StorageTest : public ::testing::Test, private kit::Context {
+ protected:
+  using Handle = kit::Object;
+  using Numbers = std::initializer_list<std::int64_t>;
+  using Strings = std::initializer_list<std::string_view>;
+
+  /// Serves `root`, or the server's own files/.
+  void serve(const Path& root = {}, std::vector<Path> hidden = {});
+  void SetUp() override { serve(); }
+
+  /// Runs a call in the batch that is open, or in the next if it must follow a commit.
+  kit::Outcome perform(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings);
+  void commit();
+  void apply();
+  void roll_back();
+  /// All three steps.
+  kit::Outcome call(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings);
+
+  /// As after kill -9: the files keep what was written to them.
+  void restart();
+  /// As after a power cut, for the server's own part. The test undoes what the files lose.
+  void restart_forgetting_what_was_applied();
+  /// Runs the chores until none is left.
+  void settle();
+
+  static Handle handle_of(const kit::Outcome& opened);
+  Result<Handle> attach(std::string_view folder);
+  Handle open(std::string_view path, int flags = O_RDWR | O_CREAT);
+  void close(const Handle& handle);
+  void end_process();
+  /// The file's bytes, or the name of the error.
+  std::string read(const Handle& handle);
+  int append(const Handle& handle, std::string_view bytes);
+  /// The error of a call on the root.
+  int ask(std::uint32_t code, Numbers numbers, Strings strings);
+
+  [[nodiscard]] Path folder() const { return scratch_.path() / "server"; }
+  [[nodiscard]] Path files() const { return root_path_.empty() ? folder() / "files" : root_path_; }
+  /// As another program would.
+  void put(const Path& path, std::string_view bytes) const;
+  [[nodiscard]] std::string get(const Path& path) const;
+
+  ScratchFolder scratch_;
+  Handle root_;
+
+ private:
+  [[nodiscard]] Duration wall_time() const override { return {}; }
+  calls::Capability grant(const kit::Object& object) override;
+  void wake(std::uint64_t /*object*/) override {}
+  void note(std::string_view /*kind*/, const kit::Holder& /*holder*/, std::uint64_t /*object*/,
+            const kit::Outcome& /*values*/) override {}
+  void end_batch() override { batch_has_ended_ = true; }
+  void halt(Error error) override { ADD_FAILURE() << error.message; }
+  void begin();
+
+  Path root_path_;
+  std::vector<Path> hidden_;
+  std::optional<kit::Program> program_;
+  const kit::Holder holder_{ProcessId::random(), HandleId{1}};
+  bool in_batch_ = false;
+  bool batch_has_ended_ = false;
+};
+
+/// Every name below `folder`, with its type, mode and contents, for comparing two trees.
+std::map<std::string, std::string> describe_tree(const Path& folder);
+
+}  // namespace perdure::testing

@@ -1,0 +1,226 @@
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Key;
+using Storage = StorageTest;
+
+TEST_F(Storage, AppendsInOneBatchLandOneAfterAnother) {
+  const Handle log = open("log");
+  const Handle again = open("log");
+  EXPECT_EQ(perform(log, PERDURE_OP_WRITE, {2}, {"ab"}).numbers(0), 4);
+  EXPECT_EQ(perform(again, PERDURE_OP_APPEND, {}, {"cd"}).numbers(0), 4);
+  EXPECT_EQ(get("log"), "") << "nothing shows before the commit";
+  EXPECT_EQ(read(log), std::string("\0\0abcd", 6));
+}
+
+TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
+  const Handle log = open("log");
+  perform(log, PERDURE_OP_APPEND, {}, {"lost"});
+  roll_back();
+  perform(root_, PERDURE_OP_OPEN, {O_CREAT | O_WRONLY, 0644}, {"new"});
+  roll_back();
+  perform(root_, PERDURE_OP_REMOVE, {0}, {"log"});
+  roll_back();
+  EXPECT_EQ(call(log, PERDURE_OP_APPEND, {}, {"kept"}).numbers(0), 0);
+  EXPECT_THAT(describe_tree(files()), ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
+}
+
+TEST_F(Storage, WritesThatAPowerCutTookFromTheFileAreRedone) {
+  const Handle plan = open("plan");
+  append(plan, "one ");
+  append(plan, "two");
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"plan", "final"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_SET_TIMES, {1, INT64_MIN, -1'500'000'000}, {"final"}), 0);
+  fs::resize_file(files() / "final", 1);
+  restart_forgetting_what_was_applied();
+  EXPECT_EQ(call(plan, PERDURE_OP_STAT, {1}, {""}).numbers(5), -1'500'000'000);
+  EXPECT_EQ(get("final"), "one two");
+}
+
+TEST_F(Storage, SyncedWritesAreNeverRedone) {
+  append(open("plan"), "ours");
+  settle();
+  put("plan", "edited");
+  restart_forgetting_what_was_applied();
+  EXPECT_EQ(get("plan"), "edited");
+}
+
+TEST_F(Storage, AKilledServerDoesNotUndoAnotherProgramsLaterEdit) {
+  append(open("plan", O_WRONLY | O_CREAT | O_TRUNC), "ours");
+  put("plan", "edited");
+  restart();
+  EXPECT_EQ(get("plan"), "edited");
+}
+
+TEST_F(Storage, ARedoneRemovalSparesALaterFileOfThatName) {
+  put("plan", "first");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"plan"}), 0);
+  put("plan", "second");
+  restart_forgetting_what_was_applied();
+  EXPECT_EQ(get("plan"), "second");
+}
+
+TEST_F(Storage, AHandleNeverReachesAnotherProgramsLaterFile) {
+  const Handle plan = open("plan");
+  restart();
+  fs::remove(files() / "plan");
+  put("plan", "theirs");
+  EXPECT_EQ(append(plan, "ours"), ESTALE);
+  EXPECT_EQ(get("plan"), "theirs");
+}
+
+TEST_F(Storage, AHandleFollowsAFileThatAnotherProgramMoves) {
+  put("old/log", "a");
+  const Handle log = open("old/log");
+  fs::rename(files() / "old", files() / "new");
+  append(log, "b");
+  restart();
+  fs::rename(files() / "new/log", files() / "new/log.1");
+  put("new/log", "fresh");
+  append(log, "c");
+  EXPECT_EQ(get("new/log.1"), "abc");
+}
+
+TEST_F(Storage, AnUnlinkedFileOnAnotherFileSystemLastsUntilItsLastHandleCloses) {
+  const Path elsewhere = "/dev/shm" / scratch_.path().filename();
+  ASSERT_TRUE(fs::create_directory(elsewhere));
+  const Hold clean_up([&] { fs::remove_all(elsewhere); });
+  serve(elsewhere);
+  const Handle one = open("scratch");
+  const Handle other = open("scratch");
+  append(one, "before ");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"scratch"}), 0);
+  EXPECT_THAT(describe_tree(elsewhere), IsEmpty());
+  append(one, "after");
+  close(one);
+  restart_forgetting_what_was_applied();
+  settle();
+  EXPECT_EQ(read(other), "before after");
+  EXPECT_EQ(call(other, PERDURE_OP_STAT, {1}, {""}).numbers(2), 0);
+  close(other);
+  EXPECT_THAT(describe_tree(folder() / "kept"), IsEmpty());
+}
+
+TEST_F(Storage, NothingCanBeMadeInARemovedFolder) {
+  serve("/");
+  const std::string gone = (scratch_.path() / "gone").relative_path();
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {gone}), 0);
+  const Handle handle = open(gone, O_RDONLY | O_DIRECTORY);
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {1}, {gone}), 0);
+  restart();
+  EXPECT_EQ(call(handle, PERDURE_OP_MAKE_FOLDER, {0755}, {"inner"}).error(), ENOENT);
+}
+
+TEST_F(Storage, RightsFollowTheOpenFlags) {
+  put("plan", "text");
+  const Handle reader = open("plan", O_RDONLY);
+  EXPECT_EQ(append(reader, "x"), EBADF);
+  EXPECT_EQ(call(reader, PERDURE_OP_TRUNCATE, {0}, {""}).error(), EINVAL);
+  EXPECT_EQ(call(reader, PERDURE_OP_OPEN, {O_RDWR}, {""}).error(), EACCES);
+  EXPECT_EQ(read(open("plan", O_WRONLY)), "EBADF");
+  EXPECT_EQ(read(open("plan", O_PATH)), "EBADF");
+  EXPECT_EQ(read(reader), "text");
+}
+
+TEST_F(Storage, AHandleKeepsItsRightsWhenTheModeForbidsThem) {
+  const Handle plan = handle_of(call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 04400}, {"plan"}));
+  restart();
+  EXPECT_EQ(append(plan, "text"), 0);
+  EXPECT_EQ(describe_tree(files()).at("plan"), "mode 100400, 1 links: text");
+}
+
+TEST_F(Storage, NoPathLeavesTheHandlesFolder) {
+  put("secret", "outside");
+  put("mine/plan", "inside");
+  fs::create_symlink("..", files() / "mine/up");
+  const Handle mine = attach("/mine").value();
+  for (const std::string& path : {std::string("../secret"), std::string("plan/../../secret"),
+                                  (files() / "secret").string(), std::string("plan\0x", 6)}) {
+    EXPECT_EQ(call(mine, PERDURE_OP_OPEN, {O_RDONLY}, {path}).error(), EINVAL) << path;
+  }
+  EXPECT_EQ(call(mine, PERDURE_OP_OPEN, {O_RDONLY}, {"up/secret"}).error(), ELOOP);
+  EXPECT_FALSE(attach("mine/up"));
+  EXPECT_FALSE(attach(".."));
+}
+
+TEST_F(Storage, ALinkIsHandedBackForTheCallerToFollow) {
+  put("plan", "text");
+  ASSERT_EQ(ask(PERDURE_OP_SYMLINK, {}, {"link", "target"}), 0);
+  const kit::Outcome detour = call(root_, PERDURE_OP_RENAME, {0}, {"plan", "./link/plan"});
+  EXPECT_EQ(detour.error(), ELOOP);
+  EXPECT_THAT(detour.numbers(), ElementsAre(6, 1));
+  EXPECT_THAT(detour.strings(), ElementsAre("target"));
+  EXPECT_EQ(call(root_, PERDURE_OP_READ_LINK, {}, {"link"}).strings(0), "target");
+  EXPECT_TRUE(S_ISLNK(call(root_, PERDURE_OP_STAT, {0}, {"link"}).numbers(1)));
+  EXPECT_THAT(call(root_, PERDURE_OP_OPEN, {O_NOFOLLOW}, {"link"}).numbers(), IsEmpty());
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_CREAT | O_EXCL}, {"link"}), EEXIST);
+}
+
+TEST_F(Storage, TheSitesOwnFilesAreOutOfReach) {
+  fs::create_directory(scratch_.path() / "etc");
+  std::ofstream(scratch_.path() / "etc/key") << "old";
+  serve(scratch_.path(), {scratch_.path() / "etc/key", scratch_.path() / "later"});
+  ASSERT_TRUE(replace_file(scratch_.path() / "etc/key", "rotated"));
+  put("decoy", "");
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"etc/key"}), EACCES);
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"server/server.db"}), EACCES);
+  EXPECT_EQ(ask(PERDURE_OP_LINK, {}, {"etc/key", "copy"}), EACCES);
+  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"decoy", "etc/key"}), EACCES);
+  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"etc", "moved"}), EBUSY);
+  EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"later"}), EACCES);
+  EXPECT_FALSE(attach("server"));
+}
+
+TEST_F(Storage, TheKernelsFileSystemsAreNotServed) {
+  serve("/");
+  EXPECT_EQ(ask(PERDURE_OP_STAT, {1}, {"proc/version"}), EACCES);
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"dev/null"}), ENXIO);
+}
+
+TEST_F(Storage, ImpossibleSizesAreRefusedBeforeTheCommit) {
+  const Handle plan = open("plan");
+  EXPECT_EQ(call(plan, PERDURE_OP_WRITE, {-1}, {"x"}).error(), EINVAL);
+  EXPECT_EQ(call(plan, PERDURE_OP_WRITE, {INT64_MAX}, {"x"}).error(), EINVAL);
+  EXPECT_EQ(call(plan, PERDURE_OP_TRUNCATE, {-1}, {""}).error(), EINVAL);
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_CREAT}, {std::string(256, 'n')}), ENAMETOOLONG);
+  EXPECT_THAT(describe_tree(files()), ElementsAre(Key("plan")));
+}
+
+TEST_F(Storage, ALongFolderIsListedInPagesInNameOrder) {
+  std::vector<std::string> names;
+  for (int index = 0; index < 3000; ++index) put(names.emplace_back(fmt::format("{:0250}", index)), "");
+  std::vector<std::string> listed;
+  int pages = 0;
+  for (bool more = true; more; ++pages) {
+    const auto page = call(root_, PERDURE_OP_LIST, {}, {listed.empty() ? "" : listed.back()});
+    more = page.numbers(0) == 1;
+    for (std::size_t at = 0; at < page.strings(0).size(); at += 10 + listed.back().size()) {
+      listed.emplace_back(page.strings(0).c_str() + at + 9);
+    }
+  }
+  EXPECT_EQ(listed, names);
+  EXPECT_EQ(pages, 2);
+}
+
+TEST_F(Storage, ManyHandlesNeedFewDescriptors) {
+  std::vector<Handle> handles;
+  for (int index = 0; index < 2500; ++index) {
+    put(std::to_string(index), "");
+    handles.push_back(handle_of(perform(root_, PERDURE_OP_OPEN, {O_RDWR}, {std::to_string(index)})));
+  }
+  for (const Handle& handle : handles) perform(handle, PERDURE_OP_APPEND, {}, {"x"});
+  EXPECT_EQ(read(handles.front()), "x");
+  EXPECT_LT(std::distance(fs::directory_iterator("/proc/self/fd"), {}), 2100);
+}
+
+}  // namespace
+}  // namespace perdure::testing
