@@ -26,15 +26,15 @@ struct RunOptions {
 Result<int> check(const Path& folder) {
   const Verdict verdict = TRY(check_run(folder));
   fmt::print(stderr, "{}", verdict.summary);
-  fmt::print("{}\n",
-             verdict.result.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print("{}\n", verdict.result.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   return verdict.passed ? 0 : exit_promise_broken;
 }
 
 Result<Path> make_run_folder(const Path& folder) {
   TRY(make_folders(folder));
   if (!std::filesystem::is_empty(folder)) {
-    return fail(EEXIST, "{} is not empty; remove it, or give --out another folder", folder.string());
+    return fail(EEXIST, "{} is not empty; remove it, or give --out another folder",
+                folder.string());
   }
   return std::filesystem::canonical(folder);
 }
@@ -56,7 +56,7 @@ Result<int> run(const RunOptions& options) {
 
   const Result<Sandbox> sandbox = Sandbox::enter();
   const auto make_rig = [&](const std::vector<MachineSpec>& machines) {
-    return make_host_rig(sandbox, machines, folder / "machines", programs / "perdure-lab-keeper");
+    return make_host_rig(sandbox, machines, folder / "machines", programs);
   };
   TRY(direct_run(plan, make_rig, folder, programs));
   fmt::print(stderr, "checking the record in {}\n", folder.string());

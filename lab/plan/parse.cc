@@ -16,8 +16,8 @@ constexpr std::string_view reference_text =
     ;
 
 constexpr std::array<std::string_view, 10> action_names{
-    "power_cut", "power_on",  "pause",           "unpause",         "cut_off",
-    "reconnect", "wipe_disk", "restore_old_disk", "restart_servers", "step_clock"};
+    "power_cut", "power_on",         "pause",           "unpause",   "cut_off", "reconnect",
+    "wipe_disk", "restore_old_disk", "restart_servers", "step_clock"};
 constexpr std::array<std::string_view, 5> target_names{"site", "rack", "machine", "servers",
                                                        "naming"};
 

@@ -55,8 +55,8 @@ std::optional<std::size_t> Section::word(std::string_view key,
   const toml::node* node = find(key);
   if (node == nullptr) return std::nullopt;
   const std::string_view given = node->value_or(std::string_view());
-  const auto match =
-      std::ranges::find_if(words, [&](std::string_view word) { return boost::iequals(word, given); });
+  const auto match = std::ranges::find_if(
+      words, [&](std::string_view word) { return boost::iequals(word, given); });
   if (match != words.end()) return match - words.begin();
   complain(key, fmt::format("must be one of \"{}\"", fmt::join(words, "\", \"")));
   return std::nullopt;

@@ -38,6 +38,13 @@ class BridgeWiring final : public Wiring {
  public:
   explicit BridgeWiring(int machines) : namespaces_(machines) {}
 
+  ~BridgeWiring() override {
+    for (int machine = 0; machine < std::ssize(namespaces_); ++machine) {
+      if (namespaces_[machine]) std::ignore = unplug({machine});
+    }
+    std::ignore = run_ip("link delete switch\n");
+  }
+
   Result<> build() {
     return run_ip(fmt::format("link add switch address {} type bridge mcast_snooping 0\n{}",
                               hardware_address_of(lab_station), set_up(lab_station, "switch")));
@@ -54,7 +61,8 @@ class BridgeWiring final : public Wiring {
                                 hardware_address_of(machine), port, ::getpid(),
                                 set_up(machine, "eth0")));
     }));
-    TRY(run_ip(fmt::format("link set {0} addrgenmode none\nlink set {0} master switch up\n", port)));
+    TRY(run_ip(
+        fmt::format("link set {0} addrgenmode none\nlink set {0} master switch up\n", port)));
     // The kernel may take a second to notice a link, unless it is asked about both ends.
     TRY(inside(machine, [] { return run_ip("link show eth0\n"); }));
     return run_ip(fmt::format("link show {}\nlink show switch\n", port));
@@ -76,7 +84,8 @@ class BridgeWiring final : public Wiring {
       std::vector<std::string> ports;
       for (const int machine : island) ports.push_back(port_of(machine));
       rules += fmt::format(
-          "iifname {{ {0} }} oifname != {{ {0} }} drop\niifname != {{ {0} }} oifname {{ {0} }} drop\n",
+          "iifname {{ {0} }} oifname != {{ {0} }} drop\niifname != {{ {0} }} oifname {{ {0} }} "
+          "drop\n",
           fmt::to_string(fmt::join(ports, ", ")));
     }
     // One transaction: the table is made if need be, dropped, and made again with the new rules.

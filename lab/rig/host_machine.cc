@@ -1,29 +1,15 @@
 #include "lab/rig/host_machine.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "lab/rig/clock/shift.h"
 #include "lab/rig/processes.h"
 
 namespace perdure::lab {
-namespace {
-
-/// Linux has no namespace for the wall clock, so this library shifts it in each program.
-constexpr const char* clock_library = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1";
-
-std::vector<std::string> shifted_clock_environment(const Path& clock_file) {
-  return {fmt::format("LD_PRELOAD={}", clock_library),
-          fmt::format("FAKETIME_TIMESTAMP_FILE={}", clock_file.string()),
-          "FAKETIME_CACHE_DURATION=0",
-          "FAKETIME_DONT_FAKE_MONOTONIC=1",
-          "FAKETIME_FORCE_MONOTONIC_FIX=0",
-          "FAKETIME_DISABLE_SHM=1",
-          "NO_FAKE_STAT=1"};
-}
-
-}  // namespace
 
 Result<> HostMachine::switch_on() {
   if (setup_.spec.steps_clock) TRY(step_clock(0s));
@@ -34,11 +20,11 @@ Result<> HostMachine::switch_on() {
 Result<std::shared_ptr<Job>> HostMachine::prepare(const Command& command, const Path& log) {
   Command local = command;
   if (setup_.spec.steps_clock) {
-    std::ranges::copy(shifted_clock_environment(clock_file()),
-                      std::back_inserter(local.environment));
+    local.environment.push_back("LD_PRELOAD=" + (setup_.programs / clock_library).string());
+    local.environment.push_back(fmt::format("{}={}", clock_file_variable, clock_file().string()));
   }
   TRY(wiring_.inside(setup_.index, [&]() -> Result<> {
-    jobs_.push_back(TRY(KeptJob::prepare(setup_.keeper, local, log)));
+    jobs_.push_back(TRY(KeptJob::prepare(setup_.programs / "perdure-lab-keeper", local, log)));
     return {};
   }));
   return jobs_.back();
@@ -56,11 +42,10 @@ Result<> HostMachine::crash(int pid) {
 }
 
 Result<> HostMachine::step_clock(std::chrono::seconds step) {
-  if (::access(clock_library, R_OK) != 0) {
-    return fail_errno("step_clock needs Debian's libfaketime; install it. {}", clock_library);
-  }
-  clock_offset_ += step;
-  return replace_file(clock_file(), fmt::format("{:+}\n", clock_offset_.count()), 0644);
+  clock_shift_s_ += step.count();
+  const Fd file = TRY(open_file(clock_file(), O_WRONLY | O_CREAT));
+  return write_at(file.get(), 0,
+                  {reinterpret_cast<const char*>(&clock_shift_s_), sizeof clock_shift_s_});
 }
 
 Result<> HostMachine::keep_old_disk() {

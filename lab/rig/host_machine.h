@@ -13,7 +13,7 @@ class HostMachine final : public Machine {
     int index = 0;
     MachineSpec spec;
     Path folder;
-    Path keeper;
+    Path programs;
     /// Whether the machine must stand still while its disk is copied.
     bool stops_for_copy = false;
   };
@@ -43,7 +43,7 @@ class HostMachine final : public Machine {
   Setup setup_;
   std::unique_ptr<Disk> disk_;
   Wiring& wiring_;
-  std::chrono::seconds clock_offset_{0};
+  std::int64_t clock_shift_s_ = 0;
   std::vector<std::shared_ptr<KeptJob>> jobs_;
 };
 

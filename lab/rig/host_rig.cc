@@ -23,7 +23,7 @@ class HostRig final : public Rig {
   }
 
   Result<> add_machines(const Result<Sandbox>& sandbox, const std::vector<MachineSpec>& specs,
-                        const Path& keeper) {
+                        const Path& programs) {
     machines_.resize(specs.size());
     Victims all(specs.size());
     std::iota(all.begin(), all.end(), 0);
@@ -33,7 +33,7 @@ class HostRig final : public Rig {
       auto disk = TRY(sandbox ? make_image_disk(*sandbox, folder, spec.keeps_old_disk)
                               : make_folder_disk(folder));
       machines_[index] = std::make_unique<HostMachine>(
-          HostMachine::Setup{index, spec, folder, keeper, !sandbox}, std::move(disk), *wiring_);
+          HostMachine::Setup{index, spec, folder, programs, !sandbox}, std::move(disk), *wiring_);
       return {};
     });
   }
@@ -90,7 +90,7 @@ class HostRig final : public Rig {
 
 Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
                                            const std::vector<MachineSpec>& machines,
-                                           const Path& folder, const Path& keeper) {
+                                           const Path& folder, const Path& programs) {
   const int count = static_cast<int>(machines.size());
   if (count > host_machines_max) {
     return fail(E2BIG, "one host holds at most {} machines, not {}; choose a smaller scale",
@@ -108,7 +108,7 @@ Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
   }
   auto wiring = TRY(sandbox ? make_bridge_wiring(*sandbox, count) : make_loopback_wiring());
   auto rig = std::make_unique<HostRig>(folder, std::move(wiring), std::move(shortcomings));
-  TRY(rig->add_machines(sandbox, machines, keeper));
+  TRY(rig->add_machines(sandbox, machines, programs));
   return rig;
 }
 

@@ -9,9 +9,9 @@ namespace perdure::lab {
 ///
 /// With a sandbox, each has its own file system and network stack, and faults are true to life.
 /// With the error of a refused one, they share loopback and the host's file system, and the rig's
-/// shortcomings say so. `keeper` is the program perdure-lab-keeper.
+/// shortcomings say so. `programs` is the folder that holds the keeper and the clock library.
 Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
                                            const std::vector<MachineSpec>& machines,
-                                           const Path& folder, const Path& keeper);
+                                           const Path& folder, const Path& programs);
 
 }  // namespace perdure::lab

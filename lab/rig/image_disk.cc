@@ -39,7 +39,8 @@ Result<std::pair<Path, Fd>> attach_loop_device(const Fd& image) {
     Fd device = TRY(open_file(path, O_RDWR));
     loop_config config{.fd = static_cast<std::uint32_t>(image.get()), .block_size = 4096};
     config.info.lo_flags = LO_FLAGS_AUTOCLEAR | LO_FLAGS_DIRECT_IO;
-    if (::ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) return std::pair(path, std::move(device));
+    if (::ioctl(device.get(), LOOP_CONFIGURE, &config) == 0)
+      return std::pair(path, std::move(device));
     // EBUSY: another program took this one first.
     if (errno != EBUSY) return fail_errno("cannot set up {}", path.string());
   }

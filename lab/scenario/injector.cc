@@ -56,8 +56,8 @@ Result<Time> Injector::perform(const Cue& cue) {
 
 Result<Time> Injector::power_on(const Cue& cue, const Victims& machines) {
   if (cue.is_late_launch) return start(TRY(site_.prepare_launch(cue.victims)), cue.victims);
-  const Parts on_time =
-      those_of(cue.victims, [&](const std::string& part) { return !cue.exceptions.contains(part); });
+  const Parts on_time = those_of(
+      cue.victims, [&](const std::string& part) { return !cue.exceptions.contains(part); });
   TRY(site_.switch_on(machines));
   const Operator::Launch launch = TRY(site_.prepare_launch(on_time));
   return end_faults(Action::power_cut, machines, start(launch, on_time));
@@ -78,7 +78,8 @@ Result<Time> Injector::restart(const Parts& parts) {
 Time Injector::start(const Operator::Launch& launch, const Parts& parts) {
   const Time now = real_time();
   for (const auto& job : launch) job->start();
-  for (const std::string& server : those_of(parts, is_server)) run_.launches.push_back({server, now});
+  for (const std::string& server : those_of(parts, is_server))
+    run_.launches.push_back({server, now});
   return now;
 }
 

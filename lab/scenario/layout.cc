@@ -51,7 +51,8 @@ Layout set_apart(Layout layout, const Parts& parts) {
 
 Parts all_parts(const Layout& layout) {
   Parts parts;
-  for (const MachineLayout& machine : layout) parts.insert(machine.parts.begin(), machine.parts.end());
+  for (const MachineLayout& machine : layout)
+    parts.insert(machine.parts.begin(), machine.parts.end());
   return parts;
 }
 

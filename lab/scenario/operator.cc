@@ -97,8 +97,9 @@ Result<Operator::Launch> Operator::prepare_launch(const Parts& parts) {
   std::erase_if(unbound_, [](const auto& entry) { return entry.second && entry.second->wait(0s); });
   for (auto& [server, rebind] : unbound_) {
     if (!parts.contains(server)) continue;
-    rebind = TRY(prepare(machine_of_.at(server),
-                         {{"sh", "-c", rebind_script, programs_ / "perdure", site_file(), server}}));
+    rebind =
+        TRY(prepare(machine_of_.at(server),
+                    {{"sh", "-c", rebind_script, programs_ / "perdure", site_file(), server}}));
     launch.push_back(rebind);
   }
   return launch;
@@ -138,9 +139,9 @@ Result<> Operator::start_planners(const Plan& plan) const {
                          std::to_string(plan.scale.processes), "--checkpoint-every",
                          fmt::to_string(plan.process.checkpoint_interval_s)});
   const PerKind& servers = plan.scale.servers;
-  for (const auto& [glob, count] : {std::pair("storage-*", servers.storage),
-                                    std::pair("queue-*", servers.queue),
-                                    std::pair("ledger-*", servers.ledger)}) {
+  for (const auto& [glob, count] :
+       {std::pair("storage-*", servers.storage), std::pair("queue-*", servers.queue),
+        std::pair("ledger-*", servers.ledger)}) {
     if (count > 0) run.words.insert(run.words.end(), {"--grant", glob});
   }
   run.words.insert(run.words.end(), {"--", programs_ / planner_program});

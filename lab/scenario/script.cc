@@ -101,7 +101,8 @@ class Author {
     std::vector<Parts> units;
     for (const Parts& whole : units_of(step.what)) {
       Parts unit = those_of(whole, [&](const std::string& part) { return affects(step, part); });
-      if (unit.empty() || (draws && wants_running && std::ranges::all_of(unit, is_paused))) continue;
+      if (unit.empty() || (draws && wants_running && std::ranges::all_of(unit, is_paused)))
+        continue;
       units.push_back(std::move(unit));
     }
     std::ranges::shuffle(units, random_);
@@ -153,7 +154,8 @@ class Author {
     machines.resize(machines.size() / 2);
     Parts half;
     for (const int machine : machines) {
-      half.merge(those_of(layout_[machine].parts, [&](auto& part) { return victims.contains(part); }));
+      half.merge(
+          those_of(layout_[machine].parts, [&](auto& part) { return victims.contains(part); }));
     }
     return half;
   }

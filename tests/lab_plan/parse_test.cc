@@ -65,8 +65,8 @@ TEST(Workload, AnUnknownKeyIsNamedWithItsLine) {
 TEST(Workload, ABadValueIsNamedWithItsLine) {
   for (const std::string text :
        {"process.cpu_share = 1.5", "process.cpu_share = nan", "process.cpu_share = 'half'",
-        "calls.max_outstanding = 2.5", "calls.max_outstanding = true", "seed = -1", "seed = ",
-        "calls = 3", "calls.payload_bytes = { cap = 2 }", "scale.tiny.racks = 9",
+        "calls.max_outstanding = 2.5", "calls.max_outstanding = true", "seed = -1",
+        "seed = ", "calls = 3", "calls.payload_bytes = { cap = 2 }", "scale.tiny.racks = 9",
         "scale.new.racks = 1", "process.journal_write_bytes = { median = 9 }",
         "scenario.x.steps = [{ at_s = 0, do = 'explode' }]", "scenario.x.steps = [{ at_s = 0 }]",
         "scenario.x.steps = [{ at_s = 0, do = 'pause', share = 1, count = 1 }]"}) {

@@ -23,7 +23,7 @@ class FolderRig : public ::testing::Test {
   void start(const Result<Sandbox>& rights) {
     const std::vector<MachineSpec> specs{
         {.name = "a", .steps_clock = true}, {.name = "b", .keeps_old_disk = true}, {.name = "c"}};
-    auto made = make_host_rig(rights, specs, scratch_.path() / "machines", KEEPER);
+    auto made = make_host_rig(rights, specs, scratch_.path() / "machines", PROGRAMS);
     ASSERT_TRUE(made) << made.error().message;
     rig_ = std::move(*made);
     for (const int index : {0, 1, 2}) switch_on(index);
@@ -39,7 +39,8 @@ class FolderRig : public ::testing::Test {
     const Path log = scratch_.path() / fmt::format("log-{}", ++scripts_);
     Machine& machine = rig_->machine(index);
     const auto job =
-        machine.prepare({{"bash", "-c", "cd $0; " + script, machine.folder(), argument}}, log).value();
+        machine.prepare({{"bash", "-c", "cd $0; " + script, machine.folder(), argument}}, log)
+            .value();
     job->start();
     const Result<> done = job->wait(60s);
     return read_file(log).value() + (done ? "" : done.error().message);
@@ -65,10 +66,6 @@ class TrueRig : public FolderRig {
   void SetUp() override {
     if (!sandbox) GTEST_SKIP() << sandbox.error().message;
     start(sandbox);
-  }
-
-  void TearDown() override {
-    if (rig_) EXPECT_TRUE(rig_->cut_power({0, 1, 2}));
   }
 
   std::string knock_on(int from, int to) { return shell(from, knock, rig_->machine(to).host()); }
@@ -110,7 +107,7 @@ TEST_F(FolderRig, AFailedCommandIsReported) {
 
 TEST_F(FolderRig, AStepMovesOnlyTheVictimsWallClockEvenInARunningProgram) {
   const std::time_t before = std::time(nullptr);
-  shell(0, "mkfifo go told; (read <go; sleep 1.1; printf '%(%s)T' -1 >told) &");
+  shell(0, "mkfifo go told; (read <go; printf '%(%s)T' -1 >told) &");
   ASSERT_TRUE(rig_->machine(0).step_clock(-600s));
   EXPECT_NEAR(std::stol(shell(0, "echo >go; cat told")), before - 600, 200);
   EXPECT_NEAR(std::stol(shell(1, "date +%s")), before, 200);
@@ -132,6 +129,19 @@ TEST_F(TrueRig, AMachineWithoutPowerIsSilentUntilItReturns) {
   EXPECT_EQ(knock_on(0, 1), "reset\n");
 }
 
+TEST_F(TrueRig, APowerCutClosesNoConnection) {
+  shell(1, R"sh(mkfifo ready; /usr/bin/python3 -c "if True:
+    import signal, socket
+    server = socket.create_server(('', 9))
+    open('ready', 'w').close()
+    signal.pause()" & cat ready)sh");
+  shell(0, R"(mkfifo go told; exec 3<>/dev/tcp/$1/9
+              (read <go; read -t 1 <&3; [ $? -gt 128 ] && echo open || echo closed) >told &)",
+        rig_->machine(1).host());
+  ASSERT_TRUE(rig_->cut_power({1}));
+  EXPECT_EQ(shell(0, "echo >go & cat told"), "open\n");
+}
+
 TEST_F(TrueRig, AnIslandReachesOnlyItself) {
   ASSERT_TRUE(rig_->isolate({{0, 1}}));
   EXPECT_EQ(knock_on(0, 1), "reset\n");
@@ -145,14 +155,13 @@ TEST_F(TrueRig, AnOldDiskHoldsWhatWasSyncedWhenItWasKept) {
   shell(1, "echo old >file; sync file .; echo unsynced >>file");
   ASSERT_TRUE(rig_->machine(1).keep_old_disk());
   shell(1, "echo new >>file; sync file");
-  ASSERT_TRUE(rig_->cut_power({1, 2}));
+  ASSERT_TRUE(rig_->cut_power({1}));
   ASSERT_TRUE(rig_->machine(1).read_disk([](const Path& disk) -> Result<> {
     EXPECT_EQ(read_file(disk / "file").value_or(""), "old\nunsynced\nnew\n");
     return {};
   }));
   ASSERT_TRUE(rig_->machine(1).restore_old_disk());
   switch_on(1);
-  switch_on(2);
   EXPECT_EQ(shell(1, "cat file"), "old\n");
 }
 

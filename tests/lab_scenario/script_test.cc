@@ -30,7 +30,8 @@ std::set<std::string> racks_of(const Layout& layout, const Parts& parts) {
 TEST(Layout, NoRackHoldsTwoOfAControlService) {
   const Layout layout = spread_parts(reference("steady").scale);
   for (const std::string kind : {"etcd-", "names-", "coordinator-"}) {
-    const Parts parts = those_of(all_parts(layout), [&](auto& part) { return part.starts_with(kind); });
+    const Parts parts =
+        those_of(all_parts(layout), [&](auto& part) { return part.starts_with(kind); });
     EXPECT_GE(parts.size(), 2);
     EXPECT_EQ(racks_of(layout, parts).size(), parts.size());
   }
@@ -46,7 +47,9 @@ TEST(Script, ThePowerReturnsToTheRackThatLostIt) {
 }
 
 TEST(Script, TheSeedChoosesTheVictims) {
-  const auto victims = [](int seed) { return write_script(reference("hiccup", seed)).cues[0].victims; };
+  const auto victims = [](int seed) {
+    return write_script(reference("hiccup", seed)).cues[0].victims;
+  };
   EXPECT_EQ(victims(1), victims(1));
   EXPECT_NE(victims(1), victims(2));
 }

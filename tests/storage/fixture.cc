@@ -149,7 +149,7 @@ std::string StorageTest::get(const Path& path) const {
 std::map<std::string, std::string> describe_tree(const Path& folder) {
   std::map<std::string, std::string> tree;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(folder)) {
-    struct stat status {};
+    struct stat status{};
     ::lstat(entry.path().c_str(), &status);
     std::string& text = tree[entry.path().lexically_relative(folder)];
     text = fmt::format("mode {:o}, {} links: ", status.st_mode, status.st_nlink);

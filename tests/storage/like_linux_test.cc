@@ -110,7 +110,8 @@ class LikeLinux : public StorageTest, public ::testing::WithParamInterface<int> 
                     PERDURE_OP_RENAME, {flags}, {one, other});
         break;
       case 5:
-        expect_same(::link(first.c_str(), second.c_str()), root_, PERDURE_OP_LINK, {}, {one, other});
+        expect_same(::link(first.c_str(), second.c_str()), root_, PERDURE_OP_LINK, {},
+                    {one, other});
         break;
       case 6:
       case 7:

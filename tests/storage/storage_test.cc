@@ -31,7 +31,8 @@ TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
   perform(root_, PERDURE_OP_REMOVE, {0}, {"log"});
   roll_back();
   EXPECT_EQ(call(log, PERDURE_OP_APPEND, {}, {"kept"}).numbers(0), 0);
-  EXPECT_THAT(describe_tree(files()), ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
+  EXPECT_THAT(describe_tree(files()),
+              ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
 }
 
 TEST_F(Storage, WritesThatAPowerCutTookFromTheFileAreRedone) {
@@ -197,7 +198,8 @@ TEST_F(Storage, ImpossibleSizesAreRefusedBeforeTheCommit) {
 
 TEST_F(Storage, ALongFolderIsListedInPagesInNameOrder) {
   std::vector<std::string> names;
-  for (int index = 0; index < 3000; ++index) put(names.emplace_back(fmt::format("{:0250}", index)), "");
+  for (int index = 0; index < 3000; ++index)
+    put(names.emplace_back(fmt::format("{:0250}", index)), "");
   std::vector<std::string> listed;
   int pages = 0;
   for (bool more = true; more; ++pages) {
@@ -215,7 +217,8 @@ TEST_F(Storage, ManyHandlesNeedFewDescriptors) {
   std::vector<Handle> handles;
   for (int index = 0; index < 2500; ++index) {
     put(std::to_string(index), "");
-    handles.push_back(handle_of(perform(root_, PERDURE_OP_OPEN, {O_RDWR}, {std::to_string(index)})));
+    handles.push_back(
+        handle_of(perform(root_, PERDURE_OP_OPEN, {O_RDWR}, {std::to_string(index)})));
   }
   for (const Handle& handle : handles) perform(handle, PERDURE_OP_APPEND, {}, {"x"});
   EXPECT_EQ(read(handles.front()), "x");

@@ -1,9 +1,9 @@
 // perdure-lab-keeper COMMAND...
 //
 // Runs one command for the lab, and adopts whatever that leaves running, so that everything on a
-// machine descends from its keepers. Descriptor 3 is a socket to the lab. A byte from the lab starts
-// the command, and a byte to the lab is its exit code. When the lab closes the socket, or dies, the
-// keeper kills all that it keeps.
+// machine descends from its keepers. Descriptor 3 is a socket to the lab. A byte from the lab
+// starts the command, and a byte to the lab is its exit code. When the lab closes the socket, or
+// dies, the keeper kills all that it keeps.
 
 #include <sys/prctl.h>
 #include <sys/socket.h>

@@ -12,6 +12,7 @@ Result<> apply_edit(const Intent& intent, const Inode& inode);
 
 /// Makes a change of names unless it has been made, and syncs it. For a CREATE, `draft` is the file
 /// that was made ready, if the server has not restarted since.
-Result<> apply_name_change(const Intent& intent, const Tree& tree, const std::optional<Inode>& draft);
+Result<> apply_name_change(const Intent& intent, const Tree& tree,
+                           const std::optional<Inode>& draft);
 
 }  // namespace perdure::servers::storage

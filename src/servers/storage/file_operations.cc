@@ -45,7 +45,8 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
   Fd file(::openat(folder, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file && errno == EOPNOTSUPP) {
     intent.set_source(".perdure-" + to_hex(random_bytes(8)));
-    file = Fd(::openat(folder, intent.source().c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+    file =
+        Fd(::openat(folder, intent.source().c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   }
   if (!file) return fail(errno);
   ::fchmod(file.get(), intent.mode());  // Some file systems have no modes.
@@ -213,7 +214,7 @@ Result<Outcome> set_times(Request& request) {
 }
 
 Result<Outcome> space(Request& request) {
-  struct statvfs system {};
+  struct statvfs system{};
   TRY(checked(::fstatvfs(request.inode.anchor(), &system)));
   return kit::success({static_cast<std::int64_t>(system.f_blocks * system.f_frsize),
                        static_cast<std::int64_t>(system.f_bavail * system.f_frsize)});

@@ -90,7 +90,7 @@ Result<Status> Inode::status() const { return status_of(anchor()); }
 const std::string& Inode::identity() const {
   if (state_->identity.empty()) {
     // An overlay gives a file a new birth time when it is first changed.
-    struct statfs system {};
+    struct statfs system{};
     const bool overlay =
         ::fstatfs(anchor(), &system) == 0 && system.f_type == OVERLAYFS_SUPER_MAGIC;
     const statx_timestamp birth = overlay ? statx_timestamp{} : state_->birth;

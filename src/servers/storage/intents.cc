@@ -106,7 +106,8 @@ void Intents::add_edit(Intent intent, ObjectId id, const Inode& inode) {
   intent.set_cache_epoch(inode.cache_epoch());
   if (!unapplied_ends_.contains(id)) objects_.follow(inode);
   std::int64_t& end = unapplied_ends_[id];
-  if (intent.kind() == Intent::WRITE) end = std::max(end, intent.offset() + std::ssize(intent.data()));
+  if (intent.kind() == Intent::WRITE)
+    end = std::max(end, intent.offset() + std::ssize(intent.data()));
   add(std::move(intent), inode);
 }
 

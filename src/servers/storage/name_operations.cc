@@ -60,11 +60,7 @@ Result<Outcome> rename(Request& request) {
   Intent intent = TRY(intent_for(Intent::RENAME, request, to));
   intent.set_source(TRY(request.tree.path_of(from)));
   intent.set_flags(request.call.number(0));
-  if (from.name != "." && to.name != "." && from.entry && intent.path() != intent.source()) {
-    if (is_within(intent.path(), intent.source())) return fail(EINVAL);
-    if (is_within(intent.source(), intent.path()) && intent.flags() == 0) return fail(ENOTEMPTY);
-  }
-  TRY(may_rename(from, to, intent.flags()));
+  TRY(may_rename(from, intent.source(), to, intent.path(), intent.flags()));
   if (to.entry && to.entry->is(*from.entry)) return kit::success();
   if (request.tree.shelters_hidden(intent.source())) {
     return fail(EBUSY, "{} holds the site's own files", from.name);

@@ -117,10 +117,10 @@ void Objects::release(ProcessId process, ObjectId id) {
 }
 
 void Objects::release_all(std::optional<ProcessId> process) {
-  const auto released =
-      process ? database_.rows<ObjectId>("DELETE FROM holds WHERE process = ? RETURNING object",
-                                         *process)
-              : database_.rows<ObjectId>("DELETE FROM holds RETURNING object");
+  const auto released = process
+                            ? database_.rows<ObjectId>(
+                                  "DELETE FROM holds WHERE process = ? RETURNING object", *process)
+                            : database_.rows<ObjectId>("DELETE FROM holds RETURNING object");
   for (const auto& [id] : released) forget_if_unused(id);
 }
 

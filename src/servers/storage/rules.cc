@@ -109,7 +109,8 @@ Result<> may_remove(const Place& place, bool as_folder) {
   return {};
 }
 
-Result<> may_rename(const Place& from, const Place& to, unsigned flags) {
+Result<> may_rename(const Place& from, std::string_view from_path, const Place& to,
+                    std::string_view to_path, unsigned flags) {
   // An exchange is refused as on a network file system. Callers have to be ready for that.
   if ((flags & ~RENAME_NOREPLACE) != 0) return fail(EINVAL);
   if (!from.folder.shares_mount_with(to.folder)) return fail(EXDEV);
@@ -120,6 +121,8 @@ Result<> may_rename(const Place& from, const Place& to, unsigned flags) {
   const bool is_folder = from.entry->is_folder();
   if (!is_folder && (from.wants_folder || to.wants_folder)) return fail(ENOTDIR);
   if (to.entry && to.entry->is(*from.entry)) return {};
+  if (is_within(to_path, from_path)) return fail(EINVAL);
+  if (is_within(from_path, to_path)) return fail(ENOTEMPTY);
   TRY(may_move(from, to));
   return to.entry ? may_remove(to, is_folder) : may_grow(to.folder);
 }

@@ -20,7 +20,8 @@ Result<> may_have_size(const Inode& file, std::int64_t size);
 Result<> may_add(const Place& place);
 Result<> may_link(const Place& existing, const Place& added);
 Result<> may_remove(const Place& place, bool as_folder);
-/// All but whether one lies within the other.
-Result<> may_rename(const Place& from, const Place& to, unsigned flags);
+/// The paths are from the root.
+Result<> may_rename(const Place& from, std::string_view from_path, const Place& to,
+                    std::string_view to_path, unsigned flags);
 
 }  // namespace perdure::servers::storage

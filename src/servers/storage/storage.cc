@@ -26,13 +26,13 @@ constexpr const char* schema = R"(
 constexpr ProcessId mounts{};
 
 const std::map<std::uint32_t, Result<Outcome> (*)(Request&)> operations{
-    {PERDURE_OP_OPEN, open},         {PERDURE_OP_STAT, stat},
-    {PERDURE_OP_READ, read},         {PERDURE_OP_WRITE, write},
-    {PERDURE_OP_APPEND, append},     {PERDURE_OP_TRUNCATE, truncate},
-    {PERDURE_OP_LIST, list},         {PERDURE_OP_MAKE_FOLDER, make_folder},
-    {PERDURE_OP_REMOVE, remove},     {PERDURE_OP_RENAME, rename},
-    {PERDURE_OP_SYMLINK, symlink},   {PERDURE_OP_READ_LINK, read_link},
-    {PERDURE_OP_LINK, link},         {PERDURE_OP_SET_MODE, set_mode},
+    {PERDURE_OP_OPEN, open},           {PERDURE_OP_STAT, stat},
+    {PERDURE_OP_READ, read},           {PERDURE_OP_WRITE, write},
+    {PERDURE_OP_APPEND, append},       {PERDURE_OP_TRUNCATE, truncate},
+    {PERDURE_OP_LIST, list},           {PERDURE_OP_MAKE_FOLDER, make_folder},
+    {PERDURE_OP_REMOVE, remove},       {PERDURE_OP_RENAME, rename},
+    {PERDURE_OP_SYMLINK, symlink},     {PERDURE_OP_READ_LINK, read_link},
+    {PERDURE_OP_LINK, link},           {PERDURE_OP_SET_MODE, set_mode},
     {PERDURE_OP_SET_TIMES, set_times}, {PERDURE_OP_SPACE, space},
 };
 
@@ -75,7 +75,8 @@ class Storage final : public kit::Service {
 
   void close(kit::Context& /*context*/, const kit::Holder& holder,
              const kit::Object& object) override {
-    if ((object.rights & right_of_a_mount) == 0) objects_.release(holder.process, ObjectId{object.id});
+    if ((object.rights & right_of_a_mount) == 0)
+      objects_.release(holder.process, ObjectId{object.id});
   }
 
   void end_process(kit::Context& /*context*/, ProcessId process) override {
