@@ -168,7 +168,7 @@ nlohmann::ordered_json to_json(const site::Status& status) {
                      {"address", address.empty() ? Json() : Json(address)},
                      {"state", state}});
   }
-  const auto& [count, owned, trouble] = status.shards;
+  const auto& [count, recorded_count, owned, trouble] = status.shards;
   return {{"parts", parts}, {"shards", {{"count", count}, {"owned", owned}, {"trouble", trouble}}}};
 }
 
@@ -179,7 +179,7 @@ void print_status(const site::Status& status) {
                     pid ? std::to_string(*pid) : "-", address.empty() ? "-" : address});
   }
   print_table(rows);
-  const auto& [count, owned, trouble] = status.shards;
+  const auto& [count, recorded_count, owned, trouble] = status.shards;
   fmt::print("\n{} of {} shards are owned{}{}.\n", owned, count, trouble.empty() ? "" : "; ",
              trouble);
 }

@@ -100,9 +100,7 @@ Result<> Coordinator::on_plan(const std::optional<control::Item>& item, const Re
     return fail(EPROTO, "the plan of the shards is damaged, or from a newer Perdure");
   }
   if (std::cmp_not_equal(plan.shards_size(), options_.shard_count)) {
-    return fail(EINVAL,
-                "this site was made with {0} shards, not {1}; put shards = {0} in site.toml",
-                plan.shards_size(), options_.shard_count);
+    return std::unexpected(wrong_shard_count(plan.shards_size(), options_.shard_count));
   }
   if (plan.uncreated().empty()) stage_ = Stage::created;
   create(std::move(plan), item->revision, survey);

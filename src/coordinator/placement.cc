@@ -106,4 +106,10 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes,
   return configs;
 }
 
+Error wrong_shard_count(std::size_t recorded, std::size_t configured) {
+  return {EINVAL,
+          fmt::format("this site was made with {0} shards, not {1}; put shards = {0} in site.toml",
+                      recorded, configured)};
+}
+
 }  // namespace perdure::coordinator

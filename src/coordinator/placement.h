@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "base/result.h"
 #include "store/admin.pb.h"
 
 namespace perdure::coordinator {
@@ -24,5 +25,8 @@ struct NodePlace {
 /// consecutive shards are on different nodes. The shards of any one rack have their successors
 /// spread evenly over the other nodes.
 std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count);
+
+/// A process's shard follows from its name and the count, so the count can never change.
+Error wrong_shard_count(std::size_t recorded, std::size_t configured);
 
 }  // namespace perdure::coordinator

@@ -19,6 +19,16 @@ void raise_open_file_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// A part that was just killed gives up its folder a moment before its port.
+Result<std::unique_ptr<io::Port>> listen_patiently(const Context& context, const io::Address& at) {
+  const Instant deadline = context.loop->now() + 500ms;
+  for (;;) {
+    auto port = context.network->listen(at);
+    if (port || port.error().code != EADDRINUSE || context.loop->now() > deadline) return port;
+    context.run_for(5ms);
+  }
+}
+
 }  // namespace
 
 Result<Context> Context::open(Site site) {
@@ -50,7 +60,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   const Part& self = context.part;
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd && self.kind != Kind::coordinator) {
-    auto port = context.network->listen(self.address);
+    auto port = listen_patiently(context, self.address);
     if (!port) {
       return fail(port.error().code, "{}; check the host and port of {} in {}",
                   port.error().message, self.machine.name, context.site.file.string());

@@ -90,6 +90,7 @@ class Vigil {
     const Instant began = context_.loop->now();
     for (;;) {
       survey_shards();
+      if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
       TRY(starter_.look());
       const std::string awaited = first_awaited();
       if (awaited.empty()) return {};

@@ -72,6 +72,15 @@ def test_up_cannot_resize_a_site(empty_site):
     assert "--nodes 1, not 2" in site.refusal("up", "--nodes", 2)
 
 
+def test_an_edited_shard_count_is_refused(empty_site):
+    site = empty_site.up(nodes=1)
+    site.run("down")
+    file = site.dir / "site.toml"
+    file.write_text(file.read_text().replace("shards = 8", "shards = 4"))
+
+    assert "put shards = 8 in site.toml" in site.refusal("up")
+
+
 def test_up_gives_the_words_of_a_part_that_dies(empty_site):
     site = empty_site.up(nodes=1)
     host, port = site.parts()["node-0"]["address"].split(":")

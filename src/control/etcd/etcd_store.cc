@@ -102,7 +102,7 @@ class EtcdStore final : public Store {
            [](const Json& reply) { return id_if_alive(reply.at("result")); });
     } else {
       call("/v3/lease/grant", {{"TTL", std::chrono::ceil<std::chrono::seconds>(term).count()}},
-           std::move(then_claim), id_if_alive);
+           std::move(then_claim), &id_if_alive);
     }
   }
 
@@ -123,7 +123,7 @@ class EtcdStore final : public Store {
 
   /// `read` turns the reply into a result, and may throw.
   template <typename T>
-  void call(std::string path, const Json& request, Done<T> done, auto read) {
+  void call(std::string path, const Json& request, Done<T> done, const auto& read) {
     gateway_.request(std::move(path), request.dump(),
                      [read, done = std::move(done)](Result<std::string> body) mutable {
                        done(read_reply<T>(std::move(body), read));
@@ -131,7 +131,7 @@ class EtcdStore final : public Store {
   }
 
   template <typename T>
-  static Result<T> read_reply(Result<std::string> body, auto read) {
+  static Result<T> read_reply(Result<std::string> body, const auto& read) {
     const std::string text = TRY(std::move(body));
     try {
       return read(Json::parse(text));
