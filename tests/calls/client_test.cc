@@ -223,5 +223,21 @@ TEST_F(Client, PrepareConnectsBeforeAnyCall) {
   EXPECT_EQ(other.client->state_of(ledger.name).trouble, "");
 }
 
+TEST_F(Client, CallerWithNoFenceKeepsItsMarkIfAStragglerMayBeAbout) {
+  Life tool(node, {.process = ProcessId::random(), .shard = calls::no_shard});
+  Handle handle = tool.attach(ledger.name);
+  const std::int64_t others = ledger.count("kit_completions");
+  node.tap.lose_requests = true;
+  const CallId close = tool.start(handle, make_operation(PERDURE_OP_CLOSE));
+  world.run_for(100ms);
+  node.tap.reset_links();
+  tool.wait(close);
+
+  tool.settle(handle, true);
+  world.run_for(10s);
+
+  EXPECT_EQ(ledger.count("kit_completions"), others + 1);
+}
+
 }  // namespace
 }  // namespace perdure::testing

@@ -132,5 +132,41 @@ TEST_F(Waiting, ZombiesWaitYieldsToItsSuccessors) {
   EXPECT_TRUE(life.fenced);
 }
 
+TEST_F(Waiting, NodeThatHasGoneTakesNothing) {
+  {
+    Node other(world);
+    Life resumed(other, life.next_life());
+    start_waiting(resumed, jobs);
+  }
+  world.run_for(100ms);
+
+  producer.call(feed, enqueue("one"));
+
+  EXPECT_THAT(producer.call(feed, make_operation(PERDURE_OP_QUEUE_LENGTH)), HasNumbers(1, 0));
+}
+
+TEST_F(Waiting, TwoCopiesOfOneWaitGetTheSameMessage) {
+  Handle checkpoint = jobs;
+  const CallId first = start_waiting(life, jobs);
+  Handle bystanders = open_jobs(producer);
+  start_waiting(producer, bystanders);
+  Life twin(node, life.caller);
+  const CallId copy = start_waiting(twin, checkpoint);
+
+  producer.call(feed, enqueue("one"));
+
+  EXPECT_THAT(life.wait(first), HasString("one"));
+  EXPECT_THAT(twin.wait(copy), HasString("one"));
+}
+
+TEST_F(Waiting, EndingFromAnotherSessionCancelsTheProcessesWaits) {
+  const CallId waiter = start_waiting(life, jobs);
+  Life farewell(node, life.caller);
+
+  farewell.end(queue.name);
+
+  EXPECT_THAT(life.wait(waiter), FailsWith(ECANCELED));
+}
+
 }  // namespace
 }  // namespace perdure::testing

@@ -1,0 +1,74 @@
+#include "kit/core/front.h"
+
+#include <gmock/gmock.h>
+
+namespace perdure::kit {
+namespace {
+
+struct FakeLink final : io::Link {
+  void start(Events given) override { events = std::move(given); }
+  void send(std::string_view message) override { last_sent.ParseFromString(std::string(message)); }
+  std::size_t backlog_bytes() const override { return backlog; }
+
+  Events events;
+  calls::ToClient last_sent;
+  std::size_t backlog = 0;
+};
+
+struct FrontTest : ::testing::Test, io::Port {
+  io::Address address() const override { return {}; }
+  Hold serve(std::string, std::function<void(std::unique_ptr<io::Link>)> given) override {
+    accept = std::move(given);
+    return {};
+  }
+
+  FakeLink& connect(const std::string& first_message) {
+    auto owned = std::make_unique<FakeLink>();
+    FakeLink& link = *owned;
+    accept(std::move(owned));
+    link.events.on_message(first_message);
+    return link;
+  }
+
+  static std::string call_with_hello(std::uint64_t connection) {
+    calls::ToServer message;
+    message.mutable_hello()->set_connection(connection);
+    message.add_calls();
+    return message.SerializeAsString();
+  }
+
+  std::function<void(std::unique_ptr<io::Link>)> accept;
+  int wakes = 0;
+  Lineage lineage{{}, {}};
+  Front front{*this, Identity(), lineage, {.on_work = [this] { ++wakes; }}};
+};
+
+TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {
+  FakeLink& slow = connect(call_with_hello(1));
+  connect(call_with_hello(2));
+  slow.backlog = io::message_bytes_max;
+  const auto from = [](std::uint64_t number) {
+    return ::testing::ElementsAre(::testing::Field(&Engine::Delivery::connection_number, number));
+  };
+  EXPECT_THAT(front.take(), from(2));
+
+  slow.backlog = 0;
+  wakes = 0;
+  slow.events.on_drained();
+
+  EXPECT_EQ(wakes, 1);
+  EXPECT_THAT(front.take(), from(1));
+}
+
+TEST_F(FrontTest, NothingRunsAfterGarbageOrWithoutAHello) {
+  FakeLink& garbled = connect("\xff\xff\xff");
+  garbled.events.on_message(call_with_hello(1));
+  const FakeLink& rude = connect(call_with_hello(0));
+
+  EXPECT_THAT(garbled.last_sent.refusal(), ::testing::HasSubstr("malformed"));
+  EXPECT_THAT(rude.last_sent.refusal(), ::testing::HasSubstr("hello"));
+  EXPECT_TRUE(front.take().empty());
+}
+
+}  // namespace
+}  // namespace perdure::kit
