@@ -1,0 +1,106 @@
+"""perdure-lab, from its command line. The scenarios take over a minute each."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from conftest import BUILD, ROOT
+
+REFERENCE = ROOT / "workloads" / "fenwick.toml"
+FIGURES = {"resume_s", "calls_per_s", "call_p50_ms", "call_p99_ms", "cpu_us_per_call",
+           "false_timeouts", "failovers", "violations"}
+
+# The reference scenarios with shorter waits. Keys that are left out keep the reference's values.
+BRISK = """
+[scenario.steady]
+warm_s = 5
+measure_s = 10
+
+[scenario.site-restart]
+warm_s = 10
+steps = [
+  { at_s = 0, do = "power_cut", what = "site" },
+  { at_s = 3, do = "power_on", what = "site" },
+]
+
+[scenario.rack-loss]
+warm_s = 10
+
+[scenario.storm]
+warm_s = 10
+steps = [
+  { at_s = 0, do = "power_cut", what = "site" },
+  { at_s = 15, do = "power_on", what = "site", late_servers = { share = 0.3, up_to_s = 10 } },
+  { at_s = 17, do = "restart_servers", share = 0.3 },
+]
+
+[scenario.dark-rack]
+warm_s = 10
+
+[scenario.hiccup]
+warm_s = 10
+
+[scenario.other-steps]
+warm_s = 10
+steps = [
+  { at_s = 0, do = "step_clock", what = "machine", count = 4 },
+  { at_s = 1, do = "cut_off", what = "rack", count = 1 },
+  { at_s = 5, do = "reconnect", what = "rack" },
+  { at_s = 8, do = "power_cut", what = "naming", count = 2 },
+  { at_s = 9, do = "power_cut", what = "servers", count = 2 },
+  { at_s = 9, do = "wipe_disk", what = "servers", count = 1 },
+  { at_s = 10, do = "power_on", what = "site" },
+]
+"""
+
+
+def lab(*args):
+    return subprocess.run([BUILD / "bin" / "perdure-lab", *map(str, args)], text=True,
+                          capture_output=True, timeout=900)
+
+
+@pytest.mark.parametrize("scenario", [
+    "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup",
+    pytest.param("other-steps", marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root")),
+])
+def test_every_promise_holds(tmp_path, scenario):
+    workload = tmp_path / "brisk.toml"
+    workload.write_text(BRISK)
+    out = tmp_path / "out"
+
+    run = lab("run", workload, "--scale", "tiny", "--scenario", scenario, "--out", out)
+
+    assert run.returncode == 0, run.stderr + run.stdout
+    result = json.loads(run.stdout.splitlines()[-1])
+    assert FIGURES <= result.keys()
+    assert result["violations"] == 0
+    assert result["calls_per_s"] > 0
+    assert not [caveat for caveat in result["caveats"] if "without root" not in caveat]
+    assert json.loads(lab("check", out).stdout) == result
+    assert (out / "plot.svg").exists()
+    assert not (out / "machines").exists()
+    shutil.rmtree(out)
+
+
+def test_an_unknown_key_is_refused_by_line_before_anything_starts(tmp_path):
+    workload = tmp_path / "typo.toml"
+    workload.write_text("[calls]\ntimeout = 2\n")
+
+    run = lab("run", workload, "--out", tmp_path / "out")
+
+    assert run.returncode == 2
+    assert f"{workload}:2: calls.timeout " in run.stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_an_earlier_record_is_never_overwritten(tmp_path):
+    (tmp_path / "run.json").write_text("earlier")
+
+    run = lab("run", REFERENCE, "--out", tmp_path)
+
+    assert run.returncode == 2
+    assert "is not empty" in run.stderr
+    assert (tmp_path / "run.json").read_text() == "earlier"
