@@ -1,7 +1,6 @@
 #include "lab/record/recorder.h"
 
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -34,14 +33,6 @@ Result<Fd> listen_on(const Path& path) {
     return fail_errno("cannot listen on {}", path.string());
   }
   return listener;
-}
-
-/// Each life holds a connection.
-void raise_file_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 class SocketRecorder final : public Recorder {
@@ -114,7 +105,6 @@ class SocketRecorder final : public Recorder {
 Result<std::unique_ptr<Recorder>> Recorder::start(const Path& run_folder,
                                                   const std::vector<Path>& sockets,
                                                   std::uint32_t processes) {
-  raise_file_limit();
   auto recorder = std::make_unique<SocketRecorder>(processes);
   TRY(recorder->open(trace_folder(run_folder), sockets, 1 + processes / processes_per_scribe));
   return recorder;
