@@ -1,5 +1,5 @@
 # Header-only xxHash and fmt let the planner be a small static program.
-perdure_library(lab_workload EXCLUDE "/planner/" DEPENDS fmt::fmt-header-only)
+perdure_library(lab_workload EXCLUDE "/workload/planner/" DEPENDS fmt::fmt-header-only)
 target_include_directories(perdure_lab_workload PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(perdure_lab_workload PRIVATE XXH_INLINE_ALL)
 

@@ -24,6 +24,12 @@ void add_part_commands(CLI::App& app);
 
 void add_server_commands(CLI::App& app);
 
+void add_ledger_commands(CLI::App& app);
+
+void add_queue_commands(CLI::App& app);
+
+void add_storage_commands(CLI::App& app);
+
 void add_doctor_command(CLI::App& app);
 
 }  // namespace perdure::cli

@@ -18,6 +18,9 @@ void add_commands(CLI::App& app) {
   add_site_commands(app);
 
   add_server_commands(app);
+  add_ledger_commands(app);
+  add_queue_commands(app);
+  add_storage_commands(app);
 
   add_doctor_command(app);
 

@@ -1,0 +1,71 @@
+#include "cli/clients/connection.h"
+
+#include <csignal>
+
+#include "calls/make_client.h"
+#include "calls/protocol.h"
+
+namespace perdure::cli {
+namespace {
+
+/// What audits show in place of a process's name.
+constexpr const char* caller_name = "(command line)";
+
+struct Choice {
+  site::Location location;
+  std::string server;
+};
+
+Result<std::string> choose_server(const site::Site& site, site::Kind kind, std::string_view name) {
+  for (const site::Part& part : site.parts_of(kind)) {
+    if (name.empty() || part.name == name) return part.name;
+  }
+  return fail(ENOENT, "the site has no {} server{}; `perdure status` lists its parts",
+              name_of(kind), name.empty() ? "" : fmt::format(" named '{}'", name));
+}
+
+}  // namespace
+
+Connection::Connection(const site::Context& context)
+    : client_(calls::make_client(*context.loop, *context.network,
+                                 context.site.addresses_of(site::Kind::names))),
+      calls_(*context.loop, *client_, caller_name) {}
+
+Result<> Connection::attach(const std::string& server, site::Kind kind) {
+  root_ = TRY(calls_.attach(server, name_of(kind)));
+  return {};
+}
+
+Result<calls::Outcome> Connection::call(HandleId handle, std::uint32_t code, Numbers numbers,
+                                        Strings strings) {
+  return calls_.call(handle, calls::make_operation(code, numbers, strings));
+}
+
+Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings strings) {
+  return calls_.open(root_, calls::make_operation(code, numbers, strings));
+}
+
+CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,
+                             std::function<Result<>(Connection&)> action) {
+  const auto choice = std::make_shared<Choice>();
+  CLI::App& command =
+      add_command(group, help, [choice, kind, action = std::move(action)]() -> Result<int> {
+        // A reader that goes away must not end the command before it has closed its handles.
+        std::signal(SIGPIPE, SIG_IGN);
+        const site::Context context = TRY(open_site(choice->location));
+        Connection connection(context);
+        TRY(connection.attach(TRY(choose_server(context.site, kind, choice->server)), kind));
+        const Result<> result = action(connection);
+        if (!result && result.error().code == EPIPE) return 128 + SIGPIPE;
+        TRY(result);
+        return 0;
+      });
+  command
+      .add_option("--server", choice->server,
+                  fmt::format("Default: the site's first {} server", name_of(kind)))
+      ->type_name("NAME");
+  add_site_options(command, choice->location);
+  return command;
+}
+
+}  // namespace perdure::cli

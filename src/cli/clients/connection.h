@@ -1,0 +1,37 @@
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+
+#include "calls/blocking_client.h"
+#include "cli/command.h"
+
+namespace perdure::cli {
+
+/// The root of one server, for the length of one command.
+class Connection {
+ public:
+  using Numbers = std::initializer_list<std::int64_t>;
+  using Strings = std::initializer_list<std::string_view>;
+
+  explicit Connection(const site::Context& context);
+
+  Result<> attach(const std::string& server, site::Kind kind);
+  [[nodiscard]] HandleId root() const { return root_; }
+
+  Result<calls::Outcome> call(HandleId handle, std::uint32_t code, Numbers numbers = {},
+                              Strings strings = {});
+  /// For an operation on the root that opens a handle.
+  Result<HandleId> open(std::uint32_t code, Numbers numbers, Strings strings);
+
+ private:
+  std::unique_ptr<calls::Client> client_;
+  calls::BlockingClient calls_;
+  HandleId root_;
+};
+
+/// Adds a command with the site options and --server, which runs `action` on that server.
+CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,
+                             std::function<Result<>(Connection&)> action);
+
+}  // namespace perdure::cli

@@ -1,0 +1,80 @@
+"""The small clients: `perdure ledger`, `perdure queue` and `perdure storage`."""
+
+import random
+
+import pytest
+
+
+@pytest.fixture
+def site(empty_site):
+    return empty_site.up(nodes=1, ledger=2)
+
+
+def test_a_transfer_moves_money_and_leaves_an_entry(site):
+    site.run("ledger", "open", "customer", "0100")
+    site.run("ledger", "open", "carrier")
+    site.run("ledger", "transfer", "customer", "carrier", 30, "--memo", "route 7")
+
+    assert site.run("ledger", "balance", "customer").stdout == "70\n"
+    assert site.json("ledger", "balance", "carrier")["cents"] == 30
+    [entry] = site.json("ledger", "entries", "--account", "carrier")["entries"]
+    assert (entry["from"], entry["cents"], entry["memo"]) == ("customer", 30, "route 7")
+    assert '"route 7"' in site.run("ledger", "entries").stdout
+    assert site.json("ledger", "entries", "--process", "plan-7")["entries"] == []
+    assert site.json("ledger", "entries", "--server", "ledger-1")["entries"] == []
+
+
+def test_a_refused_transfer_says_why_and_moves_nothing(site):
+    site.run("ledger", "open", "customer", 100)
+    site.run("ledger", "open", "carrier")
+
+    assert "holds only 100" in site.refusal("ledger", "transfer", "customer", "carrier", 101)
+    assert "'nobody'" in site.refusal("ledger", "transfer", "customer", "nobody", 1)
+    assert "whole number" in site.refusal("ledger", "transfer", "customer", "carrier", "12.50")
+    assert "no ledger server" in site.refusal("ledger", "balance", "x", "--server", "queue-0")
+    assert site.json("ledger", "balance", "customer")["cents"] == 100
+
+
+def test_messages_leave_a_queue_in_order(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="north\r\n\nwest")
+    site.run("queue", "enqueue", "jobs", "[south,east]")
+    site.run("queue", "enqueue", "jobs", "-", input="two\nlines\n")
+    assert site.json("queue", "length", "jobs") == {"waiting": 4, "taken": 0}
+
+    assert site.json("queue", "dequeue", "jobs")["body"] == "north"
+    assert site.run("queue", "dequeue", "jobs").stdout == "west"
+    assert site.run("queue", "dequeue", "jobs").stdout == "[south,east]"
+    assert site.run("queue", "dequeue", "jobs").stdout == "two\nlines\n"
+    assert "empty" in site.refusal("queue", "dequeue", "jobs")
+
+
+def test_a_message_that_cannot_be_written_out_stays_queued(site):
+    site.run("queue", "enqueue", "jobs", "north")
+    with open("/dev/full", "w") as full:
+        assert site.run("queue", "dequeue", "jobs", stdout=full, check=False).returncode == 1
+    assert site.json("queue", "length", "jobs") == {"waiting": 1, "taken": 0}
+
+
+def test_a_file_larger_than_one_call_comes_back_whole(site):
+    data = random.Random(1).randbytes(2_500_000)
+    (site.work / "big").write_bytes(data)
+    site.run("storage", "mkdir", "-p", "/a/b")
+    site.run("storage", "put", "big", "/a/b")
+    site.run("storage", "get", "a/b/big", "copy")
+
+    assert (site.work / "copy").read_bytes() == data
+    [entry] = site.json("storage", "ls", "/a/b/")["entries"]
+    assert (entry["name"], entry["type"], entry["size"]) == ("big", "file", len(data))
+
+
+def test_put_replaces_and_rm_removes(site):
+    site.run("storage", "mkdir", "notes")
+    site.run("storage", "put", "-", "notes/today", input="a long first version")
+    site.run("storage", "put", "-", "notes/today", input="second")
+    assert site.run("storage", "cat", "/notes/today").stdout == "second"
+    assert "not empty" in site.refusal("storage", "rm", "notes")
+
+    site.run("storage", "rm", "notes/today")
+    site.run("storage", "rm", "notes")
+    assert site.json("storage", "ls")["entries"] == []
+    assert "/notes/today" in site.refusal("storage", "cat", "notes/today")
