@@ -38,10 +38,10 @@ struct Fabric::End : std::enable_shared_from_this<End> {
   Fabric& fabric;
   Route route;
   std::uint16_t dialled_port = 0;
-  /// These are null once the Link is destroyed.
+  /// These two are null once the Link is destroyed.
   io::Loop* loop = nullptr;
   std::shared_ptr<io::Link::Events> events;
-  std::shared_ptr<End> far;
+  std::weak_ptr<End> other_end;
   bool closed = false;
 
   std::deque<Segment> in_flight;
@@ -59,7 +59,6 @@ class Fabric::Link final : public io::Link {
     if (!end_->fabric.unpowered_.contains(end_->route.first)) {
       end_->send(Segment::Kind::close, farewell_);
     }
-    if (end_->in_flight.empty()) end_->far.reset();
   }
 
   void start(Events events) override { end_->events = std::make_shared<Events>(std::move(events)); }
@@ -137,13 +136,13 @@ void Fabric::End::carry() {
   } else {
     in_flight.clear();
     tell_closed("the connection timed out");
-    far.reset();
+    other_end.reset();
   }
-  if (loop == nullptr) far.reset();
 }
 
 void Fabric::End::arrive(Segment segment) {
   if (segment.kind == Segment::Kind::open) return connect(segment.bytes);
+  const auto far = other_end.lock();
   if (!far || far->loop == nullptr) {
     // An orderly close that is on its way delivers the last messages first.
     const bool closing = far && !far->in_flight.empty();
@@ -160,8 +159,9 @@ void Fabric::End::arrive(Segment segment) {
 void Fabric::End::connect(const std::string& service) {
   const auto port = fabric.ports_.find({route.second, dialled_port});
   if (port == fabric.ports_.end()) return arrive({.kind = Segment::Kind::close});
-  far = std::make_shared<End>(fabric, Route{route.second, route.first});
-  far->far = shared_from_this();
+  const auto far = std::make_shared<End>(fabric, Route{route.second, route.first});
+  far->other_end = weak_from_this();
+  other_end = far;
   port->second->accept(far, service);
 }
 

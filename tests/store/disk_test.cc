@@ -66,6 +66,23 @@ TEST_F(Disks, ALaggardBehindTheTrimPointCatchesUp) {
   EXPECT_EQ(site.owner_of(shard), 1);
 }
 
+TEST_F(Disks, ALaggardStopsWaitingForABlobThatHasBeenTrimmed) {
+  cut_power({1});
+  ASSERT_TRUE(commits());
+  cut_power({0, 2, 3});
+  start({1});
+  site.run_for(20ms);
+  disk(1).set_full(true);
+  // It is sent node 0's log before anybody leads, and cannot store the blob until that is gone.
+  start({0});
+  site.run_for(100ms);
+  start({2, 3});
+  ASSERT_TRUE(is_owned_within(1s));
+  churn(100);
+  disk(1).set_full(false);
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(Disks, TheLargestRecordsAndBlobsReachAReturningNode) {
   cut_power({1});
   for (int count = 0; count < 5; ++count) owner().append(shard, record_bytes_max);

@@ -7,6 +7,7 @@ namespace {
 
 /// What a source may send beyond what we have taken.
 constexpr std::size_t window_bytes = 2 << 20;
+constexpr Ticks blob_wait_ticks = ticks(1s);
 
 }  // namespace
 
@@ -23,6 +24,7 @@ void Intake::stop() {
   }
   queue_.clear();
   feed_ended_ = false;
+  waited_ = 0;
   source_.reset();
   taken_bytes_ = 0;
 }
@@ -79,6 +81,7 @@ bool Intake::step() {
     outcome = take(queue_.front());
     if (outcome != Outcome::taken) break;
     took = true;
+    waited_ = 0;
   }
   if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
   // A slow disk holds the credit back, so memory stays bounded here too.
@@ -86,6 +89,12 @@ bool Intake::step() {
     send_fetch(std::exchange(taken_bytes_, 0), std::nullopt);
   }
   return took;
+}
+
+void Intake::tick() {
+  // The blob that we wait for may have been trimmed, and only an owner's feed is sure to say so.
+  const bool is_in_the_dark = !queue_.empty() && (feed_ended_ || queue_.back().leading == Ballot{});
+  if (is_in_the_dark && ++waited_ >= blob_wait_ticks) stop();
 }
 
 }  // namespace perdure::store

@@ -28,6 +28,7 @@ class Intake {
   /// Takes what it can, and returns whether it took anything. It stops at the end of the feed, and
   /// at an entry that it may not take.
   bool step();
+  void tick();
 
  private:
   enum class Outcome { taken, waiting, refused };
@@ -52,6 +53,7 @@ class Intake {
   std::size_t taken_bytes_ = 0;
   std::deque<Arrival> queue_;
   bool feed_ended_ = false;
+  Ticks waited_ = 0;
 };
 
 }  // namespace perdure::store

@@ -111,6 +111,7 @@ bool Replica::vacancy_agreed() const {
 
 void Replica::tick() {
   ++now_;
+  intake_.tick();
   vacant_ticks_ = vacancy_agreed() ? vacant_ticks_ + 1 : 0;
   const bool isolated = standing() && !roster_.quorum_agrees([](const Report&) { return true; });
   isolated_ticks_ = isolated ? isolated_ticks_ + 1 : 0;
