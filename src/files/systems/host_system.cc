@@ -12,7 +12,8 @@ namespace perdure::files {
 namespace {
 
 constexpr std::string_view host_kind = "host";
-constexpr Space read_only_space{.magic = SQUASHFS_MAGIC, .read_only = true};
+/// The size is made up, since the real one differs between nodes. `df` would skip a size of 0.
+constexpr Space read_only_space{.magic = SQUASHFS_MAGIC, .bytes = 1 << 30, .read_only = true};
 
 Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uint32_t query,
                                         std::string_view path, bool follow, int argument,
