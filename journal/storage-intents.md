@@ -27,3 +27,8 @@ and each edit names the boot and mount that it was made under. If those still ho
 **Syncing off the call path.** A server of the reference load dirties some dozens of files a second.
 At 0.5 to 1 ms a sync, doing that between calls would stall 3% of them, so a thread does it.
 `syncfs` was rejected because it would also flush the node's blobs on the same disk.
+
+**Reads split the batches.** At first a read of a file with unapplied writes waited for the next
+batch, which was simple and looked rare. In a `tiny` rack loss on a saturated disk, a returning storage
+server took 11 s over its backlog where a ledger took 1 s. Its audit showed 2,350 writes in 1,182
+commits, because each handle alternates reads and writes. Reads and opens now see the batch's writes.

@@ -22,6 +22,19 @@ TEST_F(Storage, AppendsInOneBatchLandOneAfterAnother) {
   EXPECT_EQ(read(log), std::string("\0\0abcd", 6));
 }
 
+TEST_F(Storage, AReadOrAnOpenSeesTheEarlierWritesOfItsOwnBatch) {
+  put("plan", "012345");
+  const Handle plan = open("plan");
+  const Handle other = open("other");
+  perform(plan, PERDURE_OP_WRITE, {0}, {"abc"});
+  perform(plan, PERDURE_OP_WRITE, {2}, {"XY"});
+  perform(other, PERDURE_OP_WRITE, {0}, {"unrelated"});
+  perform(plan, PERDURE_OP_WRITE, {7}, {"end"});
+  EXPECT_EQ(perform(plan, PERDURE_OP_READ, {1, 8}, {}).strings(0), std::string("bXY45\0en", 8));
+  EXPECT_EQ(perform(root_, PERDURE_OP_OPEN, {O_RDONLY}, {"plan"}).numbers(3), 10);
+  EXPECT_EQ(get("plan"), "012345") << "all of that was one batch";
+}
+
 TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
   const Handle log = open("log");
   perform(log, PERDURE_OP_APPEND, {}, {"lost"});

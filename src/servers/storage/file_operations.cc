@@ -28,10 +28,6 @@ std::uint32_t rights_of(int flags) {
 
 LastLink last_link(bool follow) { return follow ? LastLink::follow : LastLink::keep; }
 
-Result<std::int64_t> size_of(const Inode& file) {
-  return static_cast<std::int64_t>(TRY(file.status()).stx_size);
-}
-
 void grant(Request& request, ObjectId id, int flags, Outcome& outcome) {
   request.objects.hold(request.call.holder.process, id);
   *outcome.mutable_opened() =
@@ -101,9 +97,7 @@ struct Written {
 Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset) {
   if (!request.has(right_to_write)) return fail(EBADF);
   const std::string_view bytes = request.call.string(0);
-  const std::int64_t applied_size = TRY(size_of(request.inode));
-  const std::int64_t size =
-      std::max(applied_size, request.intents.unapplied_end(request.id).value_or(0));
+  const std::int64_t size = TRY(request.intents.size_of(request.id, request.inode));
   const std::int64_t start = offset.value_or(size);
   if (start < 0 || start > INT64_MAX - std::ssize(bytes)) return fail(EINVAL);
   if (bytes.empty()) return Written{start, size};
@@ -139,11 +133,10 @@ Result<Outcome> open(Request& request) {
 
   Outcome outcome = TRY(request.describe(*place.entry));
   const ObjectId id = request.objects.admit(*place.entry);
+  const std::int64_t size = TRY(request.intents.size_of(id, *place.entry));
+  outcome.set_numbers(size_index, (flags & O_TRUNC) != 0 ? 0 : size);
   grant(request, id, flags, outcome);
-  if ((flags & O_TRUNC) != 0) {
-    outcome.set_numbers(size_index, 0);
-    request.edit(make_intent(Intent::TRUNCATE), id, *place.entry);
-  }
+  if ((flags & O_TRUNC) != 0) request.edit(make_intent(Intent::TRUNCATE), id, *place.entry);
   return outcome;
 }
 
@@ -158,12 +151,11 @@ Result<Outcome> read(Request& request) {
   const std::int64_t offset = request.call.number(0);
   const std::int64_t wanted = request.call.number(1);
   if (offset < 0 || wanted < 0) return fail(EINVAL);
-  const std::int64_t size = TRY(size_of(request.inode));
+  const std::int64_t size = TRY(request.intents.size_of(request.id, request.inode));
   const std::int64_t count =
       std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
-  const int file = TRY(request.inode.reader());
   Outcome outcome = kit::success({size});
-  outcome.add_strings(TRY(read_at(file, offset, count)));
+  outcome.add_strings(TRY(request.intents.read(request.id, request.inode, offset, count)));
   return outcome;
 }
 

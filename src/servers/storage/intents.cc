@@ -121,10 +121,26 @@ void Intents::add(Intent intent, std::optional<Inode> inode) {
   unapplied_.push_back({database_.last_row_id(), std::move(intent), std::move(inode)});
 }
 
-std::optional<std::int64_t> Intents::unapplied_end(ObjectId id) const {
+Result<std::int64_t> Intents::size_of(ObjectId id, const Inode& file) const {
+  const auto size = static_cast<std::int64_t>(TRY(file.status()).stx_size);
   const auto found = unapplied_ends_.find(id);
-  if (found == unapplied_ends_.end()) return std::nullopt;
-  return found->second;
+  return found == unapplied_ends_.end() ? size : std::max(size, found->second);
+}
+
+Result<std::string> Intents::read(ObjectId id, const Inode& file, std::int64_t offset,
+                                  std::int64_t count) const {
+  if (count == 0) return "";
+  std::string bytes = TRY(read_at(TRY(file.reader()), offset, count));
+  if (!unapplied_ends_.contains(id)) return bytes;
+  // Any other edit ends its batch, so only writes can be waiting.
+  bytes.resize(count);
+  for (const auto& [number, write, inode] : unapplied_) {
+    const std::int64_t from = std::max(offset, write.offset());
+    const std::int64_t to = std::min(offset + count, write.offset() + std::ssize(write.data()));
+    if (write.object() != id.value() || from >= to) continue;
+    bytes.replace(from - offset, to - from, write.data(), from - write.offset(), to - from);
+  }
+  return bytes;
 }
 
 Result<> Intents::after_commit() {

@@ -29,8 +29,11 @@ class Intents {
 
   [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
   [[nodiscard]] bool batch_is_full() const { return unapplied_ends_.size() >= files_max; }
-  /// The furthest byte that this batch writes to the object, if it edits it at all.
-  [[nodiscard]] std::optional<std::int64_t> unapplied_end(ObjectId id) const;
+  /// These two see the file as it will be once this batch's writes are applied.
+  [[nodiscard]] Result<std::int64_t> size_of(ObjectId id, const Inode& file) const;
+  /// The range must lie within that size.
+  [[nodiscard]] Result<std::string> read(ObjectId id, const Inode& file, std::int64_t offset,
+                                         std::int64_t count) const;
 
   Result<> after_commit();
   void after_rollback();
@@ -65,6 +68,7 @@ class Intents {
   Fd applied_;
 
   std::vector<Unapplied> unapplied_;
+  /// For each object that this batch edits, the end of its furthest write.
   std::map<ObjectId, std::int64_t> unapplied_ends_;
   /// By identity, the files edited since the last round of syncs began.
   std::map<std::string, Fd> dirty_;

@@ -85,13 +85,12 @@ class Storage final : public kit::Service {
 
   void end_all_processes(kit::Context& /*context*/) override { objects_.release_all(std::nullopt); }
 
-  /// Only writes know what the batch has left to apply. The rest look at the files.
+  /// A stat needs the times that the batch's writes will leave. A file that loses its name may be
+  /// copied, and the copy needs their bytes.
   bool must_follow_commit(const kit::Call& call) override {
-    if (call.code() == PERDURE_OP_WRITE || call.code() == PERDURE_OP_APPEND) return false;
-    if (call.code() == PERDURE_OP_READ) {
-      return intents_.unapplied_end(ObjectId{call.object.id}).has_value();
-    }
-    return intents_.has_unapplied() && operations.contains(call.code());
+    const std::uint32_t code = call.code();
+    return intents_.has_unapplied() &&
+           (code == PERDURE_OP_STAT || code == PERDURE_OP_REMOVE || code == PERDURE_OP_RENAME);
   }
 
   Result<> after_commit() override {
