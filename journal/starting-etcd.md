@@ -17,3 +17,7 @@ When all start together, each is listening but not yet answering, so each waits 
 
 **Choice.** The third. A new four-node site's control parts and servers were ready in 0.23, 0.71 and 0.92 s. A wiped
 member was back in 6 s, of which 5 were etcd refusing to add a member to a cluster that had just started.
+
+**Wrong guess.** We first believed any running member's list. On two loaded cores, one run in three failed:
+the witness was still replaying its log, and listed the wiped member as never started. Now its list counts
+only after a linearizable read through it, or while a majority are known to be empty.

@@ -141,6 +141,8 @@ def test_a_server_restored_from_a_backup_is_refused_until_its_folder_is_back(emp
 
 def test_a_wiped_machine_rejoins_and_its_etcd_counts_again(site):
     wiped = [f"{kind}-0" for kind in ("node", *CONTROL_KINDS)]
+    # etcd outlives the loss of one member's disk only if the others have theirs.
+    eventually(lambda: len(list(site.dir.glob("etcd-*/data/member/wal"))) == 3)
     site.kill()
     for name in wiped:
         shutil.rmtree(site.dir / name)

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <list>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/back_off.h"
 #include "control/etcd/gateway.h"
@@ -13,105 +15,126 @@ namespace {
 
 using Json = nlohmann::json;
 
-/// Served on a member's client port for as long as it waits. It sends one empty message.
+/// Served on a member's client port for as long as it waits. The caller, which is empty too, sends
+/// its name, and gets this member's.
 constexpr const char* empty_service = "etcd.empty/1";
 constexpr Duration answer_patience = 1s;
 constexpr Duration pause_min = 5ms;
 constexpr Duration pause_max = 1s;
 
+io::Address address_of(io::Address member, Door door) {
+  member.port += static_cast<int>(door);
+  return member;
+}
+
 class Applicant {
  public:
-  explicit Applicant(const PartContext& context) : context_(context) {
-    for (const Part& part : context.site.parts_of(Kind::etcd)) {
-      if (part.name == context.part.name) continue;
-      const io::Address peer_door{part.address.host,
-                                  static_cast<std::uint16_t>(part.address.port + 1)};
-      others_.emplace_back(part, std::make_unique<control::Gateway>(*context.loop, context.keys,
-                                                                    std::vector{peer_door}));
-    }
-  }
+  Applicant(const PartContext& context, io::Port& port)
+      : context_(context),
+        members_(context.site.parts_of(Kind::etcd)),
+        empty_{context.part.name},
+        serving_(port.serve(empty_service, std::bind_front(&Applicant::accept, this))) {}
 
   /// Nothing while it must still wait.
   std::optional<std::string_view> try_once() {
-    std::size_t empty = 1;
-    bool goes_first = true;
-    for (const auto& [part, peer_door] : others_) {
-      if (is_empty(part)) {
-        ++empty;
-        goes_first = goes_first && part.number > context_.part.number;
-        continue;
-      }
+    for (const Part& other : members_) {
+      if (other.name == context_.part.name || is_waiting(other)) continue;
       // The peers' door answers even without a quorum.
-      const auto members = context_.wait_for<std::string>(
-          [&door = *peer_door](auto done) { door.request("/members", "", std::move(done)); });
-      const Json list = Json::parse(members.value_or(""), nullptr, false);
-      if (list.is_array()) return follow(part, list);
+      const auto reply = ask(other, Door::peers, "/members");
+      const Json list = Json::parse(reply.value_or(""), nullptr, false);
+      if (list.is_array()) return follow(other, list);
     }
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (goes_first && empty > (others_.size() + 1) / 2) return "new";
+    if (is_founding() && *empty_.begin() == context_.part.name) return "new";
     return std::nullopt;
   }
 
  private:
-  bool is_empty(const Part& other) const {
+  [[nodiscard]] bool is_founding() const { return empty_.size() > members_.size() / 2; }
+
+  void accept(std::unique_ptr<io::Link> link) {
+    const auto caller = callers_.insert(callers_.end(), std::move(link));
+    (*caller)->start({.on_message =
+                          [this, caller](std::string_view name) {
+                            empty_.emplace(name);
+                            (*caller)->send(context_.part.name);
+                          },
+                      .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+  }
+
+  bool is_waiting(const Part& other) {
     const auto link = context_.network->dial(other.address, empty_service);
-    bool empty = false;
+    bool answered = false;
     const auto stop = [&](auto&&...) { context_.loop->stop(); };
     link->start({.on_message =
-                     [&](std::string_view) {
-                       empty = true;
+                     [&](std::string_view name) {
+                       empty_.emplace(name);
+                       answered = true;
                        stop();
                      },
                  .on_close = stop});
+    link->send(context_.part.name);
     const Hold deadline = context_.loop->after(answer_patience, stop);
     context_.loop->run();
-    return empty;
+    return answered;
   }
 
   /// Takes the next step, given the members that `witness` knows of.
-  std::optional<std::string_view> follow(const Part& witness, const Json& members) const {
+  std::optional<std::string_view> follow(const Part& witness, const Json& members) {
     const Json urls = Json::array({etcd_url(context_.part.address, Door::peers)});
     const auto self = std::find_if(members.begin(), members.end(), [&](const Json& member) {
       return member.value("peerURLs", Json()) == urls;
     });
-    if (self == members.end()) {
+    // A witness that is still replaying its log gives an old list. A read waits until it is not.
+    if (!is_founding() && !caught_up_.contains(witness.name)) {
+      const Json any_key = {{"key", "AA=="}};
+      if (ask(witness, Door::clients, "/v3/kv/range", any_key.dump())) {
+        caught_up_.insert(witness.name);
+      }
+    } else if (self == members.end()) {
       change_members(witness, "add", {{"peerURLs", urls}});
-      return std::nullopt;
-    }
-    // A member gains its client address when it first takes part. Only founders start with a name.
-    if (self->contains("clientURLs")) {
+    } else if (self->contains("clientURLs")) {  // A member gains these when it first takes part.
       change_members(witness, "remove", {{"ID", self->at("id").dump()}});
-      return std::nullopt;
+    } else {
+      return self->contains("name") ? "new" : "existing";  // Only founders start with a name.
     }
-    return self->contains("name") ? "new" : "existing";
+    return std::nullopt;
   }
 
-  void change_members(const Part& through, std::string_view verb, const Json& request) const {
-    control::Gateway gateway(*context_.loop, context_.keys, {through.address});
-    const auto reply = context_.wait_for<std::string>([&](auto done) {
-      gateway.request(fmt::format("/v3/cluster/member/{}", verb), request.dump(), std::move(done));
-    });
-    if (reply) spdlog::info("this member's data was lost, so etcd was asked to {} it", verb);
+  void change_members(const Part& through, const std::string& verb, const Json& request) const {
+    if (ask(through, Door::clients, "/v3/cluster/member/" + verb, request.dump())) {
+      spdlog::info("this member's data was lost, so etcd was asked to {} it", verb);
+    }
+  }
+
+  Result<std::string> ask(const Part& member, Door door, const std::string& path,
+                          const std::string& body = "") const {
+    control::Gateway gateway(*context_.loop, context_.keys, {address_of(member.address, door)});
+    return context_.wait_for<std::string>(
+        [&](auto done) { gateway.request(path, body, std::move(done)); });
   }
 
   const PartContext& context_;
-  std::vector<std::pair<Part, std::unique_ptr<control::Gateway>>> others_;
+  std::vector<Part> members_;
+  /// The members that have been empty at some time during this wait.
+  std::set<std::string> empty_;
+  std::set<std::string> caught_up_;
+  std::list<std::unique_ptr<io::Link>> callers_;
+  Hold serving_;
 };
 
 }  // namespace
 
 std::string etcd_url(const io::Address& member, Door door) {
-  const bool is_ipv6 = member.host.contains(':');
-  return fmt::format("https://{}:{}", is_ipv6 ? "[" + member.host + "]" : member.host,
-                     member.port + static_cast<int>(door));
+  const auto [host, port] = address_of(member, door);
+  return fmt::format("https://{}:{}", host.contains(':') ? "[" + host + "]" : host, port);
 }
 
 Result<std::string_view> await_admission(const PartContext& context) {
   const auto port = TRY(context.network->listen(context.part.address));
-  const Hold serving = port->serve(empty_service, [](auto link) { link->send(""); });
+  Applicant applicant(context, *port);
   spdlog::info("this member has no data; waiting to hear from the others");
 
-  Applicant applicant(context);
   const Instant began = context.loop->now();
   for (;;) {
     if (const auto state = applicant.try_once()) return *state;
