@@ -159,6 +159,10 @@ void Mesh::adopt(Moment opened, const wire::Hello& hello) {
   if (restarted && opened < peer.boot_learned) return;
   if (!restarted && !choosing && hello.session() < peer.session) return;
 
+  // A dial that is still unanswered would only replace this session later.
+  std::erase_if(handshakes_, [&](const auto& entry) {
+    return entry.second.dialled == node && !entry.second.greeting;
+  });
   hang_up(peer);
   if (restarted) peer.boot_learned = ++moment_;
   peer.boot = hello.boot();

@@ -65,7 +65,8 @@ void Wal::on_written(const Result<WalWriter::Usage>& usage) {
 }
 
 void Wal::tick() {
-  if (rewrite_in_ > 0 && --rewrite_in_ == 0) write();
+  if (rewrite_in_ == 0) return;
+  if (--rewrite_in_ == 0) write();
 }
 
 }  // namespace perdure::store
