@@ -75,6 +75,14 @@ def test_input_output_errors_and_status_pass_through(site):
     assert (done.returncode, done.stdout, done.stderr) == (3, text, "oops\n")
 
 
+def test_arguments_reach_the_program_as_they_were_typed(site):
+    words = ["[a,b]", "", "{}", "--", "--name", "-d", "ps", "two words", "%%", "++"]
+
+    assert site.run("run", "--", "printf", "%s|", *words).stdout == "|".join(words) + "|"
+    assert site.run("run", "printf", "%s|", *words).stdout == "|".join(words) + "|"
+    assert "--nmae" in site.refusal("run", "--nmae", "x", "--", "true")
+
+
 def test_output_and_errors_keep_their_order(site):
     script = "for i in 1 2 3; do echo out $i; echo err $i >&2; done"
 
