@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 // One function for each file of commands. main.cc calls them in the order that --help shows.
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -8,7 +10,8 @@ class App;
 
 namespace perdure::cli {
 
-void add_run_commands(CLI::App& app);
+/// `typed` is the whole command line.
+void add_run_commands(CLI::App& app, std::span<char*> typed);
 
 void add_watching_commands(CLI::App& app);
 

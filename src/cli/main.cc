@@ -9,9 +9,9 @@ namespace {
 
 constexpr int usage_status = 2;
 
-void add_commands(CLI::App& app) {
+void add_commands(CLI::App& app, std::span<char*> typed) {
   using namespace perdure::cli;
-  add_run_commands(app);
+  add_run_commands(app, typed);
   add_watching_commands(app);
   add_journal_command(app);
   add_steering_commands(app);
@@ -43,7 +43,7 @@ int main(int argc, char** argv) {
     return fmt::format("perdure: {}\nRun with --help to see what is accepted.\n", error.what());
   });
   app.require_subcommand(0, 1);
-  add_commands(app);
+  add_commands(app, std::span(argv, argc));
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& ending) {

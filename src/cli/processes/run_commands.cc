@@ -150,9 +150,22 @@ Result<int> resume(const ResumeOptions& options) {
   return stay_with(fleet, names.front());
 }
 
+/// Takes the end of the command line as it was typed. The parser itself would split "[a,b]" in two.
+void add_verbatim_words(CLI::App& command, const char* name, std::vector<std::string>& words,
+                        const char* description, std::span<char*> typed) {
+  const auto take = [&command, name, &words, typed](const CLI::results_t&) {
+    const auto last =
+        typed.last(std::ranges::count(command.parse_order(), command.get_option(name)));
+    words.assign(last.begin(), last.end());
+    return true;
+  };
+  command.add_option(name, take, description)->expected(1, -1)->allow_extra_args()->required();
+  command.positionals_at_end();
+}
+
 }  // namespace
 
-void add_run_commands(CLI::App& app) {
+void add_run_commands(CLI::App& app, std::span<char*> typed) {
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = add_command(app,
                                   {"run", "Run a program so that it survives crashes",
@@ -188,8 +201,7 @@ void add_run_commands(CLI::App& app) {
   command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
       ->check(CLI::Range(0.01, 86400.0))
       ->capture_default_str();
-  command.add_option("program", spec.command, "The program and its arguments")->required();
-  command.positionals_at_end();
+  add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
 
   const auto resuming = std::make_shared<ResumeOptions>();
   CLI::App& again = add_command(
