@@ -29,38 +29,34 @@ void slow_down(Timing& timing) { timing.answered += 50 * millisecond; }
 TEST(GoodStretch, StartsAtOnceIfOnlyOneCallInAHundredIsSlow) {
   auto timings = steady_calls(40 * second);
   spoil(timings, 5 * second, 25, slow_down);
-  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), second);
+  EXPECT_EQ(first_good_stretch(timings, second), second);
 }
 
 TEST(GoodStretch, StartsAfterTheLastSlowWindow) {
   auto timings = steady_calls(40 * second);
   spoil(timings, 5 * second, 26, slow_down);
-  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), 5 * second + 1);
+  EXPECT_EQ(first_good_stretch(timings, second), 5 * second + 1);
 }
 
 TEST(GoodStretch, StartsAfterTheLastWindowWithTooManyErrors) {
   auto timings = steady_calls(40 * second);
   spoil(timings, 5 * second, 126, [](Timing& timing) { timing.succeeded = false; });
-  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), 5 * second + 1);
+  EXPECT_EQ(first_good_stretch(timings, second), 5 * second + 1);
 }
 
 TEST(GoodStretch, IgnoresTroubleAfterThirtySecondsAndServersThatAreDown) {
   auto timings = steady_calls(40 * second);
   spoil(timings, 32 * second, 1000, slow_down);
   spoil(timings, 5 * second, 1000, [](Timing& timing) { timing = {.due = timing.due}; });
-  EXPECT_EQ(first_good_stretch(timings, second, 40 * second), second);
+  EXPECT_EQ(first_good_stretch(timings, second), second);
 }
 
-TEST(GoodStretch, NeedsThirtySecondsOfLoad) {
-  EXPECT_EQ(first_good_stretch(steady_calls(30 * second), second, 30 * second), never);
-}
-
-/// One process that comes back from a site restart on another machine, and then runs for 31 s.
+/// One process that comes back from a site restart on another machine, and then runs on.
 class Restart : public ::testing::Test, public Stage {
  public:
   Restart() : Stage(1) {}
 
-  nlohmann::ordered_json figures_with_probe(const Reply& reply) {
+  nlohmann::ordered_json figures_after_probe(const Reply& reply, int load_s = 31) {
     Actor actor = start(0);
     restart_site(20 * second);
     evidence.run.resume_from = now;
@@ -74,7 +70,7 @@ class Restart : public ::testing::Test, public Stage {
     deliver(actor, serve(probe, reply));
 
     evidence.run.steady = {now, now + 30 * second};
-    for (int i = 0; i < 310; ++i) {
+    for (int i = 0; i < 10 * load_s; ++i) {
       call(actor, {.op = Op::read, .flags = trace::Issue::offered, .server = storage}, {{0}});
       sleep(actor, 98 * millisecond);
     }
@@ -86,7 +82,7 @@ class Restart : public ::testing::Test, public Stage {
 };
 
 TEST_F(Restart, TheClockStopsAtTheLastCondition) {
-  const auto figures = figures_with_probe({{2, 1}});
+  const auto figures = figures_after_probe({{2, 1}});
   EXPECT_EQ(figures["resume"]["restored_s"], 1.0);
   EXPECT_EQ(figures["resume"]["ready_s"], 1.5);
   EXPECT_EQ(figures["resume_s"], 2.0);
@@ -95,8 +91,14 @@ TEST_F(Restart, TheClockStopsAtTheLastCondition) {
   EXPECT_EQ(figures["call_p99_ms"], 1.0);
 }
 
+TEST_F(Restart, TheClockNeedsThirtySecondsOfLoadToStop) {
+  const auto figures = figures_after_probe({{2, 1}}, 29);
+  EXPECT_TRUE(figures["resume_s"].is_null());
+  EXPECT_EQ(figures["resume"]["at_least_s"], 2.0);
+}
+
 TEST_F(Restart, AnErrorIsNoAnswerToAProbe) {
-  EXPECT_TRUE(figures_with_probe({.error = EIO})["resume_s"].is_null());
+  EXPECT_TRUE(figures_after_probe({.error = EIO})["resume_s"].is_null());
 }
 
 }  // namespace

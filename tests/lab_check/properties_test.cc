@@ -170,6 +170,14 @@ TEST_F(Properties, AHandleMayNotGoStaleWithItsDiskIntact) {
   EXPECT_THAT(verdict(), ElementsAre("P7"));
 }
 
+TEST_F(Properties, AProbeMayNotBeAnsweredByASupersededIncarnation) {
+  restart_site(second);
+  resume_both();
+  call(other, acquire, {{1}});
+  call(actor, probe, {{1, 1}});
+  EXPECT_THAT(verdict(), ElementsAre("P7"));
+}
+
 TEST_F(Properties, AWipedDiskExcusesItsDataAndItsHandles) {
   open_and_append();
   restart_site(2 * second);

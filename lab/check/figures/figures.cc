@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+
+#include "lab/check/properties/findings.h"
 
 namespace perdure::lab::check {
 namespace {
@@ -24,7 +27,10 @@ Json details_of(const std::optional<Recovery>& recovery) {
                   {"ready_s", seconds_since(recovery->from, recovery->ready)},
                   {"probed_s", seconds_since(recovery->from, recovery->probed)},
                   {"settled_s", seconds_since(recovery->from, recovery->settled)}};
-  if (!recovery->trouble.empty()) details["trouble"] = recovery->trouble;
+  if (!recovery->trouble.empty()) {
+    details["trouble"] = recovery->trouble;
+    details["at_least_s"] = seconds_since(recovery->from, recovery->unsettled_until);
+  }
   return details;
 }
 
@@ -109,10 +115,18 @@ struct Counts {
   std::uint64_t false_timeouts = 0;
   std::uint64_t restores = 0;
   std::uint64_t failovers = 0;
+  /// By name, from the start of the steady span.
+  std::map<std::string, std::uint64_t> errors;
 };
 
 void count(const History& history, const Process& process, Counts& counts) {
   counts.calls += process.calls.size();
+  for (const Call& call : process.calls) {
+    if (call.issue->has(trace::Issue::offered) && call.due >= history.run.steady.from &&
+        call.outcome != nullptr && !was_served(call)) {
+      ++counts.errors[error_name(call.outcome->error)];
+    }
+  }
   for (const auto& [call, outcome, node] : process.timeouts) {
     if (call->issue->op == trace::Op::dequeue_wait) continue;
     ++counts.timeouts;
@@ -138,8 +152,6 @@ Json figures_of(const History& history, const Measurements& measurements) {
   for (const Process& process : history.processes) count(history, process, counts);
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
-  const auto failed = std::ranges::count(due_in(measurements.timings, {run.steady.from, never}),
-                                         false, &Timing::succeeded);
   return {{"resume_s", total_of(measurements.resume)},
           {"rack_return_s", total_of(measurements.rack_return)},
           {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
@@ -154,7 +166,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
           {"failovers", counts.failovers},
           {"restores", counts.restores},
           {"calls", counts.calls},
-          {"failed_calls", failed},
+          {"errors", counts.errors},
           {"resume", details_of(measurements.resume)},
           {"rack_return", details_of(measurements.rack_return)}};
 }

@@ -119,7 +119,9 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
   }
   recovery.probed =
       all_answered(history, probes, std::max(recovery.ready, last_launch(history.run, span)));
-  recovery.settled = first_good_stretch(timings, recovery.probed, history.run.load.until);
+  const Span load = history.run.load;
+  const Time good_from = first_good_stretch(due_in(timings, load), recovery.probed);
+  (good_from <= load.until - stretch ? recovery.settled : recovery.unsettled_until) = good_from;
 
   if (recovery.ready == never) {
     recovery.trouble = "a process never had a journal write acknowledged after its resume";
@@ -133,9 +135,8 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
 
 }  // namespace
 
-Time first_good_stretch(std::span<const Timing> timings, Time from, Time until) {
-  if (from == never) return never;
-  const std::span<const Timing> calls = due_in(timings, {from, until});
+Time first_good_stretch(std::span<const Timing> timings, Time from) {
+  const std::span<const Timing> calls = due_in(timings, {from, never});
   Window window;
   auto end = calls.begin();
   for (auto start = calls.begin(); start != calls.end(); window.add(*start++, -1)) {
@@ -148,10 +149,10 @@ Time first_good_stretch(std::span<const Timing> timings, Time from, Time until) 
     if (!window.good()) {
       from = start->due + 1;
     } else if (end == calls.end() || end->due >= stretch_end) {
-      return stretch_end <= until ? from : never;
+      break;
     }
   }
-  return never;
+  return from;
 }
 
 std::optional<Recovery> time_resume(const History& history, std::span<const Timing> timings) {

@@ -22,7 +22,9 @@ struct Recovery {
   /// that waited for it.
   Time probed = 0;
   /// 3: both held, and 30 s of good windows began.
-  Time settled = 0;
+  Time settled = never;
+  /// If the load ended too soon to tell, it had not settled before this.
+  Time unsettled_until = never;
   /// Why it never settled.
   std::string trouble;
 };
@@ -33,8 +35,8 @@ struct Recovery {
 [[nodiscard]] std::optional<Recovery> time_return(const History& history,
                                                   std::span<const Timing> timings);
 
-/// The first time at or after `from` that starts 30 s in which every window is good, all before
-/// `until`; or `never`. A window starts at each call that was due to a running server.
-[[nodiscard]] Time first_good_stretch(std::span<const Timing> timings, Time from, Time until);
+/// The time at or after `from` that follows the last bad window before 30 s of good ones, or before
+/// the calls end. A window starts at each call that was due to a running server.
+[[nodiscard]] Time first_good_stretch(std::span<const Timing> timings, Time from);
 
 }  // namespace perdure::lab::check

@@ -5,12 +5,11 @@
 #include <cmath>
 
 namespace perdure::lab::check {
-namespace {
 
 using trace::Issue;
 using trace::Op;
 
-bool served(const Call& call) {
+bool was_served(const Call& call) {
   const Issue& issue = *call.issue;
   if (call.failed_with(EAGAIN)) {
     return call.effect != nullptr && (issue.op == Op::dequeue || issue.op == Op::lease_acquire);
@@ -18,14 +17,12 @@ bool served(const Call& call) {
   return call.succeeded() || (call.failed_with(ENOLCK) && issue.has(Issue::lapsed));
 }
 
-}  // namespace
-
 std::vector<Timing> time_calls(const History& history) {
   std::vector<Timing> timings;
   for (const Process& process : history.processes) {
     for (const Call& call : process.calls) {
       if (!call.issue->has(Issue::offered)) continue;
-      timings.push_back({call.due, call.answered(), process.index, served(call),
+      timings.push_back({call.due, call.answered(), process.index, was_served(call),
                          call.issue->op == Op::dequeue_wait,
                          !history.faults.was_down(call.issue->server, call.due, call.answered())});
     }

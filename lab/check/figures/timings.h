@@ -8,13 +8,15 @@
 
 namespace perdure::lab::check {
 
+/// An empty queue, a lease that another holds, and one let go on purpose are answers like any.
+[[nodiscard]] bool was_served(const Call& call);
+
 /// One call of the mix, as the figures see it.
 struct Timing {
   Time due = 0;
   /// `never` if it did not end.
   Time answered = never;
   std::uint32_t process = 0;
-  /// An empty queue, a lease that another holds, and one let go on purpose are answers like any.
   bool succeeded = false;
   bool blocking = false;
   /// Its server was up and reachable from when it was due until it ended.

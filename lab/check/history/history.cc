@@ -57,6 +57,7 @@ History::History(const Evidence& from)
   }
   for (std::size_t i = 0; i < volumes.size(); ++i) {
     volumes[i].disk = &evidence.disks[i];
+    final_volumes[evidence.disks[i].server] = &volumes[i];
     join_effects(volumes[i]);
   }
   for (Process& process : processes) mark_exposed_steps(process);

@@ -3,6 +3,7 @@
 // The evidence, joined up: each process's tree of steps, its calls, and their effects.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -141,6 +142,8 @@ class History {
   Faults faults;
   std::vector<Process> processes;
   std::vector<Volume> volumes;
+  /// Each server's last.
+  std::map<trace::ServerId, const Volume*> final_volumes;
   /// The evidence's, and those found in the numbering of steps.
   std::vector<std::string> gaps;
 

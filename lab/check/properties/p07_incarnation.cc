@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <unordered_map>
+#include <utility>
 
 #include "lab/check/properties/properties.h"
 
@@ -13,7 +14,6 @@ namespace {
 struct HandleFacts {
   std::optional<std::uint64_t> object;
   const Volume* volume = nullptr;
-  std::int64_t incarnation = 0;
   /// It was valid at some time before this, and at some time after that.
   Time first_served = never;
   Time last_served = 0;
@@ -39,11 +39,23 @@ void check_effect(const Call& call, HandleFacts& handle, Findings& findings) {
   }
 }
 
-void check_probe(const Call& call, HandleFacts& handle, Findings& findings) {
+/// The latest incarnation that had applied anything by `time`, or 0 if that is not known.
+std::uint64_t incarnation_by(const History& history, trace::ServerId server, Time time) {
+  const auto found = history.final_volumes.find(server);
+  if (found == history.final_volumes.end() || !history.faults.disk_losses(server).empty()) return 0;
+  const std::vector<Effect>& effects = found->second->effects;
+  const auto later = std::ranges::lower_bound(effects, time, {}, &Effect::latest);
+  return later == effects.begin() ? 0 : std::prev(later)->row->incarnation;
+}
+
+/// This also shows that the probe reached the server, and was not answered from a cache.
+void check_probe(const History& history, const Call& call, HandleFacts& handle,
+                 Findings& findings) {
   check_object(call, call.outcome->second, handle, findings);
-  if (call.outcome->first < handle.incarnation) {
-    findings.add(p7, call, "reached incarnation {}, after the handle had reached {}",
-                 call.outcome->first, handle.incarnation);
+  const std::uint64_t current = incarnation_by(history, call.issue->server, call.issued());
+  if (std::cmp_less(call.outcome->first, current)) {
+    findings.add(p7, call, "reached incarnation {}, when {} was already serving",
+                 call.outcome->first, current);
   }
 }
 
@@ -76,14 +88,15 @@ void check_handles(const History& history, const Process& process, Findings& fin
     if (!call.on_server()) continue;
     HandleFacts& handle = handles[call.issue->handle];
     check_validity(history, call, handle, findings);
-    if (call.issue->op == trace::Op::probe && call.succeeded()) check_probe(call, handle, findings);
+    if (call.issue->op == trace::Op::probe && call.succeeded()) {
+      check_probe(history, call, handle, findings);
+    }
     if (call.effect == nullptr) continue;
     check_effect(call, handle, findings);
     const Row& row = *call.effect->row;
-    handle.incarnation = row.incarnation;
     if (call.issue->opens != 0 && call.effect->applied()) {
-      handles[call.issue->opens] = {row.opened, call.effect->volume, handle.incarnation,
-                                    call.effect->latest, call.issued()};
+      handles[call.issue->opens] = {row.opened, call.effect->volume, call.effect->latest,
+                                    call.issued()};
     }
   }
 }
