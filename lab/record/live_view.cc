@@ -1,7 +1,5 @@
 #include "lab/record/live_view.h"
 
-#include "lab/workload/trace.h"
-
 namespace perdure::lab {
 
 void LiveView::on_message(Life& life, std::string_view message) {
@@ -11,6 +9,7 @@ void LiveView::on_message(Life& life, std::string_view message) {
   const std::scoped_lock lock(mutex_);
   Process& process = processes_[step->process];
   outcomes_ += step->outcome_count;
+  time_calls(life, *step);
   life.process = step->process;
   if (life.opened > process.newest_life) {
     process.newest_life = life.opened;
@@ -27,6 +26,21 @@ void LiveView::on_message(Life& life, std::string_view message) {
   if (step->has(trace::Step::drained)) process.drained = true;
 }
 
+void LiveView::time_calls(Life& life, const trace::Step& step) {
+  for (const trace::Outcome& outcome : step.outcomes()) {
+    if (outcome.has(trace::Outcome::timed_out)) continue;
+    if (const auto due = life.due_ns.extract(outcome.call)) {
+      ++timed_;
+      if (step.inputs.running_ns - due.mapped() > 50 * millisecond) ++slow_;
+    }
+  }
+  for (const trace::Issue& issue : step.issues()) {
+    if (issue.has(trace::Issue::offered) && issue.op != trace::Op::dequeue_wait) {
+      life.due_ns[issue.call] = issue.due_ns;
+    }
+  }
+}
+
 void LiveView::on_closed(const Life& life) {
   if (!life.process) return;
   const std::scoped_lock lock(mutex_);
@@ -36,7 +50,7 @@ void LiveView::on_closed(const Life& life) {
 
 Progress LiveView::progress() const {
   const std::scoped_lock lock(mutex_);
-  Progress progress{.outcomes = outcomes_};
+  Progress progress{.outcomes = outcomes_, .timed = timed_, .slow = slow_};
   for (const Process& process : processes_) {
     progress.started += process.started ? 1 : 0;
     progress.running += process.running ? 1 : 0;

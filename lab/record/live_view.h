@@ -4,9 +4,11 @@
 #include <mutex>
 #include <optional>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "lab/record/recorder.h"
+#include "lab/workload/trace.h"
 
 namespace perdure::lab {
 
@@ -18,6 +20,8 @@ class LiveView {
     Time opened = 0;
     std::optional<std::uint32_t> process;
     bool resumed = false;
+    /// When each unanswered call that is to be timed was due.
+    std::unordered_map<std::uint32_t, std::int64_t> due_ns;
   };
 
   explicit LiveView(std::uint32_t processes) : processes_(processes) {}
@@ -34,9 +38,13 @@ class LiveView {
     bool drained = false;
   };
 
+  void time_calls(Life& life, const trace::Step& step);
+
   mutable std::mutex mutex_;
   std::vector<Process> processes_;
   std::uint64_t outcomes_ = 0;
+  std::uint64_t timed_ = 0;
+  std::uint64_t slow_ = 0;
 };
 
 }  // namespace perdure::lab

@@ -20,6 +20,9 @@ struct Progress {
   std::uint32_t drained = 0;
   /// Traced so far, repeats included.
   std::uint64_t outcomes = 0;
+  /// Calls of the mix that were answered, blocking dequeues aside, and those that took over 50 ms.
+  std::uint64_t timed = 0;
+  std::uint64_t slow = 0;
 };
 
 /// Keeps what the processes trace, on threads of its own. It must live outside the faults: in the

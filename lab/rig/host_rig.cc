@@ -1,5 +1,8 @@
 #include "lab/rig/host_rig.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <numeric>
 
 #include "lab/rig/host_machine.h"
@@ -105,6 +108,10 @@ Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
         "without root ({}), a power cut is only a SIGKILL: it keeps unsynced writes, leaves caches "
         "warm and resets connections, and a machine stands still while its old disk is copied",
         sandbox.error().message));
+  }
+  struct statfs system{};
+  if (::statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC) {
+    shortcomings.emplace_back("the disks are in memory, so reads and syncs cost next to nothing");
   }
   auto wiring = TRY(sandbox ? make_bridge_wiring(*sandbox, count) : make_loopback_wiring());
   auto rig = std::make_unique<HostRig>(folder, std::move(wiring), std::move(shortcomings));

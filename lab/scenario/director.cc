@@ -18,6 +18,9 @@ namespace {
 constexpr double deadline_s = 30;
 /// The time to resume counts only once 30 s of good service have followed it.
 constexpr double watch_s = 35;
+/// Service is judged in windows of at least this long and this many calls, by their p99.
+constexpr Duration window_min = 250ms;
+constexpr std::uint64_t window_calls_min = 2000;
 constexpr double start_limit_s = 180;
 constexpr Duration listing_period = 2s;
 
@@ -160,12 +163,25 @@ class Director {
     run_.resume_from = rack_loss ? times.front() : times.back();
     if (rack_loss && times.size() > 1) run_.return_from = times.back();
 
-    if (await(&Progress::running, "running", deadline_s)) {
-      say("watching for {} s", watch_s);
-      sleep_until(real_time() + from_seconds(watch_s));
-    }
+    if (await(&Progress::running, "running", deadline_s)) watch();
     sleep_until(origin + from_seconds(plan_.scenario.measure_s));
     return {};
+  }
+
+  /// Keeps the load on until it has run well for long enough, or has missed the deadline to start
+  /// doing so. This only decides when to stop: the figure is the checker's.
+  void watch() {
+    say("watching until calls have been quick for {} s", watch_s);
+    const Time last = real_time() + from_seconds(deadline_s + watch_s);
+    Time until = real_time() + from_seconds(watch_s);
+    Progress before = recorder_->progress();
+    for (; real_time() < std::min(until, last); std::this_thread::sleep_for(window_min)) {
+      const Progress now = recorder_->progress();
+      const std::uint64_t calls = now.timed - before.timed;
+      if (calls < window_calls_min) continue;
+      if (100 * (now.slow - before.slow) > calls) until = real_time() + from_seconds(watch_s);
+      before = now;
+    }
   }
 
   Result<Time> perform(const Cue& cue) {

@@ -78,7 +78,8 @@ def test_every_promise_holds(tmp_path, scenario):
     assert FIGURES <= result.keys()
     assert result["violations"] == 0
     assert result["calls_per_s"] > 0
-    assert not [caveat for caveat in result["caveats"] if "without root" not in caveat]
+    of_the_host = ("without root", "the disks are in memory")
+    assert not [caveat for caveat in result["caveats"] if not caveat.startswith(of_the_host)]
     assert json.loads(lab("check", out).stdout) == result
     assert (out / "plot.svg").exists()
     assert not (out / "machines").exists()

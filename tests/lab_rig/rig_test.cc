@@ -9,6 +9,9 @@
 namespace perdure::lab {
 namespace {
 
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
 /// Entered before any test starts a thread. Without root, the tests that need it are skipped.
 const Result<Sandbox> sandbox = Sandbox::enter();
 
@@ -72,7 +75,7 @@ class TrueRig : public FolderRig {
 };
 
 TEST_F(FolderRig, SaysThatItsFaultsAreMild) {
-  EXPECT_THAT(rig_->shortcomings(), ::testing::ElementsAre(::testing::HasSubstr("unsynced")));
+  EXPECT_THAT(rig_->shortcomings(), Contains(HasSubstr("unsynced")));
   EXPECT_FALSE(rig_->isolate({{0}}));
 }
 
@@ -102,7 +105,7 @@ TEST_F(FolderRig, AMachineCrashesOnlyItsOwnProcesses) {
 }
 
 TEST_F(FolderRig, AFailedCommandIsReported) {
-  EXPECT_THAT(shell(0, "exit 3"), ::testing::HasSubstr("exited with 3"));
+  EXPECT_THAT(shell(0, "exit 3"), HasSubstr("exited with 3"));
 }
 
 TEST_F(FolderRig, AStepMovesOnlyTheVictimsWallClockEvenInARunningProgram) {
@@ -114,7 +117,7 @@ TEST_F(FolderRig, AStepMovesOnlyTheVictimsWallClockEvenInARunningProgram) {
 }
 
 TEST_F(TrueRig, APowerCutDropsOnlyUnsyncedWrites) {
-  EXPECT_THAT(rig_->shortcomings(), ::testing::IsEmpty());
+  EXPECT_THAT(rig_->shortcomings(), ::testing::Not(Contains(HasSubstr("unsynced"))));
   shell(0, "echo safe >file; sync file .; echo lost >>file");
   ASSERT_TRUE(rig_->cut_power({0}));
   switch_on(0);

@@ -1,3 +1,5 @@
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -207,6 +209,25 @@ TEST_F(Storage, ImpossibleSizesAreRefusedBeforeTheCommit) {
   EXPECT_EQ(call(plan, PERDURE_OP_TRUNCATE, {-1}, {""}).error(), EINVAL);
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_CREAT}, {std::string(256, 'n')}), ENAMETOOLONG);
   EXPECT_THAT(describe_tree(files()), ElementsAre(Key("plan")));
+}
+
+TEST_F(Storage, AFullDiskRefusesAChangeBeforeTheCommit) {
+  const Path small = scratch_.path() / "small";
+  fs::create_directory(small);
+  if (::unshare(CLONE_NEWNS) != 0 || ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, "") != 0 ||
+      ::mount("tmpfs", small.c_str(), "tmpfs", 0, "size=1m") != 0) {
+    GTEST_SKIP() << "a small disk needs the right to mount";
+  }
+  const Hold unmount([&] { ::umount2(small.c_str(), MNT_DETACH); });
+  serve(small);
+  const Handle log = open("log");
+  const std::string most(900 << 10, 'x');
+  EXPECT_EQ(perform(log, PERDURE_OP_APPEND, {}, {most}).error(), 0);
+  EXPECT_EQ(append(log, most), ENOSPC);
+  EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"new"}), ENOSPC);
+  EXPECT_EQ(get("log").size(), most.size());
+  EXPECT_EQ(call(log, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
+  EXPECT_EQ(append(log, most), 0);
 }
 
 TEST_F(Storage, ALongFolderIsListedInPagesInNameOrder) {
