@@ -24,6 +24,16 @@ Packs of blobs would need compaction, since a few long-lived blobs pin each pack
 read at a start. With a file each, a start is one listing and reclaiming is an unlink. The cost is
 a sync for each blob, which 100 a second allows. We did not build packs.
 
+That cost showed in a restart with one rack dark and one disk old, on a saturated disk: the old
+replica is needed for every quorum, and its refill took 17 s. Each file's sync made its own commit of
+the file system's journal. Writing 64 files of 100 KiB to ext4 on a loop device, five times each:
+
+| Way | Time |
+|---|---|
+| Write all, then sync each | 78 to 138 ms |
+| Start each file's write-back as it is written, then sync each (chosen) | 16 to 40 ms |
+| Sync on eight threads | 21 to 48 ms |
+
 Replicas pull blobs. That costs a round trip more than pushing, and leaves one path for puts,
 repair and catching up, with no queue towards a slow node.
 

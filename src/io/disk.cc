@@ -30,6 +30,8 @@ class HostFile final : public File {
     return {};
   }
 
+  void start_write_back() override { ::sync_file_range(fd_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+
   Result<> sync() override {
     if (::fdatasync(fd_.get()) != 0) return fail_errno("cannot sync {}", path_.native());
     return {};

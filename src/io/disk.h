@@ -26,6 +26,8 @@ class File {
   [[nodiscard]] virtual Result<> write(std::uint64_t offset, std::string_view bytes) = 0;
   /// Lengthens the file to `size` with zeros, and takes the space for them now.
   [[nodiscard]] virtual Result<> reserve(std::uint64_t size) = 0;
+  /// Promises nothing, but lets the syncs of several files share one commit of the file system.
+  virtual void start_write_back() {}
   /// After a failure the unsynced writes may be lost, even if they can be read and a later sync
   /// succeeds.
   [[nodiscard]] virtual Result<> sync() = 0;

@@ -94,6 +94,7 @@ Result<> Shelf::write_batch(io::Disk& disk, const std::vector<Write>& writes) {
   files.reserve(writes.size());
   for (const Write& write : writes) {
     files.push_back(TRY(write_blob_file(disk, write.id, *write.bytes)));
+    files.back()->start_write_back();
   }
   for (const auto& file : files) TRY(file->sync());
   return disk.sync();
