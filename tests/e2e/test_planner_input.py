@@ -1,0 +1,140 @@
+"""The planner on its own: what it reads, what it refuses, and the rules that its plans keep."""
+
+import random
+import re
+import subprocess
+
+import pytest
+from cvrp import PLANNER, TOWNS, Instance, routes_of, stated_cost
+
+CLEAN = TOWNS.read_text()
+
+
+@pytest.fixture
+def attempt(tmp_path):
+    def run(text, *options):
+        path = tmp_path / "job.vrp"
+        path.write_bytes(text if isinstance(text, bytes) else text.encode())
+        return subprocess.run([PLANNER, path, "--iterations=2000", *options], text=True,
+                              capture_output=True, timeout=120)
+
+    return run
+
+
+@pytest.fixture
+def plan(attempt):
+    def run(text, *options):
+        result = attempt(text, *options)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    return run
+
+
+def explicit(layout, weights, size, capacity=2, keys=""):
+    demands = "".join(f"{node} {int(node > 1)}\n" for node in range(1, size + 1))
+    return (f"DIMENSION: {size}\nCAPACITY: {capacity}\n{keys}EDGE_WEIGHT_TYPE: EXPLICIT\n"
+            f"EDGE_WEIGHT_FORMAT: {layout}\nEDGE_WEIGHT_SECTION\n{' '.join(map(str, weights))}\n"
+            f"DEMAND_SECTION\n{demands}DEPOT_SECTION\n1\n-1\nEOF\n")
+
+
+def test_more_search_gives_a_cheaper_feasible_plan(plan, tmp_path):
+    subprocess.run([PLANNER, TOWNS, "--iterations=1", "-o", tmp_path / "first.sol"], check=True)
+    towns = Instance(CLEAN)
+    assert towns.cost_of(plan(CLEAN)) < towns.cost_of((tmp_path / "first.sol").read_text())
+
+
+@pytest.mark.parametrize("resave", [
+    lambda text: "\ufeff" + text.replace("\n", "\r\n"),
+    lambda text: text.replace("\n", "\r"),
+    lambda text: text.replace(" ", "\t").replace("\n", "\t\n\n  "),
+    lambda text: text.lower(),
+    lambda text: text.replace(" : ", ":").replace("_SECTION", "_SECTION :"),
+    lambda text: text.replace("\nEOF\n", ""),
+    lambda text: text.replace("DIMENSION : 61\n", "").replace("EOF", "DIMENSION : 61"),
+    lambda text: text.replace("1 500 500\n", "").replace("DEMAND", "1 5e2 +500.0\nDEMAND"),
+    lambda text: text.replace("DEPOT_SECTION\n1\n-1\n", ""),
+])
+def test_a_file_saved_another_way_gives_the_same_plan(plan, resave):
+    assert resave(CLEAN) != CLEAN
+    assert plan(resave(CLEAN)) == plan(CLEAN)
+
+
+@pytest.mark.parametrize("layout", ["FULL_MATRIX"] + [
+    f"{half}{diagonal}_{order}"
+    for half in ("LOWER", "UPPER") for diagonal in ("", "_DIAG") for order in ("ROW", "COL")])
+def test_every_layout_of_weights_gives_the_same_plan(plan, layout):
+    def weights(layout):
+        for outer in range(9):
+            for inner in range(9):
+                row, column = (inner, outer) if "COL" in layout else (outer, inner)
+                half = "DIAG" if row == column else "LOWER" if column < row else "UPPER"
+                if half in layout or "FULL" in layout:
+                    yield random.Random(2**row + 2**column).randint(1, 999)
+
+    reference = explicit("LOWER_ROW", weights("LOWER_ROW"), 9)
+    solution = plan(explicit(layout, weights(layout), 9))
+    assert solution == plan(reference)
+    Instance(reference).cost_of(solution)
+
+
+def test_one_way_weights_decide_a_routes_direction(plan):
+    solution = plan(explicit("FULL_MATRIX", [0, 9, 1, 1, 0, 9, 9, 1, 0], 3))
+    assert solution == "Route #1: 2 1\nCost 3\n"
+
+
+def test_a_limit_on_vehicles_is_kept_though_it_costs_more(plan):
+    far_apart = [1, 1, 50]
+    assert stated_cost(plan(explicit("LOWER_ROW", far_apart, 3))) == 4
+    assert stated_cost(plan(explicit("LOWER_ROW", far_apart, 3, keys="VEHICLES: 1\n"))) == 52
+
+
+def test_any_node_may_be_the_depot(plan):
+    text = re.sub(r"(?m)^7 \d+$", "7 0", CLEAN).replace("SECTION\n1\n", "SECTION\n7\n")
+    Instance(text).cost_of(plan(text))
+
+
+def test_routes_keep_within_distance_and_service_time(plan):
+    text = "DISTANCE : 1300\nSERVICE_TIME : 40\n" + CLEAN
+    solution = plan(text)
+    Instance(text).cost_of(solution)
+    assert len(routes_of(solution)) > len(routes_of(plan(CLEAN)))
+
+
+def test_distances_may_be_left_unrounded(plan):
+    text = CLEAN.replace("1 500 500", "1 -0.25 499.5")
+    assert Instance(text, unrounded=True).cost_of(plan(text, "--unrounded")) % 1 != 0
+
+
+@pytest.mark.parametrize("old, new, message", [
+    ("1 500 500", "1 500,5 500", "line 8: '500,5' is not a number"),
+    ("1 500 500", "1 500", "line 8: a row of NODE_COORD_SECTION needs 3 numbers"),
+    ("1 500 500", "2 500 500", "line 9: node 2 was given already, on line 8"),
+    ("1 500 500", "0 500 500", "line 8: a node must be a whole number from 1 to 61"),
+    ("1 500 500\n", "", "line 7: NODE_COORD_SECTION lacks node 1"),
+    ("CAPACITY : 100", "CAPACITY : 5", "more than the CAPACITY of 5"),
+    ("CAPACITY : 100\n", "", "the file ends without CAPACITY"),
+    ("DIMENSION : 61", "DIMENSION : 50001", "line 4: DIMENSION must be .* from 1 to 50000"),
+    ("EUC_2D", "GEO", "line 5: EDGE_WEIGHT_TYPE 'GEO' is not"),
+    ("TYPE : CVRP", "TYPE : VRPTW", "line 3: TYPE 'VRPTW' is not"),
+    ("EOF", "TIME_WINDOW_SECTION", "'TIME_WINDOW_SECTION' is not a key"),
+    ("\n1\n-1", "\n1\n2\n-1", "one depot, not 2"),
+    ("\n1\n-1", "\n2\n-1", "node 2 is the depot, so its demand must be 0"),
+    ("NAME", "DISTANCE : 10\nNAME", "over the DISTANCE of 10"),
+    ("NAME", "VEHICLES : 2\nNAME", "no plan for 2 VEHICLES"),
+])
+def test_what_cannot_be_honoured_is_refused_by_name(attempt, old, new, message):
+    result = attempt(CLEAN.replace(old, new))
+    assert (result.returncode, result.stdout) == (1, "")
+    assert re.search(message, result.stderr)
+
+
+def test_a_damaged_file_is_planned_or_refused_but_never_crashes(attempt):
+    chance = random.Random(1)
+    scraps = [b"", b"\n", b" ", b"-", b"0", b"9" * 12, b"e9", b"nan", b"\0", b"\xff", b":", b"EOF"]
+    for sample in [CLEAN, explicit("LOWER_ROW", range(6), 4)] * 150:
+        data = bytearray(sample.encode())
+        at = chance.randrange(len(data))
+        data[at:at + chance.choice([0, 1, 3, 40])] = chance.choice(scraps)
+        result = attempt(data.decode("latin-1"))
+        assert result.returncode == 0 or re.search(r"line \d+: ", result.stderr), data

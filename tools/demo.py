@@ -1,0 +1,248 @@
+"""Plans routes on a small site, kills all of it mid-plan, and checks that each job is paid once."""
+
+import contextlib
+import json
+import math
+import os
+import random
+import re
+import select
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+BIN = Path(os.environ.get("PERDURE_BUILD", Path(__file__).resolve().parents[1] / "build")) / "bin"
+NODES = 4
+PLANNERS = 3
+TOWNS = ["north", "south", "east", "west", "harbour", "hills"]
+CUSTOMERS = 200
+CAPACITY = 100
+SECONDS_PER_JOB = 4
+BUDGET_CENTS = 1_000_000
+PATIENCE_S = 90
+
+
+class Failure(Exception):
+    pass
+
+
+def require(condition: bool, complaint: str) -> None:
+    if not condition:
+        raise Failure(complaint)
+
+
+def wait_until(condition: Callable[[], bool], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        require(time.monotonic() < deadline, f"gave up waiting for {what}")
+        time.sleep(0.05)
+
+
+def say(text: str) -> None:
+    print(text, flush=True)
+
+
+@dataclass
+class Job:
+    """A random routing problem. Place 0 is the depot."""
+
+    name: str
+    places: list[tuple[int, int]]
+    demands: list[int]
+
+    @staticmethod
+    def generate(name: str) -> "Job":
+        chance = random.Random(name)
+        places = [(chance.randrange(1000), chance.randrange(1000)) for _ in range(CUSTOMERS)]
+        return Job(name, [(500, 500), *places], [0, *(chance.randint(1, 15) for _ in places)])
+
+    @property
+    def path(self) -> str:
+        return f"/plans/{self.name}.vrp"
+
+    def text(self) -> str:
+        return "\n".join([
+            f"NAME : {self.name}", "TYPE : CVRP", f"DIMENSION : {len(self.places)}",
+            "EDGE_WEIGHT_TYPE : EUC_2D", f"CAPACITY : {CAPACITY}",
+            "NODE_COORD_SECTION", *(f"{i} {x} {y}" for i, (x, y) in enumerate(self.places, 1)),
+            "DEMAND_SECTION", *(f"{i} {demand}" for i, demand in enumerate(self.demands, 1)),
+            "DEPOT_SECTION", "1", "-1", "EOF", ""])
+
+    def cost_of(self, solution: str) -> int:
+        """Recomputes a .sol file's cost, once its routes have proved feasible."""
+        routes = [list(map(int, stops.split())) for stops in re.findall(r"#\d+:(.*)", solution)]
+        require(sorted(stop for route in routes for stop in route) == [*range(1, CUSTOMERS + 1)],
+                f"the plan for {self.name} does not visit each customer once")
+        require(all(sum(self.demands[stop] for stop in route) <= CAPACITY for route in routes),
+                f"the plan for {self.name} overloads a vehicle")
+        return sum(int(math.dist(self.places[start], self.places[end]) + 0.5)
+                   for route in routes for start, end in zip([0, *route], [*route, 0]))
+
+
+@dataclass
+class Site:
+    folder: Path
+
+    def run(self, *args: object, stdin: str = "") -> str:
+        """Runs `perdure ARGS`, and gives its output."""
+        words = [str(arg) for arg in args]
+        result = subprocess.run([str(BIN / "perdure"), *words], input=stdin, capture_output=True,
+                                text=True, timeout=PATIENCE_S,
+                                env={**os.environ, "PERDURE_DIR": str(self.folder)})
+        require(result.returncode == 0, f"`perdure {' '.join(words)}`: {result.stderr.strip()}")
+        return result.stdout
+
+    def json(self, *args: object) -> Any:
+        return json.loads(self.run(*args, "--json"))
+
+    def parts(self) -> list[dict[str, Any]]:
+        return list(self.json("status")["parts"])
+
+    def ports(self) -> dict[str, str]:
+        return {part["name"]: part["address"].rpartition(":")[2] for part in self.parts()
+                if part["kind"] in ("storage", "queue", "ledger")}
+
+    def processes(self) -> list[dict[str, Any]]:
+        return list(self.json("ps")["processes"])
+
+    def payments(self) -> list[dict[str, Any]]:
+        return list(self.json("ledger", "entries")["entries"])
+
+    def journal(self, planner: int) -> str:
+        return self.run("journal", f"plan-{planner}")
+
+    def kill(self) -> int:
+        """Sends SIGKILL to every part, and says how many there were once they are gone."""
+        parts = []
+        for pid in [part["pid"] for part in self.parts() if part["pid"]]:
+            with contextlib.suppress(ProcessLookupError):
+                parts.append(os.pidfd_open(pid))
+                signal.pidfd_send_signal(parts[-1], signal.SIGKILL)
+        for part in parts:
+            select.select([part], [], [], PATIENCE_S)
+            os.close(part)
+        return len(parts)
+
+
+@contextlib.contextmanager
+def scratch_site() -> Iterator[Site]:
+    with tempfile.TemporaryDirectory(prefix="perdure-demo-") as folder:
+        site = Site(Path(folder))
+        try:
+            yield site
+        finally:
+            # A second Ctrl-C must not leave parts running.
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            if (site.folder / "site.toml").exists():
+                site.kill()
+
+
+def plans_in(journal: str) -> list[tuple[str, str]]:
+    """The job and the .sol text of each plan that a planner has journalled, in order."""
+    return re.findall(r"^Plan (\S+)\n(.*?^Cost \d+\n)", journal, re.MULTILINE | re.DOTALL)
+
+
+def start(site: Site, jobs: list[Job]) -> None:
+    say(f"1. Starting a site of {NODES} nodes in {site.folder}")
+    site.run("up", "--nodes", NODES)
+    say(f"2. Queueing {len(jobs)} jobs of {CUSTOMERS} customers for {PLANNERS} planners,"
+        " which have no recovery code")
+    site.run("ledger", "open", "customer", BUDGET_CENTS)
+    site.run("ledger", "open", "carrier")
+    for job in jobs:
+        site.run("storage", "put", "-", f"{job.name}.vrp", stdin=job.text())
+        site.run("queue", "enqueue", "jobs", job.path)
+    site.run("run", "--detach", "--name", "plan", "--count", PLANNERS, "--checkpoint-every", 1,
+             "--mount", "/plans=storage-0", "--grant", "queue-0", "--grant", "ledger-0",
+             "--", BIN / "perdure-planner", "--seconds", SECONDS_PER_JOB)
+
+
+def crash_mid_plan(site: Site, jobs: list[Job]) -> list[str]:
+    """Gives what each planner had journalled just before."""
+    wait_until(lambda: len(site.payments()) >= PLANNERS, "the first payments")
+    time.sleep(SECONDS_PER_JOB / 3)
+    journals = [site.journal(planner) for planner in range(PLANNERS)]
+    paid = {payment["memo"] for payment in site.payments()}
+    killed = site.kill()
+    say(f"3. kill -9 to all {killed} parts (nodes, servers, name service, coordinators, etcd),"
+        f" with {len(paid)} of {len(jobs)} jobs paid")
+    for planner, journal in enumerate(journals):
+        for path, plan in plans_in(journal)[-1:]:
+            if path not in paid:
+                say(f"     plan-{planner} was planning {path}, at a cost of {plan.split()[-1]}")
+    return journals
+
+
+def restart(site: Site, old_ports: dict[str, str]) -> None:
+    def all_resumed() -> bool:
+        return PLANNERS == sum(process["state"] == "running" and process["resumes"] > 0
+                               for process in site.processes())
+
+    say("4. Restarting the site")
+    began = time.monotonic()
+    site.run("up")
+    wait_until(all_resumed, "the planners to resume")
+    took = time.monotonic() - began
+    for server, port in site.ports().items():
+        say(f"     {server:<9}  port {old_ports[server]} -> {port}")
+    say(f"     all {PLANNERS} planners were running again {took:.2f} s after `perdure up` began")
+
+
+def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: list[str]) -> None:
+    solution = site.run("storage", "cat", f"{job.name}.sol")
+    cost = job.cost_of(solution)
+    paid = [payment for payment in payments if payment["memo"] == job.path]
+    require([payment["cents"] for payment in paid] == [cost],
+            f"{job.name} costs {cost}, but the ledger holds {paid}")
+    # A search that began again, or a second planner's, would journal a worse plan after a better.
+    plans = [plan for path, plan in plans_in("".join(journals)) if path == job.path]
+    costs = [job.cost_of(plan) for plan in plans]
+    require(costs == sorted(set(costs), reverse=True) and plans[-1:] == [solution],
+            f"the journal for {job.name} is not one search that ends in its .sol file: {costs}")
+    say(f"     {job.name:<8} cost {costs[0]} -> {cost}, feasible,"
+        f" paid once by {paid[0]['process']}")
+
+
+def check(site: Site, jobs: list[Job], journals_before: list[str]) -> None:
+    wait_until(lambda: site.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0},
+               "every job to be acknowledged")
+    say("5. Checking the ledger, the files and the journals")
+    payments = site.payments()
+    journals = [site.journal(planner) for planner in range(PLANNERS)]
+    require(all(map(str.startswith, journals, journals_before)), "a journal changed in the crash")
+    require(len(payments) == len(jobs), f"{len(payments)} payments for {len(jobs)} jobs")
+    for job in jobs:
+        check_job(site, job, payments, journals)
+    total = sum(payment["cents"] for payment in payments)
+    balances = [site.json("ledger", "balance", name)["cents"] for name in ("customer", "carrier")]
+    require(balances == [BUDGET_CENTS - total, total], f"the balances are {balances}")
+    say(f"OK: each of the {len(jobs)} jobs was planned and paid exactly once.")
+
+
+def main() -> int:
+    for ending in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(ending, signal.default_int_handler)
+    jobs = [Job.generate(town) for town in TOWNS]
+    try:
+        with scratch_site() as site:
+            start(site, jobs)
+            ports = site.ports()
+            journals = crash_mid_plan(site, jobs)
+            restart(site, ports)
+            check(site, jobs, journals)
+    except (Failure, OSError, subprocess.TimeoutExpired) as failure:
+        print(f"FAILED: {failure}\n`perdure doctor` checks this machine.", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
