@@ -46,9 +46,18 @@ Result<std::pair<Path, Fd>> attach_loop_device(const Fd& image) {
   }
 }
 
+/// A write that the device has finished is on the host's disk, and survives every cut that the lab
+/// makes. Passing flushes on as well would put all machines' syncs in one queue, which separate
+/// disks do not have. So each is a disk without a volatile cache.
+Result<> keep_flushes_from_the_host(const Path& device) {
+  const Path setting = Path("/sys/block") / device.filename() / "queue/write_cache";
+  return write_all(TRY(open_file(setting, O_WRONLY)).get(), "write through");
+}
+
 Result<> mount_image(const Path& image, const char* type, const Path& folder) {
   TRY(make_folders(folder));
   const auto [path, device] = TRY(attach_loop_device(TRY(open_file(image, O_RDWR))));
+  TRY(keep_flushes_from_the_host(path));
   if (::mount(path.c_str(), folder.c_str(), type, MS_NOATIME, nullptr) != 0) {
     return fail_errno("cannot mount {} as {}", image.string(), type);
   }

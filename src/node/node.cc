@@ -52,7 +52,7 @@ Result<std::unique_ptr<Node>> Node::open(io::Loop& loop, io::Network& network, i
 }
 
 void Node::on_owned(ShardId id, Ballot ballot, std::vector<store::Record> log) {
-  auto shard = Shard::open(*facilities_, id, ballot, log);
+  auto shard = Shard::open(*facilities_, admission_, id, ballot, log);
   if (!shard) {
     unreadable_[id] = fmt::format("shard {}: {}", id.value(), shard.error().message);
     return spdlog::error("{}", unreadable_[id]);

@@ -61,6 +61,7 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<io::Worker> reader_;
 
+  Admission admission_{loop_};
   std::map<ShardId, Owned> shards_;
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;

@@ -27,7 +27,7 @@ constexpr std::size_t signals_max = 64;
 
 }  // namespace
 
-Process::Process(process::Facilities& facilities, process::Uploads& uploads,
+Process::Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
                  std::unique_ptr<process::Dossier> dossier)
     : facilities_(facilities),
       uploads_(uploads),
@@ -35,8 +35,27 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads,
       checkpoints_(dossier_->checkpoint().count()),
       checkpoint_wall_(dossier_->checkpoint().wall_ns()) {
   dossier_->on_append([this] { notify(); });
-  if (state() == Standing::RUNNING) begin_life();
   if (has_ended()) say_farewell();
+  if (state() != Standing::RUNNING) return;
+  if (checkpoints_ == 0 && dossier_->batches().empty()) {
+    apply_to_start(admission);
+  } else {
+    begin_life();
+  }
+}
+
+void Process::apply_to_start(Admission& admission) {
+  const auto hurry = [this] {
+    if (live()) life_->checkpoint([] {});
+    return live() != nullptr;
+  };
+  admission_ = admission.apply({.start = [this] { begin_life(); }, .hurry = hurry});
+}
+
+void Process::drop_life() {
+  life_.reset();
+  retry_ = {};
+  admission_ = {};
 }
 
 bool Process::is_gone() const {
@@ -98,7 +117,7 @@ void Process::begin_life() {
 }
 
 void Process::on_life_ended(Life::End end, std::string reason) {
-  life_.reset();
+  drop_life();
   notify();
   if (end == Life::End::exited) return say_farewell();
   spdlog::warn("{}: {}", dossier_->spec().name(), reason);
@@ -114,6 +133,7 @@ void Process::on_life_ended(Life::End end, std::string reason) {
 }
 
 void Process::on_checkpoint_appended(process::LogIndex index) {
+  admission_ = {};
   const process::Checkpoint& checkpoint = dossier_->checkpoint();
   dossier_->log().when_committed(index, lifetime_.guard([this, count = checkpoint.count(),
                                                          wall = Duration(checkpoint.wall_ns())] {
@@ -137,8 +157,7 @@ void Process::kill() {
 }
 
 void Process::end_without_life() {
-  life_.reset();
-  retry_ = {};
+  drop_life();
   process::CheckpointWriter::Draft draft{.checkpoint = dossier_->remains()};
   draft.standing.set_state(Standing::ENDED);
   draft.standing.set_exit_status(128 + SIGKILL);
@@ -161,8 +180,7 @@ void Process::quiesce() {
 void Process::stop_at_checkpoint(Task done) {
   auto stop = [this, done = std::move(done)]() mutable {
     if (has_ended() || writer_) return;
-    life_.reset();
-    retry_ = {};
+    drop_life();
     done();
   };
   if (!live()) return stop();

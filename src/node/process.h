@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "node/admission.h"
 #include "node/farewell.h"
 #include "process/life/life.h"
 #include "remote/remote.pb.h"
@@ -15,7 +16,7 @@ namespace perdure::node {
 /// one, and does what operators ask. What it appends is uncommitted until the caller confirms it.
 class Process {
  public:
-  Process(process::Facilities& facilities, process::Uploads& uploads,
+  Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
           std::unique_ptr<process::Dossier> dossier);
 
   [[nodiscard]] process::Dossier& dossier() const { return *dossier_; }
@@ -50,7 +51,9 @@ class Process {
   void tick();
 
  private:
+  void apply_to_start(Admission& admission);
   void begin_life();
+  void drop_life();
   void on_life_ended(process::Life::End end, std::string reason);
   void on_checkpoint_appended(process::LogIndex index);
   void stop_at_checkpoint(Task done);
@@ -76,6 +79,8 @@ class Process {
   int losses_ = 0;
   std::string trouble_;
   Hold retry_;
+  /// Its place among the starts, until its first checkpoint.
+  Hold admission_;
   Hold kill_deadline_;
   std::vector<int> signals_;
   std::vector<std::string> reports_;

@@ -14,17 +14,19 @@ constexpr std::size_t reclaims_before_carrying = 6;
 
 }  // namespace
 
-Shard::Shard(process::Facilities& facilities, ShardId id, Ballot ballot, LogIndex committed)
+Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id, Ballot ballot,
+             LogIndex committed)
     : facilities_(facilities),
+      admission_(admission),
       log_(facilities.store, id, ballot, committed),
       uploads_(facilities.loop, facilities.reader, log_),
       reclaimed_at_(facilities.loop.now()) {}
 
-Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, ShardId id,
-                                           Ballot ballot,
+Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admission& admission,
+                                           ShardId id, Ballot ballot,
                                            const std::vector<store::Record>& records) {
-  std::unique_ptr<Shard> shard(
-      new Shard(facilities, id, ballot, records.empty() ? LogIndex{} : records.back().index));
+  std::unique_ptr<Shard> shard(new Shard(facilities, admission, id, ballot,
+                                         records.empty() ? LogIndex{} : records.back().index));
   auto dossiers = TRY(Dossier::read_all(shard->log_, records));
   for (auto& dossier : dossiers) shard->adopt(std::move(dossier));
   return shard;
@@ -55,8 +57,9 @@ void Shard::create(ProcessId id, const outside::Spec& spec) {
 
 void Shard::adopt(std::unique_ptr<Dossier> dossier) {
   const ProcessId id = dossier->id();
-  Process* process =
-      (processes_[id] = std::make_unique<Process>(facilities_, uploads_, std::move(dossier))).get();
+  Process* process = (processes_[id] = std::make_unique<Process>(facilities_, uploads_, admission_,
+                                                                 std::move(dossier)))
+                         .get();
   const auto [named, is_first] = named_.emplace(process->dossier().spec().name(), process);
   if (is_first) return;
 

@@ -13,8 +13,8 @@ namespace perdure::node {
 class Shard {
  public:
   /// Resumes every process in the log.
-  static Result<std::unique_ptr<Shard>> open(process::Facilities& facilities, ShardId id,
-                                             Ballot ballot,
+  static Result<std::unique_ptr<Shard>> open(process::Facilities& facilities, Admission& admission,
+                                             ShardId id, Ballot ballot,
                                              const std::vector<store::Record>& records);
 
   [[nodiscard]] process::ShardLog& log() { return log_; }
@@ -31,13 +31,15 @@ class Shard {
   void tick();
 
  private:
-  Shard(process::Facilities& facilities, ShardId id, Ballot ballot, process::LogIndex committed);
+  Shard(process::Facilities& facilities, Admission& admission, ShardId id, Ballot ballot,
+        process::LogIndex committed);
 
   void adopt(std::unique_ptr<process::Dossier> dossier);
   void log_sleepers();
   void reclaim();
 
   process::Facilities& facilities_;
+  Admission& admission_;
   process::ShardLog log_;
   process::Uploads uploads_;
   std::map<ProcessId, std::unique_ptr<Process>> processes_;
