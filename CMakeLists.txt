@@ -20,7 +20,7 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt lab/CMakeLists.txt
-     examples/*/CMakeLists.txt)
+     examples/*/CMakeLists.txt python/CMakeLists.txt)
 if(BUILD_TESTING)
   file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 endif()
@@ -28,3 +28,4 @@ foreach(list_file IN LISTS parts suites)
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+include(cmake/Install.cmake)

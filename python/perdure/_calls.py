@@ -1,0 +1,226 @@
+"""Handles, and calls on them, for any kind of server."""
+
+import contextlib
+import ctypes
+import errno
+import os
+import select
+from collections.abc import Callable, Sequence
+from typing import Generic, NamedTuple, Self, TypeVar
+
+from . import _library
+
+T = TypeVar("T")
+# Text is sent as UTF-8.
+Data = bytes | str
+
+_USUAL_REPLY_BYTES = 4096
+_NUMBER_LIMIT = 2**63
+
+
+class CallError(OSError):
+    """A refusal. The call had no effect, unless it only timed out or `effect_unknown` is set."""
+
+    def __init__(self, code: int, message: str = "", effect_unknown: bool = False) -> None:
+        if not message and code == errno.ENOSYS:
+            message = "not running under Perdure; start this with `perdure run`"
+        super().__init__(code, message or os.strerror(code))
+        self.effect_unknown = effect_unknown
+
+
+def checked(value: int) -> int:
+    if value < 0:
+        raise CallError(-value)
+    return value
+
+
+def encode(data: Data) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+def encode_name(name: str) -> bytes:
+    if "\0" in name:
+        raise ValueError("a name cannot hold a zero byte")
+    return name.encode()
+
+
+def to_ns(seconds: float) -> int:
+    return round(min(seconds * 1e9, _NUMBER_LIMIT // 2))
+
+
+class Status(NamedTuple):
+    running_s: float
+    resumes: int
+    away_s: float
+
+
+def status() -> Status:
+    """How long the process has run, how often it has been resumed, and how long it was away."""
+    raw = _library.Status()
+    checked(_library.get_status(raw))
+    return Status(raw.running_ns / 1e9, raw.resumes, raw.away_ns / 1e9)
+
+
+class _Descriptor:
+    def __init__(self, number: int) -> None:
+        self.number = number
+
+    def close(self) -> None:
+        number, self.number = self.number, -1
+        if number >= 0:
+            os.close(number)
+
+    __del__ = close
+
+
+class Reply(NamedTuple):
+    numbers: list[int]
+    strings: list[bytes]
+    opened: "Handle | None"
+
+
+def first_number(reply: Reply) -> int:
+    return reply.numbers[0]
+
+
+class Call(Generic[T]):
+    """A call in flight, for one thread at a time.
+
+    The runtime keeps a result until it is read, so `close` waits for it. That also happens at the
+    end of a `with` block, and when the call is dropped.
+    """
+
+    def __init__(self, number: int, decode: Callable[[Reply], T], handle: "Handle | None" = None,
+                 may_wait_for_ever: bool = False) -> None:
+        self.in_flight = True
+        self._number = number
+        self._decode = decode
+        self._handle = handle
+        self._may_wait_for_ever = may_wait_for_ever
+
+    def wait(self, timeout: float | None = None) -> T:
+        """The outcome, which is given once.
+
+        A timeout gives up the wait, not the call: the error is ETIMEDOUT, the call is still in
+        flight, and a later wait gets its outcome.
+        """
+        if not self.in_flight:
+            raise CallError(errno.EALREADY, "the call's outcome has been given already")
+        if self._may_wait_for_ever and timeout is None:
+            self._wait_for_handle()
+        result, _buffer = self._finish(0 if timeout is None else max(to_ns(timeout), 1))
+        self.in_flight = bool(result.flags & _library.TIMED_OUT)
+        if result.error != 0:
+            raise CallError(result.error, result.message.copy().decode(errors="replace"),
+                            bool(result.flags & _library.EFFECT_UNKNOWN))
+        return self._decode(Reply(result.numbers[:result.number_count],
+                                  [text.copy() for text in result.strings[:result.string_count]],
+                                  Handle(result.opened) if result.opened >= 0 else None))
+
+    def wait_or_cancel(self, timeout: float | None) -> T:
+        """Like `wait`, but ETIMEDOUT means that the call had no effect and never will."""
+        with self:
+            try:
+                return self.wait(timeout)
+            except CallError:
+                if not self.in_flight:
+                    raise
+            self.cancel()
+            try:
+                return self.wait()
+            except CallError as error:
+                if error.errno != errno.ECANCELED:
+                    raise
+            raise CallError(errno.ETIMEDOUT)
+
+    def cancel(self) -> None:
+        """The outcome becomes ECANCELED, unless the server has already run the call."""
+        if self.in_flight:
+            _library.cancel(self._number)
+
+    def close(self) -> None:
+        """Discards the outcome. A call that could wait for ever, such as a take, is cancelled."""
+        if self.in_flight:
+            if self._may_wait_for_ever:
+                self.cancel()
+            with contextlib.suppress(CallError):
+                self.wait()
+
+    __del__ = close
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _wait_for_handle(self) -> None:
+        """Waits in poll, which a signal interrupts, so that Python can run its handler."""
+        if self._handle is not None and self._handle.fileno() >= 0:
+            poller = select.poll()
+            poller.register(self._handle, select.POLLIN)
+            poller.poll()
+
+    def _finish(self, timeout_ns: int) -> tuple[_library.Result, object]:
+        """The result, and the buffer that it points into."""
+        result = _library.Result()
+        size = _USUAL_REPLY_BYTES
+        while True:
+            buffer = ctypes.create_string_buffer(size)
+            ending = _library.finish(self._number, timeout_ns, result, buffer, size)
+            if ending != -errno.ERANGE:
+                checked(ending)
+                return result, buffer
+            size = result.message.size
+
+
+class Handle:
+    """An object on a server. Calls on it apply in the order started."""
+
+    def __init__(self, descriptor: int) -> None:
+        """Takes over a descriptor from the C library."""
+        self._descriptor = _Descriptor(descriptor)
+        self._lease_token = 0
+
+    @staticmethod
+    def attach(server: str) -> "Handle":
+        """Opens the root of a server that `perdure run --grant` named."""
+        descriptor = _library.attach(encode_name(server))
+        if descriptor < 0:
+            cause = CallError(-descriptor).strerror
+            raise CallError(-descriptor, f"cannot attach to {server}: {cause}")
+        return Handle(descriptor)
+
+    def start(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
+              decode: Callable[[Reply], T], tag: Data = b"") -> Call[T]:
+        """Starts any operation of ops.h. `decode` turns a successful reply into its value."""
+        if len(numbers) > _library.NUMBERS_MAX or len(strings) > _library.STRINGS_MAX:
+            raise CallError(errno.EINVAL, "the call has too many numbers or strings")
+        # ctypes would silently keep only the low bits.
+        if not all(-_NUMBER_LIMIT <= number < _NUMBER_LIMIT for number in numbers):
+            raise CallError(errno.EOVERFLOW, "a number does not fit in 64 bits")
+        texts, label = [encode(text) for text in strings], encode(tag)
+        request = _library.Request(self.fileno(), code, len(numbers), len(texts), tuple(numbers),
+                                   tuple(map(_library.Bytes.of, texts)), _library.Bytes.of(label),
+                                   self._lease_token)
+        number = ctypes.c_int64()
+        checked(_library.start(request, 1, number))
+        return Call(checked(number.value), decode, self, bool(code & _library.WAIT_BIT))
+
+    def call(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
+             tag: Data = b"") -> Reply:
+        return self.start(code, numbers, strings, decode=lambda reply: reply, tag=tag).wait()
+
+    def under(self, lease_token: int) -> "Handle":
+        """The same handle, but the server refuses its calls with ENOLCK once the lease ends."""
+        guarded = Handle(-1)
+        guarded._descriptor, guarded._lease_token = self._descriptor, lease_token
+        return guarded
+
+    def fileno(self) -> int:
+        """Polls as readable while a result waits."""
+        return self._descriptor.number
+
+    def close(self) -> None:
+        """Gives up its leases and its taken messages. Dropping the handle does the same."""
+        self._descriptor.close()

@@ -1,0 +1,64 @@
+import contextlib
+import errno
+from typing import Self
+
+from ._calls import CallError, Handle, Status, status, to_ns
+from ._library import Op
+
+
+class Lease:
+    """The sole right to a name on a server's object, for a term. A `with` block releases it.
+
+    `held` is only the holder's own view. What keeps a late holder from doing harm is the server's
+    check of the token, so make every call that needs the lease `under` it.
+    """
+
+    def __init__(self, handle: Handle, token: int, term: float, sent: Status) -> None:
+        self.token = token
+        self._handle = handle
+        self._term = term
+        self._sent: Status | None = sent
+
+    @classmethod
+    def acquire(cls, handle: Handle, name: str, term: float) -> Self:
+        """EAGAIN if it is held, even by this process."""
+        sent = status()
+        [token] = handle.call(Op.LEASE_ACQUIRE, [to_ns(term)], [name]).numbers
+        return cls(handle, token, term, sent)
+
+    def remaining(self) -> float:
+        """The term counts from when the last confirmed request was sent.
+
+        Running time misses the time spent down, so after a resume nothing is left until a renewal
+        that was sent since then succeeds.
+        """
+        sent, now = self._sent, status()
+        if sent is None or now.resumes != sent.resumes or self._handle.fileno() < 0:
+            return 0
+        return max(self._term - (now.running_s - sent.running_s), 0)
+
+    def held(self) -> bool:
+        return self.remaining() > 0
+
+    def renew(self) -> None:
+        """Starts a new term. ENOLCK if the lease has ended, which is for good."""
+        sent = status()
+        try:
+            self._handle.call(Op.LEASE_RENEW, [self.token])
+        except CallError as error:
+            if error.errno == errno.ENOLCK:
+                self._sent = None
+            raise
+        self._sent = sent
+
+    def release(self) -> None:
+        """ENOLCK if the lease had ended already."""
+        self._sent = None
+        self._handle.call(Op.LEASE_RELEASE, [self.token])
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with contextlib.suppress(CallError):
+            self.release()

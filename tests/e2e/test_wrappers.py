@@ -1,0 +1,72 @@
+"""The C++ wrapper and the Python module, in programs that run under Perdure."""
+
+import json
+import math
+import random
+
+import pytest
+from conftest import BUILD, ROOT, eventually
+
+GRANTS = ["--grant", "queue-0", "--grant", "ledger-0"]
+
+
+def start_python(site, name, script):
+    """The package goes on a mount, since a process may have no right to read this checkout."""
+    site.run("storage", "mkdir", "perdure")
+    for file in (BUILD / "python" / "perdure").glob("*.*"):
+        site.run("storage", "put", file, "perdure/")
+    site.run("storage", "put", script)
+    site.run("run", "--detach", "--name", name, "--mount", "/app=storage-0", *GRANTS,
+             "--checkpoint-every", 0.5, "--", "/usr/bin/python3", f"/app/{script.name}")
+
+
+def output_of(site, name):
+    logs = site.run("logs", name)
+    return logs.stdout + logs.stderr
+
+
+@pytest.mark.parametrize("language", ["c++", "python"])
+def test_the_wrappers_cases_pass(site, language):
+    if language == "python":
+        start_python(site, "cases", ROOT / "tests" / "wrapper" / "cases.py")
+    else:
+        site.run("run", "--detach", "--name", "cases", *GRANTS, "--",
+                 BUILD / "tests" / "wrapper_cases")
+
+    eventually(lambda: "crash me" in output_of(site, "cases")
+               or site.json("ps")["processes"][0]["state"] == "exited")
+    site.kill()
+    site.run("up")
+    site.run("queue", "enqueue", "resumed", "carry on")
+
+    assert site.run("wait", "cases", check=False).returncode == 0, output_of(site, "cases")
+    assert site.run("journal", "cases", "notes").stdout == "two\n"
+
+
+def test_the_python_courier_pays_for_each_tour_once_across_crashes(site):
+    def payments():
+        return [(paid["memo"], paid["cents"]) for paid in site.json("ledger", "entries")["entries"]]
+
+    site.run("ledger", "open", "customer", 10**9)
+    site.run("ledger", "open", "carrier")
+    site.run("queue", "enqueue", "tours", "not a tour")
+    chance = random.Random(1)
+    jobs = {f"day-{day}": [[chance.randrange(1000), chance.randrange(1000)] for _ in range(500)]
+            for day in range(6)}
+    for name, stops in jobs.items():
+        site.run("queue", "enqueue", "tours", json.dumps({"name": name, "stops": stops}))
+    start_python(site, "courier", ROOT / "examples" / "python" / "courier.py")
+
+    for paid in (1, 3):
+        eventually(lambda: len(payments()) >= paid, f"{paid} payments")
+        site.kill()
+        site.run("up")
+    eventually(lambda: site.json("queue", "length", "tours") == {"waiting": 0, "taken": 0})
+
+    lines = site.run("journal", "courier", "tours").stdout.splitlines()
+    assert len(set(lines)) == len(lines)
+    tours = {tour["name"]: tour["stops"] for tour in map(json.loads, lines)}
+    assert all(sorted(tours[name]) == sorted(stops) for name, stops in jobs.items())
+    assert payments() == [(name, math.ceil(sum(map(math.dist, tour, tour[1:] + tour[:1]))))
+                          for name, tour in tours.items()]
+    assert output_of(site, "courier").count("is rejected") == 1

@@ -1,0 +1,131 @@
+// The C++ wrapper against real servers. cases.py has the same cases for Python.
+
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <iostream>
+#include <perdure/perdure.hpp>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using perdure::Lease;
+using perdure::Ledger;
+using perdure::Queue;
+
+template <typename T>
+int error_of(const perdure::Expected<T>& outcome) {
+  return outcome ? 0 : outcome.error().code;
+}
+
+Queue open_queue(std::string_view name) { return Queue::open("queue-0", name).value(); }
+
+TEST(Handle, AServerThatWasNotGrantedIsRefusedByName) {
+  const auto handle = perdure::Handle::attach("ledger-9");
+  ASSERT_FALSE(handle);
+  EXPECT_TRUE(handle.error().message.contains("ledger-9"));
+}
+
+TEST(Queue, ALargeMessageComesBackWhole) {
+  const Queue queue = open_queue("large");
+  const std::string body = std::string(500'000, '\0') + "end";
+  const std::int64_t id = queue.enqueue(body).value();
+
+  const perdure::Message message = queue.dequeue().value();
+  EXPECT_EQ(message.id(), id);
+  EXPECT_TRUE(message.body() == body);
+  EXPECT_EQ(error_of(queue.try_dequeue()), EAGAIN);
+}
+
+TEST(Queue, AJobReturnsUnlessItIsAcknowledged) {
+  const Queue queue = open_queue("lent");
+  queue.enqueue("job").value();
+  EXPECT_EQ(open_queue("lent").take().value().body(), "job");
+
+  queue.take().value().ack().value();
+  EXPECT_EQ(queue.length().value().waiting + queue.length().value().taken, 0);
+}
+
+TEST(Queue, ATakeThatTimedOutOrWasDroppedTakesNothingLater) {
+  const Queue queue = open_queue("late");
+  EXPECT_EQ(error_of(queue.take(10ms)), ETIMEDOUT);
+  (void)queue.start_take();
+  queue.enqueue("job").value();
+  EXPECT_EQ(queue.length().value().waiting, 1);
+}
+
+TEST(Call, ATimeoutGivesUpTheWaitButNotTheCall) {
+  const Queue queue = open_queue("slow");
+  auto call = queue.start_dequeue();
+  EXPECT_EQ(error_of(call.wait(10ms)), ETIMEDOUT);
+  EXPECT_TRUE(call.in_flight());
+
+  const std::jthread sender([] { open_queue("slow").enqueue("at last").value(); });
+  pollfd ready{.fd = queue.handle().descriptor(), .events = POLLIN};
+  EXPECT_EQ(::poll(&ready, 1, -1), 1);
+  EXPECT_EQ(call.wait().value().body(), "at last");
+  EXPECT_EQ(error_of(call.wait()), EALREADY);
+}
+
+TEST(Ledger, PipelinedTransfersApplyInOrderUntilTheMoneyRunsOut) {
+  const Ledger ledger = Ledger::open("ledger-0").value();
+  ledger.open_account("payer", 100).value();
+  ledger.open_account("payee").value();
+  std::vector<perdure::Call<Ledger::Transfer>> calls;
+  calls.reserve(101);
+  for (int count = 0; count <= 100; ++count) {
+    calls.push_back(ledger.start_transfer("payer", "payee", 1));
+  }
+
+  EXPECT_EQ(error_of(calls[100].wait()), EDQUOT);
+  for (int index = 99; index >= 0; --index) {
+    EXPECT_EQ(calls[index].wait().value().to_balance, index + 1);
+  }
+  EXPECT_EQ(ledger.balance("payer").value(), 0);
+}
+
+TEST(Journal, AnAppendGivesTheNewEnd) {
+  EXPECT_EQ(perdure::journal("notes").append("one\n").value(), 4);
+  perdure::journal("notes").trim(4).value();
+  EXPECT_EQ(perdure::journal("notes").append("two\n").value(), 8);
+  EXPECT_EQ(error_of(perdure::journal("a/b").append("x")), EINVAL);
+}
+
+TEST(Lease, OnceAnotherHoldsItTheOldHolderIsFenced) {
+  const Queue queue = open_queue("fenced");
+  Lease old = Lease::acquire(queue.handle(), "depot", 50ms).value();
+  auto successor = Lease::acquire(queue.handle(), "depot", 1h);
+  while (error_of(successor) == EAGAIN) successor = Lease::acquire(queue.handle(), "depot", 1h);
+
+  EXPECT_FALSE(old.held());
+  EXPECT_GT(successor.value().token(), old.token());
+  EXPECT_EQ(error_of(queue.under(old).enqueue("late")), ENOLCK);
+  EXPECT_EQ(error_of(old.renew()), ENOLCK);
+  EXPECT_EQ(error_of(queue.under(*successor).enqueue("in time")), 0);
+}
+
+TEST(Lease, ItIsReleasedAtTheEndOfItsScope) {
+  const Queue queue = open_queue("scoped");
+  {
+    const Lease lease = Lease::acquire(queue.handle(), "depot", 1h).value();
+    EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), EAGAIN);
+  }
+  EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), 0);
+}
+
+TEST(Lease, AfterAResumeItIsNotHeldUntilItIsRenewed) {
+  const Queue queue = open_queue("resumed");
+  Lease lease = Lease::acquire(queue.handle(), "depot", 1h).value();
+  EXPECT_TRUE(lease.held());
+
+  std::cout << "crash me\n" << std::flush;
+  queue.dequeue().value();
+
+  EXPECT_GT(perdure::status().value().resumes, 0U);
+  EXPECT_FALSE(lease.held());
+  lease.renew().value();
+  EXPECT_TRUE(lease.held());
+}
+
+}  // namespace

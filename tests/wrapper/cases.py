@@ -1,0 +1,111 @@
+"""The Python module against real servers. tests/e2e/test_wrappers.py runs this under Perdure."""
+
+import contextlib
+import errno
+import signal
+import threading
+import unittest
+
+import perdure
+from perdure import Lease, Ledger, Queue
+
+
+def open_queue(name):
+    return Queue.open("queue-0", name)
+
+
+class Cases(unittest.TestCase):
+    @contextlib.contextmanager
+    def refused(self, code):
+        with self.assertRaises(perdure.CallError) as caught:
+            yield
+        self.assertEqual(caught.exception.errno, code)
+
+    def test_a_server_that_was_not_granted_is_refused_by_name(self):
+        self.assertRaisesRegex(OSError, "ledger-9", perdure.Handle.attach, "ledger-9")
+
+    def test_a_large_message_comes_back_whole(self):
+        queue = open_queue("large")
+        body = bytes(500_000) + b"end"
+        self.assertEqual(perdure.Message(queue.enqueue(body), body), queue.dequeue())
+        with self.refused(errno.EAGAIN):
+            queue.try_dequeue()
+
+    def test_a_job_returns_unless_it_is_acknowledged(self):
+        queue = open_queue("lent")
+        queue.enqueue("job")
+        with open_queue("lent") as other:
+            self.assertEqual(other.take().body, b"job")
+        queue.take().ack()
+        self.assertEqual(queue.length(), (0, 0))
+
+    def test_a_take_that_timed_out_or_was_dropped_takes_nothing_later(self):
+        queue = open_queue("late")
+        with self.refused(errno.ETIMEDOUT):
+            queue.take(timeout=0.01)
+        queue.start_take()
+        queue.enqueue("job")
+        self.assertEqual(queue.length(), (1, 0))
+
+    def test_a_signal_handler_can_end_a_take(self):
+        queue = open_queue("interrupted")
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.2)
+            queue.take()
+        queue.enqueue("job")
+        self.assertEqual(queue.length(), (1, 0))
+
+    def test_other_threads_run_while_one_waits_after_a_timeout(self):
+        call = open_queue("slow").start_dequeue()
+        with self.refused(errno.ETIMEDOUT):
+            call.wait(0.01)
+        threading.Timer(0.1, open_queue("slow").enqueue, ["at last"]).start()
+        self.assertEqual(call.wait(3600).body, b"at last")
+
+    def test_pipelined_transfers_apply_in_order_until_the_money_runs_out(self):
+        ledger = Ledger.open("ledger-0")
+        ledger.open_account("payer", 100)
+        ledger.open_account("payee")
+        with self.refused(errno.EOVERFLOW):
+            ledger.transfer("payer", "payee", 2**64 + 1)
+        calls = [ledger.start_transfer("payer", "payee", 1) for _ in range(101)]
+        with self.refused(errno.EDQUOT):
+            calls.pop().wait()
+        self.assertEqual([call.wait().to_balance for call in calls], [*range(1, 101)])
+        self.assertEqual(ledger.balance("payer"), 0)
+
+    def test_an_append_gives_the_new_end(self):
+        self.assertEqual(perdure.journal("notes").append("one\n"), 4)
+        perdure.journal("notes").trim(4)
+        self.assertEqual(perdure.journal("notes").append(b"two\n"), 8)
+
+    def test_once_another_holds_a_lease_the_old_holder_is_fenced(self):
+        queue = open_queue("fenced")
+        old, successor = Lease.acquire(queue.handle, "depot", 0.05), None
+        while successor is None:
+            with contextlib.suppress(perdure.CallError):
+                successor = Lease.acquire(queue.handle, "depot", 3600)
+        self.assertFalse(old.held())
+        with self.refused(errno.ENOLCK):
+            queue.under(old).enqueue("late")
+        with successor:
+            queue.under(successor).enqueue("in time")
+        Lease.acquire(queue.handle, "depot", 3600)
+
+    def test_after_a_resume_a_lease_is_not_held_until_it_is_renewed(self):
+        queue = open_queue("resumed")
+        lease = Lease.acquire(queue.handle, "depot", 3600)
+        self.assertTrue(lease.held())
+
+        print("crash me", flush=True)
+        queue.dequeue()
+
+        self.assertGreater(perdure.status().resumes, 0)
+        self.assertFalse(lease.held())
+        lease.renew()
+        self.assertTrue(lease.held())
+
+
+if __name__ == "__main__":
+    unittest.main()
