@@ -37,7 +37,7 @@ def require(condition: bool, complaint: str) -> None:
         raise Failure(complaint)
 
 
-def wait_until(condition: Callable[[], bool], what: str) -> None:
+def wait_until(condition: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not condition():
         require(time.monotonic() < deadline, f"gave up waiting for {what}")
@@ -181,8 +181,8 @@ def crash_mid_plan(site: Site, jobs: list[Job]) -> list[str]:
 
 def restart(site: Site, old_ports: dict[str, str]) -> None:
     def all_resumed() -> bool:
-        return PLANNERS == sum(process["state"] == "running" and process["resumes"] > 0
-                               for process in site.processes())
+        return PLANNERS == len([process for process in site.processes()
+                                if process["state"] == "running" and process["resumes"] > 0])
 
     say("4. Restarting the site")
     began = time.monotonic()

@@ -15,6 +15,7 @@ constexpr double number_max = 1e12;
 constexpr std::size_t quoted_bytes_max = 40;
 constexpr std::string_view blanks = " \t\r\n\f\v";
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+constexpr std::string_view no_break_space = "\xC2\xA0";
 
 /// Any other key may state a rule, such as time windows, that a plan would silently break.
 bool is_known(std::string_view key) {
@@ -122,6 +123,9 @@ int Text::integer(std::string_view what, int least, int most) const {
 }
 
 VrpFile::VrpFile(const std::filesystem::path& path) : bytes_(read_bytes(path)) {
+  for (std::size_t at = 0; (at = bytes_.find(no_break_space, at)) != std::string::npos;) {
+    bytes_.replace(at, no_break_space.size(), no_break_space.size(), ' ');
+  }
   std::string_view rest = bytes_;
   if (rest.starts_with(byte_order_mark)) rest.remove_prefix(byte_order_mark.size());
   Field* field = nullptr;

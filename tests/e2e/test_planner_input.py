@@ -48,6 +48,7 @@ def test_more_search_gives_a_cheaper_feasible_plan(plan, tmp_path):
     lambda text: "\ufeff" + text.replace("\n", "\r\n"),
     lambda text: text.replace("\n", "\r"),
     lambda text: text.replace(" ", "\t").replace("\n", "\t\n\n  "),
+    lambda text: text.replace(" ", "\N{NO-BREAK SPACE}"),
     lambda text: text.lower(),
     lambda text: text.replace(" : ", ":").replace("_SECTION", "_SECTION :"),
     lambda text: text.replace("\nEOF\n", ""),
