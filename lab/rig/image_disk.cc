@@ -46,19 +46,16 @@ Result<std::pair<Path, Fd>> attach_loop_device(const Fd& image) {
   }
 }
 
-/// A write that the device has finished is on the host's disk, and survives every cut that the lab
-/// makes. Passing flushes on as well would put all machines' syncs in one queue, which separate
-/// disks do not have. So each is a disk without a volatile cache.
-Result<> keep_flushes_from_the_host(const Path& device) {
-  const Path setting = Path("/sys/block") / device.filename() / "queue/write_cache";
-  return write_all(TRY(open_file(setting, O_WRONLY)).get(), "write through");
-}
+/// A write that the loop device has finished is on the host's disk, and survives every cut that the
+/// lab makes. Flushing the host's disk as well would put all machines' syncs in one queue, which
+/// separate disks do not have. So each acts as a disk without a volatile cache.
+constexpr const char* without_flushes = "nobarrier";
 
-Result<> mount_image(const Path& image, const char* type, const Path& folder) {
+Result<> mount_image(const Path& image, const char* type, const Path& folder,
+                     const char* options = nullptr) {
   TRY(make_folders(folder));
   const auto [path, device] = TRY(attach_loop_device(TRY(open_file(image, O_RDWR))));
-  TRY(keep_flushes_from_the_host(path));
-  if (::mount(path.c_str(), folder.c_str(), type, MS_NOATIME, nullptr) != 0) {
+  if (::mount(path.c_str(), folder.c_str(), type, MS_NOATIME, options) != 0) {
     return fail_errno("cannot mount {} as {}", image.string(), type);
   }
   return {};
@@ -92,7 +89,7 @@ class ImageDisk final : public Disk {
     return {};
   }
 
-  Result<> attach() override { return mount_image(image_, "ext4", folder_); }
+  Result<> attach() override { return mount_image(image_, "ext4", folder_, without_flushes); }
 
   Result<> lose_power() override {
     const Fd root = TRY(open_file(folder_, O_RDONLY | O_DIRECTORY));
