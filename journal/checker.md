@@ -1,0 +1,62 @@
+# Checking the promises from outside
+
+## The problem
+
+The checker must tell a right run from a wrong one without believing the runtime. A restored process
+repeats part of its past, so its trace holds the same calls several times, and some work that a crash
+undid. At the site's scale a run has tens of millions of calls.
+
+## Choices
+
+**One hash for each step, in every tag.** Naming a call only by process and counter cannot say which
+life's version took effect, since a lost branch reuses the counters. Putting the issuing step's state
+hash in the tag turns P4 into a look-up: an effect whose step is not an ancestor of the last one is
+a fork. Payloads are drawn from the same hash, so the record holds none.
+
+**Fixed structs, not Protocol Buffers, for the trace.** The planner's own memory and CPU count in the
+figures, and the checker reads the trace in place. A call costs 232 bytes of messages.
+
+**No server clocks.** The first plan used the audit table's wall time for leases. `step_clock` moves
+it, and it is the server's own claim. Instead each effect lies between its call's issue and answer,
+narrowed by the rows around it. That needs only the recorder's clock.
+
+**A running sum of page digests.** Hashing the heap at every step would cost more than the calls.
+The sum is updated from what a page really held when it is rewritten, so a stale page stays visible
+even once it is overwritten. The working set is read after a resume anyway.
+
+**Sliding windows for the time to resume.** Fixed windows make the answer depend on where they start,
+by up to 3.3 s at `tiny` scale. A window now starts at every call, which is never kinder.
+
+**Polling in the recorder.** It sleeps 2 ms between rounds, so no sender pays for waking it.
+`SO_TIMESTAMPNS` keeps the send time. It is set only on an accepted socket, so accepting has a thread
+of its own.
+
+## Numbers
+
+On 32 shared cores with a load average above 100, from throw-away programs:
+
+| What | Figure |
+|---|---|
+| Recorder: 10,000 connections, 400,000 messages a second for 5 s | none lost, no sender blocked, 1.9 cores |
+| Its stamp, after the sender's own reading | p50 2 µs, p99 7 µs |
+| Joining and checking 10 million made-up appends and reads, in memory | 4.2 s, 2.3 GiB over the evidence |
+
+## Defects planted in the real system
+
+Besides the made-up histories in `tests/lab_check`, each of these was put into a scratch build and run
+at `tiny` scale, through a rack that is cut off and then a site restart. The same run passed without.
+
+| Defect | Reported |
+|---|---|
+| A checkpoint leaves out one range of dirty pages | P2, in 131 lives |
+| A journal write is acknowledged before its commit | P1 and P4, 25 writes |
+| Writes pass the output gate before their commit | P4, 53 calls; P9 and P10 |
+| A renewal gives two terms | P13, 126 times |
+| A server runs a repeated write again | only P9 and P10: the servers stopped before committing a duplicate |
+
+## What we guessed wrong
+
+- The age of a restore was first taken from when its first step had been traced. That step is new if
+  the process does not re-execute, so the age came out negative. It now comes from the crashed life.
+- At the reference load few calls are in flight at a crash, and fewer are creates. A `tiny` run leaves
+  most of P11's cases empty, and the result then says "untested".
