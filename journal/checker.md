@@ -44,7 +44,8 @@ On 32 shared cores with a load average above 100, from throw-away programs:
 ## Defects planted in the real system
 
 Besides the made-up histories in `tests/lab_check`, each of these was put into a scratch build and run
-at `tiny` scale, through a rack that is cut off and then a site restart. The same run passed without.
+on eight machines, through a rack that is cut off and then a site restart. The first four ran at `tiny`
+scale, which passed without a defect, and the rest with 32 busier processes.
 
 | Defect | Reported |
 |---|---|
@@ -52,11 +53,16 @@ at `tiny` scale, through a rack that is cut off and then a site restart. The sam
 | A journal write is acknowledged before its commit | P1 and P4, 25 writes |
 | Writes pass the output gate before their commit | P4, 53 calls; P9 and P10 |
 | A renewal gives two terms | P13, 126 times |
-| A server runs a repeated write again | only P9 and P10: the servers stopped before committing a duplicate |
+| A ledger runs a repeated transfer again | P5, P6 and P11, 5 calls |
+| A repeated enqueue answers another ID | P6 and P11, 6 calls |
+| Timeouts fire at half their allowance | P12, 459 calls |
 
 ## What we guessed wrong
 
 - The age of a restore was first taken from when its first step had been traced. That step is new if
   the process does not re-execute, so the age came out negative. It now comes from the crashed life.
+- At first, whoever found an account missing opened all of that ledger's. On an overloaded machine
+  most processes did so at once: a `small` run made 900,000 calls, half of them these, and they held up
+  the ledger handles for 20 s. Each process now opens only its share.
 - At the reference load few calls are in flight at a crash, and fewer are creates. A `tiny` run leaves
   most of P11's cases empty, and the result then says "untested".

@@ -127,7 +127,7 @@ void Planner::advance_phase() {
   if (phase_ <= Phase::offering && step_.inputs.stopping != 0) {
     phase_ = Phase::settling;
     traffic_.stop();
-  } else if (phase_ == Phase::opening && handles_.all_open()) {
+  } else if (phase_ == Phase::opening && handles_.all_open() && quiet) {
     phase_ = Phase::offering;
     step_.flags |= Step::started;
     start_timers();

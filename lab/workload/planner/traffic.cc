@@ -42,6 +42,7 @@ Traffic::Traffic(Context& context, HandleSet& handles, const Lease& lease)
   }
   mean_gap_s_ = 1 / rate;
   reopen_chance_ = context.plan.process.reopen_share * plan.per_process_per_s / reopening_rate;
+  open_share_of_accounts();
 }
 
 void Traffic::start() {
@@ -123,7 +124,11 @@ std::uint32_t Traffic::account() {
 void Traffic::on_answer(const Call& call, const trace::Outcome& outcome) {
   const Op op = call.issue.op;
   if (!call.handle || !handles_.is_current(*call.handle)) return;
-  if (op == Op::transfer && outcome.error == ENOENT) open_accounts(call.handle);
+  if (op == Op::transfer && outcome.error == ENOENT) {
+    // The ledger's disk was wiped, or whoever opens these has not yet started.
+    open_account(call.handle, call.issue.object);
+    open_account(call.handle, call.issue.other);
+  }
   if (outcome.error != 0) return;
   if (op == Op::read || op == Op::overwrite) call.handle->size = outcome.first;
   if (op == Op::append) on_appended(call, outcome.first);
@@ -155,14 +160,24 @@ void Traffic::on_created(const Call& call) {
   removals_.pop_front();
 }
 
-void Traffic::open_accounts(const HandleRef& ledger) {
-  // Whoever finds a ledger empty fills it: at the start of a run, and after its disk is wiped.
-  const std::uint32_t mark = ledger->era + 1;
-  if (std::exchange(accounts_opened_[ledger->server], mark) == mark) return;
-  const auto accounts = std::max<std::uint32_t>(2, context_.plan.calls.objects_per_server);
-  for (std::uint32_t account = 0; account < accounts; ++account) {
-    context_.submit(ledger, {.op = Op::open_account, .object = account});
+void Traffic::open_share_of_accounts() {
+  const Plan& plan = context_.plan;
+  // A transfer needs two.
+  const std::uint64_t per_ledger = std::max(2, plan.calls.objects_per_server);
+  const auto first_of = [&](std::uint64_t process) {
+    return process * per_ledger * plan.scale.servers.ledger / plan.scale.processes;
+  };
+  HandleRef ledger;
+  for (auto i = first_of(context_.process); i < first_of(context_.process + 1); ++i) {
+    const trace::ServerId server{static_cast<std::uint16_t>(i / per_ledger),
+                                 trace::ServerKind::ledger};
+    if (!ledger || ledger->server != server) ledger = context_.line.attach(server, 0);
+    open_account(ledger, i % per_ledger);
   }
+}
+
+void Traffic::open_account(const HandleRef& ledger, std::uint32_t account) {
+  context_.submit(ledger, {.op = Op::open_account, .object = account});
 }
 
 }  // namespace perdure::lab::planner

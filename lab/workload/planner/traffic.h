@@ -2,7 +2,6 @@
 
 #include <array>
 #include <list>
-#include <map>
 
 #include "lab/workload/planner/context.h"
 #include "lab/workload/planner/handle_set.h"
@@ -42,7 +41,9 @@ class Traffic {
   std::uint32_t account();
   void on_appended(const Call& call, std::int64_t offset);
   void on_created(const Call& call);
-  void open_accounts(const HandleRef& ledger);
+  /// Between them, the processes open every account of every ledger once.
+  void open_share_of_accounts();
+  void open_account(const HandleRef& ledger, std::uint32_t account);
 
   Context& context_;
   HandleSet& handles_;
@@ -57,8 +58,6 @@ class Traffic {
   std::list<Call> feeds_;
   /// The removals of the files that it created last.
   std::list<Call> removals_;
-  /// For each ledger, one more than the latest era in which this process opened its accounts.
-  std::map<trace::ServerId, std::uint32_t> accounts_opened_;
 };
 
 }  // namespace perdure::lab::planner
