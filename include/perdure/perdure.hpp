@@ -17,6 +17,7 @@
 #include <string>
 #include <string_view>
 #include <system_error>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -168,7 +169,7 @@ class [[nodiscard]] Call {
   }
   ~Call() {
     if (may_wait_for_ever_) cancel();
-    if (in_flight()) (void)finish({});
+    if (in_flight()) std::ignore = finish({});
   }
 
   /// The outcome, which is given once. A timeout gives up the wait, not the call: the error is
@@ -290,7 +291,7 @@ class Lease {
     std::swap(sent_, other.sent_);
     return *this;
   }
-  ~Lease() { (void)release(); }
+  ~Lease() { std::ignore = release(); }
 
   /// The term counts from when the last confirmed request was sent, since the grantor's began no
   /// earlier. Running time misses the time spent down, so after a resume nothing is left until a
