@@ -81,6 +81,8 @@ class Vfs {
   Result<> change(const Caller& caller, PathAt path, const Change& change);
   Result<> make_folder(const Caller& caller, PathAt path, std::uint32_t mode);
   Result<> make_symlink(const Caller& caller, PathAt path, std::string_view target);
+  /// The name that bind(2) gives an AF_UNIX socket. Only private files can be one: else EPERM.
+  Result<Status> make_socket(const Caller& caller, PathAt path);
   Result<> remove(const Caller& caller, PathAt path, bool folder);
   /// `flags` as for renameat2(2).
   Result<> rename(const Caller& caller, PathAt from, PathAt to, unsigned flags);

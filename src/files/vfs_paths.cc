@@ -164,6 +164,15 @@ Result<> Vfs::make_folder(const Caller& caller, PathAt path, std::uint32_t mode)
   });
 }
 
+Result<Status> Vfs::make_socket(const Caller& caller, PathAt path) {
+  const MountTable& mounts = parts_->services.mounts;
+  Walk walk(mounts, caller, "make socket", not_following(path));
+  return walk.run([&](Place& place) -> Result<Status> {
+    if (is_fixed(mounts, place)) return fail(EEXIST);
+    return place.system.make_socket(place, ACCESSPERMS & ~caller.context.umask);
+  });
+}
+
 Result<> Vfs::make_symlink(const Caller& caller, PathAt path, std::string_view target) {
   if (target.empty()) return fail(ENOENT);
   const MountTable& mounts = parts_->services.mounts;

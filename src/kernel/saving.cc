@@ -1,12 +1,13 @@
 // System::save and System::restore. saved.proto has the format.
 
 #include <algorithm>
-#include <cstring>
 
-#include "kernel/objects/channel.h"
+#include "kernel/bytes.h"
 #include "kernel/objects/epoll.h"
 #include "kernel/objects/event_counter.h"
 #include "kernel/objects/handle.h"
+#include "kernel/objects/pipe.h"
+#include "kernel/objects/unix_socket.h"
 #include "kernel/saved.pb.h"
 #include "kernel/system.h"
 
@@ -14,23 +15,16 @@ namespace perdure::kernel {
 namespace {
 
 /// Raise it with any change to the format, or to what a program or Outside can observe.
-constexpr std::uint32_t version = 1;
+constexpr std::uint32_t version = 2;
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
 std::unexpected<Error> damaged() { return fail(EBADMSG, "the checkpoint's kernel is damaged"); }
 
 template <typename T>
-std::string to_bytes(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof value};
-}
-
-template <typename T>
 Result<T> from_bytes(const std::string& bytes) {
   if (bytes.size() != sizeof(T)) return damaged();
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  return value;
+  return *leading<T>(bytes);
 }
 
 void save_pending(const PendingSignals& pending, Strings& saved) {
@@ -195,6 +189,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   }
   for (const auto& [id, thread] : threads_) save_thread(thread, *saved.add_threads(), saver);
   requests_.save(saved);
+  *saved.mutable_unix_network() = unix_network_.save(saver);
 
   saved.set_starting(starting);
   saved.set_last_id(last_id_);
@@ -221,11 +216,13 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
 
   files::Restorer restorer(saved.files(), source);
-  ChannelEnd::add_kinds(restorer);
+  PipeEnd::add_kinds(restorer);
+  UnixSocket::add_kind(restorer, *this);
   Epoll::add_kind(restorer);
   EventCounter::add_kind(restorer);
   Handle::add_kind(restorer, vfs_, requests_);
   TRY(vfs_.restore(restorer));
+  TRY(unix_network_.restore(saved.unix_network(), restorer));
 
   std::vector<std::shared_ptr<Space>> all_spaces;
   for (const SavedSpace& entry : saved.spaces()) {

@@ -10,6 +10,7 @@
 #include "files/vfs.h"
 #include "guest/launcher.h"
 #include "kernel/kernel.h"
+#include "kernel/objects/unix_network.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
 
@@ -45,6 +46,7 @@ class System {
   [[nodiscard]] outside::Outside& outside() const { return outside_; }
   [[nodiscard]] const outside::Spec& spec() const { return spec_; }
   [[nodiscard]] files::Vfs& vfs() { return vfs_; }
+  [[nodiscard]] UnixNetwork& unix_network() { return unix_network_; }
   [[nodiscard]] Requests& requests() { return requests_; }
 
   /// By ID, which is the order of every choice among them.
@@ -109,6 +111,7 @@ class System {
   // Each of these refers to those before it.
   Requests requests_;
   files::Vfs vfs_;
+  UnixNetwork unix_network_;
   std::map<int, Process> processes_;
   std::map<int, Thread> threads_;
   files::Memo ending_memo_;

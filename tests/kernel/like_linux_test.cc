@@ -38,7 +38,8 @@ TEST_P(Program, BehavesAsOnLinuxThroughCrashes) {
 INSTANTIATE_TEST_SUITE_P(Small, Program,
                          ::testing::Values(small("hello"), small("hello_dynamic"), small("memory"),
                                            small("time"), small("signals"), small("polling"),
-                                           small("threads"), small("children"), small("identity")),
+                                           small("threads"), small("children"), small("identity"),
+                                           small("sockets")),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(

@@ -149,6 +149,10 @@ Result<> PrivateSystem::make_symlink(Place& place, std::string_view target) {
   return written;
 }
 
+Result<Status> PrivateSystem::make_socket(Place& place, std::uint32_t mode) {
+  return TRY(create(place, S_IFSOCK | mode))->status;
+}
+
 Result<> PrivateSystem::remove(Place& place, bool folder) {
   const Slot slot = TRY(find(place));
   if (slot.inode == nullptr) return fail(ENOENT);

@@ -40,6 +40,7 @@ Result<> check_existing(const Status& status, int flags) {
     return fail(ENOTDIR);
   }
   if (S_ISLNK(status.mode)) return fail(ELOOP);
+  if (S_ISSOCK(status.mode)) return fail(ENXIO);
   return {};
 }
 

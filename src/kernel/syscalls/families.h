@@ -13,6 +13,7 @@ void add_identity_calls(Table& table);
 void add_lifecycle_calls(Table& table);
 void add_machine_calls(Table& table);
 void add_memory_calls(Table& table);
+void add_message_calls(Table& table);
 void add_perdure_calls(Table& table);
 void add_pipe_calls(Table& table);
 void add_poll_calls(Table& table);

@@ -1,113 +1,134 @@
-// The only sockets are the ends of a socket pair. Nothing else can be reached.
+// Making sockets, connecting them, and their options. sockets/messages.cc moves their bytes.
 
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
-#include "kernel/objects/channel.h"
+#include "kernel/bytes.h"
+#include "kernel/objects/unix_socket.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/sockets/arguments.h"
 #include "kernel/system.h"
+#include "kernel/waiting.h"
 
 namespace perdure::kernel {
 namespace {
 
-Result<std::shared_ptr<ChannelEnd>> socket_of(const Syscall& call, int descriptor) {
-  auto end = std::dynamic_pointer_cast<ChannelEnd>(TRY(call.caller().file(descriptor)));
-  if (!end || !end->is_socket()) return fail(ENOTSOCK);
-  return end;
-}
+static_assert(SOCK_NONBLOCK == O_NONBLOCK && SOCK_CLOEXEC == O_CLOEXEC);
+constexpr int open_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr int option_bytes_max = 4096;
 
-/// Fills a buffer whose size the program passes by address, and tells it the full size.
-template <typename T>
-Reply give_sized(const Syscall& call, const T& value, Address buffer, Address size_at) {
-  const auto room = TRY(call.read<socklen_t>(size_at));
-  const std::string_view bytes(reinterpret_cast<const char*>(&value), sizeof value);
-  TRY(call.write_bytes(buffer, bytes.substr(0, room)));
-  TRY(call.write(size_at, socklen_t{sizeof value}));
-  return 0;
-}
-
-template <typename T>
-Result<T> honouring_dont_wait(int flags, Result<T> result) {
-  if (!result && result.error().code == files::waiting_code && (flags & MSG_DONTWAIT) != 0) {
-    return fail(EAGAIN);
+Result<int> unix_type_of(int type, int protocol) {
+  if (protocol != 0 && protocol != PF_UNIX) return fail(EPROTONOSUPPORT);
+  type &= ~open_flags;
+  if (type != SOCK_STREAM && type != SOCK_DGRAM && type != SOCK_SEQPACKET) {
+    return fail(ESOCKTNOSUPPORT);
   }
-  return result;
+  return type;
 }
 
-Reply sys_socket(Syscall& call, int family) {
-  // The C library tries these by itself, for nscd and to list addresses, and does without.
-  if (family == AF_UNIX || family == AF_NETLINK) return fail(EAFNOSUPPORT);
-  return call.unsupported("system call socket", EAFNOSUPPORT);
+/// `type` may hold SOCK_NONBLOCK.
+Result<std::shared_ptr<Socket>> make_socket(const Syscall& call, int family, int type,
+                                            int protocol) {
+  if (family == AF_UNIX) return UnixSocket::make(call, TRY(unix_type_of(type, protocol)), type);
+  // The C library tries this by itself, to list addresses, and does without.
+  if (family == AF_NETLINK) return fail(EAFNOSUPPORT);
+  return call.unsupported(fmt::format("socket of family {}", family), EAFNOSUPPORT);
 }
 
-Reply sys_sendto(Syscall& call, int descriptor, Address buffer, std::size_t size, int flags,
-                 Address destination) {
+Reply sys_socket(Syscall& call, int family, int type, int protocol) {
+  const std::shared_ptr<Socket> socket = TRY(make_socket(call, family, type, protocol));
+  return TRY(call.process().descriptors.add(socket, (type & SOCK_CLOEXEC) != 0));
+}
+
+Reply sys_socketpair(Syscall& call, int family, int type, int protocol, Address numbers) {
+  if (family != AF_UNIX) return fail(EOPNOTSUPP);
+  const auto [first, second] = UnixSocket::make_pair(call, TRY(unix_type_of(type, protocol)), type);
+  return open_pair(call, first, second, numbers, type);
+}
+
+Reply sys_bind(Syscall& call, int descriptor, Address address, int size) {
   const auto socket = TRY(socket_of(call, descriptor));
-  if (destination != 0) return fail(EISCONN);
-  files::Memo& memo = call.thread().memo;
-  while (memo.progress() < size) {
-    const std::size_t piece = std::min(size - memo.progress(), channel_bytes_max);
-    const std::string bytes = TRY(call.read_bytes(buffer + memo.progress(), piece));
-    const auto taken = honouring_dont_wait(flags, socket->write(memo, bytes, {}));
-    if (!taken && !files::must_run_again(taken.error())) {
-      if (memo.progress() > 0) break;
-      if (taken.error().code == EPIPE && (flags & MSG_NOSIGNAL) == 0) call.raise(SIGPIPE);
-    }
-    memo.advance(TRY(taken));
-  }
-  return memo.progress();
+  return zero_or_error(socket->bind(call, TRY(read_address(call, address, size))));
 }
 
-Reply sys_recvfrom(Syscall& call, int descriptor, Address buffer, std::size_t size, int flags,
-                   Address source, Address source_size) {
+Reply sys_listen(Syscall& call, int descriptor, int backlog) {
+  return zero_or_error(TRY(socket_of(call, descriptor))->listen(call, backlog));
+}
+
+Reply sys_connect(Syscall& call, int descriptor, Address address, int size) {
   const auto socket = TRY(socket_of(call, descriptor));
-  if ((flags & (MSG_OOB | MSG_WAITALL)) != 0) {
-    return call.unsupported("recv with MSG_OOB or MSG_WAITALL", EOPNOTSUPP);
+  const Result<> connected = socket->connect(call, TRY(read_address(call, address, size)));
+  if (connected) return 0;
+  return std::unexpected(limit_wait(call, connected.error(), 0, socket->timeouts.send));
+}
+
+Reply sys_accept4(Syscall& call, int descriptor, Address address, Address size, int flags) {
+  if ((flags & ~open_flags) != 0) return fail(EINVAL);
+  const auto socket = TRY(socket_of(call, descriptor));
+  // With no descriptor to give it, the connection goes on waiting.
+  TRY(call.process().descriptors.next_free());
+  const auto accepted = socket->accept(call, flags);
+  if (!accepted) {
+    return std::unexpected(limit_wait(call, accepted.error(), 0, socket->timeouts.receive));
   }
-  const std::string bytes = TRY(honouring_dont_wait(flags, socket->peek(size)));
-  TRY(call.write_bytes(buffer, bytes));
-  if (source != 0) TRY(call.write(source_size, socklen_t{0}));
-  if ((flags & MSG_PEEK) == 0) TRY(socket->read(call.thread().memo, bytes.size(), {}));
-  return bytes.size();
+  TRY(give_address(call, (*accepted)->peer_address().value_or(""), address, size));
+  return TRY(call.process().descriptors.add(*accepted, (flags & SOCK_CLOEXEC) != 0));
+}
+
+Reply sys_accept(Syscall& call, int descriptor, Address address, Address size) {
+  return sys_accept4(call, descriptor, address, size, 0);
 }
 
 Reply sys_shutdown(Syscall& call, int descriptor, int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return fail(EINVAL);
-  TRY(socket_of(call, descriptor))->shut(how != SHUT_WR, how != SHUT_RD);
-  return 0;
+  const auto socket = TRY(socket_of(call, descriptor));
+  return zero_or_error(socket->shut_down(call, how != SHUT_WR, how != SHUT_RD));
 }
 
-/// Neither end has a name.
-Reply sys_getsockname(Syscall& call, int descriptor, Address name, Address size) {
-  TRY(socket_of(call, descriptor));
-  return give_sized(call, sa_family_t{AF_UNIX}, name, size);
+Reply sys_getsockname(Syscall& call, int descriptor, Address address, Address size) {
+  const auto socket = TRY(socket_of(call, descriptor));
+  return zero_or_error(give_address(call, socket->own_address(), address, size));
 }
 
-Reply sys_getsockopt(Syscall& call, int descriptor, int level, int option, Address value,
-                     Address size) {
-  TRY(socket_of(call, descriptor));
-  if (level != SOL_SOCKET) return fail(EOPNOTSUPP);
-  switch (option) {
-    case SO_TYPE:
-      return give_sized<int>(call, SOCK_STREAM, value, size);
-    case SO_DOMAIN:
-      return give_sized<int>(call, AF_UNIX, value, size);
-    case SO_ERROR:
-    case SO_PROTOCOL:
-      return give_sized<int>(call, 0, value, size);
-    case SO_SNDBUF:
-    case SO_RCVBUF:
-      return give_sized<int>(call, channel_bytes_max, value, size);
-    default:
-      return fail(ENOPROTOOPT);
-  }
+Reply sys_getpeername(Syscall& call, int descriptor, Address address, Address size) {
+  const auto socket = TRY(socket_of(call, descriptor));
+  return zero_or_error(give_address(call, TRY(socket->peer_address()), address, size));
 }
 
-Reply sys_setsockopt(Syscall& call, int descriptor, int level, int option) {
-  TRY(socket_of(call, descriptor));
-  if (level != SOL_SOCKET) return fail(EOPNOTSUPP);
-  // A buffer's size is a hint.
-  if (option != SO_SNDBUF && option != SO_RCVBUF) return fail(ENOPROTOOPT);
+/// Null unless the option is one of the two timeouts.
+Duration* timeout_option(Socket& socket, int level, int name) {
+  if (level != SOL_SOCKET) return nullptr;
+  if (name == SO_RCVTIMEO) return &socket.timeouts.receive;
+  return name == SO_SNDTIMEO ? &socket.timeouts.send : nullptr;
+}
+
+Result<std::string> option_of(Socket& socket, int level, int name) {
+  if (level == SOL_SOCKET && name == SO_TYPE) return to_bytes(socket.type());
+  if (level == SOL_SOCKET && name == SO_DOMAIN) return to_bytes(socket.family());
+  const Duration* timeout = timeout_option(socket, level, name);
+  return timeout != nullptr ? to_bytes(to_timeval(*timeout)) : socket.option(level, name);
+}
+
+Reply sys_getsockopt(Syscall& call, int descriptor, int level, int name, Address value_at,
+                     Address size_at) {
+  const auto socket = TRY(socket_of(call, descriptor));
+  const int room = TRY(call.read<int>(size_at));
+  if (room < 0) return fail(EINVAL);
+  const std::string value = TRY(option_of(*socket, level, name)).substr(0, room);
+  TRY(call.write_bytes(value_at, value));
+  return zero_or_error(call.write(size_at, static_cast<socklen_t>(value.size())));
+}
+
+Reply sys_setsockopt(Syscall& call, int descriptor, int level, int name, Address value_at,
+                     int size) {
+  const auto socket = TRY(socket_of(call, descriptor));
+  if (size < 0 || size > option_bytes_max) return fail(EINVAL);
+  const std::string value = TRY(call.read_bytes(value_at, size));
+  Duration* timeout = timeout_option(*socket, level, name);
+  if (timeout == nullptr) return zero_or_error(socket->set_option(level, name, value));
+  const std::optional<timeval> time = leading<timeval>(value);
+  if (!time) return fail(EINVAL);
+  *timeout = TRY(to_duration(*time));
   return 0;
 }
 
@@ -115,11 +136,15 @@ Reply sys_setsockopt(Syscall& call, int descriptor, int level, int option) {
 
 void add_socket_calls(Table& table) {
   table.add(SYS_socket, "socket", sys_socket);
-  table.add(SYS_sendto, "sendto", sys_sendto);
-  table.add(SYS_recvfrom, "recvfrom", sys_recvfrom);
+  table.add(SYS_socketpair, "socketpair", sys_socketpair);
+  table.add(SYS_bind, "bind", sys_bind);
+  table.add(SYS_listen, "listen", sys_listen);
+  table.add(SYS_connect, "connect", sys_connect);
+  table.add(SYS_accept, "accept", sys_accept);
+  table.add(SYS_accept4, "accept4", sys_accept4);
   table.add(SYS_shutdown, "shutdown", sys_shutdown);
   table.add(SYS_getsockname, "getsockname", sys_getsockname);
-  table.add(SYS_getpeername, "getpeername", sys_getsockname);
+  table.add(SYS_getpeername, "getpeername", sys_getpeername);
   table.add(SYS_getsockopt, "getsockopt", sys_getsockopt);
   table.add(SYS_setsockopt, "setsockopt", sys_setsockopt);
 }

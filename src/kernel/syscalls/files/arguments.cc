@@ -1,5 +1,6 @@
 #include "kernel/syscalls/files/arguments.h"
 
+#include <array>
 #include <climits>
 
 namespace perdure::kernel {
@@ -25,6 +26,17 @@ Result<files::FileRef> opened_file(Syscall& call, int descriptor) {
   files::FileRef file = TRY(call.caller().file(descriptor));
   if ((file->flags() & O_PATH) != 0) return fail(EBADF);
   return file;
+}
+
+Reply open_pair(const Syscall& call, files::FileRef first, files::FileRef second,
+                Address numbers_at, int flags) {
+  files::DescriptorTable& descriptors = call.caller().descriptors;
+  const int lower = TRY(descriptors.next_free());
+  const int higher = TRY(descriptors.next_free(lower + 1));
+  TRY(call.write(numbers_at, std::array{lower, higher}));
+  TRY(descriptors.put(lower, std::move(first), (flags & O_CLOEXEC) != 0));
+  TRY(descriptors.put(higher, std::move(second), (flags & O_CLOEXEC) != 0));
+  return 0;
 }
 
 }  // namespace perdure::kernel

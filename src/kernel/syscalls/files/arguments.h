@@ -26,6 +26,10 @@ struct PathArgument {
 /// The descriptor's file, or EBADF if it was opened with O_PATH.
 [[nodiscard]] Result<files::FileRef> opened_file(Syscall& call, int descriptor);
 
+/// Opens both files or neither, and gives the program their numbers. `flags` may hold O_CLOEXEC.
+[[nodiscard]] Reply open_pair(const Syscall& call, files::FileRef first, files::FileRef second,
+                              Address numbers_at, int flags);
+
 /// The reply of a system call that gives 0 on success.
 [[nodiscard]] inline Reply zero_or_error(Result<> result) {
   TRY(std::move(result));

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "kernel/objects/pipe.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
 
@@ -152,6 +153,13 @@ Reply lock_records(Syscall& call, File& file, int command, Address address) {
   return zero_or_error(file.lock_records(call.caller().descriptors, wanted));
 }
 
+Reply pipe_capacity(File& file, std::optional<std::uint32_t> wanted) {
+  auto* pipe = dynamic_cast<PipeEnd*>(&file);
+  if (pipe == nullptr) return fail(EBADF);
+  if (wanted) TRY(pipe->set_capacity(*wanted));
+  return pipe->capacity();
+}
+
 Reply sys_fcntl(Syscall& call, int descriptor, int command) {
   DescriptorTable& table = call.caller().descriptors;
   const FileRef file = TRY(table.get(descriptor));
@@ -173,6 +181,10 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_SETFL:
       TRY(opened_file(call, descriptor))->set_status_flags(number);
       return 0;
+    case F_GETPIPE_SZ:
+      return pipe_capacity(*file, std::nullopt);
+    case F_SETPIPE_SZ:
+      return pipe_capacity(*file, number);
     case F_GETLK:
     case F_SETLK:
     case F_SETLKW:

@@ -8,7 +8,9 @@
 
 #include "files/tree/named_file.h"
 #include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/files/calls.h"
+#include "kernel/syscalls/sockets/arguments.h"
 
 namespace perdure::kernel {
 namespace {
@@ -18,68 +20,6 @@ using files::FileRef;
 using files::Memo;
 using files::Offset;
 
-/// Linux moves no more than this in one call.
-constexpr std::uint64_t call_bytes_max = 0x7ffff000;
-
-/// The program's buffers, as one run of bytes.
-class Buffers {
- public:
-  struct Range {
-    Address address;
-    std::uint64_t size;
-  };
-
-  Buffers(Syscall& call, std::vector<Range> ranges) : call_(call), ranges_(std::move(ranges)) {
-    for (Range& range : ranges_) {
-      range.size = std::min(range.size, call_bytes_max - size_);
-      size_ += range.size;
-    }
-  }
-
-  static Result<Buffers> from_vector(Syscall& call, Address vector, std::uint64_t count) {
-    if (count > IOV_MAX) return fail(EINVAL);
-    std::vector<Range> ranges = TRY(call.read_array<Range>(vector, count));
-    if (std::ranges::any_of(ranges, [](Range range) { return range.size > INT64_MAX; })) {
-      return fail(EINVAL);
-    }
-    return Buffers(call, std::move(ranges));
-  }
-
-  [[nodiscard]] std::uint64_t size() const { return size_; }
-
-  [[nodiscard]] Result<std::string> gather(std::uint64_t start, std::size_t size) const {
-    std::string bytes(size, '\0');
-    TRY(visit(start, size, [&](Address address, std::size_t done, std::size_t part) {
-      return call_.read_into(address, {bytes.data() + done, part});
-    }));
-    return bytes;
-  }
-
-  [[nodiscard]] Result<> scatter(std::uint64_t start, std::string_view bytes) const {
-    return visit(start, bytes.size(), [&](Address address, std::size_t done, std::size_t part) {
-      return call_.write_bytes(address, bytes.substr(done, part));
-    });
-  }
-
- private:
-  template <typename Visitor>
-  Result<> visit(std::uint64_t start, std::size_t size, Visitor visitor) const {
-    std::size_t done = 0;
-    for (const Range& range : ranges_) {
-      const std::uint64_t skipped = std::min(start, range.size);
-      const std::size_t part = std::min(range.size - skipped, size - done);
-      if (part > 0) TRY(visitor(range.address + skipped, done, part));
-      start -= skipped;
-      done += part;
-    }
-    return {};
-  }
-
-  Syscall& call_;
-  std::vector<Range> ranges_;
-  std::uint64_t size_ = 0;
-};
-
 Offset advanced(Offset at, std::uint64_t by) { return at ? Offset(*at + by) : at; }
 
 Result<> check_offset(const File& file, Offset at) {
@@ -88,10 +28,11 @@ Result<> check_offset(const File& file, Offset at) {
   return {};
 }
 
-/// A failure after some bytes have moved gives their count instead.
-Reply cut_short(const Memo& memo, Error error) {
-  if (memo.progress() > 0 && !files::must_run_again(error)) return memo.progress();
-  return std::unexpected(std::move(error));
+/// read(2) and write(2) keep to a socket's timeouts too.
+Error within_timeout(const Syscall& call, const File& file, Duration Socket::Timeouts::* which,
+                     Error error) {
+  const auto* socket = dynamic_cast<const Socket*>(&file);
+  return socket == nullptr ? error : limit_wait(call, error, 0, socket->timeouts.*which);
 }
 
 Result<> read_pieces(File& file, Memo& memo, const Buffers& buffers, Offset at) {
@@ -113,7 +54,9 @@ Reply read_buffers(Syscall& call, int descriptor, const Buffers& buffers, Offset
   if (!file->readable()) return fail(EBADF);
   Memo& memo = call.caller().memo;
   const Result<> done = read_pieces(*file, memo, buffers, at);
-  return done ? memo.progress() : cut_short(memo, done.error());
+  if (done) return memo.progress();
+  return count_or_error(memo,
+                        within_timeout(call, *file, &Socket::Timeouts::receive, done.error()));
 }
 
 Result<std::size_t> write_piece(Syscall& call, File& file, std::string_view bytes, Offset at) {
@@ -140,7 +83,9 @@ Reply write_buffers(Syscall& call, int descriptor, const Buffers& buffers, Offse
   if (!file->writable()) return fail(EBADF);
   Memo& memo = call.caller().memo;
   const Result<> done = write_pieces(call, *file, buffers, at);
-  if (!done) return cut_short(memo, done.error());
+  if (!done) {
+    return count_or_error(memo, within_timeout(call, *file, &Socket::Timeouts::send, done.error()));
+  }
   const bool is_named = dynamic_cast<files::NamedFile*>(file.get()) != nullptr;
   if ((file->flags() & O_DSYNC) != 0 && is_named) TRY(file->sync(memo));
   return memo.progress();

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "files/file.h"
+#include "files/saving.h"
+#include "kernel/objects/edge_source.h"
+
+namespace perdure::kernel {
+
+/// What a pipe holds at first, and the most that F_SETPIPE_SZ allows. Both are Linux's.
+inline constexpr std::size_t pipe_bytes_default = 64 << 10;
+inline constexpr std::size_t pipe_bytes_max = 1 << 20;
+
+class Pipe;
+
+/// One end of a pipe.
+class PipeEnd final : public files::File, public EdgeSource {
+ public:
+  /// The end to read, and the end to write. `flags` may hold O_NONBLOCK.
+  [[nodiscard]] static std::pair<files::FileRef, files::FileRef> make_pipe(std::uint64_t inode,
+                                                                           int flags);
+  static void add_kinds(files::Restorer& restorer);
+
+  PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) {}
+  ~PipeEnd() override;
+
+  [[nodiscard]] std::size_t capacity() const;
+  /// F_SETPIPE_SZ, which rounds up to a power of two.
+  Result<> set_capacity(std::size_t size);
+
+  Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
+  Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
+  Result<files::Status> stat(files::Memo& memo) override;
+  int poll() override;
+  Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
+  [[nodiscard]] std::uint64_t changes() const override;
+  [[nodiscard]] std::string name() const override;
+  [[nodiscard]] std::string_view kind() const override { return "pipe-end"; }
+  [[nodiscard]] std::string save(files::Saver& saver) const override;
+
+ private:
+  std::shared_ptr<Pipe> pipe_;
+};
+
+}  // namespace perdure::kernel

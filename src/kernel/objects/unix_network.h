@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <string>
+
+#include "files/saving.h"
+#include "kernel/objects/objects.pb.h"
+#include "kernel/objects/socket.h"
+
+namespace perdure::kernel {
+
+/// What may wait at one socket, and so the size of the largest datagram. It is Linux's default.
+inline constexpr std::size_t socket_bytes_max = 208 << 10;
+/// Messages or connections that may wait at one socket.
+inline constexpr std::size_t socket_messages_max = 1024;
+/// Descriptors that have been sent and not received, in an image: else ETOOMANYREFS.
+inline constexpr std::size_t files_in_flight_max = 4096;
+
+/// One AF_UNIX socket's state.
+struct UnixEndpoint {
+  SavedUnixEndpoint state;
+  /// At a listening socket, each message carries the socket that accept(2) will give.
+  std::deque<Socket::Message> inbox;
+  std::size_t inbox_bytes = 0;
+
+  void note_change() { state.set_changes(state.changes() + 1); }
+  [[nodiscard]] std::size_t room() const {
+    return inbox.size() < socket_messages_max ? socket_bytes_max - inbox_bytes : 0;
+  }
+};
+
+/// The AF_UNIX sockets of one image. Their state is here, and not in their Files, because a socket
+/// can be sent through itself, and a checkpoint's Files may not refer to each other in a circle.
+class UnixNetwork {
+ public:
+  UnixNetwork() = default;
+  UnixNetwork(const UnixNetwork&) = delete;
+  UnixNetwork& operator=(const UnixNetwork&) = delete;
+  ~UnixNetwork();
+
+  /// It lasts until `close`.
+  UnixEndpoint& open(int type, int process);
+  void close(std::uint64_t id);
+  /// These two give null if there is none.
+  [[nodiscard]] UnixEndpoint* find(std::uint64_t id);
+  [[nodiscard]] UnixEndpoint* bound_to(std::string_view place);
+
+  /// The caller has checked that there is room.
+  Result<> deliver(UnixEndpoint& target, Socket::Message message);
+  /// Takes up to `size` bytes of the first message, and its files.
+  Socket::Message take(UnixEndpoint& endpoint, std::size_t size);
+
+  [[nodiscard]] SavedUnixNetwork save(files::Saver& saver) const;
+  Result<> restore(const SavedUnixNetwork& saved, files::Restorer& restorer);
+
+ private:
+  std::map<std::uint64_t, UnixEndpoint> endpoints_;
+  std::uint64_t last_id_ = 0;
+  std::size_t files_in_flight_ = 0;
+};
+
+}  // namespace perdure::kernel
