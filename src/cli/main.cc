@@ -5,6 +5,11 @@
 
 #include "cli/commands.h"
 
+/// For jemalloc: few arenas, and freed memory back to the host within a second.
+extern "C" {
+const char* malloc_conf = "narenas:2,dirty_decay_ms:1000";
+}
+
 namespace {
 
 constexpr int usage_status = 2;

@@ -25,6 +25,11 @@ constexpr Duration watch_max = 5s;
 constexpr std::size_t reports_max = 32;
 constexpr std::size_t signals_max = 64;
 
+/// On this machine's steady clock, so that a later step of the wall clock does not change its age.
+Instant instant_of(const process::Checkpoint& checkpoint, const io::Loop& loop) {
+  return loop.now() - std::max(loop.wall_time() - Duration(checkpoint.wall_ns()), Duration{});
+}
+
 }  // namespace
 
 Process::Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
@@ -33,7 +38,7 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
       uploads_(uploads),
       dossier_(std::move(dossier)),
       checkpoints_(dossier_->checkpoint().count()),
-      checkpoint_wall_(dossier_->checkpoint().wall_ns()) {
+      checkpoint_at_(instant_of(dossier_->checkpoint(), facilities.loop)) {
   dossier_->on_append([this] { notify(); });
   if (has_ended()) say_farewell();
   if (state() != Standing::RUNNING) return;
@@ -73,7 +78,7 @@ ProcessInfo Process::describe() const {
   info.set_resumes(live() ? life_->resumes() : dossier_->checkpoint().resumes());
   info.set_checkpoints(checkpoints_);
   if (checkpoints_ > 0) {
-    info.set_checkpoint_age_ns((facilities_.loop.wall_time() - checkpoint_wall_).count());
+    info.set_checkpoint_age_ns((facilities_.loop.now() - checkpoint_at_).count());
   }
   info.set_reason(dossier_->standing().reason());
   info.set_exit_status(dossier_->standing().exit_status());
@@ -135,11 +140,12 @@ void Process::on_life_ended(Life::End end, std::string reason) {
 void Process::on_checkpoint_appended(process::LogIndex index) {
   admission_ = {};
   const process::Checkpoint& checkpoint = dossier_->checkpoint();
-  dossier_->log().when_committed(index, lifetime_.guard([this, count = checkpoint.count(),
-                                                         wall = Duration(checkpoint.wall_ns())] {
-    checkpoints_ = count;
-    checkpoint_wall_ = wall;
-  }));
+  dossier_->log().when_committed(
+      index, lifetime_.guard(
+                 [this, count = checkpoint.count(), at = instant_of(checkpoint, facilities_.loop)] {
+                   checkpoints_ = count;
+                   checkpoint_at_ = at;
+                 }));
 }
 
 void Process::signal(int number) {

@@ -72,7 +72,7 @@ class Process {
 
   /// Of the latest committed checkpoint.
   std::uint64_t checkpoints_;
-  Duration checkpoint_wall_;
+  Instant checkpoint_at_;
 
   Instant life_began_;
   /// Short lives in a row that the host has ended, and the latest one's cause.

@@ -11,11 +11,10 @@ namespace perdure::process {
 /// to redo.
 class Schedule {
  public:
-  /// The first comes at a random point of the interval, which staggers a site's processes.
+  /// Each life keeps to a random point of the interval, which staggers a site's processes even if
+  /// something makes them all take an extra checkpoint at once.
   Schedule(Duration interval, Instant now, std::uint64_t chance)
-      : interval_(interval),
-        due_(now + (interval / 5) +
-             Duration(chance % std::max<std::int64_t>(interval.count() * 4 / 5, 1))) {}
+      : interval_(interval), due_(now + Duration(chance % interval.count())) {}
 
   [[nodiscard]] Instant due() const { return due_; }
 
@@ -28,7 +27,7 @@ class Schedule {
   }
 
   void on_checkpoint(Instant at, Duration pause, Duration host_cpu) {
-    due_ = at + interval_;
+    if (at >= due_) due_ += ((at - due_) / interval_ + 1) * interval_;
     last_pause_ = pause;
     cpu_at_last_ = host_cpu;
   }

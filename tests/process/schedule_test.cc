@@ -1,0 +1,33 @@
+#include "process/life/schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace perdure::process {
+namespace {
+
+constexpr Instant start{100s};
+constexpr std::uint64_t three_seconds = Duration(3s).count();
+
+TEST(CheckpointSchedule, AnEarlyOrLateCheckpointDoesNotMoveTheLaterOnes) {
+  Schedule schedule(5s, start, three_seconds);
+
+  schedule.on_checkpoint(start + 100ms, {}, {});
+  EXPECT_EQ(schedule.due(), start + 3s);
+  schedule.on_checkpoint(start + 3s, {}, {});
+  EXPECT_EQ(schedule.due(), start + 8s);
+  schedule.on_checkpoint(start + 61s, {}, {});
+  EXPECT_EQ(schedule.due(), start + 63s);
+}
+
+TEST(CheckpointSchedule, ABusyProcessIsCheckpointedSoonerUnlessItsPausesAreLong) {
+  Schedule schedule(5s, start, three_seconds);
+  EXPECT_FALSE(schedule.has_too_much_to_redo(400ms));
+  EXPECT_TRUE(schedule.has_too_much_to_redo(600ms));
+
+  schedule.on_checkpoint(start, 100ms, 600ms);
+
+  EXPECT_FALSE(schedule.has_too_much_to_redo(2s));
+}
+
+}  // namespace
+}  // namespace perdure::process
