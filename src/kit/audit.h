@@ -16,6 +16,9 @@ namespace perdure::kit {
 namespace audit_kind {
 /// The completion of a write, be it a success, a refusal or a cancel. Repeats add no row.
 inline constexpr std::string_view write = "write";
+/// The holder's last write had no effect after all. Results: (its sequence, its error), where an
+/// error of 0 means that it runs again.
+inline constexpr std::string_view overruled = "overruled";
 /// Each PERDURE_OP_END_PROCESS, repeats too.
 inline constexpr std::string_view end_process = "end_process";
 /// An incarnation began. Results: (nonce; volume, address).

@@ -91,6 +91,9 @@ class Backend {
   /// Records the completion of write `mark.sequence`, and makes that the handle's mark.
   virtual void complete(const Holder& holder, Mark mark, std::uint64_t fingerprint,
                         const Outcome& outcome) = 0;
+  /// For the handle's last write. With no outcome, the mark goes back to the write before it.
+  virtual void overrule(const Holder& holder, std::uint64_t sequence,
+                        const std::optional<Outcome>& outcome) = 0;
   virtual void free_completions(const Holder& holder, std::uint64_t up_to) = 0;
   /// These three free marks as well as completions.
   virtual void free_handle(const Holder& holder) = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -46,6 +47,12 @@ class Context {
                     const Outcome& values) = 0;
   /// A barrier: the batch commits, and `after_commit` runs, before any other call does.
   virtual void end_batch() = 0;
+  /// For a write whose effect `after_commit` may fail to make. It ends the batch, and the reply
+  /// waits for the next one, so that `Service::confirm` can still change the outcome.
+  virtual void answer_later() = 0;
+  /// Replaces the outcome of such a write. With none, the write counts as not yet run.
+  virtual void overrule(const Holder& holder, std::uint64_t sequence,
+                        const std::optional<Outcome>& outcome) = 0;
   /// Stops the server, with nothing in this batch committed or answered. For a failed sync.
   virtual void halt(Error error) = 0;
 };
@@ -105,6 +112,8 @@ class Service {
   [[nodiscard]] virtual bool must_follow_commit(const Call& /*call*/) { return false; }
   /// The batch is synced, and its replies have not left. A failure stops the server.
   virtual Result<> after_commit() { return {}; }
+  /// First in every batch: records what `after_commit` came to, for Context::answer_later.
+  virtual void confirm(Context& /*context*/) {}
   /// The batch found the disk full, and is undone. Its calls will come again.
   virtual void after_rollback() {}
   /// While this is true, `do_chores` is called about once a second, first in its batch.

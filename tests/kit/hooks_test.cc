@@ -3,7 +3,7 @@
 namespace perdure::testing {
 namespace {
 
-enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore };
+enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful };
 
 /// Writes down what the kit asks of it.
 struct Recorder final : kit::Service {
@@ -14,6 +14,10 @@ struct Recorder final : kit::Service {
   Result<Outcome> perform(const kit::Call& call) override {
     if (call.code() == barrier) call.context.end_batch();
     if (call.code() == halting) call.context.halt({ENOSPC, "a sync failed"});
+    if (call.code() == doubtful) {
+      call.context.answer_later();
+      unconfirmed = {call.holder, call.sequence};
+    }
     chores |= call.code() == chore;
     TRY(note(call.string(0)));
     return kit::success();
@@ -25,6 +29,13 @@ struct Recorder final : kit::Service {
   Result<> after_commit() override {
     if (apply_fails) return fail(EIO, "cannot apply");
     return trace.ends_with("| ") ? Result<>() : note("|");
+  }
+  /// The first try is withdrawn, and the second fails.
+  void confirm(kit::Context& context) override {
+    const auto call = std::exchange(unconfirmed, {});
+    if (!call) return;
+    context.overrule(call->first, call->second,
+                     ++tries == 1 ? std::nullopt : std::optional(calls::refusal(EEXIST)));
   }
   bool has_chores() const override { return chores; }
   Result<> do_chores(kit::Context&) override {
@@ -40,6 +51,8 @@ struct Recorder final : kit::Service {
   std::string& trace;
   const bool& apply_fails;
   bool chores = false;
+  std::optional<std::pair<kit::Holder, std::uint64_t>> unconfirmed;
+  int tries = 0;
 };
 
 struct Hooks : WorldTest {
@@ -88,6 +101,16 @@ TEST_F(Hooks, HaltCommitsNothingOfItsBatch) {
 
   EXPECT_EQ(server.fatal->message, "a sync failed");
   EXPECT_EQ(server.count("kit_completions"), 0);
+}
+
+TEST_F(Hooks, AHeldBackReplyAndItsRepeatsCarryTheOverrulingOutcome) {
+  Handle checkpoint = root;
+  const CallId call = start(doubtful, "a");
+  EXPECT_THAT(life.wait(start(plain, "b")), Succeeds());
+  EXPECT_THAT(life.wait(call), FailsWith(EEXIST));
+  EXPECT_THAT(life.call(checkpoint, make_operation(doubtful, {}, {"a"})), FailsWith(EEXIST));
+
+  EXPECT_EQ(trace, "start | a | a | b | ");
 }
 
 TEST_F(Hooks, ChoresRunWithNoFurtherCalls) {

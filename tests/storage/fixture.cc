@@ -34,7 +34,9 @@ void StorageTest::restart_forgetting_what_was_applied() {
 }
 
 void StorageTest::begin() {
-  if (!std::exchange(in_batch_, true)) program_->backend->begin();
+  if (std::exchange(in_batch_, true)) return;
+  program_->backend->begin();
+  program_->service->confirm(*this);
 }
 
 void StorageTest::commit() {
@@ -79,12 +81,14 @@ kit::Outcome StorageTest::call(const Handle& handle, std::uint32_t code, Numbers
 }
 
 void StorageTest::settle() {
-  for (; program_->service->has_chores(); std::this_thread::sleep_for(1ms)) {
-    begin();
-    ASSERT_TRUE(program_->service->do_chores(*this));
-    commit();
-    apply();
-  }
+  for (; program_->service->has_chores(); std::this_thread::sleep_for(1ms)) run_chores();
+}
+
+void StorageTest::run_chores() {
+  begin();
+  ASSERT_TRUE(program_->service->do_chores(*this));
+  commit();
+  apply();
 }
 
 calls::Capability StorageTest::grant(const kit::Object& object) {

@@ -33,6 +33,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
   void restart_forgetting_what_was_applied();
   /// Runs the chores until none is left.
   void settle();
+  void run_chores();
 
   static Handle handle_of(const kit::Outcome& opened);
   Result<Handle> attach(std::string_view folder);
@@ -53,6 +54,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
 
   ScratchFolder scratch_;
   Handle root_;
+  /// The outcomes that replaced earlier ones. A success stands for "run it again".
+  std::vector<kit::Outcome> overruled_;
 
  private:
   [[nodiscard]] Duration wall_time() const override { return {}; }
@@ -61,6 +64,11 @@ class StorageTest : public ::testing::Test, private kit::Context {
   void note(std::string_view /*kind*/, const kit::Holder& /*holder*/, std::uint64_t /*object*/,
             const kit::Outcome& /*values*/) override {}
   void end_batch() override { batch_has_ended_ = true; }
+  void answer_later() override { batch_has_ended_ = true; }
+  void overrule(const kit::Holder& /*holder*/, std::uint64_t /*sequence*/,
+                const std::optional<kit::Outcome>& outcome) override {
+    overruled_.push_back(outcome.value_or(kit::Outcome{}));
+  }
   void halt(Error error) override { ADD_FAILURE() << error.message; }
   void begin();
 

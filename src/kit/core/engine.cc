@@ -85,6 +85,7 @@ void Engine::begin(Clocks clocks) {
   volume_.backend.begin();
   executor_.begin_batch();
   volume_.history.set_time(clocks.now, clocks.wall_time);
+  service_.confirm(executor_);
   volume_.leases.expire();
   volume_.history.flush_notes();
 }

@@ -53,6 +53,13 @@ void Executor::note(std::string_view kind, const Holder& holder, std::uint64_t o
   volume_.history.note(kind, holder, object, values);
 }
 
+void Executor::overrule(const Holder& holder, std::uint64_t sequence,
+                        const std::optional<Outcome>& outcome) {
+  volume_.backend.overrule(holder, sequence, outcome);
+  note(audit_kind::overruled, holder, 0,
+       success({static_cast<std::int64_t>(sequence), outcome ? outcome->error() : 0}));
+}
+
 Executor::Fate Executor::execute(const Arrival& arrival) {
   const calls::Request& request = arrival.call.request();
   const auto process = ProcessId::parse(request.process());
@@ -119,6 +126,8 @@ Executor::Fate Executor::execute_in_order(Call call, const calls::Call& sent) {
     volume_.waiters.wake_handle(call.holder);
   }
   volume_.history.flush_notes();
+  // The next batch takes it for a repeat, and answers from its record.
+  if (std::exchange(answers_later_, false)) return PutOff{};
   return answer_with(std::move(outcome));
 }
 

@@ -53,6 +53,9 @@ class Executor final : public Context {
   void note(std::string_view kind, const Holder& holder, std::uint64_t object,
             const Outcome& values) override;
   void end_batch() override { batch_ended_ = true; }
+  void answer_later() override { answers_later_ = true; }
+  void overrule(const Holder& holder, std::uint64_t sequence,
+                const std::optional<Outcome>& outcome) override;
   void halt(Error error) override { halted_ = std::move(error); }
 
  private:
@@ -67,6 +70,7 @@ class Executor final : public Context {
   Service& service_;
   bool first_in_batch_ = true;
   bool batch_ended_ = false;
+  bool answers_later_ = false;
   std::optional<Error> halted_;
 };
 

@@ -125,6 +125,18 @@ class SqliteBackend final : public Backend {
     db_->run("INSERT INTO kit_completions VALUES (?, ?, ?, ?, ?, ?)", holder.process, holder.handle,
              mark.sequence, mark.closed, fingerprint, Blob{outcome.SerializeAsString()});
   }
+  void overrule(const Holder& holder, Number sequence,
+                const std::optional<Outcome>& outcome) override {
+    if (outcome) {
+      db_->run(
+          "UPDATE kit_completions SET outcome = ? WHERE process = ? AND handle = ? AND sequence = "
+          "?",
+          Blob{outcome->SerializeAsString()}, holder.process, holder.handle, sequence);
+    } else {
+      db_->run("DELETE FROM kit_completions WHERE process = ? AND handle = ? AND sequence = ?",
+               holder.process, holder.handle, sequence);
+    }
+  }
   void free_completions(const Holder& holder, Number up_to) override {
     db_->run("DELETE FROM kit_completions WHERE process = ? AND handle = ? AND sequence < ?",
              holder.process, holder.handle, up_to);

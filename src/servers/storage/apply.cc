@@ -6,6 +6,8 @@
 #include <chrono>
 #include <cstdio>
 
+#include "servers/storage/rules.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -25,73 +27,52 @@ Result<> add_link(const Inode& inode, const Place& place) {
                           place.name.c_str(), AT_SYMLINK_FOLLOW));
 }
 
+/// EEXIST if `to` is taken.
+Result<> rename_to_free_name(const Inode& folder, const std::string& name, const Place& to) {
+  const auto attempt = [&](unsigned flags) {
+    return checked(
+        ::renameat2(folder.anchor(), name.c_str(), to.folder.anchor(), to.name.c_str(), flags));
+  };
+  if (to.entry) return fail(EEXIST);
+  const Result<> renamed = attempt(RENAME_NOREPLACE);
+  // Some file systems refuse the flag.
+  return renamed || renamed.error().code != EINVAL ? renamed : attempt(0);
+}
+
 Result<> create(const Intent& intent, const Place& place, const std::optional<Inode>& draft) {
   const int folder = place.folder.anchor();
-  const char* name = place.name.c_str();
-  if (!intent.source().empty()) {
-    const char* draft_name = intent.source().c_str();
-    if (place.entry || ::renameat(folder, draft_name, folder, name) != 0) {
-      ::unlinkat(folder, draft_name, 0);
-    }
-  } else if (draft) {
+  if (draft && intent.source().empty()) {
     TRY(add_link(*draft, place));
+  } else if (draft) {
+    const Result<> named = rename_to_free_name(place.folder, intent.source(), place);
+    if (!named) ::unlinkat(folder, intent.source().c_str(), 0);
+    TRY(named);
+  } else {
+    // A crash has taken the draft, or left it under its hidden name.
+    if (!intent.source().empty()) ::unlinkat(folder, intent.source().c_str(), 0);
+    TRY(checked(::mknodat(folder, place.name.c_str(), S_IFREG | intent.mode(), 0)));
   }
-  if (!draft && ::mknodat(folder, name, S_IFREG | intent.mode(), 0) != 0 && errno != EEXIST) {
-    return fail(errno);
-  }
-
-  // A draft with no name is lost in a crash, and its stand-in is known only by being empty.
-  const Inode file = TRY(place.folder.child(place.name));
-  if (file.identity() != intent.identity()) {
-    if (draft || !file.is_file() || TRY(file.status()).stx_size != 0) return fail(EEXIST);
-    TRY(checked(::chmod(file.alias().c_str(), intent.mode())));
-  }
-  return file.sync();
-}
-
-Result<> make_folder(const Intent& intent, const Place& place) {
-  if (!place.entry) {
-    TRY(checked(::mkdirat(place.folder.anchor(), place.name.c_str(), intent.mode())));
-  }
-  const Inode folder = TRY(place.folder.child(place.name));
-  if (!folder.is_folder()) return fail(EEXIST);
-  if (TRY(folder.entries()).empty()) {
-    // The caller's umask has been applied, and the server's must not be.
-    const mode_t inherited = TRY(folder.status()).stx_mode & S_ISGID;
-    ::chmod(folder.alias().c_str(), intent.mode() | inherited);  // Some file systems have no modes.
-  }
-  return folder.sync();
-}
-
-Result<> make_symlink(const Intent& intent, const Place& place) {
-  if (place.entry && place.entry->link_target() == intent.source()) return {};
-  return checked(::symlinkat(intent.source().c_str(), place.folder.anchor(), place.name.c_str()));
+  return {};
 }
 
 Result<> make_link(const Intent& intent, const Place& place, const Tree& tree) {
-  if (place.holds(intent.identity())) return {};
   const Place existing = TRY(tree.find(intent.source()));
   if (!existing.holds(intent.identity())) return fail(ENOENT);
   return add_link(*existing.entry, place);
 }
 
 Result<> remove(const Intent& intent, const Place& place) {
-  if (!place.holds(intent.identity())) return {};
+  if (!place.holds(intent.identity())) return fail(ENOENT);
   return checked(::unlinkat(place.folder.anchor(), place.name.c_str(),
                             place.entry->is_folder() ? AT_REMOVEDIR : 0));
 }
 
 Result<> rename(const Intent& intent, const Place& to, const Tree& tree) {
   const Place from = TRY(tree.find(intent.source()));
-  if (from.holds(intent.identity())) {
-    // RENAME_NOREPLACE is checked here, because some file systems refuse the flag.
-    if (to.entry && intent.flags() != 0) return fail(EEXIST);
-    TRY(checked(
-        ::renameat(from.folder.anchor(), from.name.c_str(), to.folder.anchor(), to.name.c_str())));
-  } else if (!to.holds(intent.identity())) {
-    return fail(ENOENT);
-  }
-  return from.folder.is(to.folder) ? Result<>() : from.folder.sync();
+  if (!from.holds(intent.identity())) return fail(ENOENT);
+  if (intent.flags() != 0) return rename_to_free_name(from.folder, from.name, to);
+  return checked(
+      ::renameat(from.folder.anchor(), from.name.c_str(), to.folder.anchor(), to.name.c_str()));
 }
 
 Result<> change(const Intent& intent, const Place& place, const Tree& tree,
@@ -100,9 +81,10 @@ Result<> change(const Intent& intent, const Place& place, const Tree& tree,
     case Intent::CREATE:
       return create(intent, place, draft);
     case Intent::MAKE_FOLDER:
-      return make_folder(intent, place);
+      return checked(::mkdirat(place.folder.anchor(), place.name.c_str(), intent.mode()));
     case Intent::SYMLINK:
-      return make_symlink(intent, place);
+      return checked(
+          ::symlinkat(intent.source().c_str(), place.folder.anchor(), place.name.c_str()));
     case Intent::LINK:
       return make_link(intent, place, tree);
     case Intent::REMOVE:
@@ -114,7 +96,68 @@ Result<> change(const Intent& intent, const Place& place, const Tree& tree,
   }
 }
 
+bool looks_made(const Intent& intent, const Place& place) {
+  switch (intent.kind()) {
+    case Intent::CREATE:
+      // The stand-in for a draft that a crash took is known only by being empty.
+      return place.holds(intent.identity()) ||
+             (place.entry && place.entry->is_file() &&
+              place.entry->status().value_or(Status{}).stx_size == 0);
+    case Intent::MAKE_FOLDER:
+      return place.entry && place.entry->is_folder();
+    case Intent::SYMLINK:
+      return place.entry && place.entry->link_target() == intent.source();
+    case Intent::REMOVE:
+      return !place.holds(intent.identity());
+    default:
+      return place.holds(intent.identity());
+  }
+}
+
+Result<> sync_new_entry(const Intent& intent, const Place& place) {
+  const Inode made = TRY(place.folder.child(place.name));
+  if (made.is_link()) return {};
+  if (made.identity() != intent.identity()) {
+    // The caller's umask has been applied, and the server's must not be.
+    const mode_t inherited = made.is_folder() ? TRY(made.status()).stx_mode & S_ISGID : 0;
+    ::chmod(made.alias().c_str(), intent.mode() | inherited);  // Some file systems have no modes.
+  }
+  return made.sync();
+}
+
+Result<> sync_source(const Intent& intent, const Place& to, const Tree& tree) {
+  const Place from = TRY(tree.find(intent.source()));
+  return from.folder.is(to.folder) ? Result<>() : from.folder.sync();
+}
+
+/// The change stands, whatever another program has done since. So only a fault is an error.
+Result<> sync_change(const Intent& intent, const Place& place, const Tree& tree) {
+  Result<> synced;
+  if (intent.kind() == Intent::CREATE || intent.kind() == Intent::MAKE_FOLDER) {
+    synced = sync_new_entry(intent, place);
+  } else if (intent.kind() == Intent::RENAME) {
+    synced = sync_source(intent, place, tree);
+  }
+  if (!synced && is_fault(synced.error())) return synced;
+  return place.folder.sync();
+}
+
 }  // namespace
+
+Result<Intent> load_intent(kit::sqlite::Database& database, std::int64_t number) {
+  const auto bytes =
+      database.value<std::string>("SELECT intent FROM intents WHERE number = ?", number);
+  TRY(database.status());
+  Intent intent;
+  if (bytes && intent.ParseFromString(*bytes)) return intent;
+  return fail(EBADMSG, "intent {} is damaged; restore this server's folder from a backup", number);
+}
+
+std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause) {
+  return fail(cause.code, "cannot change {}: {}; nothing is lost, so mend that and start again",
+              is_edit(intent) ? fmt::format("object {}", intent.object()) : intent.path(),
+              std::generic_category().message(cause.code));
+}
 
 Result<> apply_edit(const Intent& intent, const Inode& inode) {
   switch (intent.kind()) {
@@ -137,7 +180,13 @@ Result<> apply_name_change(const Intent& intent, const Tree& tree,
                            const std::optional<Inode>& draft) {
   const Place place = TRY(tree.find(intent.path()));
   TRY(change(intent, place, tree, draft));
-  return place.folder.sync();
+  return sync_change(intent, place, tree);
+}
+
+Result<> redo_name_change(const Intent& intent, const Tree& tree) {
+  const Place place = TRY(tree.find(intent.path()));
+  if (!looks_made(intent, place)) TRY(change(intent, place, tree, std::nullopt));
+  return sync_change(intent, place, tree);
 }
 
 }  // namespace perdure::servers::storage

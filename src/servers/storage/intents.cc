@@ -1,9 +1,7 @@
 #include "servers/storage/intents.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
-#include <cstring>
 #include <set>
 
 #include "base/time.h"
@@ -11,22 +9,6 @@
 
 namespace perdure::servers::storage {
 namespace {
-
-/// A fault stops the server, and its next start tries again. Anything else means that another
-/// program got in between the check and the change, and no retry would help.
-Result<> tolerate_conflict(const Result<>& applied, const Intent& intent) {
-  if (applied) return {};
-  const int code = applied.error().code;
-  const std::string subject =
-      is_edit(intent) ? fmt::format("object {}", intent.object()) : intent.path();
-  const std::string reason = std::generic_category().message(code);
-  if (is_fault(applied.error())) {
-    return fail(code, "cannot change {}: {}; nothing is lost, so mend the disk and start again",
-                subject, reason);
-  }
-  spdlog::error("a change to {} was overtaken by another program: {}", subject, reason);
-  return {};
-}
 
 Result<> sync_all(std::map<std::string, Fd>&& round) {
   const auto files = std::move(round);
@@ -37,69 +19,6 @@ Result<> sync_all(std::map<std::string, Fd>&& round) {
 }
 
 }  // namespace
-
-Result<> Intents::redo() {
-  applied_ = TRY(open_file(applied_file_, O_RDWR | O_CREAT));
-  std::int64_t applied = 0;
-  const std::string bytes = TRY(read_at(applied_.get(), 0, sizeof applied));
-  if (bytes.size() == sizeof applied) std::memcpy(&applied, bytes.data(), sizeof applied);
-
-  std::vector<std::int64_t> numbers;
-  database_.each<std::int64_t>("SELECT number FROM intents ORDER BY number",
-                               [&](std::int64_t number) { numbers.push_back(number); });
-  if (!numbers.empty()) {
-    TRY(redo_edits(numbers, applied));
-    const Intent last = TRY(load(numbers.back()));
-    if (!is_edit(last) && numbers.back() > applied) {
-      // The change may need a mode that an edit set, and an edit may need the name that it gives.
-      TRY(redo_name_change(last));
-      TRY(redo_edits(numbers, applied));
-    }
-    newest_ = numbers.back();
-  }
-  // The mark must not outlive the intents, in case the database came from a backup.
-  if (applied > newest_) TRY(checked(::ftruncate(applied_.get(), 0)));
-  return {};
-}
-
-Result<Intent> Intents::load(std::int64_t number) {
-  const auto bytes =
-      database_.value<std::string>("SELECT intent FROM intents WHERE number = ?", number);
-  TRY(database_.status());
-  Intent intent;
-  if (bytes && intent.ParseFromString(*bytes)) return intent;
-  return fail(EBADMSG, "intent {} is damaged; restore this server's folder from a backup", number);
-}
-
-Result<> Intents::redo_edits(const std::vector<std::int64_t>& numbers, std::int64_t applied) {
-  std::set<ObjectId> redone;
-  for (const std::int64_t number : numbers) {
-    const Intent intent = TRY(load(number));
-    if (!is_edit(intent)) continue;
-    const ObjectId id{intent.object()};
-    const auto inode = objects_.open(id);
-    if (!inode) {
-      if (is_fault(inode.error())) return std::unexpected(inode.error());
-      continue;  // The file has been removed.
-    }
-    // An edit that is still in the host's cache is not made again, since that would undo whatever
-    // other programs have done since.
-    const bool intact = number <= applied && intent.cache_epoch() == inode->cache_epoch();
-    if (!intact) redone.insert(id);
-    if (redone.contains(id)) TRY(tolerate_conflict(apply_edit(intent, *inode), intent));
-    TRY(mark_dirty(*inode));
-  }
-  return database_.status();
-}
-
-Result<> Intents::redo_name_change(const Intent& intent) {
-  const Result<> applied = apply_name_change(intent, tree_, std::nullopt);
-  if (applied && intent.kind() == Intent::CREATE) {
-    const Place place = TRY(tree_.find(intent.path()));
-    if (place.entry) objects_.replace(ObjectId{intent.object()}, *place.entry);
-  }
-  return tolerate_conflict(applied, intent);
-}
 
 void Intents::add_edit(Intent intent, ObjectId id, const Inode& inode) {
   intent.set_object(id.value());
@@ -146,19 +65,57 @@ Result<std::string> Intents::read(ObjectId id, const Inode& file, std::int64_t o
 Result<> Intents::after_commit() {
   dropped_ = dropping_;
   unapplied_ends_.clear();
+  unconfirmed_.reset();
   if (unapplied_.empty()) return {};
-  for (const auto& [number, intent, inode] : std::exchange(unapplied_, {})) {
-    if (is_edit(intent)) {
-      TRY(tolerate_conflict(apply_edit(intent, *inode), intent));
-      TRY(mark_dirty(*inode));
-    } else {
-      TRY(tolerate_conflict(apply_name_change(intent, tree_, inode), intent));
+  std::int64_t applied = newest_;
+  for (auto& [number, intent, inode] : std::exchange(unapplied_, {})) {
+    Result<> made =
+        is_edit(intent) ? apply_edit(intent, *inode) : apply_name_change(intent, tree_, inode);
+    // A write's reply is not held back, so only stopping keeps it from leaving.
+    if (!made && (is_fault(made.error()) || !intent.has_caller())) {
+      return cannot_change(intent, made.error());
     }
+    if (is_edit(intent)) TRY(mark_dirty(*inode));
     newest_ = number;
+    if (made) applied = number;
+    if (intent.has_caller()) unconfirmed_ = {number, std::move(intent), std::move(made)};
   }
   // If this fails, on a full disk, the next start only redoes more.
-  std::ignore = ::pwrite(applied_.get(), &newest_, sizeof newest_, 0);
+  std::ignore = ::pwrite(applied_.get(), &applied, sizeof applied, 0);
   return {};
+}
+
+void Intents::confirm(kit::Context& context) {
+  if (!unconfirmed_) return;
+  const auto& [number, intent, made, redone] = *unconfirmed_;
+  if (made && is_edit(intent)) return;
+  database_.run("DELETE FROM intents WHERE number = ?", number);
+  if (made) return;
+
+  const Intent::Caller& caller = intent.caller();
+  const kit::Holder holder{ProcessId::parse(caller.process()).value_or(ProcessId{}),
+                           HandleId{caller.handle()}};
+  undo_records(intent, holder.process);
+  // An open is run again, since without O_EXCL it is content with the other program's file.
+  if (intent.kind() == Intent::CREATE && made.error().code == EEXIST && !redone) {
+    return context.overrule(holder, caller.sequence(), std::nullopt);
+  }
+  kit::Outcome outcome =
+      calls::refusal(made.error().code, "another program changed the files at the same time");
+  outcome.set_effect_unknown(redone);
+  context.overrule(holder, caller.sequence(), outcome);
+}
+
+void Intents::undo_records(const Intent& intent, ProcessId process) {
+  const ObjectId id{intent.object()};
+  if (intent.caller().opens()) objects_.release(process, id);
+  if (id != ObjectId{}) objects_.forget_if_unused(id);
+  // Paths are only hints, so the new ones may stay.
+  if (intent.kind() == Intent::RENAME) objects_.copy_paths(intent.path(), intent.source());
+  if (intent.has_displaced()) {
+    objects_.undo_removal(ObjectId{intent.displaced().object()}, intent.displaced().identity(),
+                          intent.path());
+  }
 }
 
 void Intents::after_rollback() {
@@ -172,10 +129,15 @@ void Intents::after_rollback() {
 
 Result<> Intents::tidy() {
   if (!round_.valid() || round_.wait_for(0s) == std::future_status::ready) TRY(start_sync());
-  const auto objects = database_.rows<ObjectId>(
-      "SELECT DISTINCT object FROM intents WHERE number <= ? AND object != 0", synced_);
-  database_.run("DELETE FROM intents WHERE number <= ?", synced_);
-  for (const auto& [id] : objects) objects_.forget_if_unused(id);
+  stranded_.look_again();
+  std::set<ObjectId> objects;
+  for (const auto& [number, id] : database_.rows<std::int64_t, ObjectId>(
+           "SELECT number, object FROM intents WHERE number <= ?", synced_)) {
+    if (stranded_.has(id)) continue;
+    database_.run("DELETE FROM intents WHERE number = ?", number);
+    objects.insert(id);
+  }
+  for (const ObjectId id : objects) objects_.forget_if_unused(id);
   dropping_ = synced_;
   return {};
 }

@@ -3,25 +3,33 @@
 #include <future>
 #include <map>
 
+#include "kit/service.h"
 #include "servers/storage/apply.h"
+#include "servers/storage/stranded.h"
 
 namespace perdure::servers::storage {
 
 /// The log of changes that are promised, but not known to be safe in the files.
 ///
 /// An intent commits with its call's completion record, and is applied before the reply leaves. A
-/// change of names is synced at once, and ends its batch, so only the newest can be unfinished.
-/// Edits are synced in the background, and are dropped after that.
+/// change of names is synced at once, and dropped by the next batch, which also sends its reply. So
+/// one that is found at a start is the newest intent, and nobody has been told of it. Edits are
+/// synced in the background, and are dropped after that.
 class Intents {
  public:
   Intents(kit::sqlite::Database& database, const Tree& tree, Objects& objects, Path applied_file)
       : database_(database),
         tree_(tree),
         objects_(objects),
+        stranded_(database, objects),
         applied_file_(std::move(applied_file)) {}
 
   /// Finishes what the last incarnation may not have.
   Result<> redo();
+
+  /// Call it on each file that a call reaches, in case it was missing at the start.
+  Result<> catch_up(const Inode& inode) { return stranded_.apply_to(inode); }
+  void abandon_stranded() { stranded_.abandon(); }
 
   /// These must be the last step of a call that succeeds.
   void add_edit(Intent intent, ObjectId id, const Inode& inode);
@@ -36,9 +44,11 @@ class Intents {
                                          std::int64_t count) const;
 
   Result<> after_commit();
+  /// Ends the change whose reply is held back. If it could not be made, its caller is told so.
+  void confirm(kit::Context& context);
   void after_rollback();
 
-  [[nodiscard]] bool has_any() const { return newest_ > dropped_; }
+  [[nodiscard]] bool has_any() const { return newest_ > dropped_ || stranded_.has_work(); }
   /// Drops the intents whose files have been synced, and starts to sync the rest.
   Result<> tidy();
 
@@ -52,10 +62,21 @@ class Intents {
     std::optional<Inode> inode;
   };
 
+  struct Unconfirmed {
+    std::int64_t number = 0;
+    Intent intent;
+    Result<> made;
+    /// An earlier incarnation may have made it, whatever `made` says.
+    bool redone = false;
+  };
+  /// By object, the numbers of the edits that could not be redone.
+  using Leftovers = std::map<ObjectId, std::vector<std::int64_t>>;
+
   void add(Intent intent, std::optional<Inode> inode);
-  Result<Intent> load(std::int64_t number);
-  Result<> redo_edits(const std::vector<std::int64_t>& numbers, std::int64_t applied);
-  Result<> redo_name_change(const Intent& intent);
+  Result<Leftovers> redo_edits(const std::vector<std::int64_t>& numbers, std::int64_t applied);
+  Result<> redo_names(std::int64_t number, const Intent& intent, bool is_applied);
+  Result<> set_aside(ObjectId id, const std::vector<std::int64_t>& numbers, std::int64_t applied);
+  void undo_records(const Intent& intent, ProcessId process);
   Result<> mark_dirty(const Inode& inode);
   Result<> start_sync();
   Result<> finish_sync();
@@ -63,11 +84,13 @@ class Intents {
   kit::sqlite::Database& database_;
   const Tree& tree_;
   Objects& objects_;
+  Stranded stranded_;
   /// Holds the number of the newest applied intent. It is not synced, so it may be behind.
   Path applied_file_;
   Fd applied_;
 
   std::vector<Unapplied> unapplied_;
+  std::optional<Unconfirmed> unconfirmed_;
   /// For each object that this batch edits, the end of its furthest write.
   std::map<ObjectId, std::int64_t> unapplied_ends_;
   /// By identity, the files edited since the last round of syncs began.

@@ -15,6 +15,14 @@ Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place
   return intent;
 }
 
+void displace(Request& request, const Inode& inode, Intent& intent) {
+  if (const auto id = request.objects.id_of(inode)) {
+    intent.mutable_displaced()->set_object(id->value());
+    intent.mutable_displaced()->set_identity(inode.identity());
+  }
+  request.objects.before_removal(inode, intent.path());
+}
+
 }  // namespace
 
 Result<Outcome> list(Request& request) {
@@ -49,7 +57,7 @@ Result<Outcome> remove(Request& request) {
   TRY(may_remove(place, request.call.number(0) != 0));
   Intent intent = TRY(intent_for(Intent::REMOVE, request, place));
   intent.set_identity(place.entry->identity());
-  request.objects.before_removal(*place.entry, intent.path());
+  displace(request, *place.entry, intent);
   request.change_names(std::move(intent));
   return kit::success();
 }
@@ -67,7 +75,7 @@ Result<Outcome> rename(Request& request) {
   }
 
   intent.set_identity(from.entry->identity());
-  if (to.entry) request.objects.before_removal(*to.entry, intent.path());
+  if (to.entry) displace(request, *to.entry, intent);
   request.objects.move_paths(intent.source(), intent.path());
   request.objects.add_path(*from.entry, intent.path());
   request.change_names(std::move(intent));

@@ -181,12 +181,26 @@ Result<> Objects::keep(ObjectId id, const Inode& inode) {
   return {};
 }
 
+void Objects::undo_removal(ObjectId id, const std::string& identity, const std::string& path) {
+  const auto place = tree_.find(path);
+  if (!place || !place->holds(identity)) return;
+  database_.run("UPDATE objects SET identity = ?, kept = 0 WHERE id = ?", identity, id);
+  add_path(*place->entry, path);
+  doubtful_.push_back(id);
+}
+
+// '0' is the byte after '/', so the range in these two holds all that lies below `from`.
 void Objects::move_paths(const std::string& from, const std::string& to) {
-  // '0' is the byte after '/', so the range holds all that lies below `from`.
-  const auto moved = database_.rows<std::string, ObjectId>(
-      "DELETE FROM paths WHERE path = ? OR (path >= ? AND path < ?) RETURNING path, object",
-      Blob{from}, Blob{from + '/'}, Blob{from + '0'});
-  for (const auto& [path, id] : moved) {
+  copy_paths(from, to);
+  database_.run("DELETE FROM paths WHERE path = ? OR (path >= ? AND path < ?)", Blob{from},
+                Blob{from + '/'}, Blob{from + '0'});
+}
+
+void Objects::copy_paths(const std::string& from, const std::string& to) {
+  const auto copied = database_.rows<std::string, ObjectId>(
+      "SELECT path, object FROM paths WHERE path = ? OR (path >= ? AND path < ?)", Blob{from},
+      Blob{from + '/'}, Blob{from + '0'});
+  for (const auto& [path, id] : copied) {
     database_.run("INSERT OR IGNORE INTO paths VALUES (?, ?)", Blob{to + path.substr(from.size())},
                   id);
   }

@@ -30,6 +30,8 @@ class Objects {
   Result<Inode> open(ObjectId id);
   /// The inode's object, which is made if need be. Hold it or give it an intent in this call.
   ObjectId admit(const Inode& inode);
+  [[nodiscard]] std::optional<ObjectId> id_of(const Inode& inode);
+  [[nodiscard]] std::vector<std::string> paths_of(ObjectId id);
   /// Whether it has lost its last path, and so has a link that callers must not count.
   [[nodiscard]] bool is_kept(ObjectId id);
 
@@ -45,7 +47,10 @@ class Objects {
   void follow(const Inode& inode);
   void add_path(const Inode& inode, const std::string& path);
   void before_removal(const Inode& inode, const std::string& path);
+  /// The removal did not happen, so the object is not to be the copy that was kept.
+  void undo_removal(ObjectId id, const std::string& identity, const std::string& path);
   void move_paths(const std::string& from, const std::string& to);
+  void copy_paths(const std::string& from, const std::string& to);
   /// The object is this inode from now on.
   void replace(ObjectId id, const Inode& inode);
 
@@ -57,9 +62,7 @@ class Objects {
     Inode inode;
   };
 
-  [[nodiscard]] std::optional<ObjectId> id_of(const Inode& inode);
   [[nodiscard]] bool is_held(ObjectId id);
-  [[nodiscard]] std::vector<std::string> paths_of(ObjectId id);
   [[nodiscard]] Path kept_path(ObjectId id) const;
   Result<Inode> locate(ObjectId id, const std::string& identity);
   Result<> keep(ObjectId id, const Inode& inode);

@@ -11,10 +11,20 @@ std::int64_t to_ns(const statx_timestamp& time) {
   return std::clamp<std::int64_t>(time.tv_sec, -seconds_max, seconds_max) * second + time.tv_nsec;
 }
 
+void hold_back_reply(const kit::Call& call, Intent& intent) {
+  Intent::Caller& caller = *intent.mutable_caller();
+  caller.set_process(call.holder.process.bytes());
+  caller.set_handle(call.holder.handle.value());
+  caller.set_sequence(call.sequence);
+  caller.set_opens(call.code() == PERDURE_OP_OPEN);
+  call.context.answer_later();
+}
+
 }  // namespace
 
 Result<Place> Request::place(int which, LastLink last) {
   Place found = TRY(tree.walk(inode, call.string(which)));
+  if (found.entry) TRY(intents.catch_up(*found.entry));
   const bool at_link = found.length > 0 && found.entry && found.entry->is_link();
   if (!at_link || (last == LastLink::keep && !found.stopped_short)) return found;
   const std::string target = TRY(found.entry->link_target());
@@ -31,14 +41,14 @@ Result<Place> Request::existing(int which, LastLink last) {
 }
 
 void Request::edit(Intent intent, ObjectId object, const Inode& target) {
-  const bool is_write = intent.kind() == Intent::WRITE;
+  if (intent.kind() != Intent::WRITE) hold_back_reply(call, intent);
   intents.add_edit(std::move(intent), object, target);
-  if (!is_write || intents.batch_is_full()) call.context.end_batch();
+  if (intents.batch_is_full()) call.context.end_batch();
 }
 
 void Request::change_names(Intent intent, std::optional<Inode> draft) {
+  hold_back_reply(call, intent);
   intents.add_name_change(std::move(intent), std::move(draft));
-  call.context.end_batch();
 }
 
 Result<Outcome> Request::describe(const Inode& target) const {

@@ -44,10 +44,12 @@ class Storage final : public kit::Service {
         objects_(database, tree_, folder / "kept"),
         intents_(database, tree_, objects_, folder / "applied") {}
 
-  Result<> start(kit::Context& /*context*/) override {
+  Result<> start(kit::Context& context) override {
     TRY(database_.declare("storage", format_version, schema));
     TRY(objects_.start());
-    return intents_.redo();
+    TRY(intents_.redo());
+    confirm(context);
+    return {};
   }
 
   Result<kit::Object> attach(kit::Context& /*context*/, std::string_view folder) override {
@@ -67,6 +69,7 @@ class Storage final : public kit::Service {
     }
     const ObjectId id{call.object.id};
     Inode inode = TRY(objects_.open(id));
+    TRY(intents_.catch_up(inode));
     Request request{call, tree_, objects_, intents_, id, std::move(inode)};
     auto outcome = operation->second(request);
     if (request.detour) return std::move(*request.detour);
@@ -83,7 +86,10 @@ class Storage final : public kit::Service {
     if (process != mounts) objects_.release_all(process);
   }
 
-  void end_all_processes(kit::Context& /*context*/) override { objects_.release_all(std::nullopt); }
+  void end_all_processes(kit::Context& /*context*/) override {
+    intents_.abandon_stranded();
+    objects_.release_all(std::nullopt);
+  }
 
   /// A stat needs the times that the batch's writes will leave. A file that loses its name may be
   /// copied, and the copy needs their bytes.
@@ -99,6 +105,7 @@ class Storage final : public kit::Service {
     return {};
   }
 
+  void confirm(kit::Context& context) override { intents_.confirm(context); }
   void after_rollback() override { intents_.after_rollback(); }
 
   [[nodiscard]] bool has_chores() const override { return intents_.has_any(); }

@@ -1,0 +1,11 @@
+# Bugs in the storage server
+
+| Symptom | Cause | Test |
+|---|---|---|
+| Acknowledged writes vanished after a power cut | A start dropped the edits of a file that it could not find, as when its file system was not yet mounted | `MissingFile.*` |
+| A create, mkdir, link, remove or rename was reported as done, and was not | Another program came between the commit and the change, which was only logged | `Overtaken.*`, `Hooks.AHeldBackReply*` |
+| A file that another program had removed came back after a power cut | The newest change of names was redone even if it had been answered | `Overtaken.AnAnsweredChangeIsNeverMadeAgain` |
+
+Refusing to start while a file is missing was the other cure for the first. It would stop a personal
+site whenever its user removed a fresh file between `down` and `up`, so the edits wait instead. The
+cure for the other two costs each change of names one more commit, which a busy server makes anyway.

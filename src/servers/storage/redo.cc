@@ -1,0 +1,122 @@
+// The part of Intents that runs at a start.
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+#include <set>
+
+#include "servers/storage/intents.h"
+#include "servers/storage/rules.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+/// The deepest folder that exists on the way to `path`.
+Result<Inode> nearest_folder(const Tree& tree, Path path) {
+  for (;; path = path.parent_path()) {
+    const auto place = tree.find(path.native());
+    if (place) return place->folder;
+    if (path.empty()) return std::unexpected(place.error());
+  }
+}
+
+/// Whether the edit was made. If not, it must wait, and so must the file's later ones.
+Result<bool> redo_edit(const Intent& intent, const Inode& inode) {
+  const Result<> made = apply_edit(intent, inode);
+  if (made) return true;
+  if (is_fault(made.error())) return cannot_change(intent, made.error());
+  if (intent.kind() == Intent::WRITE || intent.kind() == Intent::TRUNCATE) return false;
+  // The file has another owner now, and that is no reason to hold up its bytes.
+  spdlog::error("cannot set the mode or times of {} again: {}",
+                inode.real_path().value_or("a file"),
+                std::generic_category().message(made.error().code));
+  return true;
+}
+
+}  // namespace
+
+Result<> Intents::redo() {
+  applied_ = TRY(open_file(applied_file_, O_RDWR | O_CREAT));
+  std::int64_t applied = 0;
+  const std::string bytes = TRY(read_at(applied_.get(), 0, sizeof applied));
+  if (bytes.size() == sizeof applied) std::memcpy(&applied, bytes.data(), sizeof applied);
+  // The mark must not outlive the intents, in case the database came from a backup.
+  const auto last_issued =
+      database_.value<std::int64_t>("SELECT seq FROM sqlite_sequence WHERE name = 'intents'");
+  if (applied > last_issued.value_or(0)) {
+    TRY(checked(::ftruncate(applied_.get(), 0)));
+    applied = 0;
+  }
+
+  std::vector<std::int64_t> numbers;
+  database_.each<std::int64_t>("SELECT number FROM intents ORDER BY number",
+                               [&](std::int64_t number) { numbers.push_back(number); });
+  if (numbers.empty()) return {};
+  Leftovers leftovers = TRY(redo_edits(numbers, applied));
+  if (const Intent last = TRY(load_intent(database_, numbers.back())); !is_edit(last)) {
+    // The change may need a mode that an edit set, and an edit may need the name that it gives.
+    TRY(redo_names(numbers.back(), last, numbers.back() <= applied));
+    if (!leftovers.empty()) leftovers = TRY(redo_edits(numbers, applied));
+  }
+  for (const auto& [id, edits] : leftovers) TRY(set_aside(id, edits, applied));
+  newest_ = numbers.back();
+  return {};
+}
+
+Result<Intents::Leftovers> Intents::redo_edits(const std::vector<std::int64_t>& numbers,
+                                               std::int64_t applied) {
+  Leftovers leftovers;
+  std::set<ObjectId> redone;
+  for (const std::int64_t number : numbers) {
+    const Intent intent = TRY(load_intent(database_, number));
+    if (!is_edit(intent)) continue;
+    const ObjectId id{intent.object()};
+    const auto inode = leftovers.contains(id) ? fail(ESTALE) : objects_.open(id);
+    if (!inode) {
+      if (is_fault(inode.error())) return std::unexpected(inode.error());
+      leftovers[id].push_back(number);
+      continue;
+    }
+    // An edit that is still in the host's cache is not made again, since that would undo whatever
+    // other programs have done since.
+    const bool intact = number <= applied && intent.cache_epoch() == inode->cache_epoch();
+    if (!intact) redone.insert(id);
+    if (redone.contains(id) && !TRY(redo_edit(intent, *inode))) leftovers[id].push_back(number);
+    TRY(mark_dirty(*inode));
+  }
+  TRY(database_.status());
+  return leftovers;
+}
+
+Result<> Intents::redo_names(std::int64_t number, const Intent& intent, bool is_applied) {
+  Result<> made = is_applied ? Result<>() : redo_name_change(intent, tree_);
+  if (!made && is_fault(made.error())) return cannot_change(intent, made.error());
+  if (made && !is_applied && intent.kind() == Intent::CREATE) {
+    const Place place = TRY(tree_.find(intent.path()));
+    if (place.entry) objects_.replace(ObjectId{intent.object()}, *place.entry);
+  }
+  unconfirmed_ = {number, intent, std::move(made), true};
+  return {};
+}
+
+// Edits are let go only if nobody can miss them.
+Result<> Intents::set_aside(ObjectId id, const std::vector<std::int64_t>& numbers,
+                            std::int64_t applied) {
+  const std::vector<std::string> paths = objects_.paths_of(id);
+  const bool is_displaced = unconfirmed_ && !unconfirmed_->made &&
+                            unconfirmed_->intent.displaced().object() == id.value();
+  if (paths.empty() && !objects_.is_kept(id) && !is_displaced) return {};  // A call removed it.
+
+  if (!paths.empty() && numbers.back() <= applied) {
+    // On the very mount that took the edits, another program has removed or moved the file since.
+    const Inode folder = TRY(nearest_folder(tree_, paths.front()));
+    if (folder.cache_epoch() == TRY(load_intent(database_, numbers.front())).cache_epoch()) {
+      const Fd on_mount = folder.open_for_sync();
+      if (on_mount && ::syncfs(on_mount.get()) == 0) return {};
+    }
+  }
+  return stranded_.add(id, numbers);
+}
+
+}  // namespace perdure::servers::storage
