@@ -73,13 +73,14 @@ def explore(search: Search, trail: bool) -> str:
     options = ["-O0" if search.without else "-O1", "-w", "-DSAFETY", "-DNOREDUCE",
                f"-DMEMLIM={DEEP_MEMORY_MIB if search.deep or trail else MEMORY_MIB}"]
     if search.deep:
-        options += ["-O2", "-DCOLLAPSE"]
+        # Each state is kept as a 64-bit hash, so that ten times as many fit.
+        options += ["-O2", "-DHC4"]
     with tempfile.TemporaryDirectory() as folder:
         run(["spin", *defines, "-a", str(search.model)], folder)
         run(["gcc", *options, "-o", "pan", "pan.c"], folder)
         output = run(["./pan", "-n", "-w26" if search.deep else "-w23"], folder)
         if trail and "assertion violated" in output:
-            print(run(["./pan", "-S"], folder).partition("pan:")[0], end="")
+            print(run(["./pan", "-S", f"{search.model.name}.trail"], folder).partition("pan:")[0], end="")
         return output
 
 
@@ -90,7 +91,7 @@ def judge(search: Search, output: str) -> tuple[bool, str]:
     if failure and states:
         return failure[1] == search.breaks, f"breaks {failure[1]}"
     if not states or re.search("Search not completed|too small|MEMLIM", output):
-        return False, f"the search was cut short:\n{output}"
+        return False, f"the search was cut short:\n{output[-2000:]}"
     return search.breaks is None, f"nothing wrong in {float(states[1]):,.0f} states"
 
 
