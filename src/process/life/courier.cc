@@ -51,6 +51,7 @@ void Courier::start(CallId id) {
         facilities_.loop.post(lifetime_.guard([this, id] { answer(id, {}, nullptr); }));
       });
     default:
+      if (call.code() == PERDURE_OP_CLOSE) cancel_waits_on(call.handle());
       if (call.is_write()) return gate_.admit_write(id, call.handle(), recorder_.mark());
       return gate_.admit_read(id, call.handle());
   }
@@ -62,6 +63,14 @@ void Courier::cancel(CallId id) {
     const Call* call = view_.table.find(id);
     if (call != nullptr && !call->answer) cancelled_early_.insert(id);
   });
+}
+
+// The session would do this when the close reaches it. But the gate keeps a close behind any read,
+// and that read may itself be behind a waiting call.
+void Courier::cancel_waits_on(HandleId handle) {
+  for (const auto& [id, call] : view_.table.calls()) {
+    if (!call.answer && call.may_wait() && call.handle() == handle) cancel(id);
+  }
 }
 
 void Courier::start_timeout(CallId id) {

@@ -54,6 +54,7 @@ class Courier {
   [[nodiscard]] std::string waiting_for() const;
 
  private:
+  void cancel_waits_on(HandleId handle);
   void release(CallId id);
   void on_outcome(CallId id, calls::Outcome outcome);
   void answer(CallId id, calls::Outcome outcome, const Pin* pin);
