@@ -7,13 +7,18 @@ namespace perdure::cli {
 namespace {
 
 node::Options options_of(const site::Site& site, const site::Part& part) {
+  std::set<std::string> servers;
+  for (const site::Part& other : site.parts) {
+    if (is_server(other.kind)) servers.insert(other.name);
+  }
   return {.self = NodeId{part.number},
           .nodes = site.node_addresses(),
           .names = site.addresses_of(site::Kind::names),
           .shard_count = site.shard_count,
           .folder = part.dir,
           .hidden = site.private_paths(part.machine),
-          .trace_socket = part.machine.trace_socket};
+          .trace_socket = part.machine.trace_socket,
+          .planned_servers = std::move(servers)};
 }
 
 Result<int> run_node(const site::PartContext& context) {

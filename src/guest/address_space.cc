@@ -5,6 +5,7 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <sstream>
@@ -153,6 +154,20 @@ void AddressSpace::answer_timestamp(std::uint64_t ticks) {
   registers_.rdx = ticks >> 32;
   if (timestamp_has_core_) registers_.rcx = 0;
   registers_.rip += (timestamp_has_core_ ? rdtscp_instruction : rdtsc_instruction).size();
+}
+
+void AddressSpace::lend_clocks(stub::ClockLoan loan, std::span<const std::int64_t> replay) {
+  if (!replay.empty()) {
+    loan = {.replaying = 1, .room = std::min<std::uint32_t>(replay.size(), stub::readings_max)};
+    std::ranges::copy(replay.first(loan.room), host_->shared().readings);
+  }
+  host_->shared().mailbox.clocks = loan;
+}
+
+std::vector<std::int64_t> AddressSpace::take_readings() {
+  stub::Shared& shared = host_->shared();
+  const stub::ClockLoan loan = std::exchange(shared.mailbox.clocks, {});
+  return {shared.readings, shared.readings + std::min(loan.used, stub::readings_max)};
 }
 
 Result<std::string> AddressSpace::save(image::Snapshot& snapshot) {

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -94,6 +96,10 @@ class AddressSpace {
   void reset_vector_state();
   /// Completes the instruction of a `timestamp` stop.
   void answer_timestamp(std::uint64_t ticks);
+  /// Lets the stub answer clock reads in the next run: from `replay` if that has any, else afresh.
+  void lend_clocks(stub::ClockLoan loan, std::span<const std::int64_t> replay);
+  /// What it answered in the last run. It ends the loan.
+  [[nodiscard]] std::vector<std::int64_t> take_readings();
   /// Returns the small state, and puts the pages written since the last save into `snapshot`.
   /// Several address spaces may share one snapshot. A failure leaves it lost.
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot);

@@ -42,6 +42,7 @@ class HostedKernel final : public Kernel {
     if (!space.watched()) watch(space);
     if (!system_.lost()) {
       space.guest().registers() = thread.registers;
+      system_.clock_lender.lend(space.guest(), thread.id);
       executing_ = true;
       space.guest().resume();
     }
@@ -131,6 +132,7 @@ class HostedKernel final : public Kernel {
     }
     if (system_.lost()) return;
     executing_ = false;
+    system_.clock_lender.take_back(space.guest());
     running_thread().registers = space.guest().registers();
     if (stop->kind != guest::Stop::Kind::interrupted) trap_ = stop;
     call_on_stop();

@@ -10,7 +10,8 @@ constexpr std::size_t reports_max = 64;
 }  // namespace
 
 System::System(guest::Launcher& launcher, outside::Outside& outside, outside::Spec spec)
-    : launcher_(launcher),
+    : clock_lender(outside),
+      launcher_(launcher),
       outside_(outside),
       spec_(std::move(spec)),
       requests_(outside),

@@ -9,6 +9,7 @@
 
 #include "files/vfs.h"
 #include "guest/launcher.h"
+#include "kernel/clock_lender.h"
 #include "kernel/kernel.h"
 #include "kernel/objects/unix_network.h"
 #include "kernel/records.h"
@@ -86,6 +87,7 @@ class System {
   void report_unsupported(std::string_view what);
 
   Schedule schedule;
+  ClockLender clock_lender;
   /// The first thread is still loading the program.
   bool starting = true;
   /// Set once the first process has ended. The image ends when its last writes are answered.

@@ -53,7 +53,7 @@ void Desk::serve(Request request, Responder responder) {
 
 void Desk::spawn(JobPtr job) {
   const outside::Spec& spec = job->request.spawn().spec();
-  if (auto checked = check_spawn(job->request, facilities_.client); !checked) {
+  if (auto checked = check_spawn(job->request, facilities_); !checked) {
     return job->responder.refuse(checked.error());
   }
   auto pin = facilities_.pins.find(process::stored_id<FileId>(spec.executable()));

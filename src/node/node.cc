@@ -44,7 +44,7 @@ Result<std::unique_ptr<Node>> Node::open(io::Loop& loop, io::Network& network, i
   node.reader_ = loop.make_worker("read", 4);
   node.facilities_.emplace(loop, *node.store_, *node.client_, *node.launcher_, *node.pins_,
                            *node.restorer_, *node.packer_, *node.reader_, chosen.hidden,
-                           chosen.trace_socket);
+                           chosen.trace_socket, chosen.planned_servers);
   node.reception_.emplace(*node.facilities_, port, chosen.self,
                           std::bind_front(&Node::serve, &node));
   node.tick();

@@ -20,6 +20,7 @@ struct Options {
   /// What no process may see of the host: the site's folders and key.
   std::vector<Path> hidden;
   Path trace_socket;
+  std::set<std::string> planned_servers;
 };
 
 /// A machine's runtime. It only wires the store, the call client and the processes together: when

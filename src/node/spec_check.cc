@@ -9,14 +9,14 @@ constexpr std::size_t spec_bytes_max = 2 << 20;
 constexpr Duration interval_min = 10ms;
 constexpr Duration interval_max = 24h;
 
-Result<> check_server(const std::string& server, const calls::Client& client) {
-  if (client.state_of(server).known) return {};
+Result<> check_server(const std::string& server, const process::Facilities& facilities) {
+  if (facilities.may_exist(server)) return {};
   return fail(ENOENT, "no server is named {}; `perdure status` lists them", server);
 }
 
 }  // namespace
 
-Result<> check_spawn(const remote::Request& request, const calls::Client& client) {
+Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities) {
   const outside::Spec& spec = request.spawn().spec();
   TRY(remote::check_process_name(request.name()));
   if (spec.name() != request.name() || !ProcessId::parse(request.spawn().process()) ||
@@ -30,9 +30,9 @@ Result<> check_spawn(const remote::Request& request, const calls::Client& client
       interval < interval_min || interval > interval_max) {
     return fail(EINVAL, "--checkpoint-every must be between 0.01 and 86400 seconds");
   }
-  for (const outside::Mount& mount : spec.mounts()) TRY(check_server(mount.server(), client));
+  for (const outside::Mount& mount : spec.mounts()) TRY(check_server(mount.server(), facilities));
   for (const std::string& grant : spec.grants()) {
-    if (grant.find_first_of("*?[") == std::string::npos) TRY(check_server(grant, client));
+    if (grant.find_first_of("*?[") == std::string::npos) TRY(check_server(grant, facilities));
   }
   return {};
 }

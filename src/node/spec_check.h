@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/result.h"
-#include "calls/client.h"
+#include "outside/spec.pb.h"
+#include "process/life/facilities.h"
 #include "remote/remote.pb.h"
 
 namespace perdure::node {
 
 /// Refuses a spawn that is malformed, past a limit, or names a server that the site lacks.
-Result<> check_spawn(const remote::Request& request, const calls::Client& client);
+Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities);
 
 /// Whether two specs come from the same command. The environment is left out, as it differs from
 /// one terminal to the next.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,15 @@ struct Clocks {
   Duration wall;
 };
 
+/// How a program may read clocks in its next run without asking the kernel. With neither, it may
+/// not.
+struct ClockTerms {
+  /// The readings that it got before, to be given again in order.
+  std::span<const std::int64_t> replay;
+  /// What to add to the host's monotonic clock, or for `wall` to its real-time one.
+  std::optional<Clocks> offsets;
+};
+
 struct Resumes {
   std::uint64_t count = 0;
   /// In all.
@@ -57,6 +67,12 @@ class Outside {
   virtual Clocks read_clocks() = 0;
   virtual Duration read_cpu_time() = 0;
   virtual std::string read_random(std::size_t count) = 0;
+
+  /// Before and after each run of a program. The readings of a whole run cost one log entry.
+  /// `has_cpu_time` says that some may be of a CPU clock, which must then never go back behind
+  /// them.
+  virtual ClockTerms lend_clocks() { return {}; }
+  virtual void take_readings(std::vector<std::int64_t> /*readings*/, bool /*has_cpu_time*/) {}
 
   /// The clocks as of the latest log entry, for free. Good for testing a deadline or stamping a
   /// file, but too old to start a sleep from.

@@ -76,6 +76,27 @@ enum class Step : std::uint8_t {
   change_memory,
 };
 
+/// Those before `wall` follow the host's monotonic clock, and those after it the CPU time of this
+/// host process. `usage` is getrusage(2).
+enum class Clock : std::uint8_t { running, boot, wall, process_cpu, thread_cpu, usage, count };
+
+inline constexpr std::uint32_t readings_max = 512;
+
+/// Lets the stub answer clock reads without the node, for one turn. It notes each in
+/// `Shared::readings`, for the log. In a replay the node fills those in, and the stub hands them
+/// out.
+struct ClockLoan {
+  std::uint32_t replaying;
+  /// A bit for each Clock that may be read afresh.
+  std::uint32_t lent;
+  /// Places in `Shared::readings`.
+  std::uint32_t room;
+  std::uint32_t used;
+  /// To add to the host's clock.
+  std::int64_t offsets[static_cast<std::size_t>(Clock::count)];
+  std::int64_t resident_kib;
+};
+
 struct Mailbox {
   // From the node, before the stub starts.
   std::uint32_t change_user;
@@ -101,6 +122,7 @@ struct Mailbox {
   Step failed_step;
   std::int32_t failed_errno;
 
+  ClockLoan clocks;
   Registers registers;
   Command commands[commands_per_turn_max];
 };
@@ -108,6 +130,7 @@ struct Mailbox {
 /// The stub's signal stack is shared too, so vector registers are copied only when needed.
 struct Shared {
   alignas(4096) Mailbox mailbox;
+  alignas(4096) std::int64_t readings[readings_max];
   alignas(4096) char stack[16 << 10];
 };
 

@@ -8,6 +8,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <ctime>
 #include <initializer_list>
 
 #include "stub/linux.h"
@@ -17,8 +18,8 @@ namespace perdure::stub {
 /// The seccomp filter. Every system call raises SIGSYS, but for a few made from the stub's code.
 ///
 /// A program can jump into that code, so each of those must be harmless in its hands: they reach
-/// only its own memory, its channel and its trace socket. It is built at compile time, by hand,
-/// because libseccomp cannot match on the caller's address.
+/// only its own memory, the clocks, its channel and its trace socket. It is built at compile time,
+/// by hand, because libseccomp cannot match on the caller's address.
 class Filter {
  public:
   consteval Filter() {
@@ -30,6 +31,9 @@ class Filter {
     allow(SYS_sendto, {{0, channel_fd}, {5, 0}});
     allow(SYS_recvmsg, {{0, channel_fd}});
     allow(SYS_sendto, {{0, trace_fd}, {5, 0}});
+    allow(SYS_clock_gettime, {{0, CLOCK_MONOTONIC}});
+    allow(SYS_clock_gettime, {{0, CLOCK_REALTIME}});
+    allow(SYS_clock_gettime, {{0, CLOCK_THREAD_CPUTIME_ID}});
     allow(SYS_mmap, {{3, anonymous_map_flags}});
     allow(SYS_mmap, {{3, file_map_flags}});
     allow(SYS_munmap, {});
@@ -79,7 +83,7 @@ class Filter {
     instructions_[size_++] = {BPF_RET | BPF_K, 0, 0, action};
   }
 
-  sock_filter instructions_[96]{};
+  sock_filter instructions_[112]{};
   std::uint16_t size_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "perdure/abi.h"
+#include "stub/clocks.h"
 #include "stub/linux.h"
 
 namespace perdure::stub {
@@ -128,9 +129,9 @@ void on_signal(int number, siginfo_t* info, void* context) {
     if (__atomic_load_n(&shared().mailbox.interrupt_wanted, __ATOMIC_ACQUIRE) == 0) return;
   } else if (info->si_code <= 0) {
     return;  // Another process sent it.
-  } else if (number == SIGSYS && info->si_arch == AUDIT_ARCH_X86_64 &&
-             info->si_syscall == PERDURE_SYS_TRACE) {
-    return serve_trace(frame);
+  } else if (number == SIGSYS && info->si_arch == AUDIT_ARCH_X86_64) {
+    if (info->si_syscall == PERDURE_SYS_TRACE) return serve_trace(frame);
+    if (serve_clock_read(info->si_syscall, frame)) return;
   }
   stop_for_node(number, *info, frame);
 }

@@ -100,6 +100,19 @@ def test_a_program_that_pays_by_rdrand_is_parked_and_pays_nothing_twice(bank):
     assert paid_by(bank, "pay") == paid
 
 
+def test_a_server_that_has_yet_to_register_is_waited_for(empty_site):
+    site = empty_site.up(nodes=1)
+    site.run("down")
+    described = site.dir / "site.toml"
+    described.write_text(described.read_text().replace('"ledger-0"', '"ledger-0", "ledger-1"'))
+    site.run("up", "--except", "ledger-1")
+
+    site.run("run", "--detach", "--name", "early", "--grant", "ledger-1", "--", "true")
+
+    site.run("wait", "early")
+    assert "no server is named" in site.refusal("run", "--grant", "ledger-2", "--", "true")
+
+
 def test_a_server_that_was_not_granted_is_out_of_reach(bank):
     done = bank.run("run", "--grant", "queue-*", "--", PAYER, 1, check=False)
 

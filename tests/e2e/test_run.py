@@ -161,6 +161,19 @@ def test_an_outage_stops_running_time_and_neither_shortens_nor_restarts_a_sleep(
     assert clocks["away"] < outage + 2
 
 
+def test_clocks_never_go_back_and_replay_the_same_through_crashes(site):
+    front = site.start("run", "--name", "watch", "--checkpoint-every", 0.2, "--", PROGRAMS / "clocks", 400)
+    for _ in range(8):
+        shown = site.run("logs", "watch", check=False).stdout.count("\n")
+        site.wait_for_lines("watch", min(shown + 10, 400))
+        if pid := site.processes()["watch"]["pid"]:
+            kill_and_wait([pid])
+    output, errors = front.communicate()
+
+    assert (front.returncode, errors, output.count("\n")) == (0, "", 400)
+    assert site.processes()["watch"]["resumes"] >= 1
+
+
 def test_an_unsupported_system_call_fails_and_is_named(site):
     done = site.run("run", "--", PROGRAMS / "unsupported", check=False)
 

@@ -22,10 +22,16 @@ bool is_cpu_clock(clockid_t clock) {
 
 bool is_clock(clockid_t clock) { return is_cpu_clock(clock) || reading_of(clock, {}); }
 
+void let_stub_go_on(Syscall& call, stub::Clock clock, Duration reading, long resident_kib = 0) {
+  call.system().clock_lender.anchor(clock, reading, call.process().space->guest(), resident_kib);
+}
+
 Reply sys_clock_gettime(Syscall& call, clockid_t clock, Address time) {
   if (!is_clock(clock)) return fail(EINVAL);
   const Duration reading = is_cpu_clock(clock) ? call.outside().read_cpu_time()
                                                : *reading_of(clock, call.outside().read_clocks());
+  if (clock == CLOCK_PROCESS_CPUTIME_ID) let_stub_go_on(call, stub::Clock::process_cpu, reading);
+  if (clock == CLOCK_THREAD_CPUTIME_ID) let_stub_go_on(call, stub::Clock::thread_cpu, reading);
   TRY(call.write(time, to_timespec(reading)));
   return 0;
 }
@@ -52,8 +58,10 @@ Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
   if (who != RUSAGE_SELF && who != RUSAGE_THREAD && who != RUSAGE_CHILDREN) return fail(EINVAL);
   rusage usage{};
   if (who != RUSAGE_CHILDREN) {
-    usage.ru_utime = to_timeval(call.outside().read_cpu_time());
+    const Duration used = call.outside().read_cpu_time();
+    usage.ru_utime = to_timeval(used);
     usage.ru_maxrss = static_cast<long>(call.process().memory_bytes() >> 10);
+    if (who == RUSAGE_SELF) let_stub_go_on(call, stub::Clock::usage, used, usage.ru_maxrss);
   }
   TRY(call.write(usage_at, usage));
   return 0;

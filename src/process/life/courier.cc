@@ -100,8 +100,7 @@ void Courier::settle(const std::string& server, const calls::Request& write) {
 void Courier::tick() {
   for (const auto& [id, call] : view_.table.calls()) {
     const bool is_attaching = sent_.contains(id) && call.code() == PERDURE_OP_ATTACH;
-    if (is_attaching && !facilities_.client.state_of(call.server).known &&
-        misaddressed_.insert(id).second) {
+    if (is_attaching && !facilities_.may_exist(call.server) && misaddressed_.insert(id).second) {
       session_->cancel(id);
     }
   }

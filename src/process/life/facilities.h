@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/file.h"
@@ -28,6 +30,12 @@ struct Facilities {
   std::vector<Path> hidden;
   /// The lab's recorder, or empty.
   Path trace_socket;
+  /// The servers that the site is meant to have, registered yet or not.
+  std::set<std::string> planned_servers;
+
+  [[nodiscard]] bool may_exist(const std::string& server) const {
+    return planned_servers.contains(server) || client.state_of(server).known;
+  }
 };
 
 }  // namespace perdure::process

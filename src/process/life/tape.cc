@@ -11,7 +11,8 @@ constexpr Duration first_running_time = 1000s;
 bool is_resume(const Entry& entry) { return entry.has_started() || entry.has_resumed_ns(); }
 
 bool is_event(const Entry& entry) {
-  return entry.has_answered() || entry.has_timed_out() || entry.has_alarm() || entry.has_signal();
+  return entry.has_answered() || entry.has_timed_out() || entry.has_alarm() || entry.has_signal() ||
+         entry.has_readings();
 }
 
 }  // namespace
@@ -25,8 +26,6 @@ Tape::Tape(io::Loop& loop, const Dossier& dossier, Recorder& recorder, Position 
       ticked_(std::max(dossier.ticked(), first_running_time)) {
   for (const auto& logged : dossier.batches()) batches_.push_back(logged.batch);
 }
-
-Duration Tape::running_now() const { return loop_.now() - *live_since_; }
 
 void Tape::begin_step(std::uint64_t trap_fingerprint) {
   if (has_entries() && peek().step() <= position_.step())
@@ -124,6 +123,7 @@ void Tape::pass(const Entry& entry) {
   position_.set_running_ns(entry.running_ns());
   position_.set_wall_ns(entry.wall_ns());
   if (entry.has_cpu_ns()) position_.set_cpu_ns(entry.cpu_ns());
+  if (entry.readings().cpu_ns() != 0) position_.set_cpu_ns(entry.readings().cpu_ns());
   if (entry.has_started()) position_.set_started(true);
   if (entry.has_resumed_ns()) {
     position_.set_resumes(position_.resumes() + 1);

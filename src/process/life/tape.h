@@ -32,7 +32,9 @@ class Tape {
   /// Why the replay cannot go on. From then on nothing is read or recorded.
   [[nodiscard]] const std::optional<std::string>& divergence() const { return divergence_; }
   /// While live.
-  [[nodiscard]] Duration running_now() const;
+  [[nodiscard]] Duration running_now() const { return loop_.now() - *live_since_; }
+  /// Running time, less the host's monotonic clock.
+  [[nodiscard]] Duration running_offset() const { return -live_since_->time_since_epoch(); }
 
   void begin_step(std::uint64_t trap_fingerprint);
   /// Passes any resumes that come next in the log, and goes live at its end. True if it did either.

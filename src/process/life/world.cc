@@ -1,9 +1,20 @@
 // Saving and restoring, time and chance. Calls are in world_calls.cc, streams in world_streams.cc.
 #include "process/life/world.h"
 
+#include <numeric>
+
 #include "base/random.h"
 
 namespace perdure::process {
+namespace {
+
+/// Readings come from the program's own memory, and may be anything.
+template <typename Operation>
+std::int64_t wrapping(std::uint64_t one, std::uint64_t other) {
+  return static_cast<std::int64_t>(Operation{}(one, other));
+}
+
+}  // namespace
 
 World::World(Facilities& facilities, Uploads& uploads, const Dossier& dossier, Recorder& recorder,
              Events events)
@@ -22,6 +33,8 @@ void World::restore(const Image& image, PinnedFiles files) {
   table_.emplace(dossier_.id(), image.calls());
   files_ = std::move(files);
   if (image.has_wake_at_ns()) wake_at_ = Duration(image.wake_at_ns());
+  readings_.assign(image.readings().begin(), image.readings().end());
+  lent_at_step_ = image.position().step();
   output_bytes_ = image.output_bytes();
   error_bytes_ = image.error_bytes();
   cpu_offset_ = Duration(image.position().cpu_ns());
@@ -32,6 +45,7 @@ void World::save(Image& image, CheckpointWriter::Draft& draft) {
   image.mutable_position()->set_cpu_ns(cpu_time_now().count());
   *image.mutable_calls() = table_->save();
   if (wake_at_) image.set_wake_at_ns(wake_at_->count());
+  image.mutable_readings()->Assign(readings_.begin(), readings_.end());
   image.set_output_bytes(output_bytes_);
   image.set_error_bytes(error_bytes_);
 
@@ -61,6 +75,12 @@ void World::go_live() {
 }
 
 void World::apply(const Entry& event) {
+  if (event.has_readings()) {
+    const auto& steps = event.readings().steps();
+    std::partial_sum(steps.begin(), steps.end(), std::back_inserter(readings_),
+                     wrapping<std::plus<>>);
+    return;
+  }
   has_changed_ = true;
   if (event.has_alarm()) wake_at_.reset();
   if (!event.has_answered() && !event.has_timed_out()) return;
@@ -93,6 +113,30 @@ std::string World::read_random(std::size_t count) {
   const Entry* entry = tape_->observe(Entry::kRandom, count,
                                       [&](Entry& fresh) { fresh.set_random(random_bytes(count)); });
   return entry == nullptr ? std::string(count, '\0') : entry->random();
+}
+
+// A replay gives all of a step's readings in one run, so each step has only one loan of fresh ones.
+outside::ClockTerms World::lend_clocks() {
+  const Position& position = tape_->position();
+  const bool is_first_run = std::exchange(lent_at_step_, position.step()) != position.step();
+  if (!readings_.empty()) return {.replay = readings_};
+  if (!is_first_run || !tape_->is_live()) return {};
+  const Duration offset = tape_->running_offset();
+  return {.offsets = {{.running = offset, .boot = offset + Duration(position.away_ns())}}};
+}
+
+void World::take_readings(std::vector<std::int64_t> readings, bool has_cpu_time) {
+  if (!readings_.empty() || !tape_->is_live()) {
+    readings_.erase(readings_.begin(),
+                    readings_.begin() + std::min(readings.size(), readings_.size()));
+    return;
+  }
+  std::adjacent_difference(readings.begin(), readings.end(), readings.begin(),
+                           wrapping<std::minus<>>);
+  Entry entry;
+  entry.mutable_readings()->mutable_steps()->Assign(readings.begin(), readings.end());
+  if (has_cpu_time) entry.mutable_readings()->set_cpu_ns(cpu_time_now().count());
+  tape_->record(std::move(entry));
 }
 
 outside::Clocks World::last_clocks() const {

@@ -53,6 +53,8 @@ class World final : public outside::Outside {
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override;
   std::string read_random(std::size_t count) override;
+  outside::ClockTerms lend_clocks() override;
+  void take_readings(std::vector<std::int64_t> readings, bool has_cpu_time) override;
   [[nodiscard]] outside::Clocks last_clocks() const override;
   void wake_at(std::optional<Duration> deadline) override { wake_at_ = deadline; }
   [[nodiscard]] outside::Resumes resumes() const override;
@@ -106,11 +108,15 @@ class World final : public outside::Outside {
   PinnedFiles files_;
   std::set<std::string> servers_;
   std::optional<Duration> wake_at_;
+  /// Logged clock readings that the program has yet to be given again.
+  std::vector<std::int64_t> readings_;
   std::uint64_t output_bytes_ = 0;
   std::uint64_t error_bytes_ = 0;
 
   /// The CPU clock, less the host's count for this life.
   Duration cpu_offset_{};
+  /// The step after which the program last had its clocks on loan.
+  std::uint64_t lent_at_step_ = 0;
   std::vector<CallId> news_;
   bool has_changed_ = false;
   /// Closes that the replay saw answered. Their servers may not have been told to forget them.
