@@ -80,6 +80,8 @@ void read_process(Section& section, ProcessPlan& process) {
   section.number("cpu_burst_ms", {0.001, 60'000}, process.cpu_burst_ms);
   section.number("journal_writes_per_s", rate, process.journal_writes_per_s);
   read_distribution(section, "journal_write_bytes", message_bytes, process.journal_write_bytes);
+  section.number("threaded_share", share, process.threaded_share);
+  section.number("python_share", {0, 1 - process.threaded_share}, process.python_share);
 }
 
 void read_mix(Section& section, Mix& mix) {

@@ -49,6 +49,9 @@ struct ProcessPlan {
   double cpu_burst_ms = 2;
   double journal_writes_per_s = 0.5;
   Distribution journal_write_bytes{.median = 256, .sigma = 0, .cap = 256};
+  /// Of the processes: those with a second thread, and those that run under Python.
+  double threaded_share = 0;
+  double python_share = 0;
   bool operator==(const ProcessPlan&) const = default;
 };
 

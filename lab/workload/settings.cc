@@ -34,6 +34,8 @@ void each_setting(Settings& settings, auto visit) {
   visit("dirty_kib_per_s", plan.process.dirty_kib_per_s);
   visit("cpu_share", plan.process.cpu_share);
   visit("cpu_burst_ms", plan.process.cpu_burst_ms);
+  visit("threaded_share", plan.process.threaded_share);
+  visit("python_share", plan.process.python_share);
   visit("journal_writes_per_s", plan.process.journal_writes_per_s);
   spread("journal_write_bytes", plan.process.journal_write_bytes);
 

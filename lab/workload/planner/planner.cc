@@ -48,19 +48,18 @@ Planner::Planner(const Settings& settings, std::uint32_t process,
       traffic_(context_, handles_, lease_),
       state_(trace::first_state(process)) {}
 
-void Planner::run() {
-  while (phase_ != Phase::drained) {
-    take_inputs();
-    for (const Line::Answer& answer : context_.line.answers()) {
-      on_answer(answer.call, answer.outcome);
-    }
-    follow_resumes();
-    traffic_.run_timers();
-    advance_phase();
-    if (phase_ == Phase::offering) run_timers();
-    context_.line.finish_step(step_, state_);
-    if (phase_ == Phase::offering) compute();
+bool Planner::act() {
+  take_inputs();
+  if (damaged_) note({.error = 1});
+  for (const Line::Answer& answer : context_.line.answers()) {
+    on_answer(answer.call, answer.outcome);
   }
+  follow_resumes();
+  traffic_.run_timers();
+  advance_phase();
+  if (phase_ == Phase::offering) run_timers();
+  context_.line.finish_step(step_, state_);
+  return phase_ != Phase::drained;
 }
 
 std::int64_t Planner::deadline_ns() const {
@@ -72,7 +71,6 @@ std::int64_t Planner::deadline_ns() const {
 
 void Planner::take_inputs() {
   Line& line = context_.line;
-  line.wait(deadline_ns());
   context_.now_ns = line.status().running_ns;
   trace::Inputs inputs{.running_ns = context_.now_ns,
                        .resumes = static_cast<std::uint32_t>(line.status().resumes),
@@ -194,6 +192,7 @@ void Planner::note(Heap::Reading reading) {
 }
 
 void Planner::compute() {
+  if (phase_ != Phase::offering) return;
   const ProcessPlan& plan = settings_.plan.process;
   if (step_.has(Step::burst)) {
     spin(static_cast<std::uint64_t>(plan.cpu_burst_ms * settings_.spins_per_ms));

@@ -19,8 +19,17 @@ class Planner {
   /// It drains once `stop` is not 0.
   Planner(const Settings& settings, std::uint32_t process, const volatile std::sig_atomic_t& stop);
 
-  /// Returns once it has drained.
-  void run();
+  // A step is these three in turn. `compute` may run on another thread, beside the next `wait`.
+
+  void wait() { context_.line.wait(deadline_ns()); }
+  /// Takes the answers and makes the calls. False once it has drained.
+  bool act();
+  /// Spends the step's CPU and dirties its pages, once its calls are on their way.
+  void compute();
+
+  [[nodiscard]] std::uint64_t state() const { return state_; }
+  /// Reports that memory outside the heap does not hold what was put there.
+  void report_damage() { damaged_ = true; }
 
  private:
   enum class Phase : std::uint8_t {
@@ -36,7 +45,7 @@ class Planner {
   };
 
   [[nodiscard]] std::int64_t deadline_ns() const;
-  /// Waits, and moves the state hash on.
+  /// Moves the state hash on.
   void take_inputs();
   void on_answer(const Call& call, const trace::Outcome& outcome);
   void follow_resumes();
@@ -45,8 +54,6 @@ class Planner {
   void run_timers();
   void write_journal(std::uint8_t flags);
   void note(Heap::Reading reading);
-  /// Spends the step's CPU and dirties its pages, once its calls are on their way.
-  void compute();
 
   const Settings& settings_;
   const volatile std::sig_atomic_t& stop_;
@@ -63,6 +70,7 @@ class Planner {
   std::uint64_t state_;
 
   std::uint32_t resumes_ = 0;
+  bool damaged_ = false;
   bool owes_resume_write_ = false;
   int resume_writes_outstanding_ = 0;
 
