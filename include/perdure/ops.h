@@ -35,7 +35,9 @@ enum {
   /* (token) -> (). Starts a new term. ENOLCK if the lease has ended. */
   PERDURE_OP_LEASE_RENEW = 0x06,
   /* (token) -> (). ENOLCK if the lease has ended. */
-  PERDURE_OP_LEASE_RELEASE = 0x07
+  PERDURE_OP_LEASE_RELEASE = 0x07,
+  /* Sent by the runtime, with no handle. Starts a new term of the process's standing lease. */
+  PERDURE_OP_STAND_BY = 0x08 | PERDURE_OP_READ_BIT
 };
 
 /* Storage.
@@ -79,7 +81,18 @@ enum {
   /* (1 to follow a last link, atime, mtime; path) -> (). A time is in ns; INT64_MIN keeps it. */
   PERDURE_OP_SET_TIMES = 0x10e,
   /* () -> (bytes in all, bytes free) */
-  PERDURE_OP_SPACE = 0x10f | PERDURE_OP_READ_BIT
+  PERDURE_OP_SPACE = 0x10f | PERDURE_OP_READ_BIT,
+
+  /* File locks. LOCK stands for the numbers: an owner that the caller makes up, 1 for flock(2) or 0
+   * for fcntl(2), F_RDLCK, F_WRLCK or F_UNLCK, the first byte, and the one after the last or -1.
+   * They last as long as the process's standing lease. */
+
+  /* (LOCK, term in ns, pid) -> (token of the lease, or 0 after an unlock). EAGAIN on a conflict. */
+  PERDURE_OP_LOCK = 0x110,
+  /* (LOCK) -> () if it could be had, or else (type, first, after last, pid or 0 if another's) */
+  PERDURE_OP_TEST_LOCK = 0x111 | PERDURE_OP_READ_BIT,
+  /* (LOCK) -> (), once it could be had. It takes no place among its handle's calls. */
+  PERDURE_OP_AWAIT_LOCK = 0x112 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT
 };
 
 /* Queues. Message IDs rise across the whole server. */

@@ -59,6 +59,11 @@ void DescriptorTable::on_exec() {
   }
 }
 
+const File* DescriptorTable::find_record_locks(const File& file) const {
+  const auto found = locks_.holders.find(file.lock_domain());
+  return found == locks_.holders.end() ? nullptr : found->second.get();
+}
+
 void DescriptorTable::set_limit(int limit) { limit_ = std::clamp(limit, 0, descriptors_max); }
 
 SavedTable DescriptorTable::save(Saver& saver) const {

@@ -38,6 +38,9 @@ class DescriptorTable {
     return locks_.holders[file.lock_domain()];
   }
 
+  /// The same, only to look.
+  [[nodiscard]] const File* find_record_locks(const File& file) const;
+
   [[nodiscard]] const std::map<int, Entry>& entries() const { return entries_; }
   /// The soft RLIMIT_NOFILE.
   [[nodiscard]] int limit() const { return limit_; }

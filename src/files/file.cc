@@ -35,9 +35,9 @@ Result<Status> File::stat(Memo&) { return Status{.inode = 1, .mode = S_IRUSR | S
 Result<> File::change(Memo&, const Change& change) { return fail(change.size ? EINVAL : EPERM); }
 Result<> File::sync(Memo&) { return fail(EINVAL); }
 Result<> File::flush(Memo&) { return {}; }
-Result<> File::lock(int) { return {}; }
-std::optional<RecordLock> File::find_conflict(const RecordLock&) const { return std::nullopt; }
-Result<> File::lock_records(DescriptorTable&, const RecordLock&) { return {}; }
+Result<> File::lock(Memo&, int) { return {}; }
+Result<std::optional<RecordLock>> File::find_conflict(const Caller&, LockRange) { return {}; }
+Result<> File::lock_records(const Caller&, LockRange, bool) { return {}; }
 int File::poll() { return POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM; }
 Result<std::uint64_t> File::bytes_ready(Memo&) { return fail(ENOTTY); }
 std::string File::name() const { return fmt::format("anon_inode:[{}]", kind()); }

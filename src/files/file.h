@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/id.h"
+#include "base/lock_ranges.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "files/memo.h"
@@ -47,16 +48,13 @@ struct Change {
 /// Where to read or write. Absent for the file's own cursor, which then moves.
 using Offset = std::optional<std::uint64_t>;
 
-/// A lock of fcntl(2) on the bytes from `start` up to `end`.
-struct RecordLock {
-  /// F_RDLCK, F_WRLCK or F_UNLCK.
-  int type = F_UNLCK;
-  std::uint64_t start = 0;
-  std::uint64_t end = 0;
+/// A lock of fcntl(2).
+struct RecordLock : LockRange {
+  /// 0 for a process of another image.
   int pid = 0;
 };
 
-class DescriptorTable;
+struct Caller;
 
 /// How mmap(2) and the loader get at a file's bytes.
 struct Mapping {
@@ -107,11 +105,11 @@ class File {
   /// False if a lock on it would not hold against every other process, so that each gets ENOLCK.
   [[nodiscard]] virtual bool lockable() const { return false; }
   /// flock(2), on a lockable file. By default the file never changes, so no lock conflicts.
-  virtual Result<> lock(int operation);
+  virtual Result<> lock(Memo& memo, int operation);
   /// Another process's lock that stands in the way of `wanted`.
-  [[nodiscard]] virtual std::optional<RecordLock> find_conflict(const RecordLock& wanted) const;
-  /// Takes a lock that has no conflict, or gives one up, for the process that has this table.
-  virtual Result<> lock_records(DescriptorTable& table, const RecordLock& lock);
+  virtual Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted);
+  /// Takes a lock for the caller's process, or gives one up. EAGAIN on a conflict, unless it waits.
+  virtual Result<> lock_records(const Caller& caller, LockRange lock, bool waits);
   /// The same for all open files that share their record locks, or 0 if it keeps none.
   [[nodiscard]] virtual std::uint64_t lock_domain() const { return 0; }
 

@@ -1,6 +1,7 @@
 // How a Vfs is put together, tidied, saved and restored. vfs_paths.cc has its operations.
 #include "files/vfs.h"
 
+#include <algorithm>
 #include <array>
 
 #include "files/mounts/mounted_file.h"
@@ -21,7 +22,8 @@ constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
     : services{outside, spec}, writes(outside), private_files(services, std::move(memory_bytes)) {
   for (int index = 0; index < spec.mounts_size(); ++index) {
-    mounts.push_back(std::make_unique<Mount>(services, writes, index));
+    auto& shared = locks.try_emplace(spec.mounts(index).server(), services, writes).first->second;
+    mounts.push_back(std::make_unique<Mount>(services, writes, shared, index));
   }
   lay_out_tree();
   prepare_private_folders();
@@ -81,11 +83,25 @@ void Vfs::release(CallId call) { parts_->services.released_calls.push_back(call)
 void Vfs::tidy() {
   Services& services = parts_->services;
   parts_->writes.reap();
+  for (auto& [server, locks] : parts_->locks) locks.tidy();
   for (const CallId call : std::exchange(services.released_calls, {})) outside().forget(call);
   for (const HandleId handle : std::exchange(services.released_handles, {})) {
+    const auto unlocks_by_it = [&](const auto& entry) { return entry.second.uses(handle); };
+    if (std::ranges::any_of(parts_->locks, unlocks_by_it)) {
+      release(handle);
+      continue;
+    }
     parts_->writes.on_closed(handle);
     outside().close(handle);
   }
+}
+
+std::vector<std::string> Vfs::servers_with_locks() const {
+  std::vector<std::string> servers;
+  for (const auto& [server, locks] : parts_->locks) {
+    if (locks.holds_any()) servers.push_back(server);
+  }
+  return servers;
 }
 
 Result<> Vfs::sync(Memo& memo) {
@@ -95,13 +111,15 @@ Result<> Vfs::sync(Memo& memo) {
 
 Result<> Vfs::drain(Memo& memo) {
   TRY(parts_->writes.wait_for_all(memo));
-  parts_->writes.report_errors();
-  return {};
+  // So that whoever sees the process exit finds its locks free.
+  for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
+  return parts_->writes.check_none_lost();
 }
 
 SavedFiles Vfs::save(Saver& saver) {
   SavedVfs state;
   for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();
+  for (const auto& [server, locks] : parts_->locks) *state.add_locks() = locks.save();
   *state.mutable_writes() = parts_->writes.save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -121,10 +139,12 @@ Result<> Vfs::restore(Restorer& restorer) {
                 saved.version(), format_version);
   }
   const auto state = TRY(parse_saved<SavedVfs>(saved.vfs()));
-  if (state.mounts_size() != spec().mounts_size()) {
+  if (state.mounts_size() != spec().mounts_size() ||
+      state.locks_size() != std::ssize(parts_->locks)) {
     return fail(EBADMSG, "the checkpoint's mounts are not those of the process");
   }
   for (const auto& mount : parts_->mounts) mount->restore(state.mounts(mount->index()));
+  for (int index = 0; auto& [server, locks] : parts_->locks) locks.restore(state.locks(index++));
   parts_->writes.restore(state.writes());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "files/caller.h"
 #include "files/file.h"
@@ -61,9 +62,11 @@ class Vfs {
   void release(CallId call);
   /// sync(2): blocks until all that has been written to mounts and streams is durable.
   Result<> sync(Memo& memo);
-  /// Call before an image ends. It blocks until the writes on mounts are answered, and reports
-  /// the failures that the program was never given.
+  /// Call before an image ends. It blocks until the writes on mounts are answered, and fails
+  /// if one of them did and the program was never told.
   Result<> drain(Memo& memo);
+  /// The servers on which the image holds file locks, which its node must keep renewing.
+  [[nodiscard]] std::vector<std::string> servers_with_locks() const;
   /// What /tmp and its like hold.
   [[nodiscard]] std::uint64_t private_bytes() const;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct Vfs::Parts {
 
   Services services;
   WriteBehind writes;
+  /// By server.
+  std::map<std::string, ServerLocks> locks;
   HostSystem host{services};
   ExecutableSystem executable{services};
   MadeUpSystem made_up{services};

@@ -83,12 +83,15 @@ bool finish_ending(System& system) {
   const bool waiting = !drained && files::must_run_again(drained.error());
   if (waiting && !system.killed_while_ending) return false;
   system.ending_memo().clear();
-  if (drained || system.ending->status != 0) return true;
-  if (waiting) {
-    system.ending = {signal_status_base + SIGKILL, "SIGKILL, before its last writes were answered"};
-  } else {
-    const std::string cause = std::generic_category().message(drained.error().code);
-    system.ending = {EX_IOERR, fmt::format("a write to a mount failed: {}", cause)};
+  if (drained) return true;
+  Ending& ending = *system.ending;
+  if (!waiting) {
+    if (ending.status == 0) ending.status = EX_IOERR;
+    ending.reason +=
+        fmt::format("{}a write to a mount failed: {}", ending.reason.empty() ? "" : ", and ",
+                    std::generic_category().message(drained.error().code));
+  } else if (ending.status == 0) {
+    ending = {signal_status_base + SIGKILL, "SIGKILL, before its last writes were answered"};
   }
   return true;
 }

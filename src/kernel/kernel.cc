@@ -106,6 +106,10 @@ class HostedKernel final : public Kernel {
     return *system_.ending;
   }
 
+  [[nodiscard]] std::vector<std::string> servers_with_locks() const override {
+    return system_.vfs().servers_with_locks();
+  }
+
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
 
   [[nodiscard]] int host_pid() const override {

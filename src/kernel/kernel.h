@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/lifetime.h"
@@ -82,6 +83,8 @@ class Kernel {
 
   /// While `ended` or `lost`.
   [[nodiscard]] virtual Ending ending() const = 0;
+  /// The servers on which the program holds file locks.
+  [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
   /// What the host has charged to the program in this life.
   [[nodiscard]] virtual Duration host_cpu_time() const = 0;
   [[nodiscard]] virtual int host_pid() const = 0;

@@ -42,6 +42,19 @@ class Context {
   [[nodiscard]] virtual calls::Capability grant(const Object& object) = 0;
   /// Tries again the calls that wait on this object, oldest first, until one has to wait on.
   virtual void wake(std::uint64_t object) = 0;
+  /// The same, but every one of them, for waiters that do not all want the same thing.
+  virtual void wake_all(std::uint64_t object) = 0;
+
+  // A process may have one standing lease, which its node renews. When its term runs out it lapses,
+  // and every waiting call is tried again. But it ends only if it is revoked, so a holder that
+  // comes back before anyone has wanted what it holds loses nothing. A failure undoes neither call.
+
+  /// Grants it, or starts a new term. Returns its token.
+  virtual Result<std::uint64_t> stand(ProcessId process, Duration term) = 0;
+  /// False if it has lapsed or ended.
+  [[nodiscard]] virtual bool is_standing(ProcessId process) const = 0;
+  virtual void revoke(ProcessId process) = 0;
+
   /// Adds an audit row for an effect that no call asked for, such as "requeue".
   virtual void note(std::string_view kind, const Holder& holder, std::uint64_t object,
                     const Outcome& values) = 0;

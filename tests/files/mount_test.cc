@@ -44,8 +44,11 @@ TEST(Mount, AFailedWriteThatTheProgramNeverAsksAboutIsReported) {
   process.outside.storage.fail_writes_with(ENOSPC);
   ASSERT_TRUE(process.write(file, "lost"));
 
-  ASSERT_TRUE(process.run([&](const auto& caller) { return process.vfs().drain(caller.memo); }));
+  const Result<> drained =
+      process.run([&](const auto& caller) { return process.vfs().drain(caller.memo); });
 
+  ASSERT_FALSE(drained);
+  EXPECT_EQ(drained.error().code, ENOSPC);
   EXPECT_THAT(process.outside.reports, ElementsAre(HasSubstr("No space left")));
 }
 

@@ -114,7 +114,7 @@ TEST(PrivateFiles, ALockHoldsAcrossACrashUntilItsFileIsClosed) {
   const int second = process.open("/tmp/f", O_RDWR).value();
   const auto lock = [&](int file, int kind) {
     return process.run(
-        [&](const auto& caller) { return (*caller.file(file))->lock(kind | LOCK_NB); });
+        [&](const auto& caller) { return (*caller.file(file))->lock(caller.memo, kind | LOCK_NB); });
   };
 
   ASSERT_TRUE(lock(first, LOCK_EX));

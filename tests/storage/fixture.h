@@ -61,6 +61,10 @@ class StorageTest : public ::testing::Test, private kit::Context {
   [[nodiscard]] Duration wall_time() const override { return {}; }
   calls::Capability grant(const kit::Object& object) override;
   void wake(std::uint64_t /*object*/) override {}
+  void wake_all(std::uint64_t /*object*/) override {}
+  Result<std::uint64_t> stand(ProcessId /*process*/, Duration /*term*/) override { return 1; }
+  [[nodiscard]] bool is_standing(ProcessId /*process*/) const override { return true; }
+  void revoke(ProcessId /*process*/) override {}
   void note(std::string_view /*kind*/, const kit::Holder& /*holder*/, std::uint64_t /*object*/,
             const kit::Outcome& /*values*/) override {}
   void end_batch() override { batch_has_ended_ = true; }

@@ -201,6 +201,11 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
       ->check(CLI::Range(0.01, 86400.0))
       ->capture_default_str();
+  command
+      .add_option("--lock-term", spec.lock_term_s,
+                  "Seconds for which its file locks hold against others while it is down")
+      ->check(CLI::Range(1.0, 86400.0))
+      ->capture_default_str();
   add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
 
   const auto resuming = std::make_shared<ResumeOptions>();

@@ -50,6 +50,10 @@ Result<Program> open_program(const std::string& name) {
   return program;
 }
 
+std::int64_t to_ns(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds)).count();
+}
+
 /// Without a trailing slash, "." or "..".
 std::string normal(const Path& absolute) {
   const Path path = absolute.lexically_normal();
@@ -145,8 +149,8 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   spec.set_umask(::umask(0));
   ::umask(spec.umask());
   spec.set_memory_bytes_max(options.memory_bytes);
-  const std::chrono::duration<double> interval(options.checkpoint_every_s);
-  spec.set_checkpoint_interval_ns(std::chrono::round<std::chrono::nanoseconds>(interval).count());
+  spec.set_checkpoint_interval_ns(to_ns(options.checkpoint_every_s));
+  spec.set_lock_term_ns(to_ns(options.lock_term_s));
   return program;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "outside/lock_term.h"
 #include "outside/spec.pb.h"
 
 namespace perdure::cli {
@@ -17,6 +18,7 @@ struct RunSpecOptions {
   std::vector<std::string> environment;
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;
+  double lock_term_s = outside::default_lock_term / 1s;
   double checkpoint_every_s = 5;
 };
 

@@ -24,9 +24,10 @@ std::uint64_t device_of(const outside::Spec& spec, int index) {
 
 }  // namespace
 
-Mount::Mount(Services& services, WriteBehind& writes, int index)
+Mount::Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index)
     : services_(services),
       writes_(writes),
+      locks_(locks),
       index_(index),
       device_(device_of(services.spec, index)) {}
 
@@ -47,7 +48,7 @@ Result<HandleId> Mount::attached_root() {
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
   const Key key("ask handle", handle.value(), operation.SerializeAsString());
   const outside::Answer* answer =
-      TRY(memo.ask(key, [&] { return services_.outside.call(handle, std::move(operation)); }));
+      TRY(memo.ask(key, [&] { return locks_.call(handle, std::move(operation)); }));
   return Reply{key, &answer->outcome};
 }
 
@@ -59,7 +60,7 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
     const Key key("ask root", index_, attempt, text);
     const auto start = [&]() -> Result<CallId> {
       const HandleId root = TRY(attached_root());
-      const CallId call = TRY(services_.outside.call(root, operation));
+      const CallId call = TRY(locks_.call(root, operation));
       std::ignore = memo.first(key, root.value());
       return call;
     };
@@ -76,7 +77,7 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
 Result<const calls::Outcome*> Mount::ask_file(Memo& memo, HandleId handle,
                                               calls::Operation operation) {
   const calls::Outcome* outcome = TRY(ask_handle(memo, handle, std::move(operation))).outcome;
-  if (outcome->error() != 0) return fail(outcome->error());
+  if (outcome->error() != 0) return fail(error_in(*outcome));
   return outcome;
 }
 
@@ -94,12 +95,13 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
   const Route& first = *routes.begin();
   Memo& memo = first.place->caller.memo;
   TRY(writes_.wait_for_all(memo));
+  TRY(locks_.wait_for_releases(memo));
   const Reply reply =
       TRY(first.start ? ask_handle(memo, *first.start, operation) : ask_root(memo, operation));
   const calls::Outcome& outcome = *reply.outcome;
   if (outcome.error() == 0) return reply;
   if (outcome.error() != ELOOP || outcome.numbers_size() < 2 || outcome.strings().empty()) {
-    return fail(outcome.error());
+    return fail(error_in(outcome));
   }
 
   const Route& route = outcome.numbers(1) == 0 ? first : *std::rbegin(routes);
@@ -147,12 +149,13 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
   return std::make_shared<MountedFile>(Opening{services_, flags, place.path, status}, *this,
-                                       place.caller.memo.take_handle(reply.key));
+                                       place.caller.memo.take_handle(reply.key),
+                                       reply.outcome->opened().object());
 }
 
 Result<Space> Mount::space(Memo& memo) {
   const calls::Outcome& outcome = *TRY(ask_root(memo, make_operation(PERDURE_OP_SPACE))).outcome;
-  if (outcome.error() != 0) return fail(outcome.error());
+  if (outcome.error() != 0) return fail(error_in(outcome));
   if (outcome.numbers_size() < 2) return fail(EIO);
   return Space{NFS_SUPER_MAGIC, static_cast<std::uint64_t>(outcome.numbers(0)),
                static_cast<std::uint64_t>(outcome.numbers(1))};

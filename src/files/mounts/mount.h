@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "files/mounts/server_locks.h"
 #include "files/mounts/write_behind.h"
 #include "files/tree/file_system.h"
 #include "files/tree/services.h"
@@ -14,11 +15,12 @@ namespace perdure::files {
 /// image's earlier writes have been answered.
 class Mount final : public FileSystem {
  public:
-  /// `index` is its place in Spec.mounts.
-  Mount(Services& services, WriteBehind& writes, int index);
+  /// `index` is its place in Spec.mounts. The mounts of one server share `locks`.
+  Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index);
 
   [[nodiscard]] int index() const { return index_; }
   [[nodiscard]] WriteBehind& writes() const { return writes_; }
+  [[nodiscard]] ServerLocks& locks() const { return locks_; }
 
   /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
   Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
@@ -66,6 +68,7 @@ class Mount final : public FileSystem {
 
   Services& services_;
   WriteBehind& writes_;
+  ServerLocks& locks_;
   int index_;
   std::uint64_t device_;
   std::optional<HandleId> root_;

@@ -1,18 +1,59 @@
 #include "files/mounts/mounted_file.h"
 
+#include <sys/file.h>
+
+#include "files/caller.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
 namespace {
 
 constexpr std::string_view mounted_kind = "mounted";
+constexpr std::string_view record_locks_kind = "mounted record locks";
+
+/// Stands in a descriptor table for a process's fcntl(2) locks on one file, which end with it.
+class ProcessLocks final : public File {
+ public:
+  ProcessLocks(Mount& mount, LockOwner owner) : File(O_PATH), mount_(mount), owner_(owner) {}
+  ProcessLocks(const ProcessLocks&) = delete;
+  ProcessLocks& operator=(const ProcessLocks&) = delete;
+  ~ProcessLocks() override { mount_.locks().drop_owner(owner_); }
+
+  [[nodiscard]] static LockOwner owner_of(const File* holder) {
+    return holder == nullptr ? LockOwner{} : dynamic_cast<const ProcessLocks&>(*holder).owner_;
+  }
+  [[nodiscard]] std::string_view kind() const override { return record_locks_kind; }
+  [[nodiscard]] std::string save(Saver&) const override {
+    SavedLockOwner saved;
+    saved.set_mount(mount_.index());
+    saved.set_owner(owner_.value());
+    return saved.SerializeAsString();
+  }
+
+ private:
+  Mount& mount_;
+  LockOwner owner_;
+};
+
+Result<Mount*> find_mount(const std::vector<std::unique_ptr<Mount>>& mounts, std::size_t index) {
+  if (index >= mounts.size()) return fail(EBADMSG, "the checkpoint names no mount");
+  return mounts[index].get();
+}
 
 }  // namespace
 
-MountedFile::MountedFile(Opening opening, Mount& mount, HandleId handle)
-    : NamedFile(std::move(opening)), mount_(mount), writes_(mount.writes()), handle_(handle) {}
+MountedFile::MountedFile(Opening opening, Mount& mount, HandleId handle, std::uint64_t object)
+    : NamedFile(std::move(opening)),
+      mount_(mount),
+      writes_(mount.writes()),
+      locks_(mount.locks()),
+      handle_(handle),
+      object_(object) {}
 
-MountedFile::~MountedFile() { services().released_handles.push_back(handle_); }
+MountedFile::~MountedFile() {
+  if (lock_owner_) locks_.drop_owner(*lock_owner_);
+  services().released_handles.push_back(handle_);
+}
 
 void MountedFile::add_kind(Restorer& restorer, Services& services,
                            const std::vector<std::unique_ptr<Mount>>& mounts) {
@@ -20,10 +61,23 @@ void MountedFile::add_kind(Restorer& restorer, Services& services,
       restorer, services, mounted_kind,
       [&mounts](Opening opening, const auto& saved) -> Result<std::shared_ptr<NamedFile>> {
         const SavedNamedFile::Mounted& own = saved.mounted();
-        if (own.mount() >= mounts.size()) return fail(EBADMSG, "the checkpoint names no mount");
-        return std::make_shared<MountedFile>(std::move(opening), *mounts[own.mount()],
-                                             HandleId{own.handle()});
+        Mount& mount = *TRY(find_mount(mounts, own.mount()));
+        auto file = std::make_shared<MountedFile>(std::move(opening), mount, HandleId{own.handle()},
+                                                  own.object());
+        if (own.lock_owner() != 0) file->lock_owner_ = LockOwner{own.lock_owner()};
+        return file;
       });
+  restorer.add_kind(record_locks_kind, [&mounts](const SavedFile& outer) -> Result<FileRef> {
+    const auto saved = TRY(parse_saved<SavedLockOwner>(outer.state()));
+    Mount& mount = *TRY(find_mount(mounts, saved.mount()));
+    return std::make_shared<ProcessLocks>(mount, LockOwner{saved.owner()});
+  });
+}
+
+template <typename T>
+Result<T> MountedFile::noting_loss(Result<T> result) {
+  if (!result && result.error().code == EIO) locks_.doubt();
+  return result;
 }
 
 Result<std::size_t> MountedFile::write(Memo& memo, std::string_view bytes, Offset at) {
@@ -31,19 +85,20 @@ Result<std::size_t> MountedFile::write(Memo& memo, std::string_view bytes, Offse
   const bool appends = (flags() & O_APPEND) != 0;
   if (!appends) TRY(settle_cursor(memo));
   TRY(writes_.wait_for_others(memo, target()));
+  TRY(locks_.wait_for_releases(memo));
+  TRY(locks_.confirm(memo, handle_));
   TRY(writes_.wait_for_room(bytes.size()));
   // A write that has moved bytes would return their count, and so lose the error.
-  if (memo.progress() == 0) TRY(writes_.take_error(handle_));
+  if (memo.progress() == 0) TRY(noting_loss(writes_.take_error(handle_)));
 
-  if (appends) {
-    TRY(writes_.start(target(), make_operation(PERDURE_OP_APPEND, {}, {bytes}), !at));
-    return bytes.size();
-  }
   const std::uint64_t offset = at.value_or(cursor());
-  if (offset > INT64_MAX - bytes.size()) return fail(EFBIG);
-  const auto position = static_cast<std::int64_t>(offset);
-  TRY(writes_.start(target(), make_operation(PERDURE_OP_WRITE, {position}, {bytes}), false));
-  if (!at) set_cursor(offset + bytes.size());
+  if (!appends && offset > INT64_MAX - bytes.size()) return fail(EFBIG);
+  calls::Operation operation =
+      appends ? make_operation(PERDURE_OP_APPEND, {}, {bytes})
+              : make_operation(PERDURE_OP_WRITE, {static_cast<std::int64_t>(offset)}, {bytes});
+  locks_.stamp(operation);
+  TRY(writes_.start(target(), std::move(operation), appends && !at));
+  if (!appends && !at) set_cursor(offset + bytes.size());
   return bytes.size();
 }
 
@@ -55,11 +110,11 @@ Result<> MountedFile::settle_cursor(Memo&) {
 Result<std::string> MountedFile::read_at(Memo& memo, std::uint64_t offset, std::size_t size) {
   TRY(writes_.wait_for_others(memo, target()));
   size = std::min<std::uint64_t>(size, INT64_MAX - offset);
-  return read_in_pieces(offset, size, [&](std::int64_t start, std::int64_t piece) {
+  return noting_loss(read_in_pieces(offset, size, [&](std::int64_t start, std::int64_t piece) {
     return memo.ask(Key("read", handle_.value(), start, piece), [&] {
-      return services().outside.call(handle_, make_operation(PERDURE_OP_READ, {start, piece}));
+      return locks_.call(handle_, make_operation(PERDURE_OP_READ, {start, piece}));
     });
-  });
+  }));
 }
 
 Result<Status> MountedFile::stat(Memo& memo) {
@@ -89,7 +144,39 @@ Result<> MountedFile::sync(Memo& memo) {
 
 Result<> MountedFile::flush(Memo& memo) {
   TRY(writes_.wait_for_own(memo, handle_));
-  return writes_.take_error(handle_);
+  TRY(locks_.wait_for_releases(memo));
+  return noting_loss(writes_.take_error(handle_));
+}
+
+Result<> MountedFile::lock(Memo& memo, int operation) {
+  const int kind = operation & ~LOCK_NB;
+  if (!lock_owner_ && kind == LOCK_UN) return {};
+  if (!lock_owner_) lock_owner_ = locks_.add_owner(handle_, true);
+  const LockRange wanted{kind == LOCK_UN ? F_UNLCK : kind == LOCK_SH ? F_RDLCK : F_WRLCK};
+  // As in Linux, a shared lock is given up first, or two holders could wait for each other.
+  const LockRanges& held = locks_.held_by(*lock_owner_);
+  if (wanted.type == F_WRLCK && !held.empty() && held.front().type == F_RDLCK) {
+    TRY(locks_.set(memo, *lock_owner_, {}, false));
+  }
+  return locks_.set(memo, *lock_owner_, {wanted}, (operation & LOCK_NB) == 0);
+}
+
+Result<std::optional<RecordLock>> MountedFile::find_conflict(const Caller& caller,
+                                                             LockRange wanted) {
+  const LockOwner owner = ProcessLocks::owner_of(caller.descriptors.find_record_locks(*this));
+  return locks_.find_conflict(caller.memo, handle_, owner, wanted);
+}
+
+Result<> MountedFile::lock_records(const Caller& caller, LockRange lock, bool waits) {
+  FileRef& holder = caller.descriptors.record_locks(*this);
+  if (!holder) holder = std::make_shared<ProcessLocks>(mount_, locks_.add_owner(handle_, false));
+  return locks_.set(caller.memo, ProcessLocks::owner_of(holder.get()), {lock, caller.process.pid()},
+                    waits);
+}
+
+/// With its top bit set, it is neither 0 nor the domain of a private file.
+std::uint64_t MountedFile::lock_domain() const {
+  return hash64(object_, first_status().device) | (1ULL << 63);
 }
 
 Mapping MountedFile::mapping() const {
@@ -101,6 +188,8 @@ std::string_view MountedFile::kind() const { return mounted_kind; }
 void MountedFile::save_own(SavedNamedFile& saved, Saver&) const {
   saved.mutable_mounted()->set_mount(mount_.index());
   saved.mutable_mounted()->set_handle(handle_.value());
+  saved.mutable_mounted()->set_object(object_);
+  saved.mutable_mounted()->set_lock_owner(lock_owner_.value_or(LockOwner{}).value());
 }
 
 }  // namespace perdure::files

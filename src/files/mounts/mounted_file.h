@@ -12,8 +12,8 @@ namespace perdure::files {
 /// A write returns once it has started, and its failure comes at the next write, sync or close.
 class MountedFile final : public NamedFile {
  public:
-  /// Takes over the handle.
-  MountedFile(Opening opening, Mount& mount, HandleId handle);
+  /// Takes over the handle. `object` is the server's number for the file.
+  MountedFile(Opening opening, Mount& mount, HandleId handle, std::uint64_t object);
   MountedFile(const MountedFile&) = delete;
   MountedFile& operator=(const MountedFile&) = delete;
   ~MountedFile() override;
@@ -29,7 +29,10 @@ class MountedFile final : public NamedFile {
   Result<> change(Memo& memo, const Change& change) override;
   Result<> sync(Memo& memo) override;
   Result<> flush(Memo& memo) override;
-  [[nodiscard]] bool lockable() const override { return false; }
+  Result<> lock(Memo& memo, int operation) override;
+  Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
+  Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
+  [[nodiscard]] std::uint64_t lock_domain() const override;
   [[nodiscard]] Mapping mapping() const override;
   [[nodiscard]] std::string_view kind() const override;
 
@@ -38,11 +41,18 @@ class MountedFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override;
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
   Result<> settle_cursor(Memo& memo) override;
+  /// An I/O error may mean that the image's locks are lost, which the next write must then say.
+  template <typename T>
+  Result<T> noting_loss(Result<T> result);
   [[nodiscard]] WriteBehind::Target target() const { return {handle_, first_status().inode}; }
 
   Mount& mount_;
   WriteBehind& writes_;
+  ServerLocks& locks_;
   HandleId handle_;
+  std::uint64_t object_;
+  /// From its first flock(2) on.
+  std::optional<LockOwner> lock_owner_;
 };
 
 }  // namespace perdure::files

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "files/tree/services.h"
+
 namespace perdure::files {
 
 Result<> WriteBehind::wait_for_room(std::size_t size) {
@@ -21,11 +23,18 @@ Result<> WriteBehind::start(Target target, calls::Operation write, bool moves_cu
   return {};
 }
 
+CallId WriteBehind::newest() const {
+  return in_flight_.empty() ? CallId{} : in_flight_.back().call;
+}
+
+bool WriteBehind::are_answered_through(CallId last) const {
+  return in_flight_.empty() || in_flight_.front().call > last;
+}
+
 template <typename Matches>
 Result<> WriteBehind::wait_for_earlier(Memo& memo, Key mark, Matches matches) {
   reap();
-  const CallId newest = in_flight_.empty() ? CallId{} : in_flight_.back().call;
-  const CallId last{memo.first(mark, newest.value())};
+  const CallId last{memo.first(mark, newest().value())};
   const auto awaited = [&](const Write& write) { return write.call <= last && matches(write); };
   if (std::ranges::any_of(in_flight_, awaited)) return blocked();
   return {};
@@ -76,11 +85,11 @@ void WriteBehind::reap() {
 void WriteBehind::finish(const Write& write, const calls::Outcome& outcome) {
   const auto found = writers_.find(write.target.handle);
   if (found == writers_.end()) {
-    report(outcome.error());
+    report(error_in(outcome));
     return;
   }
   Writer& writer = found->second;
-  if (writer.error == 0) writer.error = outcome.error();
+  if (writer.error == 0) writer.error = error_in(outcome);
   if (write.moves_cursor && outcome.error() == 0 && !outcome.numbers().empty()) {
     writer.cursor = outcome.numbers(0) + write.size;
   }
@@ -90,12 +99,15 @@ void WriteBehind::on_closed(HandleId handle) {
   if (const auto writer = writers_.extract(handle)) report(writer.mapped().error);
 }
 
-void WriteBehind::report_errors() {
+Result<> WriteBehind::check_none_lost() {
   for (auto& [handle, writer] : writers_) report(std::exchange(writer.error, 0));
+  if (first_untold_error_ != 0) return fail(first_untold_error_);
+  return {};
 }
 
 void WriteBehind::report(int error) {
   if (error == 0) return;
+  if (first_untold_error_ == 0) first_untold_error_ = error;
   outside_.report(
       fmt::format("a write on a mount failed, and no fsync or close told the program: {}",
                   std::generic_category().message(error)));
@@ -103,6 +115,7 @@ void WriteBehind::report(int error) {
 
 SavedWrites WriteBehind::save() const {
   SavedWrites saved;
+  saved.set_first_untold_error(first_untold_error_);
   for (const Write& write : in_flight_) {
     SavedWrites::Write& saved_write = *saved.add_in_flight();
     saved_write.set_call(write.call.value());
@@ -121,6 +134,7 @@ SavedWrites WriteBehind::save() const {
 }
 
 void WriteBehind::restore(const SavedWrites& saved) {
+  first_untold_error_ = saved.first_untold_error();
   for (const SavedWrites::Write& write : saved.in_flight()) {
     in_flight_.push_back({CallId{write.call()},
                           {HandleId{write.handle()}, write.inode()},

@@ -35,6 +35,10 @@ class WriteBehind {
   /// If `moves_cursor`, it is an append whose end `take_cursor` will give.
   Result<> start(Target target, calls::Operation write, bool moves_cursor);
 
+  /// The call of the newest write in flight, or 0.
+  [[nodiscard]] CallId newest() const;
+  /// As of the last `reap`.
+  [[nodiscard]] bool are_answered_through(CallId last) const;
   Result<> wait_for_all(Memo& memo);
   /// For the earlier writes on this handle.
   Result<> wait_for_own(Memo& memo, HandleId handle);
@@ -48,10 +52,10 @@ class WriteBehind {
 
   /// Acts on the answers that have come.
   void reap();
-  /// From now on the handle's failures can only be reported to the operator.
+  /// From now on the handle's failures cannot reach the program.
   void on_closed(HandleId handle);
-  /// Reports the failures that the program has not been given.
-  void report_errors();
+  /// For an image that ends: fails as the first write did whose failure the program was not given.
+  Result<> check_none_lost();
 
   [[nodiscard]] SavedWrites save() const;
   void restore(const SavedWrites& saved);
@@ -78,6 +82,7 @@ class WriteBehind {
   /// Oldest first.
   std::vector<Write> in_flight_;
   std::map<HandleId, Writer> writers_;
+  int first_untold_error_ = 0;
 };
 
 }  // namespace perdure::files

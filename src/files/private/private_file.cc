@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "files/caller.h"
 #include "files/private/record_locks.h"
 #include "files/tree/status.h"
 
@@ -61,7 +62,7 @@ Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at)
 
 Result<> PrivateFile::change(Memo&, const Change& change) { return inodes_.change(inode_, change); }
 
-Result<> PrivateFile::lock(int operation) {
+Result<> PrivateFile::lock(Memo&, int operation) {
   // As in Linux, a lock that is converted is given up first.
   set_lock(0);
   const int wanted = operation & (LOCK_SH | LOCK_EX);
@@ -82,13 +83,15 @@ void PrivateFile::set_lock(int lock) {
   if (lock_ != 0) ++holders(lock_);
 }
 
-std::optional<RecordLock> PrivateFile::find_conflict(const RecordLock& wanted) const {
-  return RecordLocks::find_conflict(inode_, wanted);
+Result<std::optional<RecordLock>> PrivateFile::find_conflict(const Caller& caller,
+                                                             LockRange wanted) {
+  return RecordLocks::find_conflict(inode_, {wanted, caller.process.pid()});
 }
 
-Result<> PrivateFile::lock_records(DescriptorTable& table, const RecordLock& lock) {
-  FileRef& holder = table.record_locks(*this);
-  if (!holder) holder = std::make_shared<RecordLocks>(inodes_, inode_, lock.pid);
+Result<> PrivateFile::lock_records(const Caller& caller, LockRange lock, bool waits) {
+  if (TRY(find_conflict(caller, lock))) return waits ? waiting() : fail(EAGAIN);
+  FileRef& holder = caller.descriptors.record_locks(*this);
+  if (!holder) holder = std::make_shared<RecordLocks>(inodes_, inode_, caller.process.pid());
   return dynamic_cast<RecordLocks&>(*holder).set(lock);
 }
 

@@ -23,9 +23,9 @@ class PrivateFile final : public NamedFile {
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   Result<Status> stat(Memo&) override { return inode_.status; }
   Result<> change(Memo& memo, const Change& change) override;
-  Result<> lock(int operation) override;
-  [[nodiscard]] std::optional<RecordLock> find_conflict(const RecordLock& wanted) const override;
-  Result<> lock_records(DescriptorTable& table, const RecordLock& lock) override;
+  Result<> lock(Memo& memo, int operation) override;
+  Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
+  Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
   [[nodiscard]] std::uint64_t lock_domain() const override { return inode_.status.inode; }
   [[nodiscard]] Mapping mapping() const override;
   [[nodiscard]] std::string_view kind() const override;

@@ -1,15 +1,11 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "files/private/inodes.h"
 #include "files/saving.h"
 
 namespace perdure::files {
-
-/// The most separate ranges that one process may have locked in one file.
-inline constexpr std::size_t record_locks_max = 1024;
 
 /// The fcntl(2) locks of one process on one private file. They end with this object, which the
 /// process's descriptor table owns. It is a File only so that the table can save it as one.
@@ -26,7 +22,7 @@ class RecordLocks final : public File {
   [[nodiscard]] static std::optional<RecordLock> find_conflict(const Inode& inode,
                                                                const RecordLock& wanted);
   /// Replaces whatever is held in that range. The caller has found no conflict.
-  Result<> set(const RecordLock& lock);
+  Result<> set(const LockRange& lock);
 
   [[nodiscard]] std::string_view kind() const override;
   [[nodiscard]] std::string save(Saver& saver) const override;
@@ -35,8 +31,7 @@ class RecordLocks final : public File {
   Inodes& inodes_;
   Inode& inode_;
   int pid_;
-  /// They do not overlap, and neighbours of one type are joined.
-  std::vector<RecordLock> locks_;
+  LockRanges locks_;
 };
 
 }  // namespace perdure::files

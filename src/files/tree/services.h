@@ -27,9 +27,14 @@ struct Services {
   }
 };
 
+/// The outcome's error as a program sees it. A call refused for a lost lock is an I/O error.
+[[nodiscard]] inline int error_in(const calls::Outcome& outcome) {
+  return outcome.error() == ENOLCK ? EIO : outcome.error();
+}
+
 /// The outcome, or its error.
 [[nodiscard]] inline Result<const calls::Outcome*> outcome_of(const outside::Answer& answer) {
-  if (answer.outcome.error() != 0) return fail(answer.outcome.error());
+  if (answer.outcome.error() != 0) return fail(error_in(answer.outcome));
   return &answer.outcome;
 }
 

@@ -86,7 +86,7 @@ void Engine::begin(Clocks clocks) {
   executor_.begin_batch();
   volume_.history.set_time(clocks.now, clocks.wall_time);
   service_.confirm(executor_);
-  volume_.leases.expire();
+  if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.history.flush_notes();
 }
 

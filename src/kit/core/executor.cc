@@ -72,7 +72,8 @@ Executor::Fate Executor::execute(const Arrival& arrival) {
                   .process_name = arrival.call.process_name(),
                   .sequence = request.sequence(),
                   .operation = request.operation()};
-  if (call.code() == PERDURE_OP_ATTACH || call.code() == PERDURE_OP_END_PROCESS) {
+  if (call.code() == PERDURE_OP_ATTACH || call.code() == PERDURE_OP_END_PROCESS ||
+      call.code() == PERDURE_OP_STAND_BY) {
     return execute_without_handle(call);
   }
   return execute_in_order(call, arrival.call);
@@ -179,6 +180,9 @@ Result<Outcome> Executor::perform(const Call& call) {
       return volume_.leases.renew(call);
     case PERDURE_OP_LEASE_RELEASE:
       return volume_.leases.release(call);
+    case PERDURE_OP_STAND_BY:
+      volume_.leases.renew_standing(call.holder.process);
+      return success();
     default:
       return service_.perform(call);
   }

@@ -50,6 +50,14 @@ class Executor final : public Context {
   [[nodiscard]] Duration wall_time() const override { return volume_.history.wall_time(); }
   [[nodiscard]] calls::Capability grant(const Object& object) override;
   void wake(std::uint64_t object) override { volume_.waiters.wake(object); }
+  void wake_all(std::uint64_t object) override { volume_.waiters.wake_all(object); }
+  Result<std::uint64_t> stand(ProcessId process, Duration term) override {
+    return volume_.leases.stand(process, term);
+  }
+  [[nodiscard]] bool is_standing(ProcessId process) const override {
+    return volume_.leases.is_standing(process);
+  }
+  void revoke(ProcessId process) override { volume_.leases.revoke(process); }
   void note(std::string_view kind, const Holder& holder, std::uint64_t object,
             const Outcome& values) override;
   void end_batch() override { batch_ended_ = true; }

@@ -12,32 +12,68 @@ void Leases::load() {
 }
 
 Result<Outcome> Leases::acquire(const Call& call) {
-  const Duration term{call.number(0)};
-  std::string name(call.string(0));
-  if (term <= Duration{} || term > term_max) {
-    return fail(EINVAL, "a lease's term must be above 0 and at most {} hours", term_max / 1h);
-  }
-  if (name.size() > name_bytes_max) {
-    return fail(ENAMETOOLONG, "a lease's name holds at most {} bytes", name_bytes_max);
-  }
-  if (names_.contains({call.object.id, name})) return fail(EAGAIN, "the lease is held");
-  if (leases_.size() >= count_max) {
-    return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
-  }
-  const Token token = history_.next_token();
-  Lease lease{token,       call.object.id, std::move(name),
-              call.holder, term,           history_.running_time() + term};
-  backend_.save(lease);
-  remember(std::move(lease));
+  const Token token = TRY(grant({.object = call.object.id,
+                                 .name = std::string(call.string(0)),
+                                 .holder = call.holder,
+                                 .term = Duration(call.number(0))}));
   return success({static_cast<std::int64_t>(token)});
 }
 
-Result<Outcome> Leases::renew(const Call& call) {
-  Lease lease = forget(TRY(own_token(call)));
+Result<Leases::Token> Leases::grant(Lease lease) {
+  if (lease.term <= Duration{} || lease.term > term_max) {
+    return fail(EINVAL, "a lease's term must be above 0 and at most {} hours", term_max / 1h);
+  }
+  if (lease.name.size() > name_bytes_max) {
+    return fail(ENAMETOOLONG, "a lease's name holds at most {} bytes", name_bytes_max);
+  }
+  if (names_.contains({lease.object, lease.name})) return fail(EAGAIN, "the lease is held");
+  if (leases_.size() >= count_max) {
+    return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
+  }
+  const Token token = lease.token = history_.next_token();
   lease.expires = history_.running_time() + lease.term;
   backend_.save(lease);
   remember(std::move(lease));
+  return token;
+}
+
+Result<Outcome> Leases::renew(const Call& call) {
+  start_term(TRY(own_token(call)));
   return success();
+}
+
+void Leases::start_term(Token token) {
+  Lease lease = forget(token);
+  lease.expires = history_.running_time() + lease.term;
+  backend_.save(lease);
+  remember(std::move(lease));
+}
+
+Result<std::uint64_t> Leases::stand(ProcessId process, Duration term) {
+  const std::optional<Token> token = standing_token(process);
+  if (!token) return grant({.name = process.hex(), .holder = {process, {}}, .term = term});
+  start_term(*token);
+  return *token;
+}
+
+void Leases::renew_standing(ProcessId process) {
+  if (const auto token = standing_token(process)) start_term(*token);
+}
+
+bool Leases::is_standing(ProcessId process) const {
+  const std::optional<Token> token = standing_token(process);
+  return token && leases_.at(*token).expires > history_.running_time();
+}
+
+void Leases::revoke(ProcessId process) {
+  if (const auto token = standing_token(process)) end(*token, audit_kind::lease_expired);
+}
+
+std::optional<Leases::Token> Leases::standing_token(ProcessId process) const {
+  const Holder holder{process, {}};
+  const auto found = by_holder_.lower_bound({holder, 0});
+  if (found == by_holder_.end() || found->first != holder) return std::nullopt;
+  return found->second;
 }
 
 Result<Outcome> Leases::release(const Call& call) {
@@ -53,10 +89,18 @@ Result<Leases::Token> Leases::own_token(const Call& call) const {
   return found->first;
 }
 
-void Leases::expire() {
+bool Leases::expire() {
+  bool has_lapsed = false;
   while (!by_expiry_.empty() && by_expiry_.begin()->first <= history_.running_time()) {
-    end(by_expiry_.begin()->second, audit_kind::lease_expired);
+    const Token token = by_expiry_.begin()->second;
+    if (leases_.at(token).holder.handle == HandleId{}) {
+      by_expiry_.erase(by_expiry_.begin());
+      has_lapsed = true;
+    } else {
+      end(token, audit_kind::lease_expired);
+    }
   }
+  return has_lapsed;
 }
 
 std::optional<Duration> Leases::next_expiry() const {

@@ -28,8 +28,15 @@ class Leases {
   Result<Outcome> renew(const Call& call);
   Result<Outcome> release(const Call& call);
 
-  /// Call it at the start of each batch: nothing else looks at a lease's time.
-  void expire();
+  /// Standing leases, as Context describes them. Each belongs to its process's handle 0.
+  Result<std::uint64_t> stand(ProcessId process, Duration term);
+  void renew_standing(ProcessId process);
+  [[nodiscard]] bool is_standing(ProcessId process) const;
+  void revoke(ProcessId process);
+
+  /// Call it at the start of each batch: nothing else looks at a lease's time. True if a standing
+  /// lease has lapsed.
+  bool expire();
   [[nodiscard]] bool is_held(std::uint64_t token) const { return leases_.contains(token); }
   [[nodiscard]] std::optional<Duration> next_expiry() const;
 
@@ -40,6 +47,9 @@ class Leases {
  private:
   using Token = std::uint64_t;
 
+  Result<Token> grant(Lease lease);
+  void start_term(Token token);
+  [[nodiscard]] std::optional<Token> standing_token(ProcessId process) const;
   Result<Token> own_token(const Call& call) const;
   void drop_between(const Holder& first, const Holder& last);
   void end(Token token, std::string_view why);
@@ -50,6 +60,7 @@ class Leases {
   History& history_;
   std::map<Token, Lease> leases_;
   std::set<std::pair<std::uint64_t, std::string>> names_;
+  /// Without those that have lapsed.
   std::set<std::pair<Duration, Token>> by_expiry_;
   std::set<std::pair<Holder, Token>> by_holder_;
 };

@@ -27,6 +27,17 @@ void Waiters::waits_on(Place place) {
   if (woken_calls_.erase(place) == 0) woken_objects_.erase(place.first);
 }
 
+void Waiters::wake_all(std::uint64_t object) {
+  for (auto next = waiters_.lower_bound({object, 0});
+       next != waiters_.end() && next->first.first == object; ++next) {
+    woken_calls_.insert(next->first);
+  }
+}
+
+void Waiters::wake_everyone() {
+  for (const auto& [place, waiter] : waiters_) woken_calls_.insert(place);
+}
+
 void Waiters::wake_handle(const Holder& holder) {
   for (auto next = by_holder_.lower_bound({holder, {}});
        next != by_holder_.end() && next->first == holder; ++next) {

@@ -38,6 +38,8 @@ class Waiters {
   void waits_on(Place place);
 
   void wake(std::uint64_t object) { woken_objects_.insert(object); }
+  void wake_all(std::uint64_t object);
+  void wake_everyone();
   /// A write of this handle has completed, so a copy of it from another connection can go.
   void wake_handle(const Holder& holder);
   void cancel(ConnectionId connection, const calls::Cancel& cancel);

@@ -136,6 +136,12 @@ Call CallTable::prepare(HandleId id, calls::Operation operation) {
   request.set_process(process_.bytes());
   request.set_handle(id.value());
   request.set_sequence(handle.sequence());
+  if (operation.code() == PERDURE_OP_AWAIT_LOCK) {
+    // Under a number of its own, it holds up nothing, not even the unlock that it waits for.
+    last_handle_ = last_handle_.next();
+    request.set_handle(last_handle_.value());
+    request.set_sequence(0);
+  }
   *request.mutable_capability() = handle.capability();
   *request.mutable_operation() = std::move(operation);
   return make_call(SavedCall::SERVER, handle.server(), std::move(request));

@@ -96,6 +96,7 @@ void Life::tick() {
   recorder_.flush();
   world_.courier()->tick();
   if (!kernel_) return;
+  lock_keeper_.tick(kernel_->servers_with_locks());
   const bool is_busy = std::exchange(has_run_since_tick_, kernel_->state() == State::executing);
   if (is_busy && schedule_->has_too_much_to_redo(kernel_->host_cpu_time())) request_checkpoint();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "process/life/lock_keeper.h"
 #include "process/life/restorer.h"
 #include "process/life/schedule.h"
 #include "process/life/world.h"
@@ -92,6 +93,7 @@ class Life {
   /// How the program ended. The life goes on until its last writes are answered.
   std::optional<Standing> ending_;
 
+  LockKeeper lock_keeper_{facilities_, dossier_};
   std::optional<Schedule> schedule_;
   std::unique_ptr<CheckpointWriter> writer_;
   std::vector<Task> awaiting_checkpoint_;

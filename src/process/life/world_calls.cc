@@ -25,7 +25,8 @@ bool may_attach(const outside::Spec& spec, const std::string& server, std::strin
 }
 
 bool is_runtimes_own(std::uint32_t code) {
-  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS;
+  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
+         code == PERDURE_OP_STAND_BY;
 }
 
 }  // namespace
@@ -140,7 +141,9 @@ void World::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
   call->forgotten = true;
-  if (call->answer) table_->erase(id);
+  if (call->answer) return table_->erase(id);
+  // It has no effect, and might never end.
+  if (call->may_wait() && !call->is_write()) cancel(id);
 }
 
 void World::close(HandleId handle) {

@@ -104,9 +104,10 @@ Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset
 
   // Once the intent has committed, the write must not fail for want of room.
   const std::int64_t end = start + std::ssize(bytes);
-  if (::fallocate(TRY(request.inode.writer()), FALLOC_FL_KEEP_SIZE, start, end - start) != 0) {
-    if (errno != EOPNOTSUPP) return fail(errno);
-    TRY(may_have_size(request.inode, end));
+  TRY(may_have_size(request.inode, end));
+  if (::fallocate(TRY(request.inode.writer()), FALLOC_FL_KEEP_SIZE, start, end - start) != 0 &&
+      errno != EOPNOTSUPP) {
+    return fail(errno);
   }
   Intent intent = make_intent(Intent::WRITE);
   intent.set_offset(start);

@@ -1,6 +1,7 @@
 #include "servers/storage/rules.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/statvfs.h>
 
 #include <cstdio>
@@ -74,6 +75,11 @@ Result<> may_edit_attributes(const Inode& inode) {
 
 Result<> may_have_size(const Inode& file, std::int64_t size) {
   if (size < 0) return fail(EINVAL);
+  // Past this limit the write would kill the server, at each start.
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && std::cmp_greater(size, limit.rlim_cur)) {
+    return fail(EFBIG);
+  }
   // A seek is refused past the file system's largest size.
   if (::lseek(TRY(file.writer()), size, SEEK_SET) < 0) return fail(EFBIG);
   return {};

@@ -1,6 +1,7 @@
 #include "servers/storage/storage.h"
 
 #include "kit/sqlite/open.h"
+#include "servers/storage/locks.h"
 #include "servers/storage/request.h"
 
 namespace perdure::servers {
@@ -42,10 +43,12 @@ class Storage final : public kit::Service {
       : database_(database),
         tree_(std::move(tree)),
         objects_(database, tree_, folder / "kept"),
-        intents_(database, tree_, objects_, folder / "applied") {}
+        intents_(database, tree_, objects_, folder / "applied"),
+        locks_(database) {}
 
   Result<> start(kit::Context& context) override {
     TRY(database_.declare("storage", format_version, schema));
+    TRY(locks_.start());
     TRY(objects_.start());
     TRY(intents_.redo());
     confirm(context);
@@ -63,6 +66,9 @@ class Storage final : public kit::Service {
   }
 
   Result<Outcome> perform(const kit::Call& call) override {
+    if (call.code() == PERDURE_OP_LOCK) return locks_.lock(call);
+    if (call.code() == PERDURE_OP_TEST_LOCK) return locks_.test(call);
+    if (call.code() == (PERDURE_OP_AWAIT_LOCK & ~PERDURE_OP_WAIT_BIT)) return locks_.await(call);
     const auto operation = operations.find(call.code());
     if (operation == operations.end()) {
       return fail(EOPNOTSUPP, "a storage server has no operation {:#x}", call.code());
@@ -82,12 +88,14 @@ class Storage final : public kit::Service {
       objects_.release(holder.process, ObjectId{object.id});
   }
 
-  void end_process(kit::Context& /*context*/, ProcessId process) override {
+  void end_process(kit::Context& context, ProcessId process) override {
+    locks_.release_process(context, process);
     if (process != mounts) objects_.release_all(process);
   }
 
   void end_all_processes(kit::Context& /*context*/) override {
     intents_.abandon_stranded();
+    locks_.release_all();
     objects_.release_all(std::nullopt);
   }
 
@@ -116,6 +124,7 @@ class Storage final : public kit::Service {
   Tree tree_;
   Objects objects_;
   Intents intents_;
+  Locks locks_;
 };
 
 }  // namespace

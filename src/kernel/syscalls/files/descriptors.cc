@@ -22,8 +22,6 @@ using files::FileRef;
 
 /// The C library defines O_LARGEFILE as 0 on x86-64, but the kernel reports this.
 constexpr int large_file_flag = 0100000;
-/// The end of a lock that reaches however far the file grows.
-constexpr std::uint64_t to_the_end = UINT64_MAX;
 constexpr std::size_t memfd_name_max = 250;
 
 /// As in Linux, the number is free at once, whatever the flush then waits for or finds.
@@ -99,10 +97,10 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return fail(EINVAL);
   if (!file->lockable()) return fail(ENOLCK);
-  return zero_or_error(file->lock(operation));
+  return zero_or_error(file->lock(call.caller().memo, operation));
 }
 
-Result<files::RecordLock> wanted_lock(Syscall& call, File& file, const struct flock& given) {
+Result<LockRange> wanted_lock(Syscall& call, File& file, const struct flock& given) {
   if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
     return fail(EINVAL);
   }
@@ -115,6 +113,8 @@ Result<files::RecordLock> wanted_lock(Syscall& call, File& file, const struct fl
   } else if (given.l_whence != SEEK_SET) {
     return fail(EINVAL);
   }
+  // Another thread may move the cursor while this one waits.
+  origin = static_cast<std::int64_t>(caller.memo.first(files::Key("lock's origin"), origin));
 
   std::int64_t start = 0;
   std::int64_t end = 0;
@@ -124,22 +124,21 @@ Result<files::RecordLock> wanted_lock(Syscall& call, File& file, const struct fl
   }
   if (end < start) std::swap(start, end);
   if (start < 0) return fail(EINVAL);
-  return files::RecordLock{given.l_type, static_cast<std::uint64_t>(start),
-                           given.l_len == 0 ? to_the_end : static_cast<std::uint64_t>(end),
-                           caller.process.pid()};
+  return LockRange{given.l_type, static_cast<std::uint64_t>(start),
+                   given.l_len == 0 ? LockRange::no_end : static_cast<std::uint64_t>(end)};
 }
 
 Reply lock_records(Syscall& call, File& file, int command, Address address) {
   auto given = TRY(call.read<struct flock>(address));
   if (!file.lockable()) return fail(ENOLCK);
-  const files::RecordLock wanted = TRY(wanted_lock(call, file, given));
-  const std::optional<files::RecordLock> held = file.find_conflict(wanted);
+  const LockRange wanted = TRY(wanted_lock(call, file, given));
   if (command == F_GETLK) {
+    const std::optional<files::RecordLock> held = TRY(file.find_conflict(call.caller(), wanted));
     given.l_type = static_cast<short>(held ? held->type : F_UNLCK);
     if (held) {
       given.l_whence = SEEK_SET;
       given.l_start = static_cast<off_t>(held->start);
-      given.l_len = held->end == to_the_end ? 0 : static_cast<off_t>(held->end - held->start);
+      given.l_len = held->end == LockRange::no_end ? 0 : static_cast<off_t>(held->end - held->start);
       given.l_pid = held->pid;
     }
     return zero_or_error(call.write(address, given));
@@ -149,8 +148,7 @@ Reply lock_records(Syscall& call, File& file, int command, Address address) {
       (wanted.type == F_WRLCK && !file.writable())) {
     return fail(EBADF);
   }
-  if (held) return command == F_SETLKW ? files::waiting() : fail(EAGAIN);
-  return zero_or_error(file.lock_records(call.caller().descriptors, wanted));
+  return zero_or_error(file.lock_records(call.caller(), wanted, command == F_SETLKW));
 }
 
 Reply pipe_capacity(File& file, std::optional<std::uint32_t> wanted) {
@@ -162,7 +160,7 @@ Reply pipe_capacity(File& file, std::optional<std::uint32_t> wanted) {
 
 Reply sys_fcntl(Syscall& call, int descriptor, int command) {
   DescriptorTable& table = call.caller().descriptors;
-  const FileRef file = TRY(table.get(descriptor));
+  const FileRef file = TRY(call.caller().file(descriptor));
   // Some commands take no argument, and the register may then hold anything.
   const std::uint64_t argument = call.argument(2);
   const auto number = static_cast<int>(argument);

@@ -1,0 +1,172 @@
+#include "files/mounts/server_locks.h"
+
+#include <algorithm>
+
+#include "files/saved_ranges.h"
+#include "outside/lock_term.h"
+#include "perdure/ops.h"
+
+namespace perdure::files {
+namespace {
+
+calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file, LockRange range) {
+  return make_operation(
+      code, {static_cast<std::int64_t>(owner.value()), whole_file ? 1 : 0, range.type,
+             static_cast<std::int64_t>(range.start), static_cast<std::int64_t>(range.end)});
+}
+
+}  // namespace
+
+LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
+  last_owner_ = last_owner_.next();
+  owners_[last_owner_] = {handle, whole_file};
+  return last_owner_;
+}
+
+void ServerLocks::drop_owner(LockOwner owner) {
+  Owner& leaver = owners_.at(owner);
+  leaver.has_left = true;
+  leaver.last_write = writes_.newest();
+}
+
+bool ServerLocks::uses(HandleId handle) const {
+  return std::ranges::any_of(owners_, [&](const auto& one) { return one.second.handle == handle; });
+}
+
+std::uint64_t ServerLocks::token() const {
+  std::uint64_t oldest = 0;
+  for (const auto& [id, owner] : owners_) {
+    if (!owner.held.empty() && (oldest == 0 || owner.token < oldest)) oldest = owner.token;
+  }
+  return oldest;
+}
+
+Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits) {
+  TRY(writes_.wait_for_all(memo));
+  TRY(wait_for_releases(memo));
+  const Owner& owner = owners_.at(id);
+  // The wait itself takes nothing, so a signal may end it, and the handle's calls pass it.
+  while (true) {
+    const Result<> taken = try_to_set(memo, id, lock);
+    if (taken || taken.error().code != EAGAIN || !waits) return taken;
+    const auto freed = memo.ask(Key("await lock"), [&] {
+      return call(owner.handle, about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock));
+    });
+    if (!freed && freed.error().code == blocked_code) return waiting();
+    TRY(outcome_of(*TRY(freed)));
+    memo.forget_calls();
+  }
+}
+
+Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& lock) {
+  Owner& owner = owners_.at(id);
+  const bool unlocks = lock.type == F_UNLCK;
+  LockRanges held = TRY(with_lock(owner.held, lock));
+  const outside::Answer* answer = TRY(memo.ask(Key("lock", id.value(), lock.type), [&] {
+    calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
+    operation.add_numbers(outside::lock_term(services_.spec).count());
+    operation.add_numbers(lock.pid);
+    // Giving up a lock needs no token, which is how a program gets over a loss.
+    if (!unlocks) stamp(operation);
+    return services_.outside.call(owner.handle, std::move(operation));
+  }));
+  if (!unlocks) {
+    const calls::Outcome& outcome = *TRY(outcome_of(*answer));
+    if (outcome.numbers().empty()) return fail(EIO);
+    if (!holds_any()) confirmed_in_ = services_.outside.resumes().count;
+    if (owner.held.empty()) owner.token = outcome.numbers(0);
+  }
+  owner.held = std::move(held);
+  return {};
+}
+
+Result<std::optional<RecordLock>> ServerLocks::find_conflict(Memo& memo, HandleId handle,
+                                                             LockOwner id, LockRange wanted) {
+  TRY(wait_for_releases(memo));
+  const outside::Answer* answer = TRY(memo.ask(Key("test lock"), [&] {
+    return call(handle, about_lock(PERDURE_OP_TEST_LOCK, id, false, wanted));
+  }));
+  const auto& found = TRY(outcome_of(*answer))->numbers();
+  if (found.size() < 4) return std::nullopt;
+  return RecordLock{{static_cast<int>(found[0]), static_cast<std::uint64_t>(found[1]),
+                     static_cast<std::uint64_t>(found[2])},
+                    static_cast<int>(found[3])};
+}
+
+Result<> ServerLocks::wait_for_releases(Memo& memo) {
+  const auto has_left = [](const auto& one) { return one.second.has_left; };
+  if (std::ranges::none_of(owners_, has_left)) return {};
+  // Later owners do not count, so that a busy neighbour cannot hold this call up for ever.
+  const LockOwner last{memo.first(Key("last lock owner"), last_owner_.value())};
+  if (std::any_of(owners_.begin(), owners_.upper_bound(last), has_left)) return blocked();
+  return {};
+}
+
+Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
+  stamp(operation);
+  return services_.outside.call(handle, std::move(operation));
+}
+
+Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
+  const std::uint64_t resumes = services_.outside.resumes().count;
+  if (!holds_any() || confirmed_in_ == resumes) return {};
+  const outside::Answer* answer = TRY(memo.ask(Key("confirm locks", resumes), [&] {
+    return call(handle, make_operation(PERDURE_OP_PROBE));
+  }));
+  TRY(outcome_of(*answer));
+  confirmed_in_ = resumes;
+  return {};
+}
+
+void ServerLocks::tidy() {
+  for (auto next = owners_.begin(); next != owners_.end();) {
+    auto& [id, owner] = *next;
+    next = owner.has_left && release(id, owner) ? owners_.erase(next) : std::next(next);
+  }
+}
+
+/// Even an owner that seems to hold nothing is unlocked: a thread may have died awaiting a grant.
+bool ServerLocks::release(LockOwner id, Owner& owner) {
+  outside::Outside& outside = services_.outside;
+  if (!owner.unlocking) {
+    if (!writes_.are_answered_through(owner.last_write)) return false;
+    const Result<CallId> call =
+        outside.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
+    if (!call) return false;
+    owner.unlocking = *call;
+  }
+  if (outside.answer(*owner.unlocking) == nullptr) return false;
+  outside.forget(*owner.unlocking);
+  return true;
+}
+
+SavedLocks ServerLocks::save() const {
+  SavedLocks saved;
+  for (const auto& [id, owner] : owners_) {
+    SavedLocks::Owner& one = *saved.add_owners();
+    one.set_id(id.value());
+    one.set_handle(owner.handle.value());
+    one.set_whole_file(owner.whole_file);
+    one.set_token(owner.token);
+    *one.mutable_ranges() = save_ranges(owner.held);
+    one.set_has_left(owner.has_left);
+    one.set_last_write(owner.last_write.value());
+    one.set_unlocking(owner.unlocking.value_or(CallId{}).value());
+  }
+  saved.set_last_owner(last_owner_.value());
+  if (confirmed_in_) saved.set_confirmed_in(*confirmed_in_);
+  return saved;
+}
+
+void ServerLocks::restore(const SavedLocks& saved) {
+  for (const SavedLocks::Owner& one : saved.owners()) {
+    Owner& owner = owners_[LockOwner{one.id()}];
+    owner = {HandleId{one.handle()},       one.whole_file(), one.token(),
+             restore_ranges(one.ranges()), one.has_left(),   CallId{one.last_write()}};
+    if (one.unlocking() != 0) owner.unlocking = CallId{one.unlocking()};
+  }
+  last_owner_ = LockOwner{saved.last_owner()};
+  if (saved.has_confirmed_in()) confirmed_in_ = saved.confirmed_in();
+}
+
+}  // namespace perdure::files

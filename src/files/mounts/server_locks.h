@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "files/file.h"
+#include "files/mounts/write_behind.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// Who holds a lock: an open file for flock(2), and a process's use of one file for fcntl(2).
+using LockOwner = Id<struct LockOwnerTag>;
+
+/// The file locks that an image holds on one storage server. The server decides every conflict,
+/// even between the image's own processes.
+///
+/// A lock often guards other files than its own: SQLite's guards a journal, and a lock file guards
+/// anything. So while the image holds any, all its calls to that server carry the fencing token.
+/// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all.
+class ServerLocks {
+ public:
+  ServerLocks(Services& services, WriteBehind& writes) : services_(services), writes_(writes) {}
+
+  /// `handle` must stay open for as long as `uses` says.
+  [[nodiscard]] LockOwner add_owner(HandleId handle, bool whole_file);
+  /// Its locks go once the writes made so far are answered. This calls nothing in Outside.
+  void drop_owner(LockOwner owner);
+  [[nodiscard]] const LockRanges& held_by(LockOwner owner) const { return owners_.at(owner).held; }
+  [[nodiscard]] bool uses(HandleId handle) const;
+  [[nodiscard]] bool holds_any() const { return token() != 0; }
+
+  /// Locks or unlocks, after all earlier writes. EAGAIN on a conflict, unless it waits.
+  Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);
+  /// For fcntl(2). The owner is 0 if the process has never locked this file.
+  Result<std::optional<RecordLock>> find_conflict(Memo& memo, HandleId handle, LockOwner id,
+                                                  LockRange wanted);
+  /// Blocks until the locks of the owners dropped so far are free.
+  Result<> wait_for_releases(Memo& memo);
+
+  /// Starts a call under the locks, which the server checks in the same transaction.
+  Result<CallId> call(HandleId handle, calls::Operation operation);
+  void stamp(calls::Operation& operation) const { operation.set_lease_token(token()); }
+  /// Before a write, which returns ahead of its answer: fails with EIO if the locks are lost. It
+  /// asks the server only after a resume or a refusal.
+  Result<> confirm(Memo& memo, HandleId handle);
+  /// To be called when a call may have been refused for its token.
+  void doubt() { confirmed_in_.reset(); }
+
+  /// Moves the releases on.
+  void tidy();
+
+  [[nodiscard]] SavedLocks save() const;
+  void restore(const SavedLocks& saved);
+
+ private:
+  struct Owner {
+    HandleId handle;
+    bool whole_file = false;
+    /// Of the lease under which `held` was granted.
+    std::uint64_t token = 0;
+    LockRanges held;
+
+    bool has_left = false;
+    /// The newest write that was in flight when it left.
+    CallId last_write;
+    std::optional<CallId> unlocking;
+  };
+
+  /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
+  [[nodiscard]] std::uint64_t token() const;
+  Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
+  /// True once it holds nothing on the server.
+  bool release(LockOwner id, Owner& owner);
+
+  Services& services_;
+  WriteBehind& writes_;
+  std::map<LockOwner, Owner> owners_;
+  LockOwner last_owner_;
+  /// The count of resumes at which the server last vouched for the token.
+  std::optional<std::uint64_t> confirmed_in_;
+};
+
+}  // namespace perdure::files

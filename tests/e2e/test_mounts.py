@@ -1,0 +1,255 @@
+"""Mounted files as other programs share them: failed writes, locks, mappings and SQLite."""
+
+import contextlib
+import random
+import resource
+import sqlite3
+import subprocess
+import time
+
+import pytest
+from conftest import eventually
+from crashes import MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, survive_ten_crashes
+
+ON_MOUNT = ("--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT)
+
+# Runs each line of its input as Python, and prints the value or the name of the error.
+PUPPET = """
+import errno, mmap, os, signal, struct, sys
+from fcntl import *
+def test(fd, start, size):
+    asked = struct.pack("hhqqi", F_WRLCK, 0, start, size, 0)
+    kind, _, start, size, _ = struct.unpack("hhqqi", fcntl(fd, F_GETLK, asked))
+    return "free" if kind == F_UNLCK else f"{'rw'[kind]} {start} {size}"
+fd = os.open("file", os.O_RDWR | os.O_CREAT)
+for line in sys.stdin:
+    try:
+        print(eval(line), flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+
+
+class Puppet:
+    """A durable process that has `file` open as `fd`, and does as it is told."""
+
+    def __init__(self, site, name, *options):
+        self.front = site.start("run", "--name", name, *ON_MOUNT, *options, "--", "python3", "-Sc",
+                                PUPPET, stdin=subprocess.PIPE)
+
+    def begin(self, line):
+        print(line, file=self.front.stdin, flush=True)
+
+    def answer(self):
+        return self.front.stdout.readline().strip()
+
+    def __call__(self, line):
+        self.begin(line)
+        return self.answer()
+
+
+@pytest.fixture
+def puppet(site):
+    made = []
+
+    def make(name, *options):
+        made.append(Puppet(site, name, *options))
+        return made[-1]
+
+    yield make
+    for one in made:
+        one.front.kill()
+        one.front.communicate()
+
+
+def on_server(site, name):
+    return site.dir / "storage-0" / "files" / name
+
+
+@pytest.mark.parametrize("ending, status", [
+    ("os._exit(0)", 74), ("os.dup2(1, fd); os.stat('.'); os._exit(0)", 74), ("os._exit(3)", 3)])
+def test_a_failed_write_that_the_program_never_heard_of_is_in_its_status(site, ending, status):
+    program = f"import os; fd = os.open('f', os.O_WRONLY | os.O_CREAT); " \
+              f"os.pwrite(fd, b'x', 2**31); {ending}"
+    resource.prlimit(site.parts()["storage-0"]["pid"], resource.RLIMIT_FSIZE, (2**30, 2**30))
+
+    done = site.run("run", "--name", "job", *ON_MOUNT, "--", "python3", "-Sc", program, check=False)
+
+    assert done.returncode == status
+    assert "a write to a mount failed: File too large" in done.stderr
+    assert "a write to a mount failed" in site.processes()["job"]["reason"]
+
+
+def test_locks_hold_between_durable_processes(puppet):
+    one, two = puppet("one"), puppet("two")
+
+    assert one("flock(fd, LOCK_SH)") == two("flock(fd, LOCK_SH | LOCK_NB)") == "None"
+    assert two("flock(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
+    assert one("lockf(fd, LOCK_EX, 20, 10)") == one("lockf(fd, LOCK_UN, 5, 15)") == "None"
+    assert two("test(fd, 0, 12), test(fd, 15, 5), test(fd, 18, 0)") == \
+        "('w 10 5', 'free', 'w 20 10')"
+    assert two("lockf(fd, LOCK_SH | LOCK_NB, 1, 29)") == "EAGAIN"
+    assert two("lockf(fd, LOCK_EX | LOCK_NB, 5, 15)") == "None"
+
+    two.begin("lockf(fd, LOCK_EX), os.pread(fd, 9, 0)")
+    # Closing any descriptor of the file gives up the process's record locks, behind its writes.
+    one("os.write(fd, b'last word'), os.close(os.open('file', os.O_RDONLY))")
+    assert two.answer() == "(None, b'last word')"
+
+    two.begin("flock(fd, LOCK_EX)")
+    one.begin("os._exit(0)")
+    assert two.answer() == "None"
+
+
+FAMILY = """
+import fcntl, os, signal, threading
+def add_under(lock):
+    for _ in range(10):
+        with open("count", "r+") as file:
+            lock(file, fcntl.LOCK_EX)
+            number = int(file.read()) + 1
+            file.seek(0), file.write(str(number)), file.flush()
+with open("count", "w") as file: file.write("0")
+for lock in (fcntl.flock, fcntl.lockf):
+    for _ in range(3):
+        if os.fork() == 0: add_under(lock), os._exit(0)
+    for _ in range(3): os.wait()
+print(open("count").read())
+
+held, other = open("count"), open("count")
+fcntl.flock(held, fcntl.LOCK_EX)
+signal.signal(signal.SIGALRM, lambda *_: 1 / 0)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.1), fcntl.flock(other, fcntl.LOCK_EX)
+except ZeroDivisionError: print("interrupted")
+waiter = threading.Thread(target=fcntl.flock, args=(other, fcntl.LOCK_EX))
+waiter.start()
+print(other.read(), waiter.is_alive())
+held.close(), waiter.join()
+"""
+
+
+def test_locks_hold_between_children_and_a_wait_holds_up_nothing_else(site):
+    done = site.run("run", *ON_MOUNT, "--", "python3", "-Sc", FAMILY)
+
+    assert done.stdout == "60\ninterrupted\n60 True\n"
+
+
+def test_the_node_renews_the_locks_of_a_program_that_sleeps(site, puppet):
+    holder, rival = puppet("holder", "--lock-term", 4), puppet("rival")
+    assert holder("flock(fd, LOCK_EX)") == "None"
+
+    def expiry():
+        return site.query("storage-0", "SELECT max(expires_ns) FROM kit_leases")[0][0]
+    first = expiry()
+    eventually(lambda: expiry() > first + 5e9, "renewals")
+
+    assert rival("flock(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
+
+
+def test_a_lock_that_lapsed_and_that_nobody_took_is_kept(site, puppet):
+    holder = puppet("holder", "--lock-term", 1)
+    assert holder("flock(fd, LOCK_EX)") == "None"
+    site.run("pause", "holder")
+    time.sleep(1.5)
+
+    site.run("resume", "--detach", "holder")
+
+    assert holder("os.write(fd, b'kept'), os.fsync(fd)") == "(4, None)"
+
+
+def test_once_a_lock_is_taken_the_old_holder_can_change_nothing_until_it_lets_go(site, puppet):
+    old, new = puppet("old", "--lock-term", 1), puppet("new")
+    assert old("lockf(fd, LOCK_EX)") == "None"
+    site.run("pause", "old")
+    assert new("lockf(fd, LOCK_EX), os.write(fd, b'new'), os.mkdir('guarded')") == "(None, 3, None)"
+
+    site.run("resume", "--detach", "old")
+
+    for attempt in ("os.write(fd, b'old')", "os.write(fd, b'old')", "os.pread(fd, 3, 0)",
+                    "os.rmdir('guarded')", "lockf(fd, LOCK_SH)"):
+        assert old(attempt) == "EIO"
+    assert old("lockf(fd, LOCK_UN), os.pread(fd, 3, 0)") == "(None, b'new')"
+    assert old("lockf(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
+    assert on_server(site, "guarded").is_dir()
+
+
+def test_a_mapping_of_a_mounted_file_survives_crashes(site):
+    content = random.Random(1).randbytes(3 << 20)
+    on_server(site, "file").write_bytes(content)
+    program = ("import mmap, os, sys, zlib; fd = os.open('file', os.O_RDONLY)\n"
+               "view = mmap.mmap(fd, 0, prot=mmap.PROT_READ); print('mapped', flush=True)\n"
+               "while not os.path.exists('go'): __import__('time').sleep(0.05)\n"
+               "sys.stdout.buffer.write(view)")
+    site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--checkpoint-every", 0.1, "--",
+             "python3", "-Sc", program)
+    site.wait_for_lines("job", 1)
+    assert crash_until_done(site, "job", ("process", "node", "site"), lambda: 0)[0] == 3
+
+    on_server(site, "go").touch()
+    site.run("wait", "job")
+
+    assert site.run("logs", "job", text=False).stdout == b"mapped\n" + content
+
+
+def inserts(writer, count):
+    """Each is a transaction of its own, and reads what the one before it wrote."""
+    return "".join(
+        f"INSERT INTO rows SELECT '{writer}', {number}, count(*), randomblob(900) FROM rows;\n"
+        for number in range(count))
+
+
+SCHEMA = "CREATE TABLE rows (writer, number, seen, filler); CREATE INDEX late ON rows (number);"
+
+
+def check_database(site, name, writers, count):
+    with contextlib.closing(sqlite3.connect(on_server(site, name))) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        rows = database.execute("SELECT writer, number, seen FROM rows ORDER BY rowid").fetchall()
+    assert [seen for _, _, seen in rows] == list(range(len(writers) * count))
+    for writer in writers:
+        assert [number for who, number, _ in rows if who == writer] == list(range(count))
+    return [who for who, _, _ in rows]
+
+
+def test_the_sqlite_shell_goes_through_ten_crashes(site):
+    count = 150
+    on_server(site, "script").write_text(
+        f"DROP TABLE IF EXISTS rows; {SCHEMA}\n{inserts('only', count)}PRAGMA integrity_check;")
+
+    def check(survivor):
+        assert (survivor.status, survivor.stdout, survivor.stderr) == (0, b"ok\n", "")
+        check_database(site, "db", ["only"], count)
+
+    survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5)
+
+
+def test_two_sqlite_writers_share_a_database_through_crashes(site):
+    count, writers = 100, ["left", "right"]
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", SCHEMA)
+    for writer in writers:
+        on_server(site, writer).write_text(".timeout 600000\n" + inserts(writer, count))
+        site.run("run", "--detach", "--name", writer, *ON_MOUNT, "--checkpoint-every", 0.2, "--",
+                 "sqlite3", "-bail", "db", f".read {writer}")
+    chance = random.Random(2)
+    for kind in chance.sample(TEN_CRASHES, 5):
+        time.sleep(chance.uniform(0, 0.2))
+        if victim := await_life(site, chance.choice(writers), 0, 0):
+            crash(site, victim, kind)
+            site.run("up")
+
+    site.run("wait", *writers)
+
+    check_database(site, "db", writers, count)
+    assert sum(process["resumes"] for process in site.processes().values()) > 0
+
+
+def test_sqlite_can_use_wal_only_without_shared_memory(site):
+    work = "PRAGMA journal_mode = WAL; CREATE TABLE t (x); INSERT INTO t VALUES (7); SELECT x FROM t"
+
+    shared = site.run("run", *ON_MOUNT, "--", "sqlite3", "shared", work, check=False)
+    alone = site.run("run", *ON_MOUNT, "--", "sqlite3", "alone",
+                     f"PRAGMA locking_mode = EXCLUSIVE; {work}")
+
+    assert shared.returncode != 0 and "disk I/O error" in shared.stderr
+    assert alone.stdout == "exclusive\nwal\n7\n"
