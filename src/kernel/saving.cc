@@ -6,6 +6,7 @@
 #include "kernel/objects/epoll.h"
 #include "kernel/objects/event_counter.h"
 #include "kernel/objects/handle.h"
+#include "kernel/objects/internet/internet_socket.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/saved.pb.h"
@@ -218,6 +219,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   files::Restorer restorer(saved.files(), source);
   PipeEnd::add_kinds(restorer);
   UnixSocket::add_kind(restorer, *this);
+  InternetSocket::add_kind(restorer, vfs_);
   Epoll::add_kind(restorer);
   EventCounter::add_kind(restorer);
   Handle::add_kind(restorer, vfs_, requests_);

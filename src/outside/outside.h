@@ -90,6 +90,8 @@ class Outside {
   virtual Result<CallId> call(HandleId handle, calls::Operation operation) = 0;
   /// Looks at the host's files; host/query.h has the operations.
   virtual Result<CallId> ask_host(calls::Operation operation) = 0;
+  /// Uses the host's network; outside/network.h has the operations.
+  virtual Result<CallId> ask_network(calls::Operation operation) = 0;
   /// Answers strings[0]: the next bytes of standard input, or none at its end. One at a time.
   virtual Result<CallId> read_input() = 0;
   /// Answers once everything appended so far, to any stream, is durable.

@@ -113,8 +113,9 @@ TEST(PrivateFiles, ALockHoldsAcrossACrashUntilItsFileIsClosed) {
   const int first = process.open("/tmp/f", O_RDWR | O_CREAT).value();
   const int second = process.open("/tmp/f", O_RDWR).value();
   const auto lock = [&](int file, int kind) {
-    return process.run(
-        [&](const auto& caller) { return (*caller.file(file))->lock(caller.memo, kind | LOCK_NB); });
+    return process.run([&](const auto& caller) {
+      return (*caller.file(file))->lock(caller.memo, kind | LOCK_NB);
+    });
   };
 
   ASSERT_TRUE(lock(first, LOCK_EX));

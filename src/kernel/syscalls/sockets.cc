@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "kernel/bytes.h"
+#include "kernel/objects/internet/internet_socket.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/files/arguments.h"
@@ -30,6 +31,9 @@ Result<int> unix_type_of(int type, int protocol) {
 Result<std::shared_ptr<Socket>> make_socket(const Syscall& call, int family, int type,
                                             int protocol) {
   if (family == AF_UNIX) return UnixSocket::make(call, TRY(unix_type_of(type, protocol)), type);
+  if (family == AF_INET || family == AF_INET6) {
+    return InternetSocket::make(call, family, type & ~open_flags, protocol, type);
+  }
   // The C library tries this by itself, to list addresses, and does without.
   if (family == AF_NETLINK) return fail(EAFNOSUPPORT);
   return call.unsupported(fmt::format("socket of family {}", family), EAFNOSUPPORT);

@@ -78,6 +78,10 @@ bool Call::is_write() const {
   return target == SavedCall::SERVER && changes_data(request->operation());
 }
 
+bool Call::has_effect() const {
+  return is_write() || (target == SavedCall::NETWORK && changes_data(request->operation()));
+}
+
 bool Call::may_wait() const {
   return target == SavedCall::SERVER && (code() & PERDURE_OP_WAIT_BIT) != 0;
 }

@@ -30,6 +30,8 @@ struct Call {
   [[nodiscard]] std::uint32_t code() const { return request->operation().code(); }
   [[nodiscard]] HandleId handle() const { return HandleId{request->handle()}; }
   [[nodiscard]] bool is_write() const;
+  /// A write, or something that a peer on the network would notice.
+  [[nodiscard]] bool has_effect() const;
   [[nodiscard]] bool may_wait() const;
 };
 

@@ -21,6 +21,10 @@ Courier::Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& 
                 }),
       errands_(facilities, uploads, view.dossier.spec(), view.files,
                std::bind_front(&Courier::answer, this)),
+      switchboard_(facilities,
+                   {.answer = [this](CallId id,
+                                     calls::Outcome done) { answer(id, std::move(done), nullptr); },
+                    .after_commit = std::bind_front(&Courier::after_commit, this)}),
       session_(facilities.client.open_session(
           view.dossier.caller(), {.on_outcome = std::bind_front(&Courier::on_outcome, this),
                                   .on_mismatch =
@@ -31,6 +35,10 @@ Courier::Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& 
                                   .on_fenced = events_.on_fenced})) {
   for (const auto& [id, call] : view_.table.calls()) {
     if (call.answer) continue;
+    if (call.target == SavedCall::NETWORK) {
+      switchboard_.reset(id);
+      continue;
+    }
     start(id);
     if (call.cancelled) cancel(id);
     if (call.allowance > Duration{} && !call.timed_out) start_timeout(id);
@@ -44,6 +52,8 @@ void Courier::start(CallId id) {
       return errands_.ask_host(id, call);
     case SavedCall::STREAM:
       return errands_.read_stream(id, call, view_.streams);
+    case SavedCall::NETWORK:
+      return switchboard_.start(id, call.request);
     case SavedCall::INPUT:
       return after_commit([this, id] { input_ = id; });
     case SavedCall::SYNC:

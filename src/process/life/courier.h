@@ -7,6 +7,7 @@
 #include "process/life/errands.h"
 #include "process/life/gate.h"
 #include "process/life/recorder.h"
+#include "process/life/switchboard.h"
 #include "process/life/timeouts.h"
 
 namespace perdure::process {
@@ -14,7 +15,8 @@ namespace perdure::process {
 /// Takes a live process's calls through the gate to whoever answers them, and brings back what
 /// happens as events. It is made when the replay ends, so a replay cannot send anything.
 ///
-/// None of this is in the image: a new one starts every unanswered call again.
+/// None of this is in the image: a new one starts every unanswered call again, but for those on
+/// sockets, which it fails.
 class Courier {
  public:
   struct Events {
@@ -36,6 +38,8 @@ class Courier {
 
   void start(CallId id);
   void cancel(CallId id);
+  /// Closes the socket that this call opened, if it did.
+  void hang_up(CallId id) { switchboard_.hang_up(id); }
   void start_timeout(CallId id);
   /// The call's answer has been recorded, and is about to be applied.
   void on_answered(CallId id);
@@ -67,6 +71,7 @@ class Courier {
   Gate gate_;
   Timeouts timeouts_;
   Errands errands_;
+  Switchboard switchboard_;
   std::unique_ptr<calls::Session> session_;
   /// The calls that the session has.
   std::set<CallId> sent_;

@@ -32,6 +32,8 @@ struct Facilities {
   Path trace_socket;
   /// The servers that the site is meant to have, registered yet or not.
   std::set<std::string> planned_servers;
+  /// How many sockets the node's processes have open on the host.
+  std::size_t sockets = 0;
 
   [[nodiscard]] bool may_exist(const std::string& server) const {
     return planned_servers.contains(server) || client.state_of(server).known;

@@ -62,6 +62,7 @@ class World final : public outside::Outside {
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
   Result<CallId> call(HandleId handle, calls::Operation operation) override;
   Result<CallId> ask_host(calls::Operation operation) override;
+  Result<CallId> ask_network(calls::Operation operation) override;
   Result<CallId> read_input() override;
   Result<CallId> sync_streams() override;
   Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,

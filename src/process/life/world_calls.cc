@@ -51,6 +51,10 @@ Result<CallId> World::ask_host(calls::Operation operation) {
   return start(SavedCall::HOST, {}, std::move(operation));
 }
 
+Result<CallId> World::ask_network(calls::Operation operation) {
+  return start(SavedCall::NETWORK, {}, std::move(operation));
+}
+
 Result<CallId> World::read_input() {
   if (dossier_.spec().has_input()) return start(SavedCall::INPUT, {}, {});
   TRY(table_->check_room());
@@ -75,7 +79,7 @@ Result<CallId> World::start(Target target, std::string_view server, calls::Opera
 CallId World::start(Call call) {
   const bool is_answered = call.answer.has_value();
   // Before it is added, since this may end the replay, and a new courier starts what it finds.
-  if (!is_answered && call.is_write()) log_sending(call, call.fingerprint);
+  if (!is_answered && call.has_effect()) log_sending(call, call.fingerprint);
   const CallId id = table_->add(std::move(call));
   if (is_answered) {
     announce(id);
@@ -86,7 +90,7 @@ CallId World::start(Call call) {
 }
 
 void World::log_sending(const Call& call, std::uint64_t fingerprint) {
-  const bool is_first = servers_.insert(call.server).second;
+  const bool is_first = call.is_write() && servers_.insert(call.server).second;
   tape_->observe(Entry::kSending, fingerprint,
                  [&](Entry& entry) { entry.set_sending(is_first ? call.server : ""); });
 }
@@ -141,6 +145,7 @@ void World::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
   call->forgotten = true;
+  if (call->target == SavedCall::NETWORK && courier_ && !tape_->divergence()) courier_->hang_up(id);
   if (call->answer) return table_->erase(id);
   // It has no effect, and might never end.
   if (call->may_wait() && !call->is_write()) cancel(id);
@@ -159,7 +164,7 @@ void World::cancel_waits() {
 bool World::has_writes_outstanding() const {
   return std::ranges::any_of(table_->calls(), [](const auto& entry) {
     const Call& call = entry.second;
-    return !call.answer && call.is_write() && !call.may_wait() && call.code() != PERDURE_OP_CLOSE;
+    return !call.answer && call.has_effect() && !call.may_wait() && call.code() != PERDURE_OP_CLOSE;
   });
 }
 

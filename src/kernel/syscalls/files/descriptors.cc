@@ -138,7 +138,8 @@ Reply lock_records(Syscall& call, File& file, int command, Address address) {
     if (held) {
       given.l_whence = SEEK_SET;
       given.l_start = static_cast<off_t>(held->start);
-      given.l_len = held->end == LockRange::no_end ? 0 : static_cast<off_t>(held->end - held->start);
+      given.l_len =
+          held->end == LockRange::no_end ? 0 : static_cast<off_t>(held->end - held->start);
       given.l_pid = held->pid;
     }
     return zero_or_error(call.write(address, given));

@@ -1,0 +1,265 @@
+#include "kernel/objects/internet/internet_socket.h"
+
+#include <poll.h>
+#include <sys/stat.h>
+
+#include "kernel/bytes.h"
+#include "kernel/objects/internet/loopback.h"
+#include "kernel/objects/internet/options.h"
+#include "kernel/syscall.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Keeps these sockets' inodes apart from those of AF_UNIX.
+constexpr std::uint64_t first_inode = 1ULL << 31;
+
+int protocol_of(int type) { return type == SOCK_STREAM ? IPPROTO_TCP : IPPROTO_UDP; }
+
+bool is_waiting(const auto& result) {
+  return !result && result.error().code == files::waiting_code;
+}
+
+/// A UDP socket is opened at once as far as the program can tell.
+Result<> await_briefly(Line& line) {
+  const Result<> opened = line.check_open();
+  return is_waiting(opened) ? files::blocked() : opened;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<InternetSocket>> InternetSocket::make(const Syscall& call, int family,
+                                                             int type, int protocol, int flags) {
+  if ((type != SOCK_STREAM && type != SOCK_DGRAM) ||
+      (protocol != 0 && protocol != protocol_of(type))) {
+    return call.unsupported("internet socket other than TCP and UDP", EPROTONOSUPPORT);
+  }
+  SavedInternetSocket state;
+  state.set_inode(first_inode + call.system().new_serial());
+  state.set_family(family);
+  state.set_type(type);
+  return std::make_shared<InternetSocket>(std::move(state), flags);
+}
+
+template <typename T>
+Result<T> InternetSocket::if_ready(Result<T> result) const {
+  return is_waiting(result) ? not_ready() : std::move(result);
+}
+
+bool InternetSocket::is_listening() const {
+  return inner_ && inner_->option(SOL_SOCKET, SO_ACCEPTCONN) == to_bytes(1);
+}
+
+Result<> InternetSocket::bind(const Syscall& call, std::string_view address) {
+  InternetAddress own = TRY(InternetAddress::parse(family(), address));
+  if (!state_.bound_address().empty() || line_ || inner_) return fail(EINVAL);
+  // A process moves between machines, so none of their addresses is its own.
+  if (!own.is_any() && !own.is_loopback()) return fail(EADDRNOTAVAIL);
+  if (is_stream()) {
+    inner_ = TRY(loopback::bind(call, family(), own.port()));
+    own.set_port(loopback::port_in(inner_->own_address()));
+  } else if (own.port() != 0 || !own.is_any()) {
+    return call.unsupported("bind of a UDP socket to a port or an address", EADDRNOTAVAIL);
+  }
+  state_.set_bound_address(own.bytes());
+  return {};
+}
+
+Result<> InternetSocket::listen(const Syscall& call, int backlog) {
+  if (!is_stream()) return fail(EOPNOTSUPP);
+  if (!inner_) TRY(bind(call, InternetAddress::any(family()).bytes()));
+  if (TRY(InternetAddress::parse(family(), own_address())).is_any()) {
+    call.system().report_unsupported("listening for connections from outside the process");
+  }
+  // A real handshake would finish without the listener, so a short queue must not hold it up.
+  return inner_->listen(call, std::max(backlog, SOMAXCONN));
+}
+
+Result<std::shared_ptr<Socket>> InternetSocket::accept(const Syscall& call, int flags) {
+  if (!inner_) return fail(is_stream() ? EINVAL : EOPNOTSUPP);
+  std::shared_ptr<Socket> inner = TRY(if_ready(inner_->accept(call, 0)));
+  const auto accepted = TRY(make(call, family(), type(), 0, flags));
+  accepted->inner_ = std::move(inner);
+  *accepted->state_.mutable_options() = state_.options();
+  accepted->timeouts = timeouts;
+  return accepted;
+}
+
+Result<> InternetSocket::connect(const Syscall& call, std::string_view address) {
+  if (!is_stream()) return aim_datagrams(call, address);
+  const InternetAddress peer = TRY(InternetAddress::parse(family(), address));
+  if (is_connected_inside() || is_listening()) return fail(EISCONN);
+  const bool is_inside = !line_ && (peer.is_any() || peer.is_loopback()) &&
+                         loopback::is_bound(call, family(), peer.port());
+  return is_inside ? connect_inside(call, peer.port()) : connect_outside(call, peer);
+}
+
+Result<> InternetSocket::connect_inside(const Syscall& call, std::uint16_t port) {
+  if (!inner_) inner_ = TRY(loopback::bind(call, family(), 0));
+  return if_ready(inner_->connect(call, loopback::address_of(family(), port)));
+}
+
+Result<> InternetSocket::connect_outside(const Syscall& call, const InternetAddress& peer) {
+  files::Memo& memo = call.caller().memo;
+  const files::Key awaits("connect");
+  const bool is_first = !line_;
+  if (is_first) TRY(open_line(call, peer.bytes()));
+  const Result<> opened = line_->check_open();
+  if (opened) return memo.note(awaits) != nullptr ? opened : fail(EISCONN);
+  if (!is_waiting(opened)) {
+    drop_line();
+  } else if ((flags() & O_NONBLOCK) != 0) {
+    return fail(is_first ? EINPROGRESS : EALREADY);
+  }
+  memo.set_note(awaits, {});
+  return opened;
+}
+
+Result<> InternetSocket::aim_datagrams(const Syscall& call, std::string_view address) {
+  files::Memo& memo = call.caller().memo;
+  if (const files::Key aimed("aim"); memo.note(aimed) == nullptr) {
+    if (leading<sa_family_t>(address) == AF_UNSPEC) {
+      drop_line();
+      return {};
+    }
+    TRY(open_line(call, TRY(InternetAddress::parse(family(), address)).bytes()));
+    memo.set_note(aimed, {});
+  }
+  if (!line_) return fail(ECONNABORTED);
+  const Result<> opened = await_briefly(*line_);
+  if (!opened && !files::must_run_again(opened.error())) drop_line();
+  return opened;
+}
+
+Result<> InternetSocket::open_line(const Syscall& call, std::string_view peer) {
+  std::unique_ptr<Line> line = TRY(Line::open(call.vfs(), family(), is_stream(), peer));
+  drop_line();
+  if (inner_) state_.set_changes(state_.changes() + std::exchange(inner_, nullptr)->changes());
+  line_ = std::move(line);
+  return {};
+}
+
+void InternetSocket::drop_line() {
+  state_.set_changes(state_.changes() + (line_ ? line_->changes() : 0) + 1);
+  line_.reset();
+}
+
+Result<> InternetSocket::shut_down(const Syscall& call, bool input, bool output) {
+  if (line_) return line_->shut_down(input, output);
+  if (!is_connected_inside() && !is_listening()) return fail(ENOTCONN);
+  return inner_->shut_down(call, input, output);
+}
+
+std::string InternetSocket::own_address() const {
+  if (line_ && line_->check_open()) return line_->state().own_address();
+  if (is_connected_inside()) {
+    return InternetAddress::loopback(family(), loopback::port_in(inner_->own_address())).bytes();
+  }
+  const std::string& bound = state_.bound_address();
+  return bound.empty() ? InternetAddress::any(family()).bytes() : bound;
+}
+
+Result<std::string> InternetSocket::peer_address() const {
+  if (line_ && line_->check_open() && !line_->state().peer_address().empty()) {
+    return line_->state().peer_address();
+  }
+  if (!inner_) return fail(ENOTCONN);
+  const std::uint16_t port = loopback::port_in(TRY(inner_->peer_address()));
+  return InternetAddress::loopback(family(), port).bytes();
+}
+
+Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& message) {
+  if (is_stream() || message.address.empty()) return write(call.caller().memo, message.bytes, {});
+  const std::string to = TRY(InternetAddress::parse(family(), message.address)).bytes();
+  if (!line_) TRY(open_line(call, {}));
+  TRY(await_briefly(*line_));
+  return if_ready(line_->send(message.bytes, to));
+}
+
+Result<std::size_t> InternetSocket::write(files::Memo& memo, std::string_view bytes,
+                                          files::Offset) {
+  if (is_connected_inside()) return if_ready(inner_->write(memo, bytes, {}));
+  if (!line_ || line_->state().peer_address().empty()) {
+    return fail(is_stream() ? EPIPE : EDESTADDRREQ);
+  }
+  return if_ready(line_->send(bytes, {}));
+}
+
+Result<Socket::Message> InternetSocket::receive(const Syscall& call, std::size_t size, bool peek) {
+  if (line_) return if_ready(line_->receive(size, peek));
+  if (!is_connected_inside()) return is_stream() ? fail(ENOTCONN) : not_ready();
+  return Message{TRY(if_ready(inner_->receive(call, size, peek))).bytes};
+}
+
+Result<std::string> InternetSocket::read(files::Memo& memo, std::size_t size, files::Offset) {
+  if (line_) return TRY(if_ready(line_->receive(size, false))).bytes.substr(0, size);
+  if (!is_connected_inside()) return is_stream() ? fail(ENOTCONN) : not_ready();
+  return if_ready(inner_->read(memo, size, {}));
+}
+
+Result<std::string> InternetSocket::option(int level, int name) {
+  if (level != SOL_SOCKET) return kept_option(state_, level, name);
+  switch (name) {
+    case SO_ERROR:
+      if (inner_) return inner_->option(level, name);
+      return to_bytes(line_ ? line_->take_error() : 0);
+    case SO_ACCEPTCONN:
+      return to_bytes(is_listening() ? 1 : 0);
+    case SO_PROTOCOL:
+      return to_bytes(protocol_of(type()));
+    default:
+      return kept_option(state_, level, name);
+  }
+}
+
+Result<> InternetSocket::set_option(int level, int name, std::string_view value) {
+  return keep_option(state_, level, name, value);
+}
+
+Result<files::Status> InternetSocket::stat(files::Memo&) {
+  return files::Status{.inode = state_.inode(), .mode = S_IFSOCK | ACCESSPERMS};
+}
+
+int InternetSocket::poll() {
+  if (line_) return line_->poll();
+  if (inner_) return inner_->poll();
+  return POLLOUT | POLLWRNORM | (is_stream() ? POLLHUP : 0);
+}
+
+Result<std::uint64_t> InternetSocket::bytes_ready(files::Memo& memo) {
+  if (inner_) return inner_->bytes_ready(memo);
+  return line_ ? line_->bytes_ready() : 0;
+}
+
+std::uint64_t InternetSocket::changes() const {
+  return state_.changes() + (line_ ? line_->changes() : 0) + (inner_ ? inner_->changes() : 0);
+}
+
+std::string InternetSocket::name() const { return fmt::format("socket:[{}]", state_.inode()); }
+
+std::string InternetSocket::save(files::Saver& saver) const {
+  SavedInternetSocket saved = state_;
+  saved.set_receive_timeout_ns(timeouts.receive.count());
+  saved.set_send_timeout_ns(timeouts.send.count());
+  if (line_) *saved.mutable_line() = line_->state();
+  if (inner_) saved.set_inner(saver.add(*inner_));
+  return saved.SerializeAsString();
+}
+
+void InternetSocket::add_kind(files::Restorer& restorer, files::Vfs& vfs) {
+  restorer.add_kind("internet-socket", [&](const files::SavedFile& file) -> Result<files::FileRef> {
+    const auto saved = TRY(files::parse_saved<SavedInternetSocket>(file.state()));
+    auto socket = std::make_shared<InternetSocket>(saved, file.flags());
+    socket->state_.clear_line();
+    socket->state_.clear_inner();
+    socket->timeouts = {Duration(saved.receive_timeout_ns()), Duration(saved.send_timeout_ns())};
+    if (saved.has_line()) socket->line_ = std::make_unique<Line>(vfs, saved.line());
+    if (saved.has_inner()) {
+      socket->inner_ = std::dynamic_pointer_cast<Socket>(TRY(restorer.file(saved.inner())));
+    }
+    return socket;
+  });
+}
+
+}  // namespace perdure::kernel

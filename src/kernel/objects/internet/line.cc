@@ -1,0 +1,216 @@
+#include "kernel/objects/internet/line.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+#include "files/tree/services.h"
+#include "outside/network.h"
+
+namespace perdure::kernel {
+namespace {
+
+constexpr std::size_t output_bytes_max = 512 << 10;
+constexpr int sends_max = 64;
+constexpr int input_pieces_max = 256;
+constexpr std::size_t datagram_bytes_max = 65507;
+
+}  // namespace
+
+Result<std::unique_ptr<Line>> Line::open(files::Vfs& vfs, int family, bool is_stream,
+                                         std::string_view peer) {
+  const auto code = is_stream ? outside::network_connect : outside::network_open_datagrams;
+  const Result<CallId> call =
+      vfs.outside().ask_network(files::make_operation(code, {family}, {peer}));
+  if (!call && call.error().code == EAGAIN) return fail(ENOBUFS);
+  SavedLine state;
+  state.set_is_stream(is_stream);
+  state.set_opening(TRY(call).value());
+  state.set_resumes(vfs.outside().resumes().count);
+  state.set_peer_address(std::string(peer));
+  return std::make_unique<Line>(vfs, std::move(state));
+}
+
+Line::~Line() {
+  for (const SavedLine::Send& send : state_.sends()) vfs_.release(CallId{send.call()});
+  if (state_.receiving() != 0) vfs_.release(CallId{state_.receiving()});
+  vfs_.release(CallId{state_.opening()});
+}
+
+const calls::Outcome* Line::outcome_of(std::uint64_t call) const {
+  const outside::Answer* answer = call == 0 ? nullptr : vfs_.outside().answer(CallId{call});
+  return answer == nullptr ? nullptr : &answer->outcome;
+}
+
+Result<CallId> Line::start(std::uint32_t code, std::initializer_list<std::string_view> strings) {
+  const auto socket = static_cast<std::int64_t>(state_.opening());
+  const auto call = vfs_.outside().ask_network(files::make_operation(code, {socket}, strings));
+  if (!call && call.error().code == EAGAIN) return files::waiting();
+  return call;
+}
+
+void Line::refresh() {
+  if (!state_.has_opening_error()) {
+    const calls::Outcome* opened = outcome_of(state_.opening());
+    if (opened == nullptr) return;
+    state_.set_opening_error(opened->error());
+    if (opened->error() == 0) state_.set_own_address(opened->strings(0));
+    note_change();
+  }
+  if (state_.opening_error() != 0) return;
+  reap_sends();
+  reap_input();
+  ask_for_input();
+}
+
+void Line::reap_sends() {
+  auto& sends = *state_.mutable_sends();
+  for (; !sends.empty(); sends.erase(sends.begin())) {
+    const calls::Outcome* sent = outcome_of(sends[0].call());
+    if (sent == nullptr) return;
+    if (state_.output_error() == 0) state_.set_output_error(sent->error());
+    vfs_.outside().forget(CallId{sends[0].call()});
+    note_change();
+  }
+}
+
+void Line::reap_input() {
+  const calls::Outcome* received = outcome_of(state_.receiving());
+  if (received == nullptr) return;
+  if (received->error() != 0) {
+    state_.set_input_error(received->error());
+  } else if (state_.is_stream() && received->strings(0).empty()) {
+    state_.set_input_ended(true);
+  } else if (state_.is_stream() && !state_.input().empty()) {
+    state_.mutable_input(0)->mutable_bytes()->append(received->strings(0));
+  } else {
+    SavedLine::Piece& piece = *state_.add_input();
+    piece.set_bytes(received->strings(0));
+    piece.set_sender(received->strings(1));
+  }
+  vfs_.outside().forget(CallId{state_.receiving()});
+  state_.clear_receiving();
+  note_change();
+}
+
+void Line::ask_for_input() {
+  if (state_.receiving() != 0 || state_.input_ended() || state_.input_error() != 0 ||
+      input_bytes() >= outside::received_bytes_max || state_.input_size() >= input_pieces_max) {
+    return;
+  }
+  state_.set_receiving(start(outside::network_receive).value_or(CallId{}).value());
+}
+
+std::size_t Line::input_bytes() const {
+  std::size_t bytes = 0;
+  for (const SavedLine::Piece& piece : state_.input()) bytes += piece.bytes().size();
+  return bytes;
+}
+
+std::size_t Line::output_room() const {
+  std::size_t room = state_.sends_size() < sends_max ? output_bytes_max : 0;
+  for (const SavedLine::Send& send : state_.sends()) room -= std::min(room, send.size());
+  return room;
+}
+
+Result<> Line::check_open() {
+  refresh();
+  if (!state_.has_opening_error()) return files::waiting();
+  if (state_.opening_error() != 0) return fail(state_.opening_error());
+  return {};
+}
+
+Result<std::size_t> Line::send(std::string_view bytes, std::string_view to) {
+  TRY(check_open());
+  if (state_.output_ended()) return fail(EPIPE);
+  if (state_.resumes() != vfs_.outside().resumes().count) return fail(ECONNRESET);
+  if (const int error = take_error(); error != 0) return fail(error);
+  if (state_.is_stream()) {
+    if (bytes.empty()) return 0;
+    bytes = bytes.substr(0, output_room());
+  } else if (bytes.size() > datagram_bytes_max) {
+    return fail(EMSGSIZE);
+  }
+  if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
+  const CallId call = TRY(start(outside::network_send, {bytes, to}));
+  SavedLine::Send& send = *state_.add_sends();
+  send.set_call(call.value());
+  send.set_size(bytes.size());
+  return bytes.size();
+}
+
+Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
+  TRY(check_open());
+  if (state_.input().empty()) {
+    if (state_.input_error() != 0) return fail(take_error());
+    if (!state_.input_ended()) return files::waiting();
+    // The host tells of a reset only once, and may have told a send.
+    if (state_.output_error() == ECONNRESET) return fail(ECONNRESET);
+    return Socket::Message{};
+  }
+  SavedLine::Piece& first = *state_.mutable_input(0);
+  Socket::Message message{state_.is_stream() ? first.bytes().substr(0, size) : first.bytes(),
+                          first.sender()};
+  if (peek) return message;
+  first.mutable_bytes()->erase(0, message.bytes.size());
+  if (first.bytes().empty()) state_.mutable_input()->erase(state_.input().begin());
+  ask_for_input();
+  return message;
+}
+
+Result<> Line::shut_down(bool input, bool output) {
+  if (!check_open()) return fail(ENOTCONN);
+  if (output && !state_.output_ended()) {
+    const CallId call = TRY(start(outside::network_finish));
+    state_.add_sends()->set_call(call.value());
+    state_.set_output_ended(true);
+  }
+  if (input) state_.set_input_ended(true);
+  note_change();
+  return {};
+}
+
+int Line::poll() {
+  constexpr int readable = POLLIN | POLLRDNORM;
+  constexpr int writable = POLLOUT | POLLWRNORM;
+  refresh();
+  if (!state_.has_opening_error()) return 0;
+  if (state_.opening_error() != 0) return readable | writable | POLLERR | POLLHUP;
+  int events = state_.input().empty() ? 0 : readable;
+  if (output_room() >= output_bytes_max / 4) events |= writable;
+  if (state_.input_ended()) events |= readable | POLLRDHUP;
+  if (state_.input_ended() && state_.output_ended()) events |= POLLHUP;
+  if (state_.input_error() != 0 || state_.output_error() != 0) {
+    events |= state_.is_stream() ? readable | writable | POLLERR | POLLHUP : POLLERR;
+  }
+  return events;
+}
+
+std::uint64_t Line::bytes_ready() {
+  refresh();
+  return state_.input().empty() ? 0 : state_.input(0).bytes().size();
+}
+
+int Line::take_error() {
+  refresh();
+  if (state_.opening_error() != 0) return state_.opening_error();
+  const int error = state_.input_error() != 0 ? state_.input_error() : state_.output_error();
+  if (!state_.is_stream() && error != ECONNRESET) {
+    state_.clear_input_error();
+    state_.clear_output_error();
+    ask_for_input();
+  }
+  return error;
+}
+
+/// An answer counts from when it comes, so that acting on it later makes no second edge.
+std::uint64_t Line::changes() const {
+  std::uint64_t changes = state_.changes();
+  if (!state_.has_opening_error() && outcome_of(state_.opening()) != nullptr) ++changes;
+  if (outcome_of(state_.receiving()) != nullptr) ++changes;
+  return changes + std::ranges::count_if(state_.sends(), [&](const SavedLine::Send& send) {
+           return outcome_of(send.call()) != nullptr;
+         });
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "files/vfs.h"
+#include "kernel/objects/internet/internet.pb.h"
+#include "kernel/objects/socket.h"
+
+namespace perdure::kernel {
+
+/// The image's side of a socket on the host: TCP to one peer, or UDP.
+///
+/// A send returns once it has started, and a receive is always under way while there is room for
+/// what it may bring. Whatever has to wait fails with `files::waiting()`. A stream's error stays,
+/// so that a connection that was cut can never be taken for one that ended.
+class Line {
+ public:
+  /// `peer` may be empty for datagrams.
+  static Result<std::unique_ptr<Line>> open(files::Vfs& vfs, int family, bool is_stream,
+                                            std::string_view peer);
+  Line(files::Vfs& vfs, SavedLine state) : vfs_(vfs), state_(std::move(state)) {}
+  Line(const Line&) = delete;
+  Line& operator=(const Line&) = delete;
+  ~Line();
+
+  [[nodiscard]] const SavedLine& state() const { return state_; }
+  /// Succeeds once it is connected.
+  Result<> check_open();
+
+  Result<std::size_t> send(std::string_view bytes, std::string_view to);
+  Result<Socket::Message> receive(std::size_t size, bool peek);
+  Result<> shut_down(bool input, bool output);
+
+  [[nodiscard]] int poll();
+  [[nodiscard]] std::uint64_t bytes_ready();
+  /// SO_ERROR.
+  [[nodiscard]] int take_error();
+  [[nodiscard]] std::uint64_t changes() const;
+
+ private:
+  /// Acts on the answers that have come, and asks for more input.
+  void refresh();
+  void reap_sends();
+  void reap_input();
+  void ask_for_input();
+  Result<CallId> start(std::uint32_t code, std::initializer_list<std::string_view> strings = {});
+  [[nodiscard]] const calls::Outcome* outcome_of(std::uint64_t call) const;
+  [[nodiscard]] std::size_t input_bytes() const;
+  [[nodiscard]] std::size_t output_room() const;
+  void note_change() { state_.set_changes(state_.changes() + 1); }
+
+  files::Vfs& vfs_;
+  SavedLine state_;
+};
+
+}  // namespace perdure::kernel

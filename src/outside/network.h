@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "perdure/ops.h"
+
+namespace perdure::outside {
+
+/// What a process may ask of the host's network, in the notation of perdure/ops.h. Outcomes are
+/// stored in logs, so codes keep their meaning for good. An address is the bytes of a sockaddr.
+///
+/// A socket is named by the call that opened it, and closes when that call is forgotten. It lasts
+/// for one life: after a resume every call on it fails with ECONNRESET, and none is made twice.
+/// Calls without the read bit wait at the output gate, and keep their order.
+enum NetworkCode : std::uint32_t {
+  /// (family; peer) -> (; own address), once TCP has connected.
+  network_connect = 1,
+  /// (family; peer, or nothing) -> (; own address)
+  network_open_datagrams = 2 | PERDURE_OP_READ_BIT,
+  /// (socket; bytes, address or nothing) -> (), once the host has taken them all.
+  network_send = 3,
+  /// (socket) -> (). Ends the output.
+  network_finish = 4,
+  /// (socket) -> (; bytes, sender). A stream gives no bytes at its end. One at a time.
+  network_receive = 5 | PERDURE_OP_READ_BIT,
+};
+
+inline constexpr std::size_t received_bytes_max = 128 << 10;
+
+}  // namespace perdure::outside

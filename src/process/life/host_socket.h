@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/fd.h"
+#include "base/id.h"
+#include "base/result.h"
+#include "calls/call.pb.h"
+
+namespace perdure::process {
+
+/// One socket of the host, and the calls of outside/network.h that wait on it. It never blocks.
+class HostSocket {
+ public:
+  struct Errand {
+    CallId id;
+    std::shared_ptr<const calls::Request> request;
+  };
+  using Answer = std::function<void(CallId, Result<calls::Outcome>)>;
+
+  /// `answer` must not call back into this.
+  HostSocket(CallId opening, Answer answer) : opening_(opening), answer_(std::move(answer)) {}
+
+  /// Adds the socket to `epoll`, edge-triggered and under the number of the opening call.
+  void open(const calls::Operation& operation, int epoll);
+  void add(Errand errand);
+  /// Does all that can be done now.
+  void advance();
+  /// Fails the calls that wait for input or for the connection.
+  void stop_listening();
+  void fail_output(int error);
+  [[nodiscard]] bool has_output() const { return !output_.empty(); }
+
+ private:
+  Result<> start_connecting(const calls::Operation& operation, int epoll);
+  /// These three give EAGAIN if it is too soon.
+  Result<calls::Outcome> finish_connecting();
+  Result<calls::Outcome> send(const calls::Operation& operation);
+  Result<calls::Outcome> receive();
+  /// False if the call must wait on.
+  bool conclude(CallId id, Result<calls::Outcome> result);
+
+  Fd fd_;
+  std::optional<CallId> opening_;
+  Answer answer_;
+  bool is_stream_ = true;
+  std::deque<Errand> output_;
+  /// How much of the first of those the host has taken.
+  std::size_t sent_ = 0;
+  std::optional<CallId> receiving_;
+};
+
+}  // namespace perdure::process

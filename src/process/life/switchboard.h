@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "process/life/facilities.h"
+#include "process/life/host_socket.h"
+
+namespace perdure::process {
+
+/// Past either, a connect fails with ENOBUFS, so that programs cannot use up a node's descriptors.
+inline constexpr std::size_t process_sockets_max = 256;
+inline constexpr std::size_t node_sockets_max = 4096;
+
+/// Carries out one life's calls of outside/network.h. Its sockets die with it, and a later life has
+/// none of them, which is why no byte can be sent twice.
+class Switchboard {
+ public:
+  struct Events {
+    /// Never inside a call to the switchboard.
+    std::function<void(CallId, calls::Outcome)> answer;
+    /// The output gate.
+    std::function<void(Task)> after_commit;
+  };
+
+  Switchboard(Facilities& facilities, Events events)
+      : facilities_(facilities), events_(std::move(events)) {}
+  Switchboard(const Switchboard&) = delete;
+  Switchboard& operator=(const Switchboard&) = delete;
+  ~Switchboard() { facilities_.sockets -= lines_.size(); }
+
+  void start(CallId id, std::shared_ptr<const calls::Request> request);
+  /// For a call that an earlier life may have made.
+  void reset(CallId id) { answer(id, fail(ECONNRESET)); }
+  /// Closes the socket that this call opened, if it did, behind what has been sent on it.
+  void hang_up(CallId opening);
+
+ private:
+  struct Line {
+    HostSocket socket;
+    /// Set once it is hung up, while its last bytes wait for the peer to take them.
+    Hold linger;
+  };
+
+  Result<> add_line(CallId opening);
+  void perform(HostSocket::Errand errand);
+  void on_ready();
+  void close(CallId opening);
+  void answer(CallId id, Result<calls::Outcome> result);
+
+  Facilities& facilities_;
+  Events events_;
+  /// Made with the first socket.
+  Fd epoll_;
+  Hold watch_;
+  std::map<CallId, Line> lines_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process
