@@ -61,11 +61,13 @@ struct Mapping {
   enum class Kind {
     none,    ///< ENODEV.
     pinned,  ///< Map Outside::pinned(file), and keep the file in each snapshot.
+    part,    ///< The same, but the file is only what starts at `offset` in there.
     copy,    ///< Copy what `read` gives at an offset. Stores never reach the file.
     zeros,   ///< As anonymous memory.
   };
   Kind kind = Kind::none;
   FileId file;
+  std::uint64_t offset = 0;
 };
 
 /// An open file description, shared by descriptors and closed when the last owner lets go.

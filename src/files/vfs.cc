@@ -37,6 +37,7 @@ void Vfs::Parts::lay_out_tree() {
   for (const char* path : private_folders) table.add(path, private_files);
   table.add(std::string(journal_folder), journals);
   for (const auto& mount : mounts) table.add(services.spec.mounts(mount->index()).path(), *mount);
+  for (const auto& root : services.spec.bundles().roots()) table.add(root.name(), bundles);
   if (const std::string& path = services.spec.executable_path(); path.size() > 1) {
     table.add(path, executable, false);
   }
@@ -155,6 +156,7 @@ Result<> Vfs::restore(Restorer& restorer) {
   FixedFile::add_kind(restorer, services);
   MountedFile::add_kind(restorer, services, parts_->mounts);
   parts_->host.add_kinds(restorer);
+  parts_->bundles.add_kind(restorer);
   parts_->journals.add_kinds(restorer);
   return parts_->private_files.restore(state.private_files(), restorer);
 }

@@ -6,6 +6,7 @@
 
 #include "files/mounts/mount.h"
 #include "files/private/private_system.h"
+#include "files/systems/bundle_system.h"
 #include "files/systems/host_system.h"
 #include "files/systems/journal_system.h"
 #include "files/systems/made_up_system.h"
@@ -23,6 +24,7 @@ struct Vfs::Parts {
   std::map<std::string, ServerLocks> locks;
   HostSystem host{services};
   ExecutableSystem executable{services};
+  BundleSystem bundles{services};
   MadeUpSystem made_up{services};
   JournalSystem journals{services};
   PrivateSystem private_files;

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "node/spec_check.h"
+#include "outside/uploads.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::node {
@@ -56,16 +57,26 @@ void Desk::spawn(JobPtr job) {
   if (auto checked = check_spawn(job->request, facilities_); !checked) {
     return job->responder.refuse(checked.error());
   }
-  auto pin = facilities_.pins.find(process::stored_id<FileId>(spec.executable()));
-  if (!pin || pin->size != spec.executable_size()) {
-    Reply reply;
-    reply.set_needs_executable(true);
-    return job->responder.reply(std::move(reply));
+  for (const auto& [id, size] : outside::uploaded_files(spec)) {
+    auto pin = facilities_.pins.find(id);
+    if (!pin || pin->size != size) {
+      Reply reply;
+      reply.set_needs_executable(true);
+      return job->responder.reply(std::move(reply));
+    }
+    job->to_store.push_back(std::move(pin));
   }
+  store_files(std::move(job));
+}
+
+void Desk::store_files(JobPtr job) {
   Job& waiting = *job;
-  waiting.executable = shard_.uploads().upload(
+  if (waiting.to_store.empty()) return create(std::move(job));
+  auto pin = std::move(waiting.to_store.back());
+  waiting.to_store.pop_back();
+  waiting.stored.push_back(shard_.uploads().upload(
       std::move(pin),
-      lifetime_.guard([this, job = std::move(job)]() mutable { create(std::move(job)); }));
+      lifetime_.guard([this, job = std::move(job)]() mutable { store_files(std::move(job)); })));
 }
 
 void Desk::create(JobPtr job) {

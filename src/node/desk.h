@@ -19,12 +19,14 @@ class Desk {
   struct Job {
     remote::Request request;
     Responder responder;
-    /// Keeps a spawn's executable in the store.
-    process::Uploads::Claim executable;
+    /// A spawn's files: those still to be stored, and what keeps the others in the store.
+    std::vector<std::shared_ptr<const process::Pin>> to_store;
+    std::vector<process::Uploads::Claim> stored;
   };
   using JobPtr = std::unique_ptr<Job>;
 
   void spawn(JobPtr job);
+  void store_files(JobPtr job);
   void create(JobPtr job);
   void act(JobPtr job);
   void command(JobPtr job, Process& process);

@@ -78,7 +78,7 @@ void Reception::upload(const ConnectionPtr& connection, remote::Request request,
        responder = std::move(responder)](Result<PinPtr> pin) mutable {
         if (!pin) return responder.refuse(pin.error());
         if (const ConnectionPtr still = weak.lock(); still && *pin) {
-          still->pin = std::move(*pin);
+          still->earlier_pin = std::exchange(still->pin, std::move(*pin));
           still->upload = nullptr;
         }
         responder.reply({});

@@ -21,9 +21,10 @@ class Reception {
   struct Connection {
     std::unique_ptr<io::Link> link;
     std::size_t outstanding = 0;
-    /// The executable that is arriving, and the last one that did.
+    /// The file that is arriving, and the last two that did: an executable and its bundles.
     std::shared_ptr<Fd> upload;
     std::shared_ptr<const process::Pin> pin;
+    std::shared_ptr<const process::Pin> earlier_pin;
   };
   using ConnectionPtr = std::shared_ptr<Connection>;
 

@@ -1,5 +1,6 @@
 #include "node/shard.h"
 
+#include "outside/uploads.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::node {
@@ -41,9 +42,11 @@ Process* Shard::find(const std::string& name) const {
 void Shard::create(ProcessId id, const outside::Spec& spec) {
   process::Base base;
   *base.mutable_spec() = spec;
-  process::FileRef& executable = *base.mutable_checkpoint()->add_files();
-  executable.set_id(spec.executable());
-  executable.set_size(spec.executable_size());
+  for (const auto& [file, size] : outside::uploaded_files(spec)) {
+    process::FileRef& uploaded = *base.mutable_checkpoint()->add_files();
+    uploaded.set_id(file.bytes());
+    uploaded.set_size(size);
+  }
   if (const auto earlier = named_.find(spec.name()); earlier != named_.end()) {
     const Dossier& dossier = earlier->second->dossier();
     base.set_generation(dossier.generation() + 1);

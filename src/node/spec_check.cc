@@ -1,5 +1,6 @@
 #include "node/spec_check.h"
 
+#include "outside/uploads.h"
 #include "remote/names.h"
 
 namespace perdure::node {
@@ -22,6 +23,10 @@ Result<> check_spawn(const remote::Request& request, const process::Facilities& 
   if (spec.name() != request.name() || !ProcessId::parse(request.spawn().process()) ||
       !FileId::parse(spec.executable()) || spec.uid() == 0) {
     return fail(EINVAL, "the request to start {} is malformed", request.name());
+  }
+  if (spec.has_bundles() && spec.bundles().version() != outside::bundles_version) {
+    return fail(ENOTSUP, "the bundles are in format {}, but this node reads format {}",
+                spec.bundles().version(), outside::bundles_version);
   }
   if (spec.ByteSizeLong() > spec_bytes_max) {
     return fail(E2BIG, "the arguments and environment are over {} MiB", spec_bytes_max >> 20);

@@ -116,7 +116,7 @@ class Outside {
   /// Closes the handle behind its calls, without waiting.
   virtual void close(HandleId handle) = 0;
 
-  /// Valid for the executable, and for any file pinned since the last snapshot or kept by it.
+  /// Valid for an uploaded file, and for any file pinned since the last snapshot or kept by it.
   [[nodiscard]] virtual image::PinnedFile pinned(FileId file) const = 0;
 
   /// Appends whole or not at all, making the stream if it is new. Returns its new end.

@@ -58,10 +58,10 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
   return requests;
 }
 
-/// Sends the program to the node that owns each of these names.
-Result<> upload(Fleet& fleet, const Program& program, const std::vector<std::string>& names) {
+/// Sends a file to the node that owns each of these names.
+Result<> upload(Fleet& fleet, const Fd& file, const std::vector<std::string>& names) {
   for (std::uint64_t offset = 0;; offset += upload_piece_bytes) {
-    const std::string piece = TRY(read_at(program.file.get(), offset, upload_piece_bytes));
+    const std::string piece = TRY(read_at(file.get(), offset, upload_piece_bytes));
     const bool is_last = piece.size() < upload_piece_bytes;
     std::vector<Request> requests;
     for (const std::string& name : names) {
@@ -88,7 +88,8 @@ Result<> spawn_all(Fleet& fleet, const Program& program, std::vector<Request> re
       again.push_back(std::move(requests[i]));
     }
     if (again.empty()) return {};
-    TRY(upload(fleet, program, one_for_each_node));
+    TRY(upload(fleet, program.file, one_for_each_node));
+    if (program.bundles) TRY(upload(fleet, program.bundles, one_for_each_node));
     requests = std::move(again);
   }
   return fail(EIO, "{} kept changing while it was uploaded", program.spec.executable_path());
@@ -103,6 +104,7 @@ Result<int> run(const RunOptions& options) {
   Program program = TRY(prepare_program(options.spec));
   Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(options.location)))));
   TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
+  TRY(add_bundles(program, options.spec, fleet.site()));
   const std::vector<Request> requests = spawn_requests(options, program.spec);
   TRY(spawn_all(fleet, program, requests));
 
@@ -191,6 +193,8 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   };
   add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER]",
            "Show a storage server's files at PATH");
+  add_list("--bundle", spec.bundles, "DIR",
+           "Upload this tree and show it read-only at its own path, so that no node needs it");
   add_list("--grant", spec.grants, "SERVER",
            "Let it call this server, or those that match a pattern");
   add_list("-e,--env", spec.environment, "NAME[=VALUE]", "Set a variable, or pass one on");

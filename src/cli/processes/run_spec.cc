@@ -8,6 +8,7 @@
 #include <chrono>
 #include <ranges>
 
+#include "cli/processes/bundles.h"
 #include "process/pins/pins.h"
 
 namespace perdure::cli {
@@ -135,6 +136,31 @@ void set_variable(outside::Spec& spec, const std::string& assignment) {
 Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
   TRY(add_mounts(spec, options, is_personal));
   return add_environment(spec, options, is_personal);
+}
+
+Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site) {
+  if (options.bundles.empty()) return {};
+  std::vector<Path> folders;
+  for (const std::string& given : options.bundles) {
+    std::error_code error;
+    const std::string folder = normal(fs::absolute(given, error));
+    if (error || folder == "/")
+      return fail(EINVAL, "--bundle '{}' must name a folder below /", given);
+    for (const std::string& mount : options.mounts) {
+      if (TRY(parse_mount(mount)).path() == folder) {
+        return fail(EINVAL, "{} is both a mount and a bundle", folder);
+      }
+    }
+    folders.emplace_back(folder);
+  }
+  std::vector<Path> hidden;
+  for (const site::Machine& machine : site.machines) {
+    std::ranges::move(site.private_paths(machine), std::back_inserter(hidden));
+  }
+  PackedBundles packed = TRY(pack_bundles(folders, hidden));
+  program.bundles = std::move(packed.archive);
+  *program.spec.mutable_bundles() = std::move(packed.description);
+  return {};
 }
 
 Result<Program> prepare_program(const RunSpecOptions& options) {

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "outside/lock_term.h"
 #include "outside/spec.pb.h"
+#include "site/site.h"
 
 namespace perdure::cli {
 
@@ -14,6 +15,7 @@ namespace perdure::cli {
 struct RunSpecOptions {
   std::vector<std::string> command;
   std::vector<std::string> mounts;
+  std::vector<std::string> bundles;
   std::vector<std::string> grants;
   std::vector<std::string> environment;
   std::string working_folder;
@@ -24,6 +26,8 @@ struct RunSpecOptions {
 
 struct Program {
   Fd file;
+  /// The archive of its bundles, if it has any.
+  Fd bundles;
   /// All but the name and `has_input`.
   outside::Spec spec;
 };
@@ -34,6 +38,9 @@ Result<Program> prepare_program(const RunSpecOptions& options);
 /// Fills in the rest. On a personal site the process stands in for a command run here: it gets
 /// this environment, and the current folder mounted at its own path.
 Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal);
+
+/// Packs the bundles, without the site's own files. Each takes the place of a mount at its path.
+Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site);
 
 /// Sets NAME=VALUE, in place of any earlier value.
 void set_variable(outside::Spec& spec, const std::string& assignment);

@@ -15,6 +15,7 @@ enum Device : std::uint64_t {
   journal_device,
   executable_device,
   stream_device,
+  bundle_device,
   /// Plus the index of the first mount of that server, shifted into the high bits of the minor.
   first_server_device,
 };

@@ -61,8 +61,9 @@ Reply map_file(const Syscall& call, guest::Mapping mapping, files::File& file, b
     case files::Mapping::Kind::zeros:
       return map_anonymous(call, mapping, shared);
     case files::Mapping::Kind::pinned:
+    case files::Mapping::Kind::part:
       mapping.file = {source.file, call.outside().pinned(source.file)};
-      mapping.offset = offset;
+      mapping.offset = source.offset + offset;
       return map(call, mapping);
     case files::Mapping::Kind::copy: {
       // A copy would neither reach the file nor show the program's own writes to it.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "outside/uploads.h"
 
 namespace perdure::process {
 namespace {
@@ -50,7 +51,7 @@ void World::save(Image& image, CheckpointWriter::Draft& draft) {
   image.set_error_bytes(error_bytes_);
 
   std::set<FileId>& in_use = draft.snapshot.files;
-  in_use.insert(stored_id<FileId>(dossier_.spec().executable()));
+  for (const auto& file : outside::uploaded_files(dossier_.spec())) in_use.insert(file.id);
   for (const auto& [id, call] : table_->calls()) {
     if (call.answer && call.answer->pinned) in_use.insert(*call.answer->pinned);
   }

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "base/file.h"
+#include "outside/spec.pb.h"
+
+namespace perdure::cli {
+
+struct PackedBundles {
+  Fd archive;
+  outside::Bundles description;
+};
+
+/// Packs these absolute, normal folders into one archive, as outside/spec.proto describes it. The
+/// same trees give the same bytes. It leaves out `hidden`, and all but files, folders and links.
+Result<PackedBundles> pack_bundles(const std::vector<Path>& folders,
+                                   const std::vector<Path>& hidden);
+
+}  // namespace perdure::cli
