@@ -162,7 +162,8 @@ def test_an_outage_stops_running_time_and_neither_shortens_nor_restarts_a_sleep(
 
 
 def test_clocks_never_go_back_and_replay_the_same_through_crashes(site):
-    front = site.start("run", "--name", "watch", "--checkpoint-every", 0.2, "--", PROGRAMS / "clocks", 400)
+    front = site.start("run", "--name", "watch", "--checkpoint-every", 0.2,
+                       "--", PROGRAMS / "clocks", 400)
     for _ in range(8):
         shown = site.run("logs", "watch", check=False).stdout.count("\n")
         site.wait_for_lines("watch", min(shown + 10, 400))

@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("PERDURE_BUILD", ROOT / "build")) / "bin"
 TSP = "/usr/share/doc/glpk-utils/examples/tsp.mod"
 
+TABLE = "DROP TABLE IF EXISTS stops; CREATE TABLE stops (id, name);"
 INSERTS = "".join(f"INSERT INTO stops VALUES ({i}, 'stop {i}');" for i in range(300))
 PIPELINE = """seq 3000000 | awk '{ print ($1 * 7919) % 10007, $1 }' | sort -n --parallel=1 |
               awk '{ sum += $2 * (NR % 5) } END { print sum }'"""
@@ -28,8 +29,7 @@ PROGRAMS = {
     "xz, one thread": ["xz", "--threads=1", "-6", "--keep", "--force", "words"],
     "xz, two threads": ["xz", "--threads=2", "-6", "--block-size=2MiB", "-kf", "words"],
     "bash, sort and awk": ["bash", "-c", PIPELINE],
-    "sqlite3, 300 commits": ["sqlite3", "stops.db",
-                             f"DROP TABLE IF EXISTS stops; CREATE TABLE stops (id, name); {INSERTS}"],
+    "sqlite3, 300 commits": ["sqlite3", "stops.db", TABLE + INSERTS],
     "python3 with threads, asyncio and numpy": ["python3", "planning.py"],
     "python3 -c pass": ["python3", "-c", "pass"],
 }
