@@ -179,7 +179,8 @@ class Director {
       const Progress now = recorder_->progress();
       const std::uint64_t calls = now.timed - before.timed;
       if (calls < window_calls_min) continue;
-      if (100 * (now.slow - before.slow) > calls) until = real_time() + from_seconds(watch_s);
+      // The checker allows 1 in 100, but its windows slide, so they catch a burst that these split.
+      if (400 * (now.slow - before.slow) > calls) until = real_time() + from_seconds(watch_s);
       before = now;
     }
   }
