@@ -1,1 +1,1 @@
-perdure_library(files DEPENDS perdure::host perdure::outside perdure::base OpenSSL::Crypto)
+perdure_library(files DEPENDS perdure::host perdure::image perdure::outside perdure::base OpenSSL::Crypto)

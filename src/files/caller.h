@@ -25,6 +25,9 @@ class ProcessView {
   virtual ~ProcessView() = default;
 
   [[nodiscard]] virtual int pid() const = 0;
+  [[nodiscard]] virtual int parent_pid() const { return 1; }
+  /// Bit N - 1 is set if it ignores signal N.
+  [[nodiscard]] virtual std::uint64_t ignored_signals() const { return 0; }
   /// The text of /proc/self/maps.
   [[nodiscard]] virtual std::string memory_map() const = 0;
   /// The bytes of the address space that count toward Spec.memory_bytes_max.

@@ -117,9 +117,15 @@ class File {
 
   /// The POLL bits that hold now. By default a file is always ready.
   virtual int poll();
+  /// True if a call that the file itself started has been answered, and the next `poll` or `read`
+  /// would see that. A thread that computes is then pre-empted for one that waits.
+  [[nodiscard]] virtual bool has_arrival() const { return false; }
   /// FIONREAD.
   virtual Result<std::uint64_t> bytes_ready(Memo& memo);
   [[nodiscard]] virtual Mapping mapping() const { return {}; }
+  /// Moves its bytes into a window of Vfs::shared_pages, for good, and gives the window's start.
+  /// ENODEV for any but a private file.
+  virtual Result<std::uint64_t> share() { return fail(ENODEV); }
   /// As /proc/self/fd shows it.
   [[nodiscard]] virtual std::string name() const;
 

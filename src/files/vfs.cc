@@ -117,6 +117,8 @@ Result<> Vfs::drain(Memo& memo) {
   return parts_->writes.check_none_lost();
 }
 
+image::SharedPages& Vfs::shared_pages() const { return parts_->private_files.shared_pages(); }
+
 SavedFiles Vfs::save(Saver& saver) {
   SavedVfs state;
   for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();

@@ -12,6 +12,7 @@
 #include "files/caller.h"
 #include "files/file.h"
 #include "files/saving.h"
+#include "image/shared_pages.h"
 #include "outside/outside.h"
 #include "outside/spec.pb.h"
 
@@ -41,7 +42,8 @@ struct Space {
 class Vfs {
  public:
   /// Gives the bytes in the image's address spaces, which share a limit with its private files.
-  using MemoryGauge = std::function<std::uint64_t()>;
+  /// It may give too many, so long as that leaves room for `wanted` more.
+  using MemoryGauge = std::function<std::uint64_t(std::uint64_t wanted)>;
 
   /// `spec` must outlive this.
   Vfs(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes);
@@ -69,6 +71,8 @@ class Vfs {
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;
   /// What /tmp and its like hold.
   [[nodiscard]] std::uint64_t private_bytes() const;
+  /// Holds the private files that have been mapped with MAP_SHARED.
+  [[nodiscard]] image::SharedPages& shared_pages() const;
 
   /// A later run of the same system call gets the same File.
   Result<FileRef> open(const Caller& caller, PathAt path, int flags, std::uint32_t mode = 0);

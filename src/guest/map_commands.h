@@ -27,7 +27,7 @@ inline void queue_protect(HostProcess& host, Range range, int protection) {
 
 /// `file` is the descriptor of the region's file, or -1.
 inline void queue_map(HostProcess& host, const Region& region, int file) {
-  host.queue({.kind = stub::Command::Kind::map,
+  host.queue({.kind = region.is_shared() ? stub::Command::Kind::share : stub::Command::Kind::map,
               .protection = host_protection(region.protection),
               .address = region.range.start,
               .size = region.range.size(),

@@ -78,7 +78,8 @@ class Memory {
     return write(address, {reinterpret_cast<const char*>(&value), sizeof value});
   }
 
-  /// mmap(2), always private. Pages cost nothing until they are touched.
+  /// mmap(2), private unless the file is the image's SharedPages. Pages cost nothing until they are
+  /// touched.
   Result<Address> map(const Mapping& mapping);
   Result<> unmap(Address address, std::uint64_t size);
   Result<> protect(Address address, std::uint64_t size, int protection);

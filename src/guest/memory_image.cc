@@ -135,7 +135,7 @@ Result<> Memory::save(SavedMemory& saved, image::Snapshot& snapshot) {
       SavedFile& file = *saved.add_files();
       file.set_id(region.file->id.bytes());
       file.set_size(region.file->file_size);
-      snapshot.keep_file(region.file->id);
+      if (!region.is_shared()) snapshot.keep_file(region.file->id);
     }
     entry.set_file(number->second);
     entry.set_file_offset(region.file->offset / page_bytes);

@@ -7,6 +7,7 @@
 
 #include "base/id.h"
 #include "image/pages.h"
+#include "image/shared_pages.h"
 #include "stub/abi.h"
 
 namespace perdure::guest {
@@ -32,7 +33,7 @@ struct FileView {
   bool operator==(const FileView&) const = default;
 };
 
-/// Private pages with one protection and one backing.
+/// Pages with one protection and one backing.
 struct Region {
   Range range;
   /// PROT_READ, PROT_WRITE and PROT_EXEC.
@@ -40,6 +41,8 @@ struct Region {
   /// Empty for anonymous memory.
   std::optional<FileView> file;
 
+  /// Stores reach the image's SharedPages, which save them. Any other region is private.
+  [[nodiscard]] bool is_shared() const { return file && file->id == image::shared_pages_id; }
   bool operator==(const Region&) const = default;
 };
 

@@ -41,7 +41,9 @@ void cut_short(Thread& thread, int signal, bool always_restart) {
 bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
   Syscall call(system, thread);
+  system.calling_thread = &thread;
   const Reply reply = run_handler(call);
+  system.calling_thread = nullptr;
   if (thread.ended || system.lost()) return true;
 
   if (reply || reply.error().code > 0) {

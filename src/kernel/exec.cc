@@ -16,6 +16,7 @@ namespace {
 
 constexpr int status_not_found = 127;
 constexpr int status_cannot_run = 126;
+constexpr std::uint64_t stack_room_min = 64 << 10;
 
 /// Replaces each mapping of a host copy with anonymous memory that holds the same.
 Result<> absorb_copy(Space& space, const Executable& executable) {
@@ -30,6 +31,20 @@ Result<> absorb_copy(Space& space, const Executable& executable) {
   return {};
 }
 
+/// Gives a new program's stack the size of RLIMIT_STACK, or enough to start with.
+Result<> fit_stack(Space& space, std::uint64_t size) {
+  guest::Range& stack = space.notes.stack;
+  if (size >= stack.size()) {
+    space.grow_stack(size);
+    return {};
+  }
+  const Address start =
+      guest::page_floor(std::min(stack.end - size, space.guest().registers().rsp - stack_room_min));
+  TRY(space.unmap(stack.start, start - stack.start));
+  stack.start = start;
+  return {};
+}
+
 Result<> load(const Syscall& call, Space& space, const Program& program, guest::Startup startup) {
   startup.arguments = program.arguments;
   startup.uid = call.system().spec().uid();
@@ -40,7 +55,8 @@ Result<> load(const Syscall& call, Space& space, const Program& program, guest::
   if (program.loader) loader = program.loader->file;
   const Address heap =
       TRY(guest::load_program(space.guest(), program.main.file, loader, startup)).heap_start;
-  space.notes = {.heap = {heap, heap}};
+  space.notes = {.heap = {heap, heap}, .stack = guest::stack_range};
+  TRY(fit_stack(space, call.process().limit(RLIMIT_STACK).rlim_cur));
   TRY(absorb_copy(space, program.main));
   return program.loader ? absorb_copy(space, *program.loader) : Result<>{};
 }
@@ -62,6 +78,7 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
   process.space->adopt(thread);
   process.holds_parent = false;
   process.descriptors.on_exec();
+  std::erase_if(process.timers, [](const auto& entry) { return entry.first >= 0; });
   std::erase_if(process.actions,
                 [](const auto& entry) { return entry.second.handler != SignalAction::ignore; });
   thread.registers = process.space->guest().registers();
@@ -110,7 +127,9 @@ Reply start_first_program(Syscall& call) {
                          {spec.arguments().begin(), spec.arguments().end()},
                          {spec.environment().begin(), spec.environment().end()}});
   if (reply) {
-    if (const Result<> fits = system.check_memory_for(1); !fits) {
+    const Space& space = *call.process().space;
+    const std::uint64_t data_bytes = space.charged_bytes() - space.notes.stack.size();
+    if (const Result<> fits = system.check_memory_for(data_bytes); !fits) {
       reply = std::unexpected(fits.error());
     }
   }

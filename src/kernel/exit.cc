@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include "kernel/cpu_time.h"
 #include "kernel/futexes.h"
 #include "kernel/signals/sending.h"
 
@@ -13,16 +14,19 @@ namespace {
 constexpr int signal_status_base = 128;
 
 void release(System& system, Process& process, int wait_status) {
+  // Only the threads of another process could still be waiting for this one's.
+  const bool shares_memory = process.space.use_count() > 1 || !process.space->notes.shared.empty();
   for (Thread* thread : system.threads_of(process)) {
-    // Only the threads of another process could still be waiting for this one's.
-    if (process.space.use_count() == 1) thread->robust_list = thread->clear_id_at = 0;
+    if (!shares_memory) thread->robust_list = thread->clear_id_at = 0;
     end_thread(system, *thread);
   }
   system.requests().abandon(process.id);
   process.descriptors = {};
   process.space.reset();
   process.pending.clear();
-  process.alarm.reset();
+  process.timers.clear();
+  process.stopped = false;
+  process.unreported_change.reset();
   process.holds_parent = false;
   process.wait_status = wait_status;
 }
@@ -44,7 +48,7 @@ void tell_parent(System& system, Process& child) {
   const SignalAction action = parent->action(SIGCHLD);
   child.reaped = action.handler == SignalAction::ignore || (action.flags & SA_NOCLDWAIT) != 0;
   if (child.exit_signal == 0) return;
-  siginfo_t info = child_ended(system, child);
+  siginfo_t info = child_changed(system, child, *child.wait_status);
   info.si_signo = child.exit_signal;
   std::ignore = send_signal(system, *parent, info);
 }
@@ -52,6 +56,8 @@ void tell_parent(System& system, Process& child) {
 }  // namespace
 
 void end_thread(System& system, Thread& thread) {
+  // The end of the first process leaves nobody to ask.
+  if (thread.id == system.schedule.running_thread && !system.ending) charge_cpu_time(system);
   thread.progress.reset();
   thread.ended = true;
   thread.memo.clear();
@@ -69,13 +75,13 @@ void end_process(System& system, Process& process, int wait_status, std::string 
     tell_parent(system, process);
     return;
   }
+  const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                            : signal_status_base + WTERMSIG(wait_status);
+  system.ending = Ending{status, std::move(reason)};
   for (auto& [id, each] : system.processes()) {
     if (!each.wait_status) release(system, each, SIGKILL);
     each.reaped = true;
   }
-  const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
-                                            : signal_status_base + WTERMSIG(wait_status);
-  system.ending = Ending{status, std::move(reason)};
 }
 
 bool finish_ending(System& system) {
@@ -96,11 +102,16 @@ bool finish_ending(System& system) {
   return true;
 }
 
-siginfo_t child_ended(const System& system, const Process& child) {
-  const int status = *child.wait_status;
-  siginfo_t info = signal_from(system, child, SIGCHLD, WIFEXITED(status) ? CLD_EXITED : CLD_KILLED);
-  info.si_status = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status);
-  return info;
+siginfo_t child_changed(const System& system, const Process& child, int wait_status) {
+  const auto told = [&](int code, int status) {
+    siginfo_t info = signal_from(system, child, SIGCHLD, code);
+    info.si_status = status;
+    return info;
+  };
+  if (WIFCONTINUED(wait_status)) return told(CLD_CONTINUED, SIGCONT);
+  if (WIFSTOPPED(wait_status)) return told(CLD_STOPPED, WSTOPSIG(wait_status));
+  if (WIFEXITED(wait_status)) return told(CLD_EXITED, WEXITSTATUS(wait_status));
+  return told(CLD_KILLED, WTERMSIG(wait_status));
 }
 
 }  // namespace perdure::kernel

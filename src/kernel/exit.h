@@ -18,7 +18,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
 /// They returned before that, so a failure among them turns a clean exit into a failed one.
 [[nodiscard]] bool finish_ending(System& system);
 
-/// What SIGCHLD and waitid(2) tell of a child that has ended.
-[[nodiscard]] siginfo_t child_ended(const System& system, const Process& child);
+/// What SIGCHLD and waitid(2) tell of a child that has ended, stopped or continued.
+[[nodiscard]] siginfo_t child_changed(const System& system, const Process& child, int wait_status);
 
 }  // namespace perdure::kernel

@@ -17,6 +17,8 @@ struct RobustList {
 
 /// The lowest bit of a link marks a mutex with priority inheritance.
 constexpr Address link_mask = ~Address{1};
+/// Set in the key of a word in the shared pages.
+constexpr std::uint64_t shared_bit = 1ULL << 63;
 
 Result<> mark_owner_dead(System& system, const Thread& thread, Address address) {
   Space& space = *thread.process.space;
@@ -42,16 +44,21 @@ Result<> release_robust_list(System& system, const Thread& thread) {
 
 }  // namespace
 
+std::uint64_t futex_key(const Space& space, Address address) {
+  const guest::Region* region = space.memory().layout().find(address);
+  if (region == nullptr || !region->is_shared()) return address & ~shared_bit;
+  return shared_bit | (region->file->offset + (address - region->range.start));
+}
+
 std::vector<Thread*> futex_waiters(System& system, const Space& space, Address address,
                                    std::uint32_t bits) {
+  const std::uint64_t key = futex_key(space, address);
   std::vector<Thread*> waiters;
   for (auto& [id, thread] : system.threads()) {
     if (!thread.progress || !thread.progress->futex) continue;
     const FutexWait& wait = *thread.progress->futex;
-    if (thread.process.space.get() == &space && wait.address == address &&
-        (wait.bits & bits) != 0) {
-      waiters.push_back(&thread);
-    }
+    const bool in_reach = (key & shared_bit) != 0 || thread.process.space.get() == &space;
+    if (in_reach && wait.key == key && (wait.bits & bits) != 0) waiters.push_back(&thread);
   }
   std::ranges::sort(waiters, {},
                     [](const Thread* thread) { return thread->progress->futex->ticket; });

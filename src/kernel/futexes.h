@@ -9,6 +9,10 @@ namespace perdure::kernel {
 
 inline constexpr std::uint32_t any_futex_bits = ~0U;
 
+/// Names a word: by its address, or by its place in the shared pages if it is there. Every address
+/// space that maps such a word gives it the same key.
+[[nodiscard]] std::uint64_t futex_key(const Space& space, Address address);
+
 /// The threads that wait on this word with any of `bits`, the longest waiting first.
 [[nodiscard]] std::vector<Thread*> futex_waiters(System& system, const Space& space,
                                                  Address address,

@@ -117,6 +117,12 @@ class HostedKernel final : public Kernel {
     return first != nullptr ? first->space->guest().host_pid() : 0;
   }
 
+  [[nodiscard]] std::uint64_t resident_bytes() const override {
+    std::uint64_t bytes = system_.vfs().shared_pages().resident_bytes();
+    for (const Space* space : system_.spaces()) bytes += space->guest().resident_bytes();
+    return bytes;
+  }
+
  private:
   [[nodiscard]] Thread& running_thread() const {
     return system_.threads().at(system_.schedule.running_thread);

@@ -88,6 +88,8 @@ class Kernel {
   /// What the host has charged to the program in this life.
   [[nodiscard]] virtual Duration host_cpu_time() const = 0;
   [[nodiscard]] virtual int host_pid() const = 0;
+  /// What the program's pages take of the host's memory. Replay would not repeat it.
+  [[nodiscard]] virtual std::uint64_t resident_bytes() const = 0;
 };
 
 }  // namespace perdure::kernel

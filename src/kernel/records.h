@@ -9,6 +9,7 @@
 
 #include "files/caller.h"
 #include "guest/address_space.h"
+#include "kernel/countdown.h"
 #include "kernel/signals/signal_set.h"
 #include "kernel/space.h"
 
@@ -22,11 +23,20 @@ inline constexpr int init_process_id = 1;
 /// The fs and gs bases must lie below this.
 inline constexpr Address segment_base_limit = Address{1} << 47;
 
-/// ITIMER_REAL, in running time.
-struct Alarm {
-  Duration at;
-  /// Zero if it does not repeat.
-  Duration interval;
+/// One that sends a signal.
+struct Timer {
+  /// A CPU clock is pinned. On any other, `countdown` is in running time.
+  clockid_t clock = CLOCK_MONOTONIC;
+  /// Zero for none.
+  int signal = 0;
+  /// The signal's si_value.
+  std::uint64_t value = 0;
+  /// Who gets the signal, or zero for the whole process.
+  int thread = 0;
+  Countdown countdown;
+  int overruns = 0;
+  /// On a CPU clock: the running time before which it cannot expire.
+  Duration check_at{};
 };
 
 /// What a process's threads share.
@@ -47,9 +57,21 @@ struct Process final : files::ProcessView {
   /// Those that are absent have the default action.
   std::map<int, SignalAction> actions;
   PendingSignals pending;
-  std::optional<Alarm> alarm;
+  /// By the ID from timer_create(2). The three of setitimer(2) have -1, -2 and -3.
+  std::map<int, Timer> timers;
   /// Those that the program has set, by RLIMIT number.
   std::map<int, rlimit> limits;
+  /// It is only reported. Turns are equal.
+  int nice = 0;
+
+  /// As of the last charge: its own, and that of the children that it has waited for.
+  Duration cpu_time{};
+  Duration children_cpu_time{};
+
+  /// By a signal, until SIGCONT.
+  bool stopped = false;
+  /// Its last stop or continuation, as wait(2) gives it, until its parent has asked.
+  std::optional<int> unreported_change;
 
   /// What its parent gets when it ends, or 0.
   int exit_signal = SIGCHLD;
@@ -65,13 +87,18 @@ struct Process final : files::ProcessView {
     return found == actions.end() ? SignalAction{} : found->second;
   }
 
+  [[nodiscard]] rlimit limit(int resource) const;
+
   [[nodiscard]] int pid() const override { return id; }
+  [[nodiscard]] int parent_pid() const override { return parent; }
+  [[nodiscard]] SignalSet ignored_signals() const override;
   [[nodiscard]] std::string memory_map() const override { return space->describe(); }
   [[nodiscard]] std::uint64_t memory_bytes() const override { return space->charged_bytes(); }
 };
 
 struct FutexWait {
-  Address address = 0;
+  /// From futex_key.
+  std::uint64_t key = 0;
   std::uint32_t bits = 0;
   /// Waiters are woken in this order.
   std::uint64_t ticket = 0;
@@ -116,6 +143,11 @@ struct Thread {
   /// set_tid_address(2) and set_robust_list(2).
   Address clear_id_at = 0;
   Address robust_list = 0;
+
+  /// As of the last charge.
+  Duration cpu_time{};
+
+  [[nodiscard]] bool can_run() const { return !progress && !process.stopped; }
 
   /// It will not run again. System::sweep removes it.
   bool ended = false;

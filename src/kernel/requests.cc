@@ -53,8 +53,18 @@ void Requests::abandon(int owner) {
   });
 }
 
+void Requests::gather_news() {
+  for (const CallId call : outside_.take_news()) news_.insert(call);
+}
+
+bool Requests::outside_has_news() {
+  gather_news();
+  return !news_.empty() || !indexed_;
+}
+
 void Requests::refresh() {
-  for (const CallId call : outside_.take_news()) reindex(call);
+  gather_news();
+  for (const CallId call : std::exchange(news_, {})) reindex(call);
   if (std::exchange(indexed_, true)) return;
   for (const auto& [call, request] : requests_) reindex(call);
 }

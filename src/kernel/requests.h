@@ -53,6 +53,8 @@ class Requests {
   /// Those with an outcome or an unreported timeout, oldest first.
   [[nodiscard]] const std::set<CallId>& ready() const { return ready_; }
   [[nodiscard]] bool has_result(HandleId handle) const;
+  /// True if any call at all may have been answered since the last `refresh`.
+  [[nodiscard]] bool outside_has_news();
   /// True if `refresh` would find a new result. This one does scan.
   [[nodiscard]] bool has_news() const;
 
@@ -62,10 +64,13 @@ class Requests {
  private:
   [[nodiscard]] bool is_ready(CallId call, const Request& request) const;
   void reindex(CallId call);
+  void gather_news();
 
   outside::Outside& outside_;
   std::map<CallId, Request> requests_;
   std::set<CallId> ready_;
+  /// Taken from Outside, and not yet indexed.
+  std::set<CallId> news_;
   /// False after a restore, until `refresh` has asked about every request.
   bool indexed_ = true;
 };

@@ -8,6 +8,9 @@
 #include "kernel/objects/handle.h"
 #include "kernel/objects/internet/internet_socket.h"
 #include "kernel/objects/pipe.h"
+#include "kernel/objects/process_file.h"
+#include "kernel/objects/signal_file.h"
+#include "kernel/objects/timer_file.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/saved.pb.h"
 #include "kernel/system.h"
@@ -16,7 +19,7 @@ namespace perdure::kernel {
 namespace {
 
 /// Raise it with any change to the format, or to what a program or Outside can observe.
-constexpr std::uint32_t version = 2;
+constexpr std::uint32_t version = 3;
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -44,7 +47,7 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
   saved.set_call_in_flight(progress.call_in_flight);
   if (progress.deadline) saved.set_deadline_ns(progress.deadline->count());
   if (progress.futex) {
-    saved.mutable_futex()->set_address(progress.futex->address);
+    saved.mutable_futex()->set_key(progress.futex->key);
     saved.mutable_futex()->set_bits(progress.futex->bits);
     saved.mutable_futex()->set_ticket(progress.futex->ticket);
   }
@@ -54,7 +57,7 @@ Progress restore_progress(const SavedProgress& saved) {
   Progress progress{saved.repeated_attempt(), saved.parked(), saved.call_in_flight()};
   if (saved.has_deadline_ns()) progress.deadline = Duration{saved.deadline_ns()};
   if (saved.has_futex()) {
-    progress.futex = {saved.futex().address(), saved.futex().bits(), saved.futex().ticket()};
+    progress.futex = {saved.futex().key(), saved.futex().bits(), saved.futex().ticket()};
   }
   return progress;
 }
@@ -73,6 +76,7 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_signal_stack(to_bytes(thread.signal_stack));
   saved.set_clear_id_at(thread.clear_id_at);
   saved.set_robust_list(thread.robust_list);
+  saved.set_cpu_time_ns(thread.cpu_time.count());
 }
 
 Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
@@ -87,8 +91,30 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.signal_stack = TRY(from_bytes<SignalStack>(saved.signal_stack()));
   thread.clear_id_at = saved.clear_id_at();
   thread.robust_list = saved.robust_list();
+  thread.cpu_time = Duration{saved.cpu_time_ns()};
   // Finds out now, rather than at its turn, whether this CPU takes its registers.
   return thread.process.space->load(thread);
+}
+
+void save_timer(int id, const Timer& timer, SavedTimer& saved) {
+  saved.set_id(id);
+  saved.set_clock(timer.clock);
+  saved.set_signal(timer.signal);
+  saved.set_value(timer.value);
+  saved.set_thread(timer.thread);
+  *saved.mutable_countdown() = timer.countdown.save();
+  saved.set_overruns(timer.overruns);
+  saved.set_check_at_ns(timer.check_at.count());
+}
+
+Timer restore_timer(const SavedTimer& saved) {
+  return {saved.clock(),
+          saved.signal(),
+          saved.value(),
+          saved.thread(),
+          Countdown(saved.countdown()),
+          saved.overruns(),
+          Duration{saved.check_at_ns()}};
 }
 
 void save_process(const Process& process, SavedProcess& saved, files::Saver& saver) {
@@ -104,16 +130,18 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
     entry.set_action(to_bytes(action));
   }
   save_pending(process.pending, *saved.mutable_pending());
-  if (process.alarm) {
-    saved.set_alarm_at_ns(process.alarm->at.count());
-    saved.set_alarm_interval_ns(process.alarm->interval.count());
-  }
+  for (const auto& [id, timer] : process.timers) save_timer(id, timer, *saved.add_timers());
   for (const auto& [resource, limit] : process.limits) {
     SavedProcess::Limit& entry = *saved.add_limits();
     entry.set_resource(resource);
     entry.set_soft(limit.rlim_cur);
     entry.set_hard(limit.rlim_max);
   }
+  saved.set_nice(process.nice);
+  saved.set_cpu_time_ns(process.cpu_time.count());
+  saved.set_children_cpu_time_ns(process.children_cpu_time.count());
+  saved.set_stopped(process.stopped);
+  if (process.unreported_change) saved.set_unreported_change(*process.unreported_change);
   saved.set_exit_signal(process.exit_signal);
   saved.set_holds_parent(process.holds_parent);
   if (process.wait_status) saved.set_wait_status(*process.wait_status);
@@ -128,12 +156,15 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
     process.actions[entry.signal()] = TRY(from_bytes<SignalAction>(entry.action()));
   }
   process.pending = TRY(restore_pending(saved.pending()));
-  if (saved.has_alarm_at_ns()) {
-    process.alarm = {Duration{saved.alarm_at_ns()}, Duration{saved.alarm_interval_ns()}};
-  }
+  for (const SavedTimer& entry : saved.timers()) process.timers[entry.id()] = restore_timer(entry);
   for (const auto& entry : saved.limits()) {
     process.limits[entry.resource()] = {entry.soft(), entry.hard()};
   }
+  process.nice = saved.nice();
+  process.cpu_time = Duration{saved.cpu_time_ns()};
+  process.children_cpu_time = Duration{saved.children_cpu_time_ns()};
+  process.stopped = saved.stopped();
+  if (saved.has_unreported_change()) process.unreported_change = saved.unreported_change();
   process.exit_signal = saved.exit_signal();
   process.holds_parent = saved.holds_parent();
   if (saved.has_wait_status()) process.wait_status = saved.wait_status();
@@ -145,30 +176,55 @@ void save_range(guest::Range range, SavedRange& saved) {
   saved.set_end(range.end);
 }
 
-Result<> save_space(const Space& space, SavedSpace& saved, image::Snapshot& snapshot) {
-  saved.set_guest(TRY(space.guest().save(snapshot)));
+Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) {
+  saved.set_guest(TRY(space.guest().save(saver.snapshot())));
   save_range(space.notes.heap, *saved.mutable_heap());
-  for (const auto range : space.notes.shared.within()) save_range(range, *saved.add_shared());
+  save_range(space.notes.stack, *saved.mutable_stack());
+  for (const auto& [window, file] : space.notes.shared) {
+    SavedSpace::SharedFile& entry = *saved.add_shared();
+    entry.set_window(window);
+    entry.set_file(saver.add(*file));
+  }
   for (const auto range : space.notes.copied.within()) save_range(range, *saved.add_copied());
   return {};
 }
 
-MemoryNotes restore_notes(const SavedSpace& saved) {
-  MemoryNotes notes{.heap = {saved.heap().start(), saved.heap().end()}};
-  for (const SavedRange& range : saved.shared()) notes.shared.add({range.start(), range.end()});
+Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& restorer) {
+  MemoryNotes notes{.heap = {saved.heap().start(), saved.heap().end()},
+                    .stack = {saved.stack().start(), saved.stack().end()}};
+  for (const auto& entry : saved.shared())
+    notes.shared[entry.window()] = TRY(restorer.file(entry.file()));
   for (const SavedRange& range : saved.copied()) notes.copied.add({range.start(), range.end()});
   return notes;
 }
 
+/// What an address space may map: the checkpoint's pinned files, and the restored shared pages.
+class MappedFiles final : public image::Source {
+ public:
+  MappedFiles(image::Source& source, image::SharedPages& shared)
+      : source_(source), shared_(shared) {}
+
+  Result<std::string> blob(BlobId id) override { return source_.blob(id); }
+  Result<image::PinnedFile> file(FileId id) override {
+    return id == image::shared_pages_id ? shared_.file() : source_.file(id);
+  }
+
+ private:
+  image::Source& source_;
+  image::SharedPages& shared_;
+};
+
 void save_schedule(const Schedule& schedule, SavedKernel& saved) {
   saved.set_running_thread(schedule.running_thread);
   saved.set_turn_left(schedule.turn_left);
+  saved.set_cpu_time_charged_ns(schedule.cpu_time_charged.count());
   if (schedule.wake_at) saved.set_wake_at_ns(schedule.wake_at->count());
 }
 
 Schedule restore_schedule(const SavedKernel& saved) {
   Schedule schedule{saved.running_thread(), saved.turn_left()};
   if (saved.has_wake_at_ns()) schedule.wake_at = Duration{saved.wake_at_ns()};
+  schedule.cpu_time_charged = Duration{saved.cpu_time_charged_ns()};
   return schedule;
 }
 
@@ -180,7 +236,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.set_version(version);
 
   const std::vector<Space*> all_spaces = spaces();
-  for (const Space* space : all_spaces) TRY(save_space(*space, *saved.add_spaces(), snapshot));
+  for (const Space* space : all_spaces) TRY(save_space(*space, *saved.add_spaces(), saver));
   for (const auto& [id, process] : processes_) {
     SavedProcess& entry = *saved.add_processes();
     save_process(process, entry, saver);
@@ -217,7 +273,10 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
 
   files::Restorer restorer(saved.files(), source);
-  PipeEnd::add_kinds(restorer);
+  PipeEnd::add_kinds(restorer, *this);
+  ProcessFile::add_kind(restorer, *this);
+  SignalFile::add_kind(restorer, *this);
+  TimerFile::add_kind(restorer, *this);
   UnixSocket::add_kind(restorer, *this);
   InternetSocket::add_kind(restorer, vfs_);
   Epoll::add_kind(restorer);
@@ -226,13 +285,14 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   TRY(vfs_.restore(restorer));
   TRY(unix_network_.restore(saved.unix_network(), restorer));
 
+  MappedFiles mapped_files(source, vfs_.shared_pages());
   std::vector<std::shared_ptr<Space>> all_spaces;
   for (const SavedSpace& entry : saved.spaces()) {
     // Only the first process has the trace socket.
     const guest::HostOptions options = host_options(all_spaces.empty() ? trace : -1);
-    all_spaces.push_back(
-        TRY(make_space(guest::AddressSpace::restore(launcher_, options, entry.guest(), source))));
-    all_spaces.back()->notes = restore_notes(entry);
+    all_spaces.push_back(TRY(
+        make_space(guest::AddressSpace::restore(launcher_, options, entry.guest(), mapped_files))));
+    all_spaces.back()->notes = TRY(restore_notes(entry, restorer));
   }
   for (const SavedProcess& entry : saved.processes()) {
     Process& process = add_process(entry.id(), vfs_.restore_context(entry.context()));

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "kernel/cpu_time.h"
 #include "kernel/dispatch.h"
+#include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
-#include "kernel/signals/sending.h"
+#include "kernel/timers.h"
 
 namespace perdure::kernel {
 namespace {
@@ -16,24 +18,8 @@ bool is_due(System& system, std::optional<Duration> deadline) {
   return deadline && *deadline <= system.outside().last_clocks().running;
 }
 
-bool ring_alarms(System& system) {
-  bool rang = false;
-  for (auto& [id, process] : system.processes()) {
-    if (!process.alarm || !is_due(system, process.alarm->at)) continue;
-    std::ignore = send_signal(system, process, signal_from_kernel(SIGALRM));
-    rang = true;
-    Alarm& alarm = *process.alarm;
-    if (alarm.interval == 0ns) {
-      process.alarm.reset();
-    } else {
-      const Duration late = system.outside().last_clocks().running - alarm.at;
-      alarm.at += (late / alarm.interval + 1) * alarm.interval;
-    }
-  }
-  return rang;
-}
-
 bool may_move(System& system, const Thread& thread) {
+  if (thread.process.stopped) return false;
   return !thread.progress->parked || is_due(system, thread.progress->deadline) ||
          next_signal(thread);
 }
@@ -44,7 +30,9 @@ bool serve(System& system, int thread_id) {
   if (thread == nullptr || system.lost()) return false;
   bool changed =
       thread->progress && may_move(system, *thread) && attempt_system_call(system, *thread);
+  const bool was_stopped = thread->process.stopped;
   if (!thread->ended && !system.lost()) changed |= deliver_signals(system, *thread);
+  if (changed && was_stopped && !thread->ended) serve(system, thread_id);
   if (changed) system.sweep();
   return changed;
 }
@@ -71,24 +59,38 @@ void choose_thread(System& system) {
     return;
   }
   std::map<int, Thread>& threads = system.threads();
-  const auto can_run = [](const auto& entry) { return !entry.second.progress; };
+  const auto can_run = [](const auto& entry) { return entry.second.can_run(); };
   auto next = std::find_if(threads.upper_bound(schedule.running_thread), threads.end(), can_run);
   if (next == threads.end()) next = std::ranges::find_if(threads, can_run);
   if (next == threads.end()) return;
+  if (next->first != schedule.running_thread) charge_cpu_time(system);
   schedule.running_thread = next->first;
   schedule.turn_left = traps_per_turn;
 }
 
-std::optional<Duration> nearest_deadline(System& system) {
+/// Of those later than `after`.
+std::optional<Duration> nearest_deadline(System& system, Duration after) {
   std::optional<Duration> nearest;
-  const auto consider = [&](Duration at) { nearest = std::min(at, nearest.value_or(at)); };
+  const auto consider = [&](std::optional<Duration> at) {
+    if (at && *at > after) nearest = std::min(*at, nearest.value_or(*at));
+  };
   for (const auto& [id, thread] : system.threads()) {
-    if (thread.progress && thread.progress->deadline) consider(*thread.progress->deadline);
+    if (thread.progress && !thread.process.stopped) consider(thread.progress->deadline);
   }
   for (const auto& [id, process] : system.processes()) {
-    if (process.alarm) consider(process.alarm->at);
+    for (const auto& entry : process.timers)
+      consider(next_check(entry.second, chosen_thread(system)));
   }
+  for (const TimerFile* file : system.timer_files) consider(file->countdown().next());
   return nearest;
+}
+
+/// True if something that the blocked thread may be waiting for has come from Outside.
+bool may_have_news(System& system, const Thread& thread) {
+  if (thread.progress->parked || !system.requests().outside_has_news()) return false;
+  if (thread.progress->call_in_flight || system.requests().has_news()) return true;
+  return std::ranges::any_of(thread.process.descriptors.entries(),
+                             [](const auto& entry) { return entry.second.file->has_arrival(); });
 }
 
 }  // namespace
@@ -97,16 +99,19 @@ void settle(System& system) {
   system.requests().refresh();
   // What this frees may be what a blocked call waits for.
   system.vfs().tidy();
-  ring_alarms(system);
-  // A handler that reads the clock may bring an alarm due.
+  fire_timers(system);
+  // A handler that reads a clock may bring a timer or a deadline due.
+  Duration seen{};
   do {
+    seen = system.outside().last_clocks().running;
     serve_all(system);
-  } while (ring_alarms(system));
+  } while (!system.lost() &&
+           (fire_timers(system) || is_due(system, nearest_deadline(system, seen))));
   if (system.lost()) return;
 
   system.vfs().tidy();
   choose_thread(system);
-  const std::optional<Duration> deadline = nearest_deadline(system);
+  const std::optional<Duration> deadline = nearest_deadline(system, seen);
   if (std::exchange(system.schedule.wake_at, deadline) != deadline) {
     system.outside().wake_at(deadline);
   }
@@ -114,17 +119,16 @@ void settle(System& system) {
 
 Thread* chosen_thread(System& system) {
   Thread* thread = system.find_thread(system.schedule.running_thread);
-  return thread != nullptr && !thread->progress ? thread : nullptr;
+  return thread != nullptr && thread->can_run() ? thread : nullptr;
 }
 
 bool others_are_waiting(System& system) {
   if (is_due(system, system.schedule.wake_at)) return true;
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {
     const auto& [id, thread] = entry;
-    if (next_signal(thread)) return true;
-    if (id == system.schedule.running_thread) return false;
-    if (!thread.progress || thread.progress->call_in_flight) return true;
-    return !thread.progress->parked && system.requests().has_news();
+    if (has_signal_to_act_on(thread)) return true;
+    if (id == system.schedule.running_thread || thread.process.stopped) return false;
+    return !thread.progress || may_have_news(system, thread);
   });
 }
 

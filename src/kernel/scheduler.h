@@ -6,7 +6,7 @@
 /// here follows from the records alone, so a replay makes the same ones.
 namespace perdure::kernel {
 
-/// Acts on alarms, signals and blocked calls until none can move, the running thread's first. Then
+/// Acts on timers, signals and blocked calls until none can move, the running thread's first. Then
 /// chooses who runs next, and asks Outside for a wake at the nearest deadline.
 void settle(System& system);
 

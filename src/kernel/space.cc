@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <set>
 #include <utility>
 
 #include "guest/loader.h"
@@ -13,6 +14,14 @@ namespace {
 guest::Range pages_at(Address address, std::uint64_t size) {
   return {address, address + guest::page_ceil(size)};
 }
+
+/// The first stack's size when RLIMIT_STACK is unlimited.
+constexpr std::uint64_t stack_bytes_max = 2ULL << 30;
+static_assert(guest::stack_range.end - stack_bytes_max > guest::placement_top);
+
+constexpr std::uint64_t window_bytes = image::SharedPages::window_bytes;
+
+Address window_of(std::uint64_t offset) { return offset - offset % window_bytes; }
 
 }  // namespace
 
@@ -58,9 +67,10 @@ std::string Space::describe() const {
     const char* label = "";
     if (holds(region.range, notes.heap.start)) label = "[heap]";
     if (holds(region.range, guest::stack_range.end - 1)) label = "[stack]";
-    text += fmt::format("{:08x}-{:08x} {}{}{}p {:08x} 00:00 0 {}\n", start, region.range.end,
+    text += fmt::format("{:08x}-{:08x} {}{}{}{} {:08x} 00:00 0 {}\n", start, region.range.end,
                         letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'),
-                        region.file ? region.file->offset : 0, label);
+                        region.is_shared() ? 's' : 'p',
+                        region.file ? region.file->offset % window_bytes : 0, label);
   }
   return text;
 }
@@ -71,9 +81,9 @@ Result<Address> Space::map(const guest::Mapping& mapping) {
   return address;
 }
 
-Result<Address> Space::map_shared(const guest::Mapping& mapping) {
+Result<Address> Space::map_shared(const guest::Mapping& mapping, files::FileRef file) {
   const Address address = TRY(map(mapping));
-  notes.shared.add(pages_at(address, mapping.size));
+  notes.shared.emplace(window_of(mapping.offset), std::move(file));
   return address;
 }
 
@@ -94,7 +104,11 @@ Result<> Space::unmap(Address address, std::uint64_t size) {
 
 Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint64_t new_size,
                              int flags, Address new_address) {
-  const bool shared = notes.shared.contains(address);
+  if (const guest::Region* region = memory().layout().find(address);
+      region && region->is_shared()) {
+    const std::uint64_t offset = region->file->offset + (address - region->range.start);
+    if (new_size >= window_bytes - offset % window_bytes) return fail(ENOMEM);
+  }
   const bool copied = notes.copied.contains(address);
   // The new pages would be zeros, not the file's. Callers fall back to mapping it afresh.
   if (copied && guest::page_ceil(new_size) > guest::page_ceil(old_size)) return fail(ENOMEM);
@@ -103,14 +117,27 @@ Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint6
   const guest::Range range = pages_at(moved_to, new_size);
   forget_origin(pages_at(address, old_size));
   forget_origin(range);
-  if (shared) notes.shared.add(range);
   if (copied) notes.copied.add(range);
   return moved_to;
 }
 
+void Space::grow_stack(std::uint64_t size) {
+  const Address start = notes.stack.end - guest::page_floor(std::min(size, stack_bytes_max));
+  const guest::Region* top = memory().layout().find(notes.stack.end - 1);
+  if (start >= notes.stack.start || top == nullptr) return;
+  if (map({start, notes.stack.start - start, top->protection, guest::Placement::fixed_if_free})) {
+    notes.stack.start = start;
+  }
+}
+
 void Space::forget_origin(guest::Range range) {
-  notes.shared.remove(range);
   notes.copied.remove(range);
+  if (notes.shared.empty()) return;
+  std::set<Address> mapped;
+  for (const auto& [start, region] : memory().layout().regions()) {
+    if (region.is_shared()) mapped.insert(window_of(region.file->offset));
+  }
+  std::erase_if(notes.shared, [&](const auto& entry) { return !mapped.contains(entry.first); });
 }
 
 }  // namespace perdure::kernel

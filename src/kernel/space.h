@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
 #include "base/lifetime.h"
+#include "files/file.h"
 #include "guest/address_space.h"
 #include "kernel/range_set.h"
 
@@ -12,12 +14,14 @@ namespace perdure::kernel {
 using guest::Address;
 struct Thread;
 
-/// What a program takes some of its pages for. To the host they are all private and anonymous.
+/// What a program takes some of its pages for, which the host does not know.
 struct MemoryNotes {
   /// brk(2).
   guest::Range heap;
-  /// Anonymous MAP_SHARED, which fork(2) could not keep shared.
-  RangeSet shared;
+  /// The first thread's.
+  guest::Range stack;
+  /// The files behind its MAP_SHARED regions, by their windows. Anonymous memory has one too.
+  std::map<Address, files::FileRef> shared;
   /// Mappings of a file that is not pinned.
   RangeSet copied;
 };
@@ -43,7 +47,7 @@ class Space {
   void forget(const Thread& thread);
   [[nodiscard]] std::string vector_state_of(const Thread& thread) const;
 
-  /// What counts toward the memory limit: pages that may come to hold the program's own data.
+  /// Pages, touched or not, that may come to hold the program's own data.
   [[nodiscard]] std::uint64_t charged_bytes(guest::Range range = guest::user_range) const;
   [[nodiscard]] static bool is_charged(int protection, bool has_file);
   /// The text of /proc/self/maps.
@@ -52,12 +56,16 @@ class Space {
   // As guest::Memory has them, but keeping `notes` true.
 
   Result<Address> map(const guest::Mapping& mapping);
-  Result<Address> map_shared(const guest::Mapping& mapping);
+  /// `mapping` is of the image's SharedPages, within the window of `file`.
+  Result<Address> map_shared(const guest::Mapping& mapping, files::FileRef file);
   /// Maps anonymous memory that holds `bytes`, and then zeros.
   Result<Address> map_copy(guest::Mapping mapping, std::string_view bytes);
   Result<> unmap(Address address, std::uint64_t size);
   Result<Address> remap(Address address, std::uint64_t old_size, std::uint64_t new_size, int flags,
                         Address new_address);
+
+  /// Lets the first stack reach this size, as far as there is room. It never shrinks.
+  void grow_stack(std::uint64_t size);
 
   /// Keeps the watch on the guest's descriptor for as long as that is open.
   void keep_watch(Hold watch) { watch_ = std::move(watch); }

@@ -15,7 +15,7 @@ System::System(guest::Launcher& launcher, outside::Outside& outside, outside::Sp
       outside_(outside),
       spec_(std::move(spec)),
       requests_(outside),
-      vfs_(outside, spec_, [this] { return memory_bytes(); }),
+      vfs_(outside, spec_, [this](std::uint64_t wanted) { return memory_in_use(wanted); }),
       ending_memo_(outside) {}
 
 Result<> System::create(int trace) {
@@ -83,7 +83,9 @@ Result<std::shared_ptr<Space>> System::empty_space_like(const Space& original) {
 }
 
 Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
-  const auto find_file = [this](FileId file) { return outside_.pinned(file); };
+  const auto find_file = [this](FileId file) {
+    return file == image::shared_pages_id ? vfs_.shared_pages().file() : outside_.pinned(file);
+  };
   std::shared_ptr<Space> copy =
       TRY(make_space(original.guest().fork(launcher_, host_options(-1), find_file)));
   copy->notes = original.notes;
@@ -99,16 +101,18 @@ std::vector<Space*> System::spaces() const {
   return found;
 }
 
-std::uint64_t System::memory_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const Space* space : spaces()) bytes += space->charged_bytes();
-  return bytes;
+std::uint64_t System::memory_in_use(std::uint64_t wanted) {
+  std::uint64_t mapped = 0;
+  for (const Space* space : spaces()) mapped += space->charged_bytes();
+  const std::uint64_t limit = spec_.memory_bytes_max();
+  if (limit != 0 && mapped + vfs_.private_bytes() + wanted <= limit) return mapped;
+  return outside_.read_resident_bytes();
 }
 
 Result<> System::check_memory_for(std::uint64_t bytes) {
   const std::uint64_t limit = spec_.memory_bytes_max();
   if (limit == 0 || bytes == 0) return {};
-  if (bytes <= limit && memory_bytes() + vfs_.private_bytes() <= limit - bytes) return {};
+  if (bytes <= limit && memory_in_use(bytes) + vfs_.private_bytes() <= limit - bytes) return {};
   return fail(ENOMEM, "it needs more than its memory limit of {} MiB: raise that with --memory",
               limit >> 20);
 }
@@ -123,6 +127,7 @@ const std::optional<Error>& System::lost() {
   for (const auto& [id, process] : processes_) {
     if (process.space && process.space->guest().lost()) lose(*process.space->guest().lost());
   }
+  if (const auto& trouble = vfs_.shared_pages().trouble()) lose(*trouble);
   return lost_;
 }
 

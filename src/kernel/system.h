@@ -21,6 +21,8 @@ namespace perdure::kernel {
 inline constexpr std::size_t threads_max = 1024;
 inline constexpr std::size_t processes_max = 256;
 
+class TimerFile;
+
 /// Whose turn it is, and what Outside has been asked for.
 struct Schedule {
   /// The thread that runs next, or that ran last.
@@ -29,6 +31,8 @@ struct Schedule {
   std::uint32_t turn_left = 0;
   /// As last given to Outside::wake_at.
   std::optional<Duration> wake_at;
+  /// How much of the image's CPU time has been charged to threads.
+  Duration cpu_time_charged{};
 };
 
 /// Everything in one image. It keeps the records; the scheduler and the handlers act on them.
@@ -74,7 +78,9 @@ class System {
   Result<std::shared_ptr<Space>> copy_space(const Space& original);
   /// Each once, in the order of their first processes.
   [[nodiscard]] std::vector<Space*> spaces() const;
-  [[nodiscard]] std::uint64_t memory_bytes() const;
+  /// The pages that the address spaces could touch, if that leaves room for `wanted` more bytes.
+  /// Otherwise those that they have touched, which costs a log entry.
+  [[nodiscard]] std::uint64_t memory_in_use(std::uint64_t wanted);
   /// ENOMEM if that many more would pass the Spec's limit.
   Result<> check_memory_for(std::uint64_t bytes);
   [[nodiscard]] Duration host_cpu_time() const;
@@ -88,6 +94,12 @@ class System {
 
   Schedule schedule;
   ClockLender clock_lender;
+  /// Set while a system call's handler runs.
+  Thread* calling_thread = nullptr;
+  /// In no fixed order.
+  std::set<const TimerFile*> timer_files;
+  /// What all pipes can hold.
+  std::uint64_t pipe_capacity = 0;
   /// The first thread is still loading the program.
   bool starting = true;
   /// Set once the first process has ended. The image ends when its last writes are answered.

@@ -63,9 +63,11 @@ class Outside {
  public:
   virtual ~Outside() = default;
 
-  /// Each of these three costs a log entry.
+  /// Each of these four costs a log entry.
   virtual Clocks read_clocks() = 0;
   virtual Duration read_cpu_time() = 0;
+  /// What the image's pages take of the host's memory.
+  virtual std::uint64_t read_resident_bytes() = 0;
   virtual std::string read_random(std::size_t count) = 0;
 
   /// Before and after each run of a program. The readings of a whole run cost one log entry.

@@ -45,6 +45,7 @@ struct Registers {
 struct Command {
   enum class Kind : std::uint8_t {
     map,      ///< Anonymous if `file` is -1, else that descriptor from offset `argument`.
+    share,    ///< Like `map` of a descriptor, but stores reach the file.
     unmap,    ///< Holes are fine.
     protect,  ///< To `protection`.
     discard,  ///< MADV_DONTNEED.

@@ -36,6 +36,8 @@ class Filter {
     allow(SYS_clock_gettime, {{0, CLOCK_THREAD_CPUTIME_ID}});
     allow(SYS_mmap, {{3, anonymous_map_flags}});
     allow(SYS_mmap, {{3, file_map_flags}});
+    // Pinned files are sealed, so this can write to nothing but the image's own shared pages.
+    allow(SYS_mmap, {{3, shared_map_flags}});
     allow(SYS_munmap, {});
     allow(SYS_mprotect, {});
     allow(SYS_mremap, {});

@@ -12,6 +12,7 @@ namespace perdure::stub {
 
 /// With no reservation, so that address space costs nothing until it is touched.
 inline constexpr int file_map_flags = MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE;
+inline constexpr int shared_map_flags = MAP_SHARED | MAP_FIXED | MAP_NORESERVE;
 inline constexpr int anonymous_map_flags = file_map_flags | MAP_ANONYMOUS;
 
 inline Shared& shared() { return *reinterpret_cast<Shared*>(shared_address); }

@@ -60,6 +60,9 @@ void run(const Command& command) {
                          command.file < 0 ? anonymous_map_flags : file_map_flags, command.file,
                          command.argument));
       return track_if_writable(command);
+    case Command::Kind::share:
+      return change(system_call(SYS_mmap, command.address, command.size, command.protection,
+                                shared_map_flags, command.file, command.argument));
     case Command::Kind::unmap:
       return change(system_call(SYS_munmap, command.address, command.size));
     case Command::Kind::protect:

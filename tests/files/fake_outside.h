@@ -38,6 +38,7 @@ class FakeOutside : public outside::Outside {
 
   outside::Clocks read_clocks() override { return last_clocks(); }
   Duration read_cpu_time() override { return {}; }
+  std::uint64_t read_resident_bytes() override { return 0; }
   std::string read_random(std::size_t count) override;
   [[nodiscard]] outside::Clocks last_clocks() const override { return {1s, 1s, 1'700'000'000s}; }
   void wake_at(std::optional<Duration>) override {}

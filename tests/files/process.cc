@@ -7,8 +7,9 @@ namespace perdure::testing {
 using files::Caller;
 
 Process::Life::Life(Process& process)
-    : vfs(std::make_unique<files::Vfs>(process.outside, process.spec,
-                                       [&process] { return process.memory_bytes(); })),
+    : vfs(std::make_unique<files::Vfs>(
+          process.outside, process.spec,
+          [&process](std::uint64_t) { return process.memory_bytes(); })),
       context(vfs->first_context()),
       descriptors(vfs->first_descriptors()),
       memo(process.outside),

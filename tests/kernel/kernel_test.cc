@@ -58,7 +58,7 @@ TEST(Start, AFileThatIsNoProgramEndsWith126) {
 
 TEST(Start, AProgramThatCannotFitNamesTheMemoryLimit) {
   Process run({program("hello")});
-  run.spec.set_memory_bytes_max(1 << 20);
+  run.spec.set_memory_bytes_max(16 << 10);
   EXPECT_EQ(run.finish().status, 126);
   EXPECT_THAT(run.stream(outside::standard_error), HasSubstr("--memory"));
 }
@@ -94,9 +94,20 @@ TEST(Limits, AllocationStopsAtTheMemoryLimit) {
   EXPECT_EQ(run.finish(), (Outcome{0, "3 blocks of 16 MiB\n"}));
 }
 
-TEST(Limits, AForkThatWouldUnshareMemoryIsRefused) {
-  Process run(scenario("shared-fork"));
-  EXPECT_EQ(run.finish(), (Outcome{0, "ENOSYS\n"}));
+TEST(Limits, MemoryThatIsNotTouchedDoesNotCount) {
+  Process run(scenario("reserve"));
+  run.spec.set_memory_bytes_max(64 << 20);
+  EXPECT_EQ(run.finish(), (Outcome{0, "100 blocks, 100 threads, a fork and a file\n"}));
+}
+
+TEST(Limits, PipesRunOutBeforeTheNodesMemoryDoes) {
+  Process run(scenario("pipes"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "4096 pipes, then ENFILE\n"}));
+}
+
+TEST(Limits, AWritableSharedMappingOfAMountedFileIsRefusedByName) {
+  Process run(scenario("share-mounted"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "ENODEV\n"}));
   EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("MAP_SHARED")));
 }
 
@@ -127,6 +138,22 @@ TEST(Preemption, ASpinningThreadLetsAnotherRun) {
   run.preempts = true;
   run.crash_every = 1;
   EXPECT_EQ(run.finish(), (Outcome{0, "released\n"}));
+}
+
+TEST(Preemption, InputReachesItsReaderWhileAnotherThreadComputes) {
+  for (const std::size_t crash_every : {0, 1}) {
+    Process run(scenario("spin-for-input"));
+    run.spec.set_has_input(true);
+    run.outside.input = {"word"};
+    run.preempts = true;
+    run.crash_every = crash_every;
+    EXPECT_EQ(run.finish(), (Outcome{0, "read 4\n"}));
+  }
+}
+
+TEST(Turns, AThreadThatHoldsALockAtEveryTrapStarvesNobody) {
+  Process run(scenario("contend"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "got the lock\n"}));
 }
 
 TEST(Resume, WakesCollectAndMovesEveryClockButTheMonotonic) {

@@ -39,7 +39,8 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
                          ::testing::Values(small("hello"), small("hello_dynamic"), small("memory"),
                                            small("time"), small("signals"), small("polling"),
                                            small("threads"), small("children"), small("identity"),
-                                           small("sockets")),
+                                           small("sockets"), small("timers"), small("sharing"),
+                                           small("stopping"), small("stack")),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(

@@ -59,6 +59,7 @@ Run::Run(const std::vector<std::string>& command) : outside(folder.path(), 1) {
   spec.set_gid(::getegid() == 0 ? 1000 : ::getegid());
   spec.set_umask(022);
   spec.set_memory_bytes_max(1ULL << 30);
+  outside.weigh = [this] { return kernel_->resident_bytes(); };
 }
 
 State Run::advance() {
@@ -106,7 +107,7 @@ void Run::execute() {
   if (preempts) timer = loop_.after(5ms, [this] { kernel_->interrupt(); });
   await_stop();
   if (kernel_->state() != State::ready) return;
-  if (!kernel_->wants_preemption()) outside.pass_time();
+  if (!kernel_->wants_preemption() && !outside.answer_one()) outside.pass_time();
   if (kernel_->wants_preemption()) kernel_->preempt();
 }
 

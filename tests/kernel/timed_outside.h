@@ -22,12 +22,18 @@ class TimedOutside final : public FakeOutside {
   /// Jumps to the next wake or timeout. False if there is none.
   bool pass_time();
 
-  void elapse(Duration time) { running_ += time; }
+  /// The program has been running for this long.
+  void elapse(Duration time) {
+    running_ += time;
+    cpu_time_ += time;
+  }
 
   std::size_t echoes = 0;
+  std::function<std::uint64_t()> weigh;
 
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override { return cpu_time_ += 1us; }
+  std::uint64_t read_resident_bytes() override { return weigh(); }
   [[nodiscard]] outside::Clocks last_clocks() const override;
   void wake_at(std::optional<Duration> deadline) override { wake_at_ = deadline; }
 

@@ -38,6 +38,7 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
   Inode inode{restore_status(saved.status()), Content(std::move(chunks))};
   for (const SavedInodes::Name& name : saved.names()) inode.names[name.name()] = name.inode();
   inode.linkable = saved.linkable();
+  if (saved.has_window()) inode.window = saved.window();
   return inode;
 }
 
@@ -112,6 +113,7 @@ SavedInodes Archive::describe(Inodes& inodes) const {
     SavedInodes::Inode& saved_inode = *saved.add_inodes();
     *saved_inode.mutable_status() = save_status(inode.status);
     saved_inode.set_linkable(inode.linkable);
+    if (inode.window) saved_inode.set_window(*inode.window);
     for (const auto& [name, child] : inode.names) {
       SavedInodes::Name& saved_name = *saved_inode.add_names();
       saved_name.set_name(name);

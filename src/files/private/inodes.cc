@@ -9,6 +9,8 @@
 namespace perdure::files {
 namespace {
 
+constexpr std::uint64_t window_bytes = image::SharedPages::window_bytes;
+
 /// A folder's own "." is a link to it, which goes with its name.
 std::uint64_t links_per_name(const Inode& inode) { return S_ISDIR(inode.status.mode) ? 2 : 1; }
 
@@ -73,21 +75,31 @@ void Inodes::unlink(Inode& folder, std::string_view name, Duration now) {
 void Inodes::collect(Inode& inode) {
   if (inode.status.links > 0 || inode.opens > 0) return;
   held_bytes_ -= inode.content.held_bytes();
+  if (inode.window) shared_pages_.close_window(*inode.window);
   inodes_.erase(std::uint64_t{inode.status.inode});
   ++revision_;
 }
 
-std::uint64_t Inodes::free_bytes() const {
+std::uint64_t Inodes::free_bytes(std::uint64_t wanted) const {
   const std::uint64_t limit = services_.memory_bytes_max();
-  return limit - std::min(limit, held_bytes_ + memory_bytes_());
+  return limit - std::min(limit, held_bytes_ + memory_bytes_(wanted));
+}
+
+std::string Inodes::read(const Inode& inode, std::uint64_t offset, std::size_t size) {
+  if (!inode.window) return inode.content.read(offset, size);
+  return size == 0 ? std::string() : shared_pages_.load(*inode.window + offset, size);
 }
 
 Result<> Inodes::write(Inode& inode, std::uint64_t offset, std::string_view bytes) {
-  if (offset > INT64_MAX - bytes.size()) return fail(EFBIG);
-  const std::uint64_t growth = inode.content.growth(offset, bytes.size());
-  if (growth > 0 && growth > free_bytes()) return fail(ENOSPC);
-  inode.content.write(offset, bytes);
-  held_bytes_ += growth;
+  if (offset > (inode.window ? window_bytes : INT64_MAX) - bytes.size()) return fail(EFBIG);
+  if (inode.window) {
+    shared_pages_.store(*inode.window + offset, bytes);
+  } else {
+    const std::uint64_t growth = inode.content.growth(offset, bytes.size());
+    if (growth > 0 && growth > free_bytes(growth)) return fail(ENOSPC);
+    inode.content.write(offset, bytes);
+    held_bytes_ += growth;
+  }
   inode.status.size = std::max(inode.status.size, offset + bytes.size());
   stamp(inode, services_.now());
   ++revision_;
@@ -99,6 +111,11 @@ Result<> Inodes::change(Inode& inode, const Change& change) {
   const Duration now = services_.now();
   if (change.size) {
     if (!S_ISREG(status.mode)) return fail(S_ISDIR(status.mode) ? EISDIR : EINVAL);
+    if (inode.window) {
+      if (*change.size > window_bytes) return fail(EFBIG);
+      const std::uint64_t kept = std::min(status.size, *change.size);
+      shared_pages_.clear({*inode.window + kept, *inode.window + window_bytes});
+    }
     held_bytes_ -= inode.content.held_bytes();
     inode.content.cut(*change.size);
     held_bytes_ += inode.content.held_bytes();
@@ -113,12 +130,25 @@ Result<> Inodes::change(Inode& inode, const Change& change) {
   return {};
 }
 
+Result<image::Address> Inodes::share(Inode& inode) {
+  if (inode.window) return *inode.window;
+  if (inode.status.size > window_bytes) return fail(ENOMEM);
+  inode.window = shared_pages_.open_window();
+  for (const auto& [index, chunk] : inode.content.chunks()) {
+    shared_pages_.store(*inode.window + index * Content::chunk_bytes, chunk.bytes);
+  }
+  held_bytes_ -= std::exchange(inode.content, {}).held_bytes();
+  ++revision_;
+  return *inode.window;
+}
+
 Result<> Inodes::restore(InodeMap inodes, std::uint64_t next_number) {
   if (!inodes.contains(root_number)) return fail(EBADMSG, "the checkpoint's /tmp has no root");
   inodes_ = std::move(inodes);
   next_number_ = next_number;
   name_count_ = held_bytes_ = 0;
   for (const auto& [number, inode] : inodes_) {
+    if (inode.window) shared_pages_.claim_window(*inode.window);
     name_count_ += inode.names.size();
     held_bytes_ += inode.content.held_bytes();
   }

@@ -8,11 +8,13 @@
 #include "files/private/content.h"
 #include "files/tree/services.h"
 #include "files/vfs.h"
+#include "image/shared_pages.h"
 
 namespace perdure::files {
 
 /// The most private files, folders and links that an image may have, and the most names for them.
 inline constexpr std::size_t private_inodes_max = 100'000;
+static_assert(private_inodes_max <= image::SharedPages::windows_max);
 
 class RecordLocks;
 
@@ -20,6 +22,8 @@ struct Inode {
   Status status;
   /// A regular file's bytes, or a link's target.
   Content content;
+  /// Set once it has been mapped with MAP_SHARED. Its bytes are then there, and not in `content`.
+  std::optional<image::Address> window;
   /// Of a folder: the numbers of its inodes.
   std::map<std::string, std::uint64_t, std::less<>> names;
   /// It was opened with O_TMPFILE, and may be given its first name.
@@ -56,11 +60,19 @@ class Inodes {
   /// Frees the inode if it has no name and is not open.
   void collect(Inode& inode);
 
+  /// The caller keeps within the file's size.
+  [[nodiscard]] std::string read(const Inode& inode, std::uint64_t offset, std::size_t size);
   Result<> write(Inode& inode, std::uint64_t offset, std::string_view bytes);
   Result<> change(Inode& inode, const Change& change);
 
+  /// As File::share.
+  Result<image::Address> share(Inode& inode);
+  [[nodiscard]] image::SharedPages& shared_pages() { return shared_pages_; }
+
+  /// Leaves out the shared pages, which count as memory.
   [[nodiscard]] std::uint64_t held_bytes() const { return held_bytes_; }
-  [[nodiscard]] std::uint64_t free_bytes() const;
+  /// It is exact only if it is less than `wanted`.
+  [[nodiscard]] std::uint64_t free_bytes(std::uint64_t wanted = 1) const;
 
   /// Rises with every change.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
@@ -73,6 +85,7 @@ class Inodes {
 
   Services& services_;
   Vfs::MemoryGauge memory_bytes_;
+  image::SharedPages shared_pages_;
   InodeMap inodes_;
   std::uint64_t next_number_ = root_number;
   std::uint64_t name_count_ = 0;

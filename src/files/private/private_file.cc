@@ -103,7 +103,7 @@ std::string_view PrivateFile::kind() const { return private_kind; }
 
 Result<std::string> PrivateFile::read_at(Memo&, std::uint64_t offset, std::size_t size) {
   const std::uint64_t end = inode_.status.size;
-  return inode_.content.read(offset, std::min<std::uint64_t>(size, end - std::min(end, offset)));
+  return inodes_.read(inode_, offset, std::min<std::uint64_t>(size, end - std::min(end, offset)));
 }
 
 Result<Page> PrivateFile::list(Memo&, const std::string& after) {

@@ -28,6 +28,7 @@ class PrivateFile final : public NamedFile {
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
   [[nodiscard]] std::uint64_t lock_domain() const override { return inode_.status.inode; }
   [[nodiscard]] Mapping mapping() const override;
+  Result<std::uint64_t> share() override { return inodes_.share(inode_); }
   [[nodiscard]] std::string_view kind() const override;
 
  private:

@@ -47,12 +47,16 @@ void PrivateSystem::prepare_folder(std::string_view path, std::uint32_t mode) {
 }
 
 SavedPrivate PrivateSystem::save(image::Snapshot& snapshot) {
-  return archive_.save(inodes_, snapshot);
+  SavedPrivate saved = archive_.save(inodes_, snapshot);
+  saved.clear_shared_pages();
+  shared_pages().save(*saved.mutable_shared_pages(), snapshot);
+  return saved;
 }
 
 Result<> PrivateSystem::restore(const SavedPrivate& saved, Restorer& restorer) {
   PrivateFile::add_kind(restorer, services_, inodes_);
   RecordLocks::add_kind(restorer, inodes_);
+  TRY(shared_pages().restore(saved.shared_pages(), restorer.source()));
   return archive_.restore(inodes_, saved, restorer.source());
 }
 

@@ -18,6 +18,7 @@ class PrivateSystem final : public FileSystem {
   void prepare_folder(std::string_view path, std::uint32_t mode);
   Result<FileRef> open_unnamed(std::string path, int flags, std::uint32_t mode);
   [[nodiscard]] std::uint64_t held_bytes() const { return inodes_.held_bytes(); }
+  [[nodiscard]] image::SharedPages& shared_pages() { return inodes_.shared_pages(); }
 
   [[nodiscard]] SavedPrivate save(image::Snapshot& snapshot);
   Result<> restore(const SavedPrivate& saved, Restorer& restorer);

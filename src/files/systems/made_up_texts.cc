@@ -31,12 +31,13 @@ std::string own_pid(const Facts& facts) { return std::to_string(facts.caller.pro
 
 std::string process_status(const Facts& facts) {
   return fmt::format(
-      "Name:\t{0}\nUmask:\t{1:04o}\nState:\tR (running)\nTgid:\t{2}\nPid:\t{2}\nPPid:\t1\n"
+      "Name:\t{0}\nUmask:\t{1:04o}\nState:\tR (running)\nTgid:\t{2}\nPid:\t{2}\nPPid:\t{6}\n"
       "TracerPid:\t0\nUid:\t{3}\t{3}\t{3}\t{3}\nGid:\t{4}\t{4}\t{4}\t{4}\nVmPeak:\t{5:8} kB\n"
       "VmSize:\t{5:8} kB\nVmHWM:\t{5:8} kB\nVmRSS:\t{5:8} kB\nCpus_allowed:\t1\n"
-      "Cpus_allowed_list:\t0\n",
+      "Cpus_allowed_list:\t0\nSigIgn:\t{7:016x}\n",
       command_name(facts), facts.caller.context.umask, own_pid(facts), facts.spec.uid(),
-      facts.spec.gid(), facts.caller.process.memory_bytes() >> 10);
+      facts.spec.gid(), facts.caller.process.memory_bytes() >> 10,
+      facts.caller.process.parent_pid(), facts.caller.process.ignored_signals());
 }
 
 /// The 52 fields of proc_pid_stat(5). Those that mean nothing here are 0.

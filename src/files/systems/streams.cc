@@ -44,6 +44,10 @@ class Input final : public File {
     return unread().empty() ? POLLHUP : POLLIN | POLLRDNORM;
   }
 
+  [[nodiscard]] bool has_arrival() const override {
+    return call_ && services_.outside.answer(*call_) != nullptr;
+  }
+
   Result<std::uint64_t> bytes_ready(Memo&) override { return fill() ? unread().size() : 0; }
   Result<Status> stat(Memo&) override { return stream_status(stream); }
   [[nodiscard]] std::string name() const override { return pipe_name(stream); }

@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "kernel/objects/objects.pb.h"
+#include "kernel/system.h"
 
 namespace perdure::kernel {
 
@@ -15,7 +16,19 @@ namespace perdure::kernel {
 /// a checkpoint holds it once for both ends.
 class Pipe final : public files::File {
  public:
-  explicit Pipe(SavedPipe state) : File(O_RDWR), state_(std::move(state)) {}
+  Pipe(SavedPipe state, std::uint64_t& total_capacity)
+      : File(O_RDWR), state_(std::move(state)), total_capacity_(total_capacity) {
+    total_capacity_ += state_.capacity();
+  }
+  ~Pipe() override { total_capacity_ -= state_.capacity(); }
+
+  Result<> resize(std::size_t capacity) {
+    const std::uint64_t total = total_capacity_ - state_.capacity() + capacity;
+    if (total > all_pipes_bytes_max) return fail(EPERM);
+    total_capacity_ = total;
+    change().set_capacity(capacity);
+    return {};
+  }
 
   [[nodiscard]] const SavedPipe& state() const { return state_; }
   [[nodiscard]] std::size_t room() const { return state_.capacity() - state_.bytes().size(); }
@@ -31,20 +44,22 @@ class Pipe final : public files::File {
 
  private:
   SavedPipe state_;
+  std::uint64_t& total_capacity_;
 };
 
-std::pair<files::FileRef, files::FileRef> PipeEnd::make_pipe(std::uint64_t inode, int flags) {
+Result<std::pair<files::FileRef, files::FileRef>> PipeEnd::make_pipe(System& system, int flags) {
   SavedPipe state;
-  state.set_inode(inode);
-  state.set_capacity(pipe_bytes_default);
-  const auto pipe = std::make_shared<Pipe>(std::move(state));
-  return {std::make_shared<PipeEnd>(pipe, O_RDONLY | (flags & O_NONBLOCK)),
-          std::make_shared<PipeEnd>(pipe, O_WRONLY | (flags & O_NONBLOCK))};
+  state.set_inode(system.new_serial());
+  const auto pipe = std::make_shared<Pipe>(std::move(state), system.pipe_capacity);
+  if (!pipe->resize(pipe_bytes_default)) return fail(ENFILE);
+  return std::pair{std::make_shared<PipeEnd>(pipe, O_RDONLY | (flags & O_NONBLOCK)),
+                   std::make_shared<PipeEnd>(pipe, O_WRONLY | (flags & O_NONBLOCK))};
 }
 
-void PipeEnd::add_kinds(files::Restorer& restorer) {
-  restorer.add_kind("pipe", [](const files::SavedFile& file) -> Result<files::FileRef> {
-    return std::make_shared<Pipe>(TRY(files::parse_saved<SavedPipe>(file.state())));
+void PipeEnd::add_kinds(files::Restorer& restorer, System& system) {
+  restorer.add_kind("pipe", [&](const files::SavedFile& file) -> Result<files::FileRef> {
+    return std::make_shared<Pipe>(TRY(files::parse_saved<SavedPipe>(file.state())),
+                                  system.pipe_capacity);
   });
   restorer.add_kind("pipe-end", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedPipeEnd>(file.state()));
@@ -62,15 +77,18 @@ Result<> PipeEnd::set_capacity(std::size_t size) {
   if (size > pipe_bytes_max) return fail(EPERM);
   size = std::bit_ceil(std::max<std::size_t>(size, PIPE_BUF));
   if (size < pipe_->state().bytes().size()) return fail(EBUSY);
-  pipe_->change().set_capacity(size);
-  return {};
+  return pipe_->resize(size);
+}
+
+Result<std::string> PipeEnd::peek(std::size_t size) const {
+  const SavedPipe& state = pipe_->state();
+  if (state.bytes().empty() && !state.shut()) return not_ready();
+  return state.bytes().substr(0, size);
 }
 
 Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset) {
-  const SavedPipe& state = pipe_->state();
-  if (state.bytes().empty()) return state.shut() ? Result<std::string>() : not_ready();
-  std::string bytes = state.bytes().substr(0, size);
-  pipe_->change().mutable_bytes()->erase(0, size);
+  std::string bytes = TRY(peek(size));
+  if (!bytes.empty()) pipe_->change().mutable_bytes()->erase(0, size);
   return bytes;
 }
 

@@ -13,16 +13,18 @@ namespace perdure::kernel {
 /// What a pipe holds at first, and the most that F_SETPIPE_SZ allows. Both are Linux's.
 inline constexpr std::size_t pipe_bytes_default = 64 << 10;
 inline constexpr std::size_t pipe_bytes_max = 1 << 20;
+/// For all the pipes of an image, since they are in the node's own memory: else ENFILE or EPERM.
+inline constexpr std::uint64_t all_pipes_bytes_max = 256 << 20;
 
 class Pipe;
+class System;
 
 /// One end of a pipe.
 class PipeEnd final : public files::File, public EdgeSource {
  public:
   /// The end to read, and the end to write. `flags` may hold O_NONBLOCK.
-  [[nodiscard]] static std::pair<files::FileRef, files::FileRef> make_pipe(std::uint64_t inode,
-                                                                           int flags);
-  static void add_kinds(files::Restorer& restorer);
+  static Result<std::pair<files::FileRef, files::FileRef>> make_pipe(System& system, int flags);
+  static void add_kinds(files::Restorer& restorer, System& system);
 
   PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) {}
   ~PipeEnd() override;
@@ -30,6 +32,9 @@ class PipeEnd final : public files::File, public EdgeSource {
   [[nodiscard]] std::size_t capacity() const;
   /// F_SETPIPE_SZ, which rounds up to a power of two.
   Result<> set_capacity(std::size_t size);
+
+  /// What `read` would give, without taking it.
+  [[nodiscard]] Result<std::string> peek(std::size_t size) const;
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;

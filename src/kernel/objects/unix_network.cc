@@ -18,10 +18,10 @@ UnixEndpoint& UnixNetwork::open(int type, int process) {
 
 void UnixNetwork::close(std::uint64_t id) {
   // It leaves the map first, since the files in its inbox may be sockets that close in turn.
-  const auto closed = endpoints_.extract(id);
+  auto closed = endpoints_.extract(id);
   if (closed.empty()) return;
-  const UnixEndpoint& endpoint = closed.mapped();
-  for (const Socket::Message& message : endpoint.inbox) files_in_flight_ -= message.files.size();
+  UnixEndpoint& endpoint = closed.mapped();
+  for (const Socket::Message& message : endpoint.inbox) count_out(endpoint, message);
 
   UnixEndpoint* peer = find(endpoint.state.peer());
   if (peer == nullptr || endpoint.state.type() == SOCK_DGRAM) return;
@@ -45,8 +45,8 @@ UnixEndpoint* UnixNetwork::bound_to(std::string_view place) {
 
 Result<> UnixNetwork::deliver(UnixEndpoint& target, Socket::Message message) {
   if (files_in_flight_ + message.files.size() > files_in_flight_max) return fail(ETOOMANYREFS);
-  files_in_flight_ += message.files.size();
-  target.inbox_bytes += message.bytes.size();
+  if (bytes_in_flight_ + message.bytes.size() > bytes_in_flight_max) return fail(ENOBUFS);
+  count_in(target, message);
   target.note_change();
   const bool continues = target.state.type() == SOCK_STREAM && message.files.empty() &&
                          !target.inbox.empty() && target.inbox.back().files.empty();
@@ -63,11 +63,22 @@ Socket::Message UnixNetwork::take(UnixEndpoint& endpoint, std::size_t size) {
   Socket::Message taken{first.bytes.substr(0, size), first.address, std::exchange(first.files, {})};
   first.bytes.erase(0, size);
   if (first.bytes.empty()) endpoint.inbox.pop_front();
-  endpoint.inbox_bytes -= taken.bytes.size();
-  files_in_flight_ -= taken.files.size();
+  count_out(endpoint, taken);
   // Its peer may be waiting for room.
   if (UnixEndpoint* peer = find(endpoint.state.peer())) peer->note_change();
   return taken;
+}
+
+void UnixNetwork::count_in(UnixEndpoint& endpoint, const Socket::Message& message) {
+  endpoint.inbox_bytes += message.bytes.size();
+  bytes_in_flight_ += message.bytes.size();
+  files_in_flight_ += message.files.size();
+}
+
+void UnixNetwork::count_out(UnixEndpoint& endpoint, const Socket::Message& message) {
+  endpoint.inbox_bytes -= message.bytes.size();
+  bytes_in_flight_ -= message.bytes.size();
+  files_in_flight_ -= message.files.size();
 }
 
 SavedUnixNetwork UnixNetwork::save(files::Saver& saver) const {
@@ -94,8 +105,7 @@ Result<> UnixNetwork::restore(const SavedUnixNetwork& saved, files::Restorer& re
     for (const SavedUnixNetwork::Message& waiting : entry.inbox()) {
       Socket::Message message{waiting.bytes(), waiting.address()};
       for (const auto index : waiting.files()) message.files.push_back(TRY(restorer.file(index)));
-      endpoint.inbox_bytes += message.bytes.size();
-      files_in_flight_ += message.files.size();
+      count_in(endpoint, message);
       endpoint.inbox.push_back(std::move(message));
     }
   }

@@ -17,6 +17,8 @@ inline constexpr std::size_t socket_bytes_max = 208 << 10;
 inline constexpr std::size_t socket_messages_max = 1024;
 /// Descriptors that have been sent and not received, in an image: else ETOOMANYREFS.
 inline constexpr std::size_t files_in_flight_max = 4096;
+/// The same for bytes, which are in the node's own memory: else ENOBUFS.
+inline constexpr std::size_t bytes_in_flight_max = 256 << 20;
 
 /// One AF_UNIX socket's state.
 struct UnixEndpoint {
@@ -56,9 +58,14 @@ class UnixNetwork {
   Result<> restore(const SavedUnixNetwork& saved, files::Restorer& restorer);
 
  private:
+  /// These two keep the counts. The first is for a message that enters the endpoint's inbox.
+  void count_in(UnixEndpoint& endpoint, const Socket::Message& message);
+  void count_out(UnixEndpoint& endpoint, const Socket::Message& message);
+
   std::map<std::uint64_t, UnixEndpoint> endpoints_;
   std::uint64_t last_id_ = 0;
   std::size_t files_in_flight_ = 0;
+  std::size_t bytes_in_flight_ = 0;
 };
 
 }  // namespace perdure::kernel

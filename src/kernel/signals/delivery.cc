@@ -6,6 +6,7 @@
 #include "kernel/exit.h"
 #include "kernel/signals/frame.h"
 #include "kernel/signals/sending.h"
+#include "kernel/signals/stopping.h"
 
 namespace perdure::kernel {
 namespace {
@@ -52,6 +53,13 @@ std::optional<int> next_signal(const Thread& thread) {
   return due == 0 ? std::nullopt : std::optional(lowest(due));
 }
 
+bool has_signal_to_act_on(const Thread& thread) {
+  if (thread.process.stopped) {
+    return (pending_signals(thread) & (signal_bit(SIGCONT) | signal_bit(SIGKILL))) != 0;
+  }
+  return next_signal(thread) || due_signals(thread, Disposition::stop) != 0;
+}
+
 std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
   wanted &= pending_signals(thread);
   if (wanted == 0) return std::nullopt;
@@ -67,11 +75,22 @@ std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
 
 bool deliver_signals(System& system, Thread& thread) {
   bool acted = false;
+  if (thread.process.stopped) {
+    if (!has_signal_to_act_on(thread)) return false;
+    if ((pending_signals(thread) & signal_bit(SIGKILL)) == 0)
+      continue_process(system, thread.process);
+    acted = true;
+  }
   while (true) {
     if (take_signal(thread, due_signals(thread, Disposition::ignore))) continue;
     if (const auto fatal = take_signal(thread, due_signals(thread, Disposition::end))) {
       end_process(system, thread.process, fatal->si_signo, describe(*fatal));
       return true;
+    }
+    if (const auto stop = take_signal(thread, due_signals(thread, Disposition::stop))) {
+      stop_process(system, thread.process, stop->si_signo);
+      if (thread.process.stopped) return true;
+      continue;
     }
     if (thread.progress) return acted;
 

@@ -7,15 +7,23 @@ namespace perdure::kernel {
 namespace {
 
 constexpr SignalSet ignored_by_default =
-    signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH) |
-    signal_bit(SIGSTOP) | signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
+    signal_bit(SIGCHLD) | signal_bit(SIGCONT) | signal_bit(SIGURG) | signal_bit(SIGWINCH);
 constexpr SignalSet faults =
     signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGILL) | signal_bit(SIGFPE);
 
-/// An ignored signal is kept only while it is blocked, since its action may yet change.
-Result<> enqueue(PendingSignals& pending, const siginfo_t& info, bool ignored, SignalSet mask) {
+void discard(PendingSignals& pending, SignalSet signals) {
+  std::erase_if(pending,
+                [=](const siginfo_t& info) { return (signal_bit(info.si_signo) & signals) != 0; });
+}
+
+/// An ignored signal is kept only while it is blocked, since its action may yet change, or if it
+/// has a stopped process to continue.
+Result<> enqueue(const Process& process, PendingSignals& pending, const siginfo_t& info,
+                 SignalSet mask) {
   const int signal = info.si_signo;
-  if (ignored && (mask & signal_bit(signal)) == 0) return {};
+  if (signal == SIGCONT) discard(pending, stopping_signals);
+  const bool is_needed = (mask & signal_bit(signal)) != 0 || (signal == SIGCONT && process.stopped);
+  if (disposition(process, signal) == Disposition::ignore && !is_needed) return {};
   if (signal < first_queued_signal) {
     if (std::ranges::count(pending, signal, &siginfo_t::si_signo) > 0) return {};
   } else if (pending.size() >= pending_signals_max) {
@@ -32,6 +40,7 @@ Disposition disposition(const Process& process, int signal) {
     case SignalAction::ignore:
       return Disposition::ignore;
     case SignalAction::by_default:
+      if ((stopping_signals & signal_bit(signal)) != 0) return Disposition::stop;
       return (ignored_by_default & signal_bit(signal)) != 0 ? Disposition::ignore
                                                             : Disposition::end;
     default:
@@ -57,16 +66,14 @@ siginfo_t signal_from(const System& system, const Process& sender, int signal, i
 }
 
 Result<> send_signal(Thread& thread, const siginfo_t& info) {
-  const bool ignored = disposition(thread.process, info.si_signo) == Disposition::ignore;
-  return enqueue(thread.pending, info, ignored, thread.mask);
+  return enqueue(thread.process, thread.pending, info, thread.mask);
 }
 
 Result<> send_signal(System& system, Process& process, const siginfo_t& info) {
   if (process.wait_status) return {};
   SignalSet masks = 0;
   for (const Thread* thread : system.threads_of(process)) masks |= thread->mask;
-  const bool ignored = disposition(process, info.si_signo) == Disposition::ignore;
-  return enqueue(process.pending, info, ignored, masks);
+  return enqueue(process, process.pending, info, masks);
 }
 
 void force_signal(Thread& thread, const siginfo_t& info) {
@@ -77,6 +84,11 @@ void force_signal(Thread& thread, const siginfo_t& info) {
     thread.process.actions.erase(signal);
   }
   std::ignore = send_signal(thread, info);
+}
+
+void discard_signals(System& system, Process& process, SignalSet signals) {
+  discard(process.pending, signals);
+  for (Thread* thread : system.threads_of(process)) discard(thread->pending, signals);
 }
 
 std::string describe(const siginfo_t& info) {

@@ -8,9 +8,8 @@ namespace perdure::kernel {
 /// For each thread and each process. Past it, sending a queued signal fails with EAGAIN.
 inline constexpr std::size_t pending_signals_max = 1024;
 
-enum class Disposition { ignore, end, handle };
+enum class Disposition { ignore, end, stop, handle };
 
-/// There is no job control, so the signals that would stop a process are ignored.
 [[nodiscard]] Disposition disposition(const Process& process, int signal);
 
 [[nodiscard]] siginfo_t signal_from(const System& system, const Process& sender, int signal,
@@ -22,6 +21,8 @@ Result<> send_signal(Thread& thread, const siginfo_t& info);
 Result<> send_signal(System& system, Process& process, const siginfo_t& info);
 /// For a fault, which ends the process if it is blocked or ignored.
 void force_signal(Thread& thread, const siginfo_t& info);
+/// Drops these from the pending signals of the process and its threads.
+void discard_signals(System& system, Process& process, SignalSet signals);
 
 /// Such as "SIGSEGV at 0x0".
 [[nodiscard]] std::string describe(const siginfo_t& info);

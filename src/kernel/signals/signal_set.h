@@ -17,6 +17,8 @@ using SignalSet = std::uint64_t;
 [[nodiscard]] constexpr SignalSet signal_bit(int number) { return SignalSet{1} << (number - 1); }
 
 inline constexpr SignalSet uncatchable_signals = signal_bit(SIGKILL) | signal_bit(SIGSTOP);
+inline constexpr SignalSet stopping_signals =
+    signal_bit(SIGSTOP) | signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
 
 /// The struct sigaction of the system call, which is not the C library's.
 struct SignalAction {

@@ -5,7 +5,9 @@
 #include <sys/wait.h>
 
 #include "kernel/exit.h"
+#include "kernel/objects/process_file.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/waiting.h"
 
 namespace perdure::kernel {
 namespace {
@@ -22,9 +24,9 @@ const files::Key vfork_child("vfork child");
 Result<std::shared_ptr<Space>> space_for_child(const Syscall& call, std::uint64_t flags) {
   const std::shared_ptr<Space>& space = call.process().space;
   if ((flags & CLONE_VM) != 0) return space;
-  if (!space->notes.shared.empty())
-    return call.unsupported("fork with anonymous MAP_SHARED memory");
-  TRY(call.system().check_memory_for(space->charged_bytes()));
+  // The copy is of its touched pages, which are at most all those of the image.
+  const std::uint64_t mapped = space->charged_bytes();
+  TRY(call.system().check_memory_for(std::min(mapped, call.system().memory_in_use(mapped))));
   return call.system().copy_space(*space);
 }
 
@@ -44,6 +46,7 @@ Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
   child.descriptors = parent.descriptors;
   child.actions = parent.actions;
   child.limits = parent.limits;
+  child.nice = parent.nice;
   child.exit_signal = exit_signal;
   child.holds_parent = (flags & CLONE_VFORK) != 0;
   return &child;
@@ -78,7 +81,7 @@ Reply sys_clone(Syscall& call, std::uint32_t flags, Address stack, Address id_fo
     return call.unsupported(fmt::format("clone flags {:#x}", flags), EINVAL);
   }
   if ((flags & CLONE_SETTLS) != 0 && tls >= segment_base_limit) return fail(EPERM);
-  if (system.threads().size() >= threads_max) return fail(EAGAIN);
+  if (system.threads().size() >= call.process().limit(RLIMIT_NPROC).rlim_cur) return fail(EAGAIN);
 
   Process& process = is_thread ? call.process() : *TRY(start_process(call, flags));
   Thread& thread = copy_thread(call, is_thread ? system.new_id() : process.id, process);
@@ -99,43 +102,75 @@ Reply sys_vfork(Syscall& call) {
   return sys_clone(call, CLONE_VM | CLONE_VFORK | SIGCHLD, 0, 0, 0, 0);
 }
 
-/// A child that has ended, or null under WNOHANG. `id` 0 with P_PGID is the caller's own group.
-Result<Process*> await_child(const Syscall& call, idtype_t type, int id, int options) {
+/// What wait(2) has to tell of one child.
+struct Report {
+  Process* child = nullptr;
+  int wait_status = 0;
+};
+
+std::optional<int> status_to_report(const Process& child, int options) {
+  if (child.wait_status) return (options & WEXITED) != 0 ? child.wait_status : std::nullopt;
+  const int needed = child.stopped ? WSTOPPED : WCONTINUED;
+  return (options & needed) != 0 ? child.unreported_change : std::nullopt;
+}
+
+/// Under WNOHANG it may name no child. `id` 0 with P_PGID is the caller's own group.
+Result<Report> await_child(const Syscall& call, idtype_t type, int id, int options) {
   if (type == P_PGID && id == 0) id = call.process().group;
   bool any = false;
   for (auto& [child_id, child] : call.system().processes()) {
     if (child.parent != call.process().id || child.reaped) continue;
     if ((type == P_PID && child_id != id) || (type == P_PGID && child.group != id)) continue;
-    if (child.wait_status && (options & WEXITED) != 0) return &child;
+    if (const auto status = status_to_report(child, options)) return Report{&child, *status};
     any = true;
   }
   if (!any) return fail(ECHILD);
-  if ((options & WNOHANG) != 0) return nullptr;
+  if ((options & WNOHANG) != 0) return Report{};
   return files::waiting();
 }
 
-// A child's CPU time is counted as the whole image's, so its own usage reads as zero.
+/// Gives the child's usage, and unless WNOWAIT is set, makes sure that it is not reported again.
+Result<> take_report(const Syscall& call, Process& child, int options, Address usage) {
+  const Duration cpu_time = child.cpu_time + child.children_cpu_time;
+  if ((options & WNOWAIT) == 0) {
+    child.unreported_change.reset();
+    child.reaped = child.wait_status.has_value();
+    if (child.reaped) call.process().children_cpu_time += cpu_time;
+  }
+  return call.write_if_asked(usage, rusage{.ru_utime = to_timeval(cpu_time)});
+}
 
 Reply sys_wait4(Syscall& call, int id, Address status, int options, Address usage) {
   if (id == std::numeric_limits<int>::min()) return fail(ESRCH);
+  if ((options & (WNOWAIT | WEXITED)) != 0) return fail(EINVAL);
   const idtype_t type = id > 0 ? P_PID : (id == -1 ? P_ALL : P_PGID);
-  Process* child = TRY(await_child(call, type, std::abs(id), options | WEXITED));
+  const auto [child, wait_status] = TRY(await_child(call, type, std::abs(id), options | WEXITED));
   if (child == nullptr) return 0;
-  child->reaped = true;
-  TRY(call.write_if_asked(status, *child->wait_status));
-  TRY(call.write_if_asked(usage, rusage{}));
+  TRY(take_report(call, *child, options, usage));
+  TRY(call.write_if_asked(status, wait_status));
   return child->id;
 }
 
 Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Address usage) {
+  if (type == P_PIDFD) {
+    type = P_PID;
+    id = TRY(ProcessFile::process_behind(call, id));
+  }
   if (type != P_ALL && type != P_PID && type != P_PGID) return fail(EINVAL);
   if ((options & (WEXITED | WSTOPPED | WCONTINUED)) == 0) return fail(EINVAL);
-  Process* child = TRY(await_child(call, static_cast<idtype_t>(type), id, options));
-  if (child != nullptr && (options & WNOWAIT) == 0) child->reaped = true;
-  TRY(call.write_if_asked(info,
-                          child != nullptr ? child_ended(call.system(), *child) : siginfo_t{}));
-  TRY(call.write_if_asked(usage, rusage{}));
+  const auto [child, wait_status] =
+      TRY(await_child(call, static_cast<idtype_t>(type), id, options));
+  if (child != nullptr) TRY(take_report(call, *child, options, usage));
+  TRY(call.write_if_asked(
+      info, child != nullptr ? child_changed(call.system(), *child, wait_status) : siginfo_t{}));
   return 0;
+}
+
+Reply sys_pidfd_open(Syscall& call, int id, int flags) {
+  if (id <= 0 || (flags & ~O_NONBLOCK) != 0) return fail(EINVAL);
+  if (call.system().find_process(id) == nullptr) return fail(ESRCH);
+  const auto file = std::make_shared<ProcessFile>(call.system(), id, flags);
+  return TRY(call.process().descriptors.add(file, true));
 }
 
 }  // namespace
@@ -146,6 +181,7 @@ void add_child_calls(Table& table) {
   table.add_constant(SYS_clone3, "clone3", -ENOSYS);
   table.add(SYS_fork, "fork", sys_fork);
   table.add(SYS_vfork, "vfork", sys_vfork);
+  table.add(SYS_pidfd_open, "pidfd_open", sys_pidfd_open);
   table.add(SYS_wait4, "wait4", sys_wait4);
   table.add(SYS_waitid, "waitid", sys_waitid);
 }

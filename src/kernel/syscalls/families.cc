@@ -11,10 +11,11 @@ namespace perdure::kernel {
 const Table& system_calls() {
   static const Table table = [] {
     Table all;
-    for (const auto add : {add_child_calls, add_epoll_calls, add_file_calls, add_futex_calls,
-                           add_identity_calls, add_lifecycle_calls, add_machine_calls,
-                           add_memory_calls, add_message_calls, add_perdure_calls, add_pipe_calls,
-                           add_poll_calls, add_signal_calls, add_socket_calls, add_time_calls}) {
+    for (const auto add :
+         {add_child_calls, add_epoll_calls, add_file_calls, add_futex_calls, add_identity_calls,
+          add_lifecycle_calls, add_machine_calls, add_memory_calls, add_message_calls,
+          add_perdure_calls, add_pipe_calls, add_poll_calls, add_signal_calls, add_socket_calls,
+          add_time_calls, add_timer_calls}) {
       add(all);
     }
     return all;

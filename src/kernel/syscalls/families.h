@@ -20,6 +20,7 @@ void add_poll_calls(Table& table);
 void add_signal_calls(Table& table);
 void add_socket_calls(Table& table);
 void add_time_calls(Table& table);
+void add_timer_calls(Table& table);
 
 /// All of them.
 const Table& system_calls();

@@ -3,12 +3,15 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
+#include "base/hash.h"
 #include "kernel/futexes.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
 
 namespace perdure::kernel {
 namespace {
+
+constexpr std::uint64_t wakes_per_handover = 8;
 
 /// `clock` is set if the timeout is a reading of that clock, rather than a length.
 Reply wait(const Syscall& call, Address word, std::uint32_t expected, Address timeout_at,
@@ -23,7 +26,7 @@ Reply wait(const Syscall& call, Address word, std::uint32_t expected, Address ti
     } else {
       wait.limit_to(timeout);
     }
-    progress.futex = {word, bits, call.system().new_serial()};
+    progress.futex = {futex_key(*call.process().space, word), bits, call.system().new_serial()};
   }
   if (!progress.futex) return 0;
   if (wait.expired()) return fail(ETIMEDOUT);
@@ -33,13 +36,25 @@ Reply wait(const Syscall& call, Address word, std::uint32_t expected, Address ti
   return files::waiting();
 }
 
+/// A thread that takes a lock again before its next trap would starve the one that it woke, since
+/// turns end only at traps. So some wakes end the turn, in a pattern that no loop can keep step
+/// with.
+int wake(const Syscall& call, Address word, int count, std::uint32_t bits) {
+  System& system = call.system();
+  const int woken = wake_futex(system, *call.process().space, word, count, bits);
+  if (woken > 0 && hash64(system.new_serial(), 0) % wakes_per_handover == 0) {
+    system.schedule.turn_left = 0;
+  }
+  return woken;
+}
+
 /// Returns how many it woke and moved.
 int requeue(const Syscall& call, Address from, int wake_count, int move_count, Address to) {
   const Space& space = *call.process().space;
   int count = wake_futex(call.system(), space, from, wake_count);
   for (Thread* waiter : futex_waiters(call.system(), space, from)) {
     if (move_count-- <= 0) break;
-    waiter->progress->futex->address = to;
+    waiter->progress->futex->key = futex_key(space, to);
     ++count;
   }
   return count;
@@ -62,7 +77,7 @@ Reply sys_futex(Syscall& call, Address word, int operation, int value, std::uint
                   (operation & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC, bits);
     case FUTEX_WAKE:
     case FUTEX_WAKE_BITSET:
-      return wake_futex(call.system(), *call.process().space, word, std::max(value, 1), bits);
+      return wake(call, word, std::max(value, 1), bits);
     case FUTEX_CMP_REQUEUE:
       if (TRY(call.read<std::uint32_t>(word)) != last) return fail(EAGAIN);
       [[fallthrough]];

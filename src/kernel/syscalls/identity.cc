@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 
-#include "guest/loader.h"
 #include "kernel/exec.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
@@ -74,35 +73,19 @@ Reply sys_getgroups(Syscall& call, int capacity, Address groups) {
   return 1;
 }
 
-rlimit limit_of(const Process& process, int resource) {
-  if (const auto set = process.limits.find(resource); set != process.limits.end()) {
-    return set->second;
-  }
-  switch (resource) {
-    case RLIMIT_STACK:
-      return {guest::stack_bytes, RLIM_INFINITY};
-    case RLIMIT_NOFILE:
-      return {static_cast<rlim_t>(process.descriptors.limit()), files::descriptors_max};
-    case RLIMIT_NPROC:
-      return {threads_max, threads_max};
-    case RLIMIT_CORE:
-      return {0, RLIM_INFINITY};
-    default:
-      return {RLIM_INFINITY, RLIM_INFINITY};
-  }
-}
-
-/// Of the limits that a program sets, only RLIMIT_NOFILE is enforced.
+/// Of the limits that a program sets, only those on descriptors, the stack and threads are
+/// enforced.
 Reply sys_prlimit(Syscall& call, int id, int resource, Address limit_at, Address old_at) {
   if (resource < 0 || resource >= RLIM_NLIMITS) return fail(EINVAL);
   Process& process = *TRY(process_of(call, id));
-  const rlimit old = limit_of(process, resource);
+  const rlimit old = process.limit(resource);
   if (limit_at != 0) {
     const auto limit = TRY(call.read<rlimit>(limit_at));
     if (limit.rlim_cur > limit.rlim_max) return fail(EINVAL);
     if (limit.rlim_max > old.rlim_max) return fail(EPERM);
     process.limits[resource] = limit;
     if (resource == RLIMIT_NOFILE) process.descriptors.set_limit(static_cast<int>(limit.rlim_cur));
+    if (resource == RLIMIT_STACK && process.space) process.space->grow_stack(limit.rlim_cur);
   }
   TRY(call.write_if_asked(old_at, old));
   return 0;
@@ -114,6 +97,25 @@ Reply sys_getrlimit(Syscall& call, int resource, Address limit) {
 
 Reply sys_setrlimit(Syscall& call, int resource, Address limit) {
   return sys_prlimit(call, 0, resource, limit, 0);
+}
+
+/// A group's or user's priority is taken to be the caller's.
+Result<Process*> priority_holder(const Syscall& call, int which, int id) {
+  if (which < PRIO_PROCESS || which > PRIO_USER) return fail(EINVAL);
+  if (which != PRIO_PROCESS) return &call.process();
+  const Thread* thread = call.system().find_thread(id);
+  return thread != nullptr ? &thread->process : process_of(call, id);
+}
+
+Reply sys_getpriority(Syscall& call, int which, int id) {
+  return PRIO_MAX - TRY(priority_holder(call, which, id))->nice;
+}
+
+Reply sys_setpriority(Syscall& call, int which, int id, int nice) {
+  Process& process = *TRY(priority_holder(call, which, id));
+  if (nice < process.nice) return fail(EACCES);
+  process.nice = std::min(nice, PRIO_MAX - 1);
+  return 0;
 }
 
 Reply set_name(const Syscall& call, Address address) {
@@ -204,6 +206,8 @@ void add_identity_calls(Table& table) {
   table.add(SYS_prlimit64, "prlimit64", sys_prlimit);
   table.add(SYS_getrlimit, "getrlimit", sys_getrlimit);
   table.add(SYS_setrlimit, "setrlimit", sys_setrlimit);
+  table.add(SYS_getpriority, "getpriority", sys_getpriority);
+  table.add(SYS_setpriority, "setpriority", sys_setpriority);
   table.add(SYS_prctl, "prctl", sys_prctl);
   table.add(SYS_arch_prctl, "arch_prctl", sys_arch_prctl);
 }

@@ -20,8 +20,6 @@ constexpr std::size_t random_bytes_max = 64 << 10;
 /// What is shown when the Spec sets no limit.
 constexpr std::uint64_t unlimited_memory_bytes = 16ULL << 30;
 constexpr std::uint64_t only_core = 1;
-/// getpriority(2) gives 20 less the nice value.
-constexpr int normal_priority = 20;
 
 Reply sys_uname(Syscall& call, Address address) {
   static constexpr utsname names{"Linux", "perdure", "6.1.0", "#1 Perdure", "x86_64", "(none)"};
@@ -32,7 +30,7 @@ Reply sys_uname(Syscall& call, Address address) {
 Reply sys_sysinfo(Syscall& call, Address address) {
   System& system = call.system();
   const std::uint64_t limit = system.spec().memory_bytes_max();
-  const std::uint64_t used = system.memory_bytes() + call.vfs().private_bytes();
+  const std::uint64_t used = system.memory_in_use(1) + call.vfs().private_bytes();
   struct sysinfo info;
   // Its padding reaches the program too.
   std::memset(&info, 0, sizeof info);
@@ -84,9 +82,6 @@ void add_machine_calls(Table& table) {
   table.add(SYS_sched_setaffinity, "sched_setaffinity", sys_sched_setaffinity);
   table.add(SYS_sched_getparam, "sched_getparam", sys_sched_getparam);
   table.add(SYS_getcpu, "getcpu", sys_getcpu);
-  // Priorities are hints, and turns are equal.
-  table.add_constant(SYS_getpriority, "getpriority", normal_priority);
-  table.add_constant(SYS_setpriority, "setpriority", 0);
   table.add_constant(SYS_sched_getscheduler, "sched_getscheduler", SCHED_OTHER);
   table.add_constant(SYS_sched_setscheduler, "sched_setscheduler", -EPERM);
   table.add_constant(SYS_sched_get_priority_min, "sched_get_priority_min", 0);

@@ -32,7 +32,9 @@ Result<Range> mapped_pages_of(const Syscall& call, Address address, std::uint64_
   return range;
 }
 
-Result<> check_limit(const Syscall& call, const guest::Mapping& mapping) {
+/// A program that passes MAP_NORESERVE does not mean to touch it all.
+Result<> check_limit(const Syscall& call, const guest::Mapping& mapping, int flags) {
+  if ((flags & MAP_NORESERVE) != 0) return {};
   if (!Space::is_charged(mapping.protection, mapping.file.has_value())) return {};
   const bool replaces = mapping.placement == guest::Placement::fixed;
   const Range range = TRY(pages_of(replaces ? mapping.address : 0, mapping.size));
@@ -40,41 +42,66 @@ Result<> check_limit(const Syscall& call, const guest::Mapping& mapping) {
   return call.system().check_memory_for(range.size() - freed);
 }
 
-Reply map(const Syscall& call, const guest::Mapping& mapping) {
-  TRY(check_limit(call, mapping));
+Reply map(const Syscall& call, const guest::Mapping& mapping, int flags) {
+  TRY(check_limit(call, mapping, flags));
   return TRY(space_of(call).map(mapping));
 }
 
-Reply map_anonymous(const Syscall& call, const guest::Mapping& mapping, bool shared) {
-  if (!shared) return map(call, mapping);
-  TRY(check_limit(call, mapping));
-  return TRY(space_of(call).map_shared(mapping));
+bool is_shared(int flags) { return (flags & MAP_TYPE) != MAP_PRIVATE; }
+
+/// ENODEV unless the file is a private one.
+Reply map_shared(const Syscall& call, guest::Mapping mapping, const files::FileRef& file) {
+  constexpr std::uint64_t window_bytes = image::SharedPages::window_bytes;
+  const Address window = TRY(file->share());
+  if (mapping.size >= window_bytes || mapping.offset >= window_bytes - page_ceil(mapping.size)) {
+    return fail(ENOMEM);
+  }
+  mapping.offset += window;
+  mapping.file = {image::shared_pages_id, call.vfs().shared_pages().file()};
+  if (call.system().lost()) return fail(ESRCH);
+  return TRY(space_of(call).map_shared(mapping, file));
 }
 
-Reply map_file(const Syscall& call, guest::Mapping mapping, files::File& file, bool shared) {
-  const files::Mapping source = file.mapping();
-  const bool writes_through = shared && (mapping.protection & PROT_WRITE) != 0;
-  if (!file.readable() || (writes_through && !file.writable())) return fail(EACCES);
+Reply map_anonymous(const Syscall& call, guest::Mapping mapping, int flags) {
+  mapping.offset = 0;
+  if (!is_shared(flags)) return map(call, mapping, flags);
+  TRY(check_limit(call, mapping, flags));
+  const Result<files::FileRef> file = call.vfs().open_unnamed("shared");
+  return file ? map_shared(call, mapping, *file) : fail(ENOMEM);
+}
+
+Reply map_unpinned(const Syscall& call, guest::Mapping mapping, const files::FileRef& file,
+                   int flags) {
+  if (is_shared(flags)) {
+    Reply reply = map_shared(call, mapping, file);
+    if (reply || reply.error().code != ENODEV) return reply;
+    // A copy would neither reach the file nor show the program's own writes to it.
+    if (file->writable()) {
+      return call.unsupported("MAP_SHARED of a mounted file that is open for writing", ENODEV);
+    }
+  }
   const std::uint64_t offset = std::exchange(mapping.offset, 0);
+  const std::string bytes =
+      TRY(read_content(call, *file, files::Key("mapped"), offset, page_ceil(mapping.size)));
+  TRY(call.system().check_memory_for(bytes.size()));
+  return TRY(space_of(call).map_copy(mapping, bytes));
+}
+
+Reply map_file(const Syscall& call, guest::Mapping mapping, const files::FileRef& file, int flags) {
+  const files::Mapping source = file->mapping();
+  const bool writes_through = is_shared(flags) && (mapping.protection & PROT_WRITE) != 0;
+  if (!file->readable() || (writes_through && !file->writable())) return fail(EACCES);
 
   switch (source.kind) {
     case files::Mapping::Kind::zeros:
-      return map_anonymous(call, mapping, shared);
+      return map_anonymous(call, mapping, flags);
     case files::Mapping::Kind::pinned:
     case files::Mapping::Kind::part:
       mapping.file = {source.file, call.outside().pinned(source.file)};
-      mapping.offset = source.offset + offset;
-      return map(call, mapping);
-    case files::Mapping::Kind::copy: {
-      // A copy would neither reach the file nor show the program's own writes to it.
-      if (shared && file.writable()) {
-        return call.unsupported("MAP_SHARED of a file that is open for writing", ENODEV);
-      }
-      TRY(check_limit(call, mapping));
-      const std::string bytes =
-          TRY(read_content(call, file, files::Key("mapped"), offset, page_ceil(mapping.size)));
-      return TRY(space_of(call).map_copy(mapping, bytes));
-    }
+      mapping.offset += source.offset;
+      return map(call, mapping, flags);
+    case files::Mapping::Kind::copy:
+      return map_unpinned(call, mapping, file, flags);
     case files::Mapping::Kind::none:
       break;
   }
@@ -96,9 +123,9 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
   if ((flags & MAP_HUGETLB) != 0) return fail(ENOMEM);
 
   guest::Mapping mapping{address, size, protection & all_rights, placement_of(flags)};
-  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous(call, mapping, shared);
+  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous(call, mapping, flags);
   mapping.offset = offset;
-  return map_file(call, mapping, *TRY(call.caller().file(descriptor)), shared);
+  return map_file(call, mapping, TRY(call.caller().file(descriptor)), flags);
 }
 
 Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
@@ -134,7 +161,7 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
 Result<> move_heap_end(const Syscall& call, Address from, Address to) {
   if (to == from) return {};
   if (to < from) return space_of(call).unmap(to, from - to);
-  TRY(map(call, {from, to - from, PROT_READ | PROT_WRITE, guest::Placement::fixed_if_free}));
+  TRY(map(call, {from, to - from, PROT_READ | PROT_WRITE, guest::Placement::fixed_if_free}, 0));
   return {};
 }
 
@@ -148,7 +175,7 @@ Reply sys_brk(Syscall& call, Address end) {
   return heap.end;
 }
 
-/// Shared pages keep what they hold. A file's go back to its bytes, which a copy has lost if it can
+/// A file's pages go back to its bytes, which a copy has lost if it can
 /// have been written.
 Reply discard(const Syscall& call, Address address, std::uint64_t size) {
   const Range range = TRY(pages_of(address, size));
@@ -156,7 +183,6 @@ Reply discard(const Syscall& call, Address address, std::uint64_t size) {
   const MemoryNotes& notes = space_of(call).notes;
   RangeSet rest;
   rest.add(range);
-  for (const Range shared : notes.shared.within(range)) rest.remove(shared);
   for (const Range copied : notes.copied.within(range)) {
     for (const guest::Region& region : memory_of(call).layout().within(copied)) {
       if ((region.protection & PROT_WRITE) == 0) continue;
@@ -193,7 +219,7 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
   }
 }
 
-/// No mapping writes through to a file.
+/// A shared mapping is its file's very bytes, so there is nothing to write back.
 Reply sys_msync(Syscall& call, Address address, std::uint64_t size) {
   TRY(mapped_pages_of(call, address, size));
   return 0;

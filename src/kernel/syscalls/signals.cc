@@ -2,6 +2,8 @@
 
 #include <sys/syscall.h>
 
+#include "kernel/objects/process_file.h"
+#include "kernel/objects/signal_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/signals/frame.h"
 #include "kernel/signals/sending.h"
@@ -10,13 +12,6 @@
 
 namespace perdure::kernel {
 namespace {
-
-void discard_if_ignored(System& system, Process& process, int signal) {
-  if (disposition(process, signal) != Disposition::ignore) return;
-  const auto matches = [signal](const siginfo_t& info) { return info.si_signo == signal; };
-  std::erase_if(process.pending, matches);
-  for (Thread* thread : system.threads_of(process)) std::erase_if(thread->pending, matches);
-}
 
 Reply sys_sigaction(Syscall& call, int signal, Address action_at, Address old_at,
                     std::size_t set_size) {
@@ -28,7 +23,9 @@ Reply sys_sigaction(Syscall& call, int signal, Address action_at, Address old_at
     auto action = TRY(call.read<SignalAction>(action_at));
     action.mask &= ~uncatchable_signals;
     process.actions[signal] = action;
-    discard_if_ignored(call.system(), process, signal);
+    if (disposition(process, signal) == Disposition::ignore) {
+      discard_signals(call.system(), process, signal_bit(signal));
+    }
   }
   TRY(call.write_if_asked(old_at, old));
   return 0;
@@ -103,14 +100,10 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
 
 // Only the image's own processes can be reached. Signal 0 just asks whether the target exists.
 
-Result<> check_sendable(const Syscall& call, int signal) {
-  if (signal != 0 && !is_signal(signal)) return fail(EINVAL);
-  if (signal == SIGSTOP) return call.unsupported("signal SIGSTOP", EPERM);
-  return {};
-}
+bool is_sendable(int signal) { return signal == 0 || is_signal(signal); }
 
 Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) {
-  TRY(check_sendable(call, info.si_signo));
+  if (!is_sendable(info.si_signo)) return fail(EINVAL);
   const auto is_target = [&](const Process& process) {
     if (target > 0) return process.id == target;
     if (target == -1) return &process != &call.process();
@@ -128,7 +121,7 @@ Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) 
 /// `process` is 0 for any.
 Reply send_to_thread(const Syscall& call, int process, int id, const siginfo_t& info) {
   if (id <= 0) return fail(EINVAL);
-  TRY(check_sendable(call, info.si_signo));
+  if (!is_sendable(info.si_signo)) return fail(EINVAL);
   Thread* thread = call.system().find_thread(id);
   if (thread == nullptr || (process != 0 && thread->process.id != process)) return fail(ESRCH);
   if (info.si_signo != 0) TRY(send_signal(*thread, info));
@@ -166,6 +159,32 @@ Reply sys_tgsigqueueinfo(Syscall& call, int process, int id, int signal, Address
   return send_to_thread(call, process, id, TRY(read_info(call, signal, info)));
 }
 
+Reply sys_pidfd_send_signal(Syscall& call, int descriptor, int signal, Address info, int flags) {
+  if (flags != 0) return fail(EINVAL);
+  const int process = TRY(ProcessFile::process_behind(call, descriptor));
+  return info != 0 ? sys_sigqueueinfo(call, process, signal, info)
+                   : sys_kill(call, process, signal);
+}
+
+Reply sys_signalfd4(Syscall& call, int descriptor, Address set_at, std::size_t set_size,
+                    int flags) {
+  if (set_size != sizeof(SignalSet) || (flags & ~(O_NONBLOCK | O_CLOEXEC)) != 0)
+    return fail(EINVAL);
+  const SignalSet wanted = TRY(call.read<SignalSet>(set_at)) & ~uncatchable_signals;
+  if (descriptor == -1) {
+    const auto file = std::make_shared<SignalFile>(call.system(), wanted, flags);
+    return TRY(call.process().descriptors.add(file, (flags & O_CLOEXEC) != 0));
+  }
+  const auto file = std::dynamic_pointer_cast<SignalFile>(TRY(call.caller().file(descriptor)));
+  if (!file) return fail(EINVAL);
+  file->set_wanted(wanted);
+  return descriptor;
+}
+
+Reply sys_signalfd(Syscall& call, int descriptor, Address set, std::size_t set_size) {
+  return sys_signalfd4(call, descriptor, set, set_size, 0);
+}
+
 }  // namespace
 
 void add_signal_calls(Table& table) {
@@ -177,6 +196,9 @@ void add_signal_calls(Table& table) {
   table.add(SYS_pause, "pause", sys_pause);
   table.add(SYS_rt_sigsuspend, "rt_sigsuspend", sys_sigsuspend);
   table.add(SYS_rt_sigtimedwait, "rt_sigtimedwait", sys_sigtimedwait);
+  table.add(SYS_signalfd, "signalfd", sys_signalfd);
+  table.add(SYS_signalfd4, "signalfd4", sys_signalfd4);
+  table.add(SYS_pidfd_send_signal, "pidfd_send_signal", sys_pidfd_send_signal);
   table.add(SYS_kill, "kill", sys_kill);
   table.add(SYS_tkill, "tkill", sys_tkill);
   table.add(SYS_tgkill, "tgkill", sys_tgkill);

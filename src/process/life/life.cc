@@ -32,18 +32,18 @@ Life::Life(Facilities& facilities, Uploads& uploads, Dossier& dossier, Events ev
                        run();
                      },
                  .need_checkpoint = [this] { request_checkpoint(); }}),
-      world_(
-          facilities, uploads, dossier, recorder_,
-          {.courier = {.on_event = [this](Entry event) { on_event(std::move(event)); },
-                       .on_divergence =
-                           [this](std::string_view how) {
-                             world_.tape().diverge(how);
-                             run();
-                           },
-                       .on_fenced = [this] { stop(End::lost, "the shard has a newer owner"); }},
-           .on_live = [this] { on_live(); },
-           .on_report = events_.on_report,
-           .host_cpu_time = [this] { return kernel_ ? kernel_->host_cpu_time() : Duration{}; }}) {
+      world_(facilities, uploads, dossier, recorder_,
+             {.courier = {.on_event = [this](Entry event) { on_event(std::move(event)); },
+                          .on_divergence =
+                              [this](std::string_view how) {
+                                world_.tape().diverge(how);
+                                run();
+                              },
+                          .on_fenced = [this] { stop(End::lost, "the shard has a newer owner"); }},
+              .on_live = [this] { on_live(); },
+              .on_report = events_.on_report,
+              .host_cpu_time = [this] { return kernel_ ? kernel_->host_cpu_time() : Duration{}; },
+              .resident_bytes = [this] { return kernel_->resident_bytes(); }}) {
   for (const std::string& server : dossier.checkpoint().servers())
     facilities.client.prepare(server);
   facilities.restorer.compute(

@@ -110,6 +110,13 @@ Duration World::read_cpu_time() {
   return Duration(tape_->position().cpu_ns());
 }
 
+std::uint64_t World::read_resident_bytes() {
+  const Entry* entry = tape_->observe(Entry::kResidentBytes, 0, [&](Entry& fresh) {
+    fresh.set_resident_bytes(events_.resident_bytes());
+  });
+  return entry == nullptr ? 0 : entry->resident_bytes();
+}
+
 std::string World::read_random(std::size_t count) {
   const Entry* entry = tape_->observe(Entry::kRandom, count,
                                       [&](Entry& fresh) { fresh.set_random(random_bytes(count)); });

@@ -21,6 +21,7 @@ class World final : public outside::Outside {
     std::function<void()> on_live;
     std::function<void(std::string)> on_report;
     std::function<Duration()> host_cpu_time;
+    std::function<std::uint64_t()> resident_bytes;
   };
 
   World(Facilities& facilities, Uploads& uploads, const Dossier& dossier, Recorder& recorder,
@@ -52,6 +53,7 @@ class World final : public outside::Outside {
 
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override;
+  std::uint64_t read_resident_bytes() override;
   std::string read_random(std::size_t count) override;
   outside::ClockTerms lend_clocks() override;
   void take_readings(std::vector<std::int64_t> readings, bool has_cpu_time) override;

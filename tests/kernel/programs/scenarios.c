@@ -1,9 +1,12 @@
 /* Behaviour that has no native counterpart to compare with. The argument picks one. */
 
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -32,15 +35,80 @@ static void unsupported(void) {
   printf("%s %s\n", first, failure(syscall(SYS_io_uring_setup, 1, NULL)));
 }
 
+enum { block_bytes = 16 << 20 };
+static char* volatile block;
+
 static void allocate(void) {
   int blocks = 0;
-  for (void* volatile block; blocks < 100 && (block = malloc(16 << 20)) != NULL;) ++blocks;
+  for (; blocks < 100 && (block = malloc(block_bytes)) != NULL; ++blocks)
+    memset(block, 1, block_bytes);
   printf("%d blocks of 16 MiB\n", blocks);
 }
 
-static void shared_fork(void) {
-  mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  puts(failure(fork()));
+static void* wait_for_ever(void* unused) {
+  pause();
+  return unused;
+}
+
+static void reserve(void) {
+  CHECK(mmap(NULL, 1L << 40, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0) !=
+        MAP_FAILED);
+  for (int count = 0; count < 100; ++count) {
+    pthread_t thread;
+    CHECK((block = malloc(block_bytes)) != NULL);
+    CHECK(pthread_create(&thread, NULL, wait_for_ever, NULL) == 0);
+  }
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  CHECK(child > 0 && write(creat("/tmp/file", 0600), "x", 1) == 1);
+  puts("100 blocks, 100 threads, a fork and a file");
+}
+
+static void pipes(void) {
+  CHECK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){60000, 60000}) == 0);
+  int count = 0;
+  for (int ends[2]; pipe(ends) == 0;) ++count;
+  printf("%d pipes, then %s\n", count, strerrorname_np(errno));
+}
+
+static void share_mounted(void) {
+  const int file = open("table", O_CREAT | O_RDWR, 0600);
+  puts(failure((long)mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)));
+}
+
+static void* read_input(void* unused) {
+  char bytes[8];
+  caught = read(0, bytes, sizeof bytes);
+  return unused;
+}
+
+static void spin_for_input(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, read_input, NULL);
+  while (caught == 0) continue;
+  printf("read %d\n", caught);
+}
+
+static sem_t lock;
+
+/* It gives up after so long that the other thread must be starved. */
+static void* hog_lock(void* unused) {
+  for (int round = 0; round < 5000; ++round) {
+    sem_wait(&lock);
+    sched_yield();
+    sem_post(&lock);
+  }
+  exit(1);
+  return unused;
+}
+
+static void contend(void) {
+  pthread_t thread;
+  sem_init(&lock, 0, 1);
+  pthread_create(&thread, NULL, hog_lock, NULL);
+  sched_yield();
+  sem_wait(&lock);
+  puts("got the lock");
 }
 
 static void spin_for_alarm(void) {
@@ -102,10 +170,14 @@ int main(int count, char** words) {
                    {"allocate", allocate},
                    {"attach", attach},
                    {"await-resume", await_resume},
+                   {"contend", contend},
                    {"fault", fault},
                    {"flood", flood},
                    {"pause", pause_for_signal},
-                   {"shared-fork", shared_fork},
+                   {"pipes", pipes},
+                   {"reserve", reserve},
+                   {"share-mounted", share_mounted},
+                   {"spin-for-input", spin_for_input},
                    {"spin-for-alarm", spin_for_alarm},
                    {"spin-for-thread", spin_for_thread},
                    {"unsupported", unsupported}};

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "files/tree/named_file.h"
+#include "kernel/objects/pipe.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/files/calls.h"
@@ -185,6 +186,32 @@ Reply sys_copy_file_range(Syscall& call, int from, Address from_offset, int to, 
   return copy_piece(call, source, target, size);
 }
 
+/// The bytes leave the pipe only once they have been written.
+Reply drain_piece(Syscall& call, PipeEnd& from, const CopyEnd& to, std::uint64_t size) {
+  if (!from.readable() || !to.file->writable()) return fail(EBADF);
+  const Offset target = TRY(to.offset(call));
+  const std::string bytes = TRY(from.peek(size));
+  if (bytes.empty()) return 0;
+  const std::size_t written = TRY(write_piece(call, *to.file, bytes, target));
+  TRY(from.read(call.caller().memo, written, {}));
+  if (target) TRY(call.write(to.offset_address, *target + written));
+  return written;
+}
+
+/// Between a pipe and a regular file. Callers meet EINVAL for the rest by reading and writing.
+Reply sys_splice(Syscall& call, int from, Address from_offset, int to, Address to_offset,
+                 std::uint64_t size, unsigned flags) {
+  const CopyEnd source{TRY(opened_file(call, from)), from_offset};
+  const CopyEnd target{TRY(opened_file(call, to)), to_offset};
+  if ((flags & SPLICE_F_NONBLOCK) != 0 || !takes_copies(*target.file)) return fail(EINVAL);
+  if (dynamic_cast<PipeEnd*>(target.file.get()) != nullptr)
+    return copy_piece(call, source, target, size);
+  auto* pipe = dynamic_cast<PipeEnd*>(source.file.get());
+  if (pipe == nullptr || !target.is_regular()) return fail(EINVAL);
+  if (from_offset != 0) return fail(ESPIPE);
+  return drain_piece(call, *pipe, target, size);
+}
+
 }  // namespace
 
 void add_file_transfer_calls(Table& table) {
@@ -200,8 +227,7 @@ void add_file_transfer_calls(Table& table) {
   table.add(SYS_pwritev2, "pwritev2", flagged<write_buffers>);
   table.add(SYS_sendfile, "sendfile", sys_sendfile);
   table.add(SYS_copy_file_range, "copy_file_range", sys_copy_file_range);
-  // As on a file system that cannot splice. Programs then read and write.
-  table.add_constant(SYS_splice, "splice", -EINVAL);
+  table.add(SYS_splice, "splice", sys_splice);
 }
 
 }  // namespace perdure::kernel

@@ -1,0 +1,33 @@
+#include "kernel/objects/process_file.h"
+
+#include <poll.h>
+
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+
+void ProcessFile::add_kind(files::Restorer& restorer, System& system) {
+  restorer.add_kind("pidfd", [&](const files::SavedFile& file) -> Result<files::FileRef> {
+    const auto saved = TRY(files::parse_saved<SavedProcessFile>(file.state()));
+    return std::make_shared<ProcessFile>(system, saved.process(), file.flags());
+  });
+}
+
+Result<int> ProcessFile::process_behind(const Syscall& call, int descriptor) {
+  const auto file = std::dynamic_pointer_cast<ProcessFile>(TRY(call.caller().file(descriptor)));
+  if (!file) return fail(EBADF);
+  return file->process_;
+}
+
+int ProcessFile::poll() {
+  const Process* process = system_.find_process(process_);
+  return process == nullptr || process->wait_status ? POLLIN | POLLRDNORM : 0;
+}
+
+std::string ProcessFile::save(files::Saver&) const {
+  SavedProcessFile saved;
+  saved.set_process(process_);
+  return saved.SerializeAsString();
+}
+
+}  // namespace perdure::kernel

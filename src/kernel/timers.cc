@@ -1,0 +1,81 @@
+#include "kernel/timers.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "kernel/cpu_time.h"
+#include "kernel/signals/sending.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// A timer on CPU time is looked at no more often than this, since each look is logged.
+constexpr Duration check_interval_min = 1ms;
+
+int capped(std::uint64_t overruns) {
+  return static_cast<int>(std::min<std::uint64_t>(overruns, INT_MAX));
+}
+
+/// A timer has at most one signal pending. Further expiries count as its overruns.
+void send_expiry(System& system, Process& process, int id, Timer& timer, std::uint64_t count) {
+  if (timer.signal == 0) return;
+  siginfo_t info = signal_from_kernel(timer.signal);
+  if (id < 0) {
+    std::ignore = send_signal(system, process, info);
+    return;
+  }
+  Thread* thread = system.find_thread(timer.thread);
+  if (timer.thread != 0 && thread == nullptr) return;
+  for (siginfo_t& pending : thread != nullptr ? thread->pending : process.pending) {
+    if (pending.si_code != SI_TIMER || pending.si_timerid != id) continue;
+    timer.overruns = pending.si_overrun = capped(pending.si_overrun + count);
+    return;
+  }
+  info.si_code = SI_TIMER;
+  info.si_timerid = id;
+  info.si_ptr = reinterpret_cast<void*>(timer.value);
+  timer.overruns = info.si_overrun = capped(count - 1);
+  std::ignore = thread != nullptr ? send_signal(*thread, info) : send_signal(system, process, info);
+}
+
+/// CPU time passes no faster than running time. So a timer on it is looked at when it would have
+/// expired had it run without a break.
+std::uint64_t expire(System& system, Timer& timer) {
+  const Duration running = system.outside().last_clocks().running;
+  if (!is_cpu_clock(timer.clock)) return timer.countdown.expire(running);
+  if (!timer.countdown.next() || running < timer.check_at) return 0;
+  const Duration now = read_timer_clock(system, timer);
+  const std::uint64_t count = timer.countdown.expire(now);
+  const Duration left = timer.countdown.next().value_or(now) - now;
+  timer.check_at = running + std::max(left, check_interval_min);
+  return count;
+}
+
+}  // namespace
+
+Duration read_timer_clock(System& system, const Timer& timer) {
+  if (!is_cpu_clock(timer.clock)) return system.outside().read_clocks().running;
+  charge_cpu_time(system);
+  return cpu_time_on(system, timer.clock).value_or(0ns);
+}
+
+bool fire_timers(System& system) {
+  bool fired = false;
+  for (auto& [process_id, process] : system.processes()) {
+    for (auto& [id, timer] : process.timers) {
+      const std::uint64_t count = expire(system, timer);
+      if (count == 0) continue;
+      send_expiry(system, process, id, timer, count);
+      fired = true;
+    }
+  }
+  return fired;
+}
+
+std::optional<Duration> next_check(const Timer& timer, const Thread* running) {
+  if (!is_cpu_clock(timer.clock) || !timer.countdown.next()) return timer.countdown.next();
+  if (running == nullptr || !is_moved_by(timer.clock, *running)) return std::nullopt;
+  return timer.check_at;
+}
+
+}  // namespace perdure::kernel
