@@ -85,7 +85,8 @@ def run_with_crashes(site, name, command, *, seed, gap_s, kinds=TEN_CRASHES, opt
     """Crashes it once for each of `kinds`, in a random order and up to `gap_s` apart."""
     chance = random.Random(seed)
     site.run("run", "--detach", "--name", name, "--checkpoint-every", checkpoint_every,
-             "--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT, "--env", "LC_ALL=C", *options,
+             "--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT, "--env", "LC_ALL=C",
+             "--env", "PATH=/usr/bin:/bin", *options,
              "--", *command)
     resumes, moves = crash_until_done(site, name, chance.sample(kinds, len(kinds)),
                                       lambda: chance.uniform(0, gap_s))
@@ -97,7 +98,7 @@ def run_with_crashes(site, name, command, *, seed, gap_s, kinds=TEN_CRASHES, opt
                     moves)
 
 
-def survive_ten_crashes(site, command, check, *, native_s, seed=1, **options):
+def survive_ten_crashes(site, command, check, *, native_s, seed=1, kinds=TEN_CRASHES, **options):
     """Gives `check` each Survivor, until one has been through all ten crashes.
 
     A program can end before the tenth, since this driver may be slow on a busy machine. Such a run
@@ -106,11 +107,18 @@ def survive_ten_crashes(site, command, check, *, native_s, seed=1, **options):
     """
     for attempt in range(4):
         survivor = run_with_crashes(site, f"job-{attempt}", command, seed=seed + attempt,
-                                    gap_s=native_s / 10 / 4**attempt, **options)
+                                    gap_s=native_s / 10 / 4**attempt, kinds=kinds, **options)
         check(survivor)
-        if survivor.resumes == len(TEN_CRASHES) and survivor.moves > 0:
+        if survivor.resumes == len(kinds) and (survivor.moves > 0 or "node" not in kinds):
             return survivor
     raise AssertionError(f"it ended after {survivor.resumes} resumes and {survivor.moves} moves")
+
+
+def give(site, name, content, mode=0o644):
+    """Puts a file in the working folders of both the native and the durable run."""
+    (site.work / name).write_bytes(content)
+    (site.work / name).chmod(mode)
+    site.run("storage", "put", name, name)
 
 
 def stored(site, path):

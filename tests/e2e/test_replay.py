@@ -1,0 +1,86 @@
+"""The kernel's small test programs, through the real log, checkpoints and replay.
+
+tests/kernel restores each of them at every step, but fakes what lies outside the kernel.
+"""
+
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from conftest import BUILD, eventually
+from crashes import MOUNT, give, run_natively, survive_ten_crashes
+
+SMALL_PROGRAMS = ["children", "hello", "memory", "polling", "sharing", "signals", "sockets",
+                  "stack", "stopping", "threads", "time", "timers"]
+
+
+@pytest.mark.parametrize("checkpoint_every, gap_s", [(0.01, 0.2), (0.4, 0.4)],
+                         ids=["many checkpoints", "long logs"])
+def test_no_small_program_diverges_in_replay(empty_site, checkpoint_every, gap_s):
+    site = empty_site.up(nodes=1)
+    for name in SMALL_PROGRAMS:
+        give(site, name, (BUILD / "tests" / "kernel_programs" / name).read_bytes(), 0o755)
+    # They all run at once, over and over, so that each is caught at many points.
+    rounds = 8 if checkpoint_every < 0.1 else 20
+    script = f"""chmod +x *; for round in $(seq {rounds}); do
+        for name in {" ".join(SMALL_PROGRAMS)}; do ./$name 1 2 > $name.out & done
+        wait; cat *.out; rm *.out
+      done"""
+    native = run_natively(["bash", "-c", script], site.work)
+
+    def check(survivor):
+        assert survivor.status == 0, survivor.stderr
+        assert survivor.stdout.decode() == native.stdout.decode()
+
+    survive_ten_crashes(site, ["bash", "-c", script], check, native_s=10 * gap_s,
+                        kinds=("site",) * 10, checkpoint_every=checkpoint_every)
+
+
+@pytest.fixture
+def host_folder():
+    """Anyone may read it, and it is not under /tmp, which a durable process has to itself."""
+    with tempfile.TemporaryDirectory(dir=BUILD) as name:
+        Path(name).chmod(0o755)
+        yield Path(name)
+
+
+def build_library(folder, word):
+    source = f'const char* word(void) {{ return "{word}"; }}'
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "libword.so"],
+                   input=source, text=True, check=True)
+
+
+@pytest.mark.parametrize("checkpoint", [True, False], ids=["from a checkpoint", "from the log"])
+def test_a_process_outlives_changes_to_its_executable_and_libraries(site, host_folder, checkpoint):
+    build_library(host_folder, "first")
+    shutil.copy("/lib/x86_64-linux-gnu/libc.so.6", host_folder)
+    shutil.copy("/lib64/ld-linux-x86-64.so.2", host_folder / "ld.so")
+    source = """#include <stdio.h>
+      #include <unistd.h>
+      const char* word(void);
+      int main(void) {
+        puts("waiting"); fflush(stdout);
+        while (access("go", F_OK) != 0) usleep(50000);
+        printf("%s %.1f\\n", word(), 0.5);
+      }"""
+    subprocess.run(["cc", "-xc", "-", "-o", host_folder / "teller", f"-L{host_folder}", "-lword",
+                    f"-Wl,-rpath={host_folder},-dynamic-linker={host_folder}/ld.so"],
+                   input=source, text=True, check=True)
+    site.run("run", "--detach", "--name", "teller", "--checkpoint-every", 3600,
+             "--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT, "--", host_folder / "teller")
+    site.wait_for_lines("teller", 1)
+    if checkpoint:
+        site.run("checkpoint", "teller")
+
+    site.kill()
+    build_library(host_folder, "second")
+    (host_folder / "libc.so.6").write_bytes(b"overwritten in place")
+    (host_folder / "ld.so").unlink()
+    (host_folder / "teller").unlink()
+    site.run("up")
+    eventually(lambda: site.wait_for_state("teller", "running")["resumes"] == 1)
+    give(site, "go", b"")
+
+    assert site.run("resume", "teller").stdout == "waiting\nfirst 0.5\n"
