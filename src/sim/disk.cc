@@ -41,6 +41,7 @@ class Disk::OpenFile final : public io::File {
     disk_.write_back(*inode_, fails ? 50 : 100);
     if (!fails) return {};
     --disk_.syncs_to_fail_;
+    disk_.has_failed_a_sync_ = true;
     return fail(EIO, "Input/output error");
   }
 
@@ -102,6 +103,7 @@ void Disk::write_back(Inode& inode, std::uint64_t percent) {
 }
 
 void Disk::lose_power() {
+  has_failed_a_sync_ = false;
   std::erase_if(synced_, [&](const auto& entry) {
     const auto now = cached_.find(entry.first);
     return (now == cached_.end() || now->second != entry.second) && chance_.percent(50);

@@ -41,6 +41,8 @@ class Disk final : public io::Disk {
   void set_full(bool full) { full_ = full; }
   /// A failed sync forgets which sectors were unsynced, as Linux does. They can still be read.
   void fail_syncs(std::uint64_t count) { syncs_to_fail_ = count; }
+  /// Since it last lost power.
+  [[nodiscard]] bool has_failed_a_sync() const { return has_failed_a_sync_; }
 
   [[nodiscard]] std::uint64_t used_bytes() const;
 
@@ -61,6 +63,7 @@ class Disk final : public io::Disk {
   Folder cached_;
   Folder synced_;
   bool full_ = false;
+  bool has_failed_a_sync_ = false;
   std::uint64_t syncs_to_fail_ = 0;
   std::optional<std::uint64_t> changes_left_;
   std::function<void()> on_frozen_;

@@ -2,7 +2,7 @@
 
 #include "net/loop.h"
 #include "process/life/tape.h"
-#include "tests/process/memory_store.h"
+#include "tests/process/memory_shard.h"
 
 namespace perdure::process {
 namespace {
@@ -49,7 +49,7 @@ class History : public ::testing::Test {
   }
 
   net::Loop loop;
-  testing::MemoryStore store;
+  testing::MemoryShard store;
   ShardLog log{store, ShardId{0}, Ballot{1}, {}};
   std::unique_ptr<Dossier> dossier = Dossier::create(log, ProcessId::random(), {});
   std::vector<std::uint64_t> committed;

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "process/history/output_frames.h"
-#include "tests/process/memory_store.h"
+#include "tests/process/memory_shard.h"
 
 namespace perdure::process {
 namespace {
@@ -33,7 +33,7 @@ class Journal : public ::testing::Test {
   }
   [[nodiscard]] const Stream& stream() const { return *streams.find("j"); }
 
-  testing::MemoryStore store;
+  testing::MemoryShard store;
   Streams streams{{}};
   std::string everything;
 };

@@ -7,7 +7,7 @@
 namespace perdure::testing {
 
 /// One shard in memory. The test says when its records are committed.
-class MemoryStore final : public store::Store {
+class MemoryShard : public store::Store {
  public:
   std::vector<store::Record> records;
   std::map<BlobId, std::string> blobs;

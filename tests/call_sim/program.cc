@@ -1,0 +1,143 @@
+#include "tests/call_sim/program.h"
+
+#include "base/hash.h"
+
+namespace perdure::call_sim {
+namespace {
+
+using calls::make_operation;
+
+constexpr std::size_t pending_max = 10;
+
+/// ESTALE stands for an outcome that went with its disk.
+void note_outcome(const Issued& call, Record& record) {
+  if (!call.is_write() || call.outcome->error() == ESTALE) return;
+  const auto [first, is_first] = record.first_outcomes.try_emplace(call.tag, *call.outcome);
+  if (is_first && call.outcome->error() == ECANCELED) ++record.counts["a write was cancelled"];
+  if (first->second.SerializeAsString() != call.outcome->SerializeAsString()) {
+    record.violation("P6: {} got two results", call.tag);
+  }
+}
+
+}  // namespace
+
+std::uint64_t Program::draw(std::uint64_t limit) { return (state_ = hash64(1, state_)) % limit; }
+
+void Program::step(outside::Outside& outside, Record& record) {
+  outside_ = &outside;
+  now_ = outside.read_clocks().running;
+  state_ = hash64(now_.count(), state_);
+  for (const CallId id : outside.take_news()) take(id, record);
+  if (is_draining_) {
+    for (const auto& [id, call] : pending_) {
+      if (history_[call.index].code == PERDURE_OP_DEQUEUE_WAIT) outside.cancel(id);
+    }
+    return outside.wake_at({});
+  }
+  if (now_ >= due_) {
+    open_handles();
+    for (auto count = draw(3) + 1; count > 0 && pending_.size() < pending_max; --count) act();
+    due_ = now_ + draw(400) * 1ms;
+  }
+  outside.wake_at(due_);
+}
+
+void Program::take(CallId id, Record& record) {
+  const auto found = pending_.find(id);
+  if (found == pending_.end()) return;
+  const auto [index, opens] = found->second;
+  Issued& call = history_[index];
+  if (outside_->answer(id) == nullptr) {
+    if (now_ - call.at < call_timeout) record.violation("P12: {} timed out early", call.tag);
+    const bool sets_up = opens || call.code == PERDURE_OP_OPEN_ACCOUNT;
+    if (!sets_up && (call.code == PERDURE_OP_DEQUEUE_WAIT || draw(4) == 0)) outside_->cancel(id);
+    return;
+  }
+  const outside::Answer answer = *outside_->answer(id);
+  outside_->forget(id);
+  pending_.erase(found);
+  call.outcome = answer.outcome;
+  note_outcome(call, record);
+  const int error = answer.outcome.error();
+  state_ = hash64(error, state_);
+  for (const std::int64_t number : answer.outcome.numbers()) state_ = hash64(number, state_);
+
+  if (call.handle == slots_[ledger].handle) {
+    if (call.code == PERDURE_OP_LEASE_ACQUIRE && error == 0) token_ = answer.outcome.numbers(0);
+    if (error == ENOLCK) token_ = 0;
+  }
+  for (const Role role : {ledger, queues, feed, jobs}) {
+    if (error == ESTALE && slots_[role].handle == call.handle) close(role);
+  }
+  if (opens) adopt(*opens, answer);
+}
+
+void Program::adopt(Role role, const outside::Answer& answer) {
+  slots_[role] = {answer.opened, answer.outcome.opened().volume()};
+  if (role != ledger || !answer.opened) return;
+  account_ = next_tag();
+  issue(ledger, make_operation(PERDURE_OP_OPEN_ACCOUNT, {opening_cents}, {account_}));
+  issue(ledger, make_operation(PERDURE_OP_OPEN_ACCOUNT, {0}, {"bank"}));
+}
+
+void Program::open_handles() {
+  for (const Role role : {ledger, queues, feed, jobs}) {
+    Slot& slot = slots_[role];
+    if (slot.handle || slot.is_opening) continue;
+    if (role == ledger || role == queues) {
+      pending_[outside_->attach(server_names[role], "").value()] = {history_.size(), role};
+      history_.push_back({.tag = next_tag(), .code = PERDURE_OP_ATTACH});
+      slot.is_opening = true;
+    } else if (slots_[queues].handle) {
+      issue(queues, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"jobs"}), role);
+      slot.is_opening = true;
+    }
+  }
+}
+
+void Program::act() {
+  const std::uint64_t choice = draw(100);
+  if (choice < 25) {
+    calls::Operation transfer = make_operation(PERDURE_OP_TRANSFER, {1}, {account_, "bank"});
+    transfer.set_lease_token(token_);
+    issue(ledger, std::move(transfer));
+  } else if (choice < 38) {
+    issue(ledger, make_operation(PERDURE_OP_BALANCE, {}, {account_}));
+  } else if (choice < 58 && token_ == 0) {
+    issue(ledger, make_operation(PERDURE_OP_LEASE_ACQUIRE, {lease_term.count()}, {"route"}));
+  } else if (choice < 55) {
+    issue(ledger, make_operation(PERDURE_OP_LEASE_RENEW, {token_}));
+  } else if (choice < 58) {
+    issue(ledger, make_operation(PERDURE_OP_LEASE_RELEASE, {std::exchange(token_, 0)}));
+  } else if (choice < 72) {
+    issue(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {next_tag()}));
+  } else if (choice < 90) {
+    issue(jobs, make_operation(choice < 84 ? PERDURE_OP_DEQUEUE_WAIT : PERDURE_OP_DEQUEUE));
+  } else if (choice < 96) {
+    issue(static_cast<Role>(draw(role_count)), make_operation(PERDURE_OP_PROBE));
+  } else {
+    close(static_cast<Role>(draw(role_count)));
+  }
+}
+
+void Program::issue(Role role, calls::Operation operation, std::optional<Role> opens) {
+  const Slot& slot = slots_[role];
+  if (!slot.handle) return;
+  const Issued& call =
+      history_.emplace_back(next_tag(), *slot.handle, slot.volume, operation.code(), now_);
+  operation.set_tag(call.tag);
+  const CallId id = outside_->call(*slot.handle, std::move(operation)).value();
+  outside_->set_timeout(id, call_timeout);
+  pending_[id] = {history_.size() - 1, opens};
+}
+
+void Program::close(Role role) {
+  if (const auto handle = std::exchange(slots_[role].handle, {})) outside_->close(*handle);
+  if (role == ledger) token_ = 0;
+}
+
+std::string Program::next_tag() const {
+  return fmt::format("{}/{}/{:x}", number_, history_.size(), state_);
+}
+
+}  // namespace perdure::call_sim

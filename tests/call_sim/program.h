@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+
+#include "outside/outside.h"
+#include "tests/call_sim/record.h"
+
+namespace perdure::call_sim {
+
+inline constexpr std::array server_names{"ledger-0", "queue-0"};
+
+/// Stands for a process's memory and code: all that it does follows from its inputs, and a copy is
+/// a checkpoint. It pays from an account of its own, under a lease and a queue that all share.
+class Program {
+ public:
+  explicit Program(std::size_t number) : number_(number), state_(number) {}
+
+  /// Takes in what has happened, and makes some calls.
+  void step(outside::Outside& outside, Record& record);
+  /// From its next step it starts nothing, and cancels what waits.
+  void drain() { is_draining_ = true; }
+
+  [[nodiscard]] const std::vector<Issued>& history() const { return history_; }
+  [[nodiscard]] std::uint64_t state() const { return state_; }
+  [[nodiscard]] bool is_idle() const { return pending_.empty(); }
+
+ private:
+  enum Role : std::uint8_t { ledger, queues, feed, jobs, role_count };
+  struct Slot {
+    std::optional<HandleId> handle;
+    std::string volume;
+    bool is_opening = false;
+  };
+  struct Pending {
+    std::size_t index = 0;
+    /// The slot that it fills.
+    std::optional<Role> opens;
+  };
+
+  std::uint64_t draw(std::uint64_t limit);
+  void take(CallId id, Record& record);
+  void adopt(Role role, const outside::Answer& answer);
+  void open_handles();
+  void act();
+  void issue(Role role, calls::Operation operation, std::optional<Role> opens = {});
+  void close(Role role);
+  [[nodiscard]] std::string next_tag() const;
+
+  std::size_t number_;
+  std::uint64_t state_;
+  /// These two last for one step.
+  outside::Outside* outside_ = nullptr;
+  Duration now_{};
+  Duration due_{};
+  bool is_draining_ = false;
+  std::array<Slot, role_count> slots_;
+  std::string account_;
+  std::int64_t token_ = 0;
+  std::map<CallId, Pending> pending_;
+  std::vector<Issued> history_;
+};
+
+}  // namespace perdure::call_sim

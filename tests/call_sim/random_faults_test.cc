@@ -1,0 +1,346 @@
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <sstream>
+
+#include "base/hash.h"
+#include "tests/call_sim/node.h"
+#include "tests/call_sim/services.h"
+#include "tests/control/memory_store.h"
+
+namespace perdure::call_sim {
+namespace {
+
+constexpr std::size_t node_count = 3;
+constexpr std::size_t process_count = 3;
+constexpr int faults_per_seed = 40;
+/// Of simulated time, from the last fault's end.
+constexpr Duration deadline = 30s;
+
+/// One seed: a site under load, its faults, and the verdict.
+class Ordeal {
+ public:
+  explicit Ordeal(std::uint64_t seed) : world_(seed), chance_(world_.chance) {
+    spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
+    for (std::size_t i = 0; i < replica_count; ++i) {
+      machines_.push_back(&replicas_.emplace_back(world_, i, control_).machine);
+    }
+    for (std::size_t i = 0; i < server_names.size(); ++i) {
+      machines_.push_back(&servers_.emplace_back(world_, i, server_names[i], record_).machine);
+    }
+    for (std::size_t i = 0; i < node_count; ++i) {
+      machines_.push_back(&hosts_.emplace_back(world_, fmt::format("node-{}", i)));
+    }
+    for (std::size_t i = 0; i < process_count; ++i) shards_.emplace_back(i, record_);
+    // Each seed leaves some faults out, and so goes deeper into the rest.
+    for (const Fault& fault : faults())
+      menu_.insert(menu_.end(), chance_.below(3) * fault.weight, &fault);
+  }
+
+  ~Ordeal() {
+    for (ServerHost& server : servers_) server.crash(false);
+    for (sim::Machine* machine : machines_) machine->kill();
+  }
+
+  const Record& run() {
+    start_stopped(100);
+    world_.clock.run_for(500ms);
+    for (int count = 0; count < faults_per_seed && record_.violations.empty(); ++count) strike();
+    if (record_.violations.empty()) finish();
+    return record_;
+  }
+
+  [[nodiscard]] std::uint64_t digest() {
+    return hash64(world_.fabric.bytes_sent(),
+                  hash64(record_.first_outcomes.size(), chance_.next()));
+  }
+
+ private:
+  struct Fault {
+    const char* name;
+    std::size_t weight;
+    void (*strike)(Ordeal&);
+  };
+  /// What has been done to the disk that a server's name is on.
+  struct DiskState {
+    std::optional<sim::Disk::Image> backup;
+    /// The server is to refuse it, and has not yet been rebound.
+    bool is_wrong = false;
+  };
+
+  static const std::vector<Fault>& faults() {
+    static const std::vector<Fault> all{
+        {"kill", 4, [](Ordeal& it) { it.crash(it.any_machine(), false); }},
+        {"power cut", 4, [](Ordeal& it) { it.crash(it.any_machine(), true); }},
+        {"power cut of the site", 1, [](Ordeal& it) { it.cut_all_power(); }},
+        {"crash inside a commit", 4, [](Ordeal& it) { it.crash_in_commit(); }},
+        {"pause", 3, [](Ordeal& it) { it.pause(); }},
+        {"one-way partition", 4,
+         [](Ordeal& it) {
+           it.world_.fabric.cut(it.any_machine().host(), it.any_machine().host());
+         }},
+        {"isolation", 2, [](Ordeal& it) { it.world_.fabric.isolate(it.any_machine().host()); }},
+        {"delay", 4, [](Ordeal& it) { it.delay(); }},
+        {"slow disk", 2, [](Ordeal& it) { it.any_server().machine.set_job_latency({1ms, 100ms}); }},
+        {"full disk", 2, [](Ordeal& it) { it.any_server().machine.disk().set_full(true); }},
+        {"failed sync", 1, [](Ordeal& it) { it.any_server().machine.disk().fail_syncs(1); }},
+        {"wiped disk", 1, [](Ordeal& it) { it.replace_disk(it.any_server(), {}); }},
+        {"old disk", 2, [](Ordeal& it) { it.back_up_or_restore(); }},
+        {"swapped addresses", 1, [](Ordeal& it) { it.swap_addresses(); }},
+        {"clock step", 2, [](Ordeal& it) { it.step_clock(); }},
+        {"takeover from a live owner", 5, [](Ordeal& it) { it.take_over(it.any_shard()); }},
+        {"stalled log", 3,
+         [](Ordeal& it) { it.any_shard().stalled_until = it.world_.clock.now() + it.any_span(); }},
+        {"etcd down", 1, [](Ordeal& it) { it.control_.available = false; }},
+    };
+    return all;
+  }
+
+  sim::Machine& any_machine() { return *machines_[chance_.below(machines_.size())]; }
+  ServerHost& any_server() { return servers_[chance_.below(servers_.size())]; }
+  Shard& any_shard() { return shards_[chance_.below(shards_.size())]; }
+  /// From under a commit to beyond every heartbeat.
+  Duration any_span() {
+    const std::uint64_t draw = chance_.below(50);
+    return chance_.between({}, draw == 0 ? 10s : draw < 25 ? 500ms : 10ms);
+  }
+
+  void strike() {
+    if (!menu_.empty()) {
+      const Fault& fault = *menu_[chance_.below(menu_.size())];
+      spdlog::info("{} us: {}", world_.clock.now().time_since_epoch() / 1us, fault.name);
+      ++record_.counts[std::string("fault: ") + fault.name];
+      fault.strike(*this);
+    }
+    world_.clock.run_for(any_span());
+    if (chance_.percent(25)) mend();
+    start_stopped(60);
+  }
+
+  void crash(sim::Machine& machine, bool power_cut) {
+    for (ServerHost& server : servers_) {
+      if (&server.machine == &machine) return stop(server, power_cut);
+    }
+    power_cut ? machine.cut_power() : machine.kill();
+  }
+
+  /// The simulated cache cannot be told to forget what a failed sync lost, so the power goes too.
+  static void stop(ServerHost& server, bool power_cut) {
+    server.crash(power_cut || server.machine.disk().has_failed_a_sync());
+  }
+
+  void cut_all_power() {
+    for (sim::Machine* machine : machines_) crash(*machine, true);
+  }
+
+  void crash_in_commit() {
+    ServerHost& server = any_server();
+    bool is_frozen = false;
+    server.machine.disk().freeze_after(chance_.below(20), [&] { is_frozen = true; });
+    if (!server.machine.running()) server.start();
+    world_.clock.run_until([&] { return is_frozen; }, 500ms);
+    stop(server, chance_.percent(60));
+  }
+
+  void pause() {
+    if (sim::Machine& machine = any_machine(); machine.running()) machine.loop().pause(any_span());
+  }
+
+  void delay() {
+    const std::string& node = hosts_[chance_.below(node_count)].host();
+    const std::string& other = any_machine().host();
+    const Duration extra = chance_.between(1ms, 1s);
+    chance_.percent(50) ? world_.fabric.delay(node, other, extra)
+                        : world_.fabric.delay(other, node, extra);
+  }
+
+  void step_clock() {
+    sim::Machine& machine = any_machine();
+    if (machine.running())
+      machine.loop().step_wall_time(chance_.percent(50) ? clock_step : -clock_step);
+  }
+
+  void swap_addresses() {
+    for (ServerHost& server : servers_) stop(server, true);
+    const sim::Disk::Image first = servers_[0].machine.disk().image();
+    servers_[0].machine.disk().restore(servers_[1].machine.disk().image());
+    servers_[1].machine.disk().restore(first);
+    std::swap(servers_[0].name, servers_[1].name);
+  }
+
+  void back_up_or_restore() {
+    ServerHost& server = any_server();
+    DiskState& state = disks_[server.name];
+    if (state.backup) return replace_disk(server, *std::exchange(state.backup, {}));
+    if (!state.is_wrong) state.backup = server.machine.disk().image();
+  }
+
+  /// The operator does not always notice. But an old disk that nobody can tell from the right one
+  /// is beyond any protocol, so that one is always rebound.
+  void replace_disk(ServerHost& server, const sim::Disk::Image& image) {
+    stop(server, true);
+    mend_disk(server);
+    server.save_volumes(true);
+    server.machine.disk().restore(image);
+    const std::vector<kit::AuditRow> rows = server.audit();
+    const bool can_be_told =
+        image.empty() ||
+        (!rows.empty() && std::ranges::all_of(replicas_, [&](const NamesHost& replica) {
+          return replica.remembers_beyond(server.name, rows.back());
+        }));
+    disks_[server.name] = {.is_wrong = true};
+    if (!can_be_told || chance_.percent(30)) rebind(server);
+  }
+
+  void rebind(ServerHost& server) {
+    mend_disk(server);
+    server.rebind(world_, control_);
+    disks_[server.name].is_wrong = false;
+  }
+
+  void take_over(Shard& shard) {
+    const std::size_t node = chance_.below(node_count);
+    if (hosts_[node].running()) nodes_[node]->take_over(shard);
+  }
+
+  static void mend_disk(ServerHost& server) {
+    server.machine.set_job_latency({100us, 1ms});
+    server.machine.disk().set_full(false);
+    server.machine.disk().fail_syncs(0);
+  }
+
+  void mend() {
+    world_.fabric.heal();
+    control_.available = true;
+    std::ranges::for_each(servers_, mend_disk);
+  }
+
+  void attend_to_failure(ServerHost& server) {
+    const Error failure = *server.failure();
+    stop(server, false);
+    if (failure.code == ESTALE && disks_[server.name].is_wrong) {
+      ++record_.counts[failure.message.contains("emptied") ? "an empty disk was refused"
+                                                           : "an old disk was refused"];
+      rebind(server);
+    } else if (failure.code == ENOSPC || failure.message.contains("disk I/O error") ||
+               failure.message.contains("unable to open")) {
+      ++record_.counts["a server stopped for its disk"];
+    } else {
+      record_.violation("P9: {} stopped: {}", server.name, failure.message);
+    }
+  }
+
+  void start_stopped(std::uint64_t percent) {
+    const auto is_due = [&](const sim::Machine& machine) {
+      return !machine.running() && chance_.percent(percent);
+    };
+    for (NamesHost& replica : replicas_) {
+      if (is_due(replica.machine)) replica.start();
+    }
+    for (ServerHost& server : servers_) {
+      if (server.failure()) attend_to_failure(server);
+      if (is_due(server.machine)) server.start();
+    }
+    for (std::size_t i = 0; i < node_count; ++i) {
+      if (is_due(hosts_[i])) nodes_[i] = &hosts_[i].start<Node>(replica_addresses());
+    }
+    for (Shard& shard : shards_) {
+      if (program_of(shard) == nullptr && chance_.percent(percent)) take_over(shard);
+    }
+  }
+
+  const Program* program_of(const Shard& shard) {
+    for (std::size_t i = 0; i < node_count; ++i) {
+      const Program* program = hosts_[i].running() ? nodes_[i]->program_of(shard) : nullptr;
+      if (program != nullptr) return program;
+    }
+    return nullptr;
+  }
+
+  /// Restarts only what has stopped.
+  bool comes_to(const std::function<bool(const Shard&, const Program&)>& goal) {
+    const Instant end = world_.clock.now() + deadline;
+    for (; world_.clock.now() < end && record_.violations.empty(); world_.clock.run_for(50ms)) {
+      start_stopped(100);
+      const auto is_there = [&](const Shard& shard) { return goal(shard, *program_of(shard)); };
+      if (record_.violations.empty() && std::ranges::all_of(shards_, is_there)) return true;
+    }
+    return false;
+  }
+
+  void finish() {
+    mend();
+    start_stopped(100);
+    std::vector<std::size_t> issued;
+    for (const Shard& shard : shards_) issued.push_back(program_of(shard)->history().size());
+    const auto uses_both_servers = [&](const Shard& shard, const Program& program) {
+      std::set<std::string> volumes;
+      for (const Issued& call : program.history() | std::views::drop(issued[shard.number])) {
+        if (call.is_write() && call.outcome && call.outcome->error() == 0)
+          volumes.insert(call.volume);
+      }
+      return volumes.size() >= server_names.size();
+    };
+    if (!comes_to(uses_both_servers)) return record_.violation("P10: a server stays out of reach");
+    for (Node* node : nodes_) node->drain();
+    comes_to([](const Shard&, const Program& program) { return program.is_idle(); });
+    if (!record_.violations.empty()) return;
+
+    std::vector<std::vector<Issued>> histories;
+    for (const Shard& shard : shards_) histories.push_back(program_of(shard)->history());
+    for (ServerHost& server : servers_) {
+      stop(server, true);
+      server.save_volumes(false);
+    }
+    check_history(histories, record_);
+  }
+
+  sim::World world_;
+  sim::Chance& chance_;
+  Record record_;
+  testing::ControlData control_;
+  std::deque<Shard> shards_;
+  std::deque<NamesHost> replicas_;
+  std::deque<ServerHost> servers_;
+  std::deque<sim::Machine> hosts_;
+  std::array<Node*, node_count> nodes_{};
+  std::vector<sim::Machine*> machines_;
+  std::map<std::string, DiskState> disks_;
+  std::vector<const Fault*> menu_;
+};
+
+TEST(CallsUnderRandomFaults, KeepEveryPromiseAndEndInProgress) {
+  std::uint64_t first = 1;
+  std::uint64_t count = 200;
+  const char* seeds = std::getenv("PERDURE_SIM_SEEDS");
+  if (char colon = 0; seeds != nullptr) {
+    ASSERT_TRUE(std::istringstream(seeds) >> first >> colon >> count) << "write FIRST:COUNT";
+  }
+  Counts totals;
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    Ordeal ordeal(seed);
+    const Record& record = ordeal.run();
+    EXPECT_THAT(record.violations, ::testing::IsEmpty()) << "PERDURE_SIM_SEEDS=" << seed << ":1";
+    for (const auto& [what, times] : record.counts) totals[what] += times;
+  }
+  for (const auto& [what, times] : totals) fmt::print("{:>12}  {}\n", times, what);
+  if (seeds != nullptr) return;
+  for (const char* path : {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
+                           "a write was sent again whose outcome a lost life had seen"}) {
+    EXPECT_GT(totals[path], 0) << path;
+  }
+}
+
+TEST(CallsUnderRandomFaults, RepeatExactlyForASeed) {
+  const auto digest_of = [](std::uint64_t seed) {
+    Ordeal ordeal(seed);
+    ordeal.run();
+    return ordeal.digest();
+  };
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) EXPECT_EQ(digest_of(seed), digest_of(seed));
+  EXPECT_NE(digest_of(7), digest_of(8));
+}
+
+}  // namespace
+}  // namespace perdure::call_sim

@@ -1,0 +1,186 @@
+#include "tests/call_sim/record.h"
+
+#include <algorithm>
+#include <set>
+
+namespace perdure::call_sim {
+namespace {
+
+struct Effect {
+  const Volume* volume = nullptr;
+  const kit::AuditRow* row = nullptr;
+};
+/// By tag.
+using Effects = std::map<std::string, Effect>;
+
+bool same(const auto& one, const auto& other) {
+  return one.SerializeAsString() == other.SerializeAsString();
+}
+
+Duration real_time_of(const kit::AuditRow& row) {
+  return (row.wall_time - Duration(std::chrono::years(50)) + 10'000 * clock_step) % clock_step;
+}
+
+/// Follows a volume's leases in real time.
+class LeaseBook {
+ public:
+  explicit LeaseBook(Record& record) : record_(record) {}
+
+  void add(const kit::AuditRow& row) {
+    const Duration now = real_time_of(row);
+    if (row.kind != kit::audit_kind::start) served_ += now - last_row_at_;
+    last_row_at_ = now;
+    if (row.kind == kit::audit_kind::lease_expired) ++record_.counts["a lease ran out"];
+    if (row.kind != kit::audit_kind::write) return;
+    if (row.code == PERDURE_OP_CLOSE) {
+      if (row.process == holder_.first && row.handle == holder_.second) token_ = 0;
+    } else if (row.code == PERDURE_OP_LEASE_ACQUIRE) {
+      acquire(row);
+    } else if (row.code == PERDURE_OP_LEASE_RENEW || row.code == PERDURE_OP_LEASE_RELEASE) {
+      use(row, row.arguments.numbers(0));
+    } else if (row.lease_token != 0) {
+      use(row, row.lease_token);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool must_hold() const {
+    return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
+  }
+  /// The time between an incarnation's last row and the next start is the grace.
+  [[nodiscard]] bool must_be_over() const { return token_ == 0 || served_ >= lease_term; }
+
+  void renew() {
+    renewed_at_ = last_row_at_;
+    served_ = {};
+  }
+
+  void acquire(const kit::AuditRow& row) {
+    if (row.error == EAGAIN && must_be_over())
+      record_.violation("P13: {} met a dead lease", row.tag);
+    if (row.error != 0) return;
+    const auto token = static_cast<std::uint64_t>(row.results.numbers(0));
+    if (must_hold()) record_.violation("P13: {} got a lease that another held", row.tag);
+    if (token <= highest_token_) record_.violation("P13: {} got an old token", row.tag);
+    token_ = highest_token_ = token;
+    holder_ = {row.process, row.handle};
+    renew();
+  }
+
+  void use(const kit::AuditRow& row, std::uint64_t token) {
+    if (row.error == ENOLCK) {
+      ++record_.counts["a late holder was refused"];
+      if (token != token_) return;
+      if (must_hold()) record_.violation("P13: {} lost its lease within its term", row.tag);
+      token_ = 0;
+    }
+    if (row.error != 0) return;
+    if (token != token_ || must_be_over()) record_.violation("P13: {} used a dead lease", row.tag);
+    if (row.code == PERDURE_OP_LEASE_RENEW) renew();
+    if (row.code == PERDURE_OP_LEASE_RELEASE) token_ = 0;
+  }
+
+  Record& record_;
+  std::uint64_t token_ = 0;
+  std::uint64_t highest_token_ = 0;
+  std::pair<ProcessId, HandleId> holder_;
+  Duration renewed_at_{};
+  Duration last_row_at_{};
+  /// Since the last renewal.
+  Duration served_{};
+};
+
+void check_volume(const Volume& volume, Effects& effects, Record& record) {
+  LeaseBook leases(record);
+  std::uint64_t incarnation = 0;
+  std::set<std::int64_t> handed_out;
+  for (const kit::AuditRow& row : volume.rows) {
+    leases.add(row);
+    if (row.kind == kit::audit_kind::start &&
+        row.incarnation <= std::exchange(incarnation, row.incarnation)) {
+      record.violation("P7: incarnation {} came twice", row.incarnation);
+    }
+    if (row.kind != kit::audit_kind::write || row.code == PERDURE_OP_CLOSE) continue;
+    if (!effects.try_emplace(row.tag, &volume, &row).second) {
+      record.violation("P5: {} ran twice", row.tag);
+    }
+    const bool dequeues = (row.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE && row.error == 0;
+    if (dequeues && !handed_out.insert(row.results.numbers(0)).second) {
+      record.violation("P5: {} got a message that another had", row.tag);
+    }
+  }
+}
+
+void check_outcomes(const Effects& effects, Record& record) {
+  for (const auto& [tag, outcome] : record.first_outcomes) {
+    const auto effect = effects.find(tag);
+    if (effect == effects.end()) {
+      record.violation("P5: {} was answered, and is on no disk", tag);
+    } else if (const kit::AuditRow& row = *effect->second.row;
+               row.error != outcome.error() || !same(row.results, kit::values_of(outcome))) {
+      record.violation("P6: {} got another result than its server recorded", tag);
+    }
+  }
+}
+
+/// Follows the calls on one handle, in the order of their issue.
+class HandleBook {
+ public:
+  void add(const Issued& call, const Effect* effect, Record& record) {
+    if (!call.outcome) return record.violation("P9: {} never ended", call.tag);
+    if (effect != nullptr) {
+      if (!same(effect->volume->id, kit::digest_of(call.volume))) {
+        record.violation("P7: {} reached another volume", call.tag);
+      }
+      if (effect->row->position < std::exchange(position_, effect->row->position)) {
+        record.violation("P8: {} overtook an earlier call", call.tag);
+      }
+      if (call.code == PERDURE_OP_TRANSFER && effect->row->error == 0) --cents_;
+    }
+    if (call.outcome->error() == ESTALE) return check_stale(call, effect, record);
+    if (call.outcome->error() != 0) return;
+    if (call.code == PERDURE_OP_BALANCE && call.outcome->numbers(0) != cents_) {
+      record.violation("P8: {} read {} cents, not {}", call.tag, call.outcome->numbers(0), cents_);
+    }
+    if (call.code == PERDURE_OP_PROBE &&
+        call.outcome->numbers(0) < std::exchange(incarnation_, call.outcome->numbers(0))) {
+      record.violation("P7: {} met a superseded incarnation", call.tag);
+    }
+  }
+
+ private:
+  static void check_stale(const Issued& call, const Effect* effect, Record& record) {
+    ++record.counts["a call found its handle stale"];
+    if (!std::ranges::any_of(record.volumes, [&](const Volume& volume) {
+          return volume.is_destroyed && same(volume.id, kit::digest_of(call.volume));
+        })) {
+      record.violation("P7: {} is stale, but its disk is sound", call.tag);
+    }
+    if (effect == nullptr) return;
+    ++record.counts["a stale call had run on the lost disk"];
+    if (!call.outcome->effect_unknown()) record.violation("P9: {} denies its effect", call.tag);
+  }
+
+  std::uint64_t position_ = 0;
+  std::int64_t incarnation_ = 0;
+  std::int64_t cents_ = opening_cents;
+};
+
+}  // namespace
+
+void check_history(const std::vector<std::vector<Issued>>& histories, Record& record) {
+  Effects effects;
+  for (const Volume& volume : record.volumes) check_volume(volume, effects, record);
+  check_outcomes(effects, record);
+  for (const std::vector<Issued>& history : histories) {
+    record.counts["calls"] += history.size();
+    std::map<HandleId, HandleBook> handles;
+    for (const Issued& call : history) {
+      const auto effect = effects.extract(call.tag);
+      handles[call.handle].add(call, effect ? &effect.mapped() : nullptr, record);
+    }
+  }
+  for (const auto& [tag, effect] : effects) record.violation("P4: {} is from lost work", tag);
+}
+
+}  // namespace perdure::call_sim

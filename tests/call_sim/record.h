@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "calls/protocol.h"
+#include "kit/audit.h"
+
+/// Production processes' gates, call tables and couriers, call clients, servers and name replicas,
+/// together under the simulator. Only the program, the shard's log and etcd are models.
+namespace perdure::call_sim {
+
+inline constexpr Duration lease_term = 600ms;
+inline constexpr Duration call_timeout = 300ms;
+inline constexpr std::int64_t opening_cents = 1'000'000;
+/// Clocks step by a multiple of this, so that an audit row still shows its real time.
+inline constexpr Duration clock_step = 1h;
+
+/// One call, as a program knows it.
+struct Issued {
+  /// Names the process, the call, and every input before it.
+  std::string tag;
+  HandleId handle;
+  /// The one that opened the handle.
+  std::string volume;
+  std::uint32_t code = 0;
+  Duration at{};
+  std::optional<calls::Outcome> outcome;
+
+  [[nodiscard]] bool is_write() const { return (code & PERDURE_OP_READ_BIT) == 0; }
+};
+
+/// The audit rows that a server wrote under one volume ID.
+struct Volume {
+  kit::Digest id;
+  std::vector<kit::AuditRow> rows;
+  bool is_destroyed = false;
+};
+
+/// How often each fault and rare path was reached.
+using Counts = std::map<std::string, std::uint64_t>;
+
+/// What one seed has seen. No fault touches it.
+struct Record {
+  /// By tag, the first outcome of each write that any life got.
+  std::map<std::string, calls::Outcome> first_outcomes;
+  std::vector<Volume> volumes;
+  std::vector<std::string> violations;
+  Counts counts;
+
+  template <typename... Args>
+  void violation(fmt::format_string<Args...> format, Args&&... args) {
+    violations.push_back(fmt::format(format, std::forward<Args>(args)...));
+  }
+};
+
+/// Holds every volume's rows against the calls that the processes' last lives made.
+void check_history(const std::vector<std::vector<Issued>>& histories, Record& record);
+
+}  // namespace perdure::call_sim

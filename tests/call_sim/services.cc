@@ -1,0 +1,134 @@
+#include "tests/call_sim/services.h"
+
+#include "kit/sqlite/open.h"
+#include "names/bindings.h"
+#include "servers/ledger/ledger.h"
+#include "servers/queue/queue.h"
+#include "tests/base/scratch_folder.h"
+#include "tests/call_sim/sqlite_disk.h"
+#include "tests/control/memory_store.h"
+
+namespace perdure::call_sim {
+namespace {
+
+struct ReplicaProgram {
+  ReplicaProgram(sim::Machine& machine, testing::ControlData& data, names::Replica::Options options)
+      : port(machine.network().listen({machine.host(), 1}).value()),
+        control(machine.loop(), data),
+        replica(machine.loop(), machine.network(), *port, control, std::move(options)) {}
+
+  std::unique_ptr<io::Port> port;
+  testing::MemoryStore control;
+  names::Replica replica;
+};
+
+std::string kind_of(const std::string& name) { return name.substr(0, name.find('-')); }
+
+struct ServerProgram {
+  ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder,
+                std::optional<Error>& failure)
+      : port(machine.network().listen({machine.host(), 1}).value()) {
+    const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
+    const auto start = [&]() -> Result<> {
+      server = TRY(kit::serve(machine.loop(), *port, TRY(open(folder)),
+                              {.name = name,
+                               .audit = true,
+                               .register_server = kit::register_with(
+                                   machine.loop(), machine.network(), replica_addresses()),
+                               .on_fatal = [&failure](const Error& error) { failure = error; }}));
+      return {};
+    };
+    if (const Result<> started = start(); !started) failure = started.error();
+  }
+
+  std::unique_ptr<io::Port> port;
+  std::unique_ptr<kit::Server> server;
+};
+
+/// A server makes its folder on the real disk, where it stays empty.
+Path folder_of(const std::string& host) {
+  static const testing::ScratchFolder scratch;
+  return scratch.path() / host;
+}
+
+}  // namespace
+
+std::vector<io::Address> replica_addresses() {
+  std::vector<io::Address> addresses(replica_count);
+  for (std::size_t i = 0; i < replica_count; ++i) addresses[i] = {fmt::format("names-{}", i), 1};
+  return addresses;
+}
+
+NamesHost::NamesHost(sim::World& world, std::size_t number, testing::ControlData& control)
+    : machine(world, replica_addresses()[number].host), control_(control) {}
+
+void NamesHost::start() {
+  names::Replica::Options options{.peers = replica_addresses(), .cached = cache_};
+  std::erase(options.peers, io::Address{machine.host(), 1});
+  options.save = [this](std::vector<names::Entry> entries) -> Result<> {
+    cache_ = std::move(entries);
+    return {};
+  };
+  machine.start<ReplicaProgram>(control_, std::move(options));
+}
+
+bool NamesHost::remembers_beyond(const std::string& name, const kit::AuditRow& row) const {
+  return std::ranges::any_of(cache_, [&](const names::Entry& entry) {
+    const names::Position& at = entry.position();
+    return entry.name() == name &&
+           std::pair(at.incarnation(), at.commit()) > std::pair(row.incarnation, row.position);
+  });
+}
+
+ServerHost::ServerHost(sim::World& world, std::size_t number, std::string name, Record& record)
+    : machine(world, fmt::format("server-{}", number)),
+      name(std::move(name)),
+      record_(record),
+      folder_(folder_of(machine.host())),
+      sqlite_(serve_sqlite_from(machine.disk(), folder_)) {}
+
+void ServerHost::start() { machine.start<ServerProgram>(name, folder_, failure_); }
+
+void ServerHost::crash(bool power_cut) {
+  machine.disk().freeze_after(0, nullptr);
+  power_cut ? machine.cut_power() : machine.kill();
+  failure_.reset();
+}
+
+std::vector<kit::AuditRow> ServerHost::audit() {
+  std::vector<kit::AuditRow> rows;
+  // A disk that no server has started on has no table. Lost rows would show as lost effects.
+  std::ignore = kit::sqlite::read_audit(folder_, 0, [&](const auto& row) { rows.push_back(row); });
+  return rows;
+}
+
+void ServerHost::save_volumes(bool destroyed) {
+  const std::size_t known = record_.volumes.size();
+  std::size_t current = 0;
+  for (kit::AuditRow& row : audit()) {
+    if (row.kind == kit::audit_kind::start) {
+      const kit::Digest& id = row.results.strings(0);
+      current =
+          std::ranges::find_if(record_.volumes,
+                               [&](const Volume& volume) {
+                                 return volume.id.SerializeAsString() == id.SerializeAsString();
+                               }) -
+          record_.volumes.begin();
+      if (current == record_.volumes.size()) record_.volumes.push_back({id, {}, destroyed});
+    }
+    if (current >= known) record_.volumes[current].rows.push_back(std::move(row));
+  }
+}
+
+void ServerHost::rebind(sim::World& world, testing::ControlData& control) {
+  const sim::Latency none;
+  sim::Loop loop(world.clock, world.chance, none);
+  testing::MemoryStore store(loop, control);
+  bool is_done = false;
+  control.available = true;
+  names::rebind(store, name, kind_of(name), kit::sqlite::renew_volume(folder_).value(),
+                [&](const Result<>& rebound) { is_done = rebound.has_value(); });
+  if (!world.clock.run_until([&] { return is_done; }, 1s)) record_.violation("a rebind failed");
+}
+
+}  // namespace perdure::call_sim

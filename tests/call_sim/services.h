@@ -1,0 +1,64 @@
+#pragma once
+
+#include "kit/server.h"
+#include "names/replica/replica.h"
+#include "sim/machine.h"
+#include "tests/call_sim/record.h"
+
+namespace perdure::testing {
+struct ControlData;
+}
+
+namespace perdure::call_sim {
+
+inline constexpr std::size_t replica_count = 3;
+
+std::vector<io::Address> replica_addresses();
+
+/// A machine for one replica of the name service.
+class NamesHost {
+ public:
+  NamesHost(sim::World& world, std::size_t number, testing::ControlData& control);
+
+  void start();
+  /// Whether it would still know, after a crash, that the server has got beyond this row.
+  [[nodiscard]] bool remembers_beyond(const std::string& name, const kit::AuditRow& row) const;
+
+  sim::Machine machine;
+
+ private:
+  testing::ControlData& control_;
+  std::vector<names::Entry> cache_;
+};
+
+/// A machine for one server, which always listens on the same port.
+class ServerHost {
+ public:
+  ServerHost(sim::World& world, std::size_t number, std::string name, Record& record);
+
+  void start();
+  /// Unlike the machine's own two, it lets the dying server write nothing more.
+  void crash(bool power_cut);
+  /// Why the server has stopped, or did not start.
+  [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+
+  // These need the server to be stopped.
+
+  /// What a start would find.
+  [[nodiscard]] std::vector<kit::AuditRow> audit();
+  /// Copies the rows of each volume that the record lacks.
+  void save_volumes(bool destroyed);
+  void rebind(sim::World& world, testing::ControlData& control);
+
+  sim::Machine machine;
+  /// Two hosts may swap these, along with their disks.
+  std::string name;
+
+ private:
+  Record& record_;
+  Path folder_;
+  Hold sqlite_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace perdure::call_sim
