@@ -83,6 +83,7 @@ Result<site::PartContext> open_part(const PartChoice& choice, site::Kind kind) {
   spdlog::set_level(spdlog::level::info);
   site::Site site = TRY(site::find_site(choice.location));
   site::Part part = TRY(choose_part(site, choice, kind));
+  if (choice.port != 0) part.address.port = choice.port;
   return site::PartContext::open(std::move(site), std::move(part));
 }
 
@@ -98,6 +99,9 @@ void add_part_command(CLI::App& parent, site::Kind kind, std::string summary,
         return run(TRY(open_part(*choice, kind)));
       });
   add_part_options(command, *choice);
+  if (is_server(kind)) {
+    command.add_option("--port", choice->port, "Listen here, and not on a fresh port");
+  }
 }
 
 }  // namespace perdure::cli

@@ -36,6 +36,8 @@ struct PartChoice {
   site::Location location;
   std::string name;
   std::string machine;
+  /// For a server. With 0 it takes a fresh one.
+  std::uint16_t port = 0;
 };
 
 /// The site options, --name and --machine.

@@ -81,6 +81,8 @@ Result<Fd> open_listener(const io::Address& at) {
       ::listen(socket.get(), std::numeric_limits<int>::max()) != 0) {
     return fail_errno("cannot listen on {}", at.text());
   }
+  // Nor may this run's connections keep a fresh port from whoever is given it next.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   return socket;
 }
 
