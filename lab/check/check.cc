@@ -2,6 +2,7 @@
 
 #include "lab/check/evidence/load.h"
 #include "lab/check/figures/figures.h"
+#include "lab/check/figures/footprint.h"
 #include "lab/check/properties/properties.h"
 
 namespace perdure::lab {
@@ -87,6 +88,11 @@ Result<Verdict> check_run(const Path& folder) {
                     {"verdict", whole ? word : "inconclusive"},
                     {"violations", whole ? Json(findings.total()) : Json()}};
   verdict.result.update(figures_of(history, measurements));
+  std::map<std::string, int> faults;
+  for (const FaultRecord& fault : run.faults) ++faults[fault.kind];
+  verdict.result["faults"] = faults;
+  verdict.result["footprint"] = footprint_of(run);
+  verdict.result["clock_error_ms"] = run.clock_error / millisecond;
   verdict.result["caveats"] = run.caveats;
   if (whole) {
     report_properties(history, findings, verdict);

@@ -6,6 +6,7 @@
 #include <array>
 #include <ranges>
 
+#include "lab/plan/mix.h"
 #include "lab/plan/section.h"
 
 namespace perdure::lab {
@@ -15,11 +16,13 @@ constexpr std::string_view reference_text =
 #include "lab/plan/reference.inc"
     ;
 
-constexpr std::array<std::string_view, 10> action_names{
-    "power_cut", "power_on",         "pause",           "unpause",   "cut_off", "reconnect",
-    "wipe_disk", "restore_old_disk", "restart_servers", "step_clock"};
-constexpr std::array<std::string_view, 5> target_names{"site", "rack", "machine", "servers",
-                                                       "naming"};
+constexpr auto action_names = std::to_array<std::string_view>(
+    {"power_cut", "power_on", "pause", "unpause", "cut_off", "reconnect", "wipe_disk",
+     "restore_old_disk", "restart_servers", "step_clock", "stop_servers", "start_servers",
+     "swap_addresses", "back_up_disk", "fill_disk", "fail_syncs", "mend_disk", "corrupt_blobs",
+     "corrupt_logs"});
+constexpr auto target_names = std::to_array<std::string_view>(
+    {"site", "rack", "machine", "servers", "naming", "etcd", "nodes"});
 
 constexpr std::size_t file_bytes_max = 1 << 20;
 constexpr Range share{0, 1};
@@ -121,7 +124,7 @@ Step read_step(Section& section) {
   step.action = static_cast<Action>(section.word("do", action_names).value_or(0));
   if (const auto what = section.word("what", target_names)) {
     step.what = static_cast<Target>(*what);
-  } else if (step.action == Action::restart_servers) {
+  } else if (step.action == Action::restart_servers || step.action == Action::stop_servers) {
     step.what = Target::servers;
   } else if (section.has("share") || section.has("count")) {
     step.what = Target::machine;
@@ -132,6 +135,7 @@ Step read_step(Section& section) {
   section.number("count", {0, 1e5}, count);
   if (section.has("share")) step.share = part;
   if (section.has("count")) step.count = count;
+  section.flag("same", step.same);
   section.table("late_servers", [&](Section& late) {
     late.number("share", share, step.late_servers.share);
     late.number("up_to_s", seconds, step.late_servers.up_to_s);
@@ -145,6 +149,9 @@ Step read_step(Section& section) {
   if (section.has("late_servers") && step.action != Action::power_on) {
     section.complain("late_servers", "goes only with power_on");
   }
+  if (step.action == Action::swap_addresses && step.what > Target::machine) {
+    section.complain("what", "must be whole machines, whose servers then swap");
+  }
   return step;
 }
 
@@ -154,6 +161,12 @@ void read_scenario(Section& section, Scenario& scenario) {
   if (section.has("steps")) scenario.steps.clear();
   section.tables("steps", [&](Section& step) { scenario.steps.push_back(read_step(step)); });
   std::ranges::stable_sort(scenario.steps, {}, &Step::at_s);
+  section.table("mix", [&](Section& mix) {
+    mix.strings("of", scenario.mix.of);
+    mix.number("for_s", seconds, scenario.mix.for_s);
+    mix.refuse_other_keys();
+    require(mix, {"of", "for_s"});
+  });
 }
 
 void read_workload(Section& section, Workload& workload) {
@@ -214,9 +227,22 @@ Result<Workload> load_workload(const Path& file) {
 }
 
 Result<Plan> choose_plan(const Workload& workload, std::string_view scale,
-                         std::string_view scenario, std::optional<std::uint64_t> seed) {
+                         std::string_view scenario, std::optional<std::uint64_t> seed,
+                         std::optional<double> mix_s) {
   const Scale size = TRY(choose(workload.scales, "scale", scale));
   Scenario steps = TRY(choose(workload.scenarios, "scenario", scenario));
+  if (mix_s && steps.mix.of.empty()) {
+    return fail(EINVAL, "the scenario \"{}\" has no mix, so its length cannot be set", scenario);
+  }
+  steps.mix.for_s = mix_s.value_or(steps.mix.for_s);
+  std::vector<Scenario> episodes;
+  for (const std::string& name : steps.mix.of) {
+    episodes.push_back(TRY(choose(workload.scenarios, "scenario", name)));
+    if (episodes.back().steps.empty() || !episodes.back().mix.of.empty()) {
+      return fail(EINVAL, "\"{}\" cannot be in a mix: it needs steps, and no mix of its own", name);
+    }
+  }
+  draw_mix(episodes, seed.value_or(workload.seed), steps);
   return Plan{.seed = seed.value_or(workload.seed),
               .scale_name = std::string(scale),
               .scale = size,

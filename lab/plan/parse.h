@@ -13,9 +13,11 @@ namespace perdure::lab {
 Result<Workload> parse_workload(std::string_view text, std::string_view source);
 Result<Workload> load_workload(const Path& file);
 
-/// Fails, listing the choices, if the workload has no such scale or scenario.
+/// Fails, listing the choices, if the workload has no such scale or scenario. `seed` and `mix_s`
+/// replace the file's seed and the length of the scenario's mix.
 Result<Plan> choose_plan(const Workload& workload, std::string_view scale,
-                         std::string_view scenario, std::optional<std::uint64_t> seed);
+                         std::string_view scenario, std::optional<std::uint64_t> seed,
+                         std::optional<double> mix_s = {});
 
 /// The word that a workload file uses.
 std::string_view name_of(Action action);

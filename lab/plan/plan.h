@@ -100,10 +100,25 @@ enum class Action : std::uint8_t {
   restore_old_disk,
   restart_servers,
   step_clock,
+  stop_servers,
+  start_servers,
+  swap_addresses,
+  back_up_disk,
+  fill_disk,
+  fail_syncs,
+  mend_disk,
+  corrupt_blobs,
+  corrupt_logs,
 };
 
+/// Whether the action strikes single processes, and leaves their machines alone.
+[[nodiscard]] constexpr bool strikes_processes(Action action) {
+  return action == Action::restart_servers || action == Action::stop_servers ||
+         action == Action::start_servers || action == Action::swap_addresses;
+}
+
 /// The unit that a step picks. `naming` is a names replica.
-enum class Target : std::uint8_t { site, rack, machine, servers, naming };
+enum class Target : std::uint8_t { site, rack, machine, servers, naming, etcd, nodes };
 
 /// At a power_on, this share of the servers starts late, each by a uniform draw up to `up_to_s`.
 struct LateServers {
@@ -120,8 +135,18 @@ struct Step {
   /// At most one of these is set. With neither, the step takes every candidate.
   std::optional<double> share;
   std::optional<int> count;
+  /// It picks only among the victims of the step before.
+  bool same = false;
   LateServers late_servers;
   bool operator==(const Step&) const = default;
+};
+
+/// Other scenarios, drawn at random and played one after the other.
+struct RandomMix {
+  std::vector<std::string> of;
+  /// No more are drawn after this long.
+  double for_s = 0;
+  bool operator==(const RandomMix&) const = default;
 };
 
 struct Scenario {
@@ -130,6 +155,8 @@ struct Scenario {
   double measure_s = 0;
   /// In order of time.
   std::vector<Step> steps;
+  /// Follows the steps. In a Plan it has been drawn, and added to them.
+  RandomMix mix;
   bool operator==(const Scenario&) const = default;
 };
 

@@ -62,6 +62,23 @@ std::optional<std::size_t> Section::word(std::string_view key,
   return std::nullopt;
 }
 
+void Section::flag(std::string_view key, bool& value) {
+  const toml::node* node = find(key);
+  if (node == nullptr) return;
+  if (!node->is_boolean()) return complain(key, "must be true or false");
+  value = node->value_or(false);
+}
+
+void Section::strings(std::string_view key, std::vector<std::string>& values) {
+  const toml::node* node = find(key);
+  if (node == nullptr) return;
+  if (!node->is_array() || !node->is_homogeneous(toml::node_type::string)) {
+    return complain(key, R"(must be a list of one or more names, such as ["a", "b"])");
+  }
+  values.clear();
+  for (const toml::node& item : *node->as_array()) values.emplace_back(item.value_or(""));
+}
+
 void Section::complain(std::string_view key, std::string_view text) {
   if (problem_) return;
   const toml::node* node = table_.get(key);

@@ -35,6 +35,9 @@ class Section {
   /// The index of the key's value among `words`, in any letter case.
   std::optional<std::size_t> word(std::string_view key, std::span<const std::string_view> words);
 
+  void flag(std::string_view key, bool& value);
+  void strings(std::string_view key, std::vector<std::string>& values);
+
   /// Calls `read` with the table under `key`, if there is one.
   template <typename Read>
   void table(std::string_view key, Read read) {

@@ -10,14 +10,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, part
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, until)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkpoint_interval_s,
                                    timeout_s, lease_term_s, cpu_burst_ms, deadline_s, caveats,
-                                   machines, faults, launches, usage, checkpoints, load, steady)
+                                   machines, faults, launches, usage, checkpoints, load, steady,
+                                   clock_error, footprints)
 
 namespace {
 
-constexpr int run_version = 1;
+constexpr int run_version = 2;
 
 Path run_file(const Path& folder) { return folder / "run.json"; }
 
@@ -26,6 +28,12 @@ Path run_file(const Path& folder) { return folder / "run.json"; }
 Time real_time() {
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::nanoseconds(now).count();
+}
+
+Path next_server_copy(const Path& folder, const std::string& server) {
+  int disk = 0;
+  while (std::filesystem::exists(server_copy(folder, server, disk))) ++disk;
+  return server_copy(folder, server, disk);
 }
 
 Result<> save_run(const Path& folder, const Run& run) {

@@ -42,8 +42,7 @@ struct MachineRecord {
 /// One step that did harm. Whatever undoes it sets `end`, so victims that return at different
 /// times need a record each.
 struct FaultRecord {
-  /// "power_cut", "pause", "cut_off", "restart_servers", "wipe_disk", "restore_old_disk" or
-  /// "step_clock".
+  /// The step's word in a workload file, such as "power_cut".
   std::string kind;
   /// Taken just before the first victim is touched.
   Time start = 0;
@@ -68,6 +67,19 @@ struct UsageSample {
   double cpu_s = 0;
   /// Their proportional set sizes added up, or 0 if not measured this time.
   std::uint64_t pss_bytes = 0;
+};
+
+/// A shorter run cannot tell growth from warming up.
+inline constexpr double footprint_run_min_s = 300;
+
+/// What the runtime's own parts take on one machine. The servers' folders are left out, since they
+/// hold the workload's data and the audit tables.
+struct FootprintSample {
+  /// When it was due, which is the same on every machine.
+  Time time = 0;
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t descriptors = 0;
+  std::uint64_t disk_bytes = 0;
 };
 
 /// One `perdure ps --json`. These are the runtime's claims, which P3 tests.
@@ -95,6 +107,8 @@ struct Run {
   double cpu_burst_ms = 2;
   /// How long P9 and P10 allow after the last fault's end. Fixed before the run.
   double deadline_s = 30;
+  /// The most by which the clocks of two machines differ. It is 0 on one host.
+  Time clock_error = 0;
   /// What this run could not do as it should, such as a true power cut. Copied to the result.
   std::vector<std::string> caveats;
 
@@ -104,6 +118,8 @@ struct Run {
   std::vector<LaunchRecord> launches;
   std::vector<UsageSample> usage;
   std::vector<CheckpointSample> checkpoints;
+  /// A machine gives one only while all its parts are running.
+  std::vector<FootprintSample> footprints;
 
   /// From when every process had started until they were told to drain.
   Span load;
@@ -128,5 +144,8 @@ inline Path journals_index(const Path& folder) { return folder / "journals.jsonl
 inline Path server_copy(const Path& folder, const std::string& server, int disk) {
   return folder / "servers" / server / std::to_string(disk);
 }
+
+/// The first of those that does not exist yet.
+Path next_server_copy(const Path& folder, const std::string& server);
 
 }  // namespace perdure::lab

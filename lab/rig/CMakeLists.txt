@@ -1,10 +1,10 @@
-perdure_library(lab_rig DEPENDS perdure::base EXCLUDE "/rig/(keeper|clock)/")
+perdure_library(lab_rig DEPENDS perdure::base EXCLUDE "/rig/(keeper|preload)/")
 target_include_directories(perdure_lab_rig PUBLIC ${PROJECT_SOURCE_DIR})
 
-add_library(perdure-lab-clock MODULE clock/shift.cc)
-set_target_properties(perdure-lab-clock PROPERTIES LIBRARY_OUTPUT_DIRECTORY
+add_library(perdure-lab-preload MODULE preload/dials.cc)
+set_target_properties(perdure-lab-preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY
                                                    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
 add_executable(perdure-lab-keeper keeper/main.cc)
 target_link_libraries(perdure-lab-keeper PRIVATE perdure::lab_rig)
-add_dependencies(perdure-lab-keeper perdure-lab-clock)
+add_dependencies(perdure-lab-keeper perdure-lab-preload)

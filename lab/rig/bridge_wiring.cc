@@ -13,11 +13,11 @@ namespace {
 constexpr int lab_station = -1;
 
 std::string address_of(int station) {
-  return fmt::format("10.77.{}.{}", (station + 250) / 250, (station + 250) % 250 + 1);
+  return fmt::format("10.61.{}.{}", (station + 250) / 250, (station + 250) % 250 + 1);
 }
 
 std::string hardware_address_of(int station) {
-  return fmt::format("02:77:00:00:{:02x}:{:02x}", (station + 1) / 256, (station + 1) % 256);
+  return fmt::format("02:61:00:00:{:02x}:{:02x}", (station + 1) / 256, (station + 1) % 256);
 }
 
 std::string port_of(int machine) { return fmt::format("port{}", machine); }

@@ -19,6 +19,8 @@ class Disk {
   virtual Result<> detach() = 0;
   /// While attached.
   virtual Result<> keep_old() = 0;
+  /// While attached. Makes a file that takes all the room that is left.
+  virtual Result<> fill(const Path& file) = 0;
 
   // While detached.
   virtual Result<> wipe() = 0;

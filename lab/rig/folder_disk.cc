@@ -12,6 +12,9 @@ class FolderDisk final : public Disk {
   Result<> lose_power() override { return {}; }
   Result<> detach() override { return {}; }
   Result<> keep_old() override { return copy(folder_, old()); }
+  Result<> fill(const Path& /*file*/) override {
+    return fail(ENOTSUP, "fill_disk needs root and one host, where each disk is an image");
+  }
   Result<> wipe() override { return remove(folder_); }
   Result<> restore_old() override { return copy(old(), folder_); }
 

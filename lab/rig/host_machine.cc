@@ -6,22 +6,21 @@
 #include <algorithm>
 #include <csignal>
 
-#include "lab/rig/clock/shift.h"
 #include "lab/rig/processes.h"
 
 namespace perdure::lab {
 
 Result<> HostMachine::switch_on() {
-  if (setup_.spec.steps_clock) TRY(step_clock(0s));
+  TRY(show_dials());
   TRY(disk_->attach());
   return wiring_.plug(setup_.index);
 }
 
 Result<std::shared_ptr<Job>> HostMachine::prepare(const Command& command, const Path& log) {
   Command local = command;
-  if (setup_.spec.steps_clock) {
-    local.environment.push_back("LD_PRELOAD=" + (setup_.programs / clock_library).string());
-    local.environment.push_back(fmt::format("{}={}", clock_file_variable, clock_file().string()));
+  if (setup_.spec.has_dials) {
+    local.environment.push_back("LD_PRELOAD=" + (setup_.programs / preload_library).string());
+    local.environment.push_back(fmt::format("{}={}", dials_variable, dials_file().string()));
   }
   TRY(wiring_.inside(setup_.index, [&]() -> Result<> {
     jobs_.push_back(TRY(KeptJob::prepare(setup_.programs / "perdure-lab-keeper", local, log)));
@@ -42,10 +41,25 @@ Result<> HostMachine::crash(int pid) {
 }
 
 Result<> HostMachine::step_clock(std::chrono::seconds step) {
-  clock_shift_s_ += step.count();
-  const Fd file = TRY(open_file(clock_file(), O_WRONLY | O_CREAT));
-  return write_at(file.get(), 0,
-                  {reinterpret_cast<const char*>(&clock_shift_s_), sizeof clock_shift_s_});
+  dials_.clock_shift_s += step.count();
+  return show_dials();
+}
+
+Result<> HostMachine::fail_syncs() {
+  dials_.sync_error = EIO;
+  return show_dials();
+}
+
+Result<> HostMachine::mend_disk() {
+  ::unlink(filler().c_str());
+  dials_.sync_error = 0;
+  return show_dials();
+}
+
+Result<> HostMachine::show_dials() const {
+  if (!setup_.spec.has_dials) return {};
+  const Fd file = TRY(open_file(dials_file(), O_WRONLY | O_CREAT));
+  return write_at(file.get(), 0, {reinterpret_cast<const char*>(&dials_), sizeof dials_});
 }
 
 Result<> HostMachine::keep_old_disk() {

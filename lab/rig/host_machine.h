@@ -2,6 +2,7 @@
 
 #include "lab/rig/disk.h"
 #include "lab/rig/kept_job.h"
+#include "lab/rig/preload/dials.h"
 #include "lab/rig/wiring.h"
 
 namespace perdure::lab {
@@ -27,6 +28,9 @@ class HostMachine final : public Machine {
   Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) override;
   Result<> crash(int pid) override;
   Result<> step_clock(std::chrono::seconds step) override;
+  Result<> fail_syncs() override;
+  Result<> fill_disk() override { return disk_->fill(filler()); }
+  Result<> mend_disk() override;
   Result<> keep_old_disk() override;
   Result<> read_disk(const std::function<Result<>(const Path&)>& read) override;
   Result<> wipe_disk() override { return disk_->wipe(); }
@@ -38,12 +42,14 @@ class HostMachine final : public Machine {
   Result<> switch_off();
 
  private:
-  [[nodiscard]] Path clock_file() const { return setup_.folder.string() + ".clock"; }
+  [[nodiscard]] Path dials_file() const { return setup_.folder.string() + ".dials"; }
+  [[nodiscard]] Path filler() const { return setup_.folder / "filler"; }
+  Result<> show_dials() const;
 
   Setup setup_;
   std::unique_ptr<Disk> disk_;
   Wiring& wiring_;
-  std::int64_t clock_shift_s_ = 0;
+  Dials dials_;
   std::vector<std::shared_ptr<KeptJob>> jobs_;
 };
 

@@ -14,25 +14,26 @@ namespace {
 
 class HostRig final : public Rig {
  public:
-  HostRig(Path folder, std::unique_ptr<Wiring> wiring, std::vector<std::string> shortcomings)
-      : folder_(std::move(folder)),
+  /// `scratch`, if not empty, is removed at the end.
+  HostRig(Path scratch, std::unique_ptr<Wiring> wiring, std::vector<std::string> shortcomings)
+      : scratch_(std::move(scratch)),
         wiring_(std::move(wiring)),
         shortcomings_(std::move(shortcomings)) {}
 
   ~HostRig() override {
     machines_.clear();
     std::error_code ignored;
-    std::filesystem::remove_all(folder_, ignored);
+    if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
   }
 
   Result<> add_machines(const Result<Sandbox>& sandbox, const std::vector<MachineSpec>& specs,
-                        const Path& programs) {
+                        const Path& home, const Path& programs) {
     machines_.resize(specs.size());
     Victims all(specs.size());
     std::iota(all.begin(), all.end(), 0);
     return in_parallel(all, [&](int index) -> Result<> {
       const MachineSpec& spec = specs[index];
-      const Path folder = folder_ / spec.name;
+      const Path folder = home / spec.name;
       auto disk = TRY(sandbox ? make_image_disk(*sandbox, folder, spec.keeps_old_disk)
                               : make_folder_disk(folder));
       machines_[index] = std::make_unique<HostMachine>(
@@ -83,7 +84,7 @@ class HostRig final : public Rig {
     return pids;
   }
 
-  Path folder_;
+  Path scratch_;
   std::unique_ptr<Wiring> wiring_;
   std::vector<std::string> shortcomings_;
   std::vector<std::unique_ptr<HostMachine>> machines_;
@@ -115,7 +116,18 @@ Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
   }
   auto wiring = TRY(sandbox ? make_bridge_wiring(*sandbox, count) : make_loopback_wiring());
   auto rig = std::make_unique<HostRig>(folder, std::move(wiring), std::move(shortcomings));
-  TRY(rig->add_machines(sandbox, machines, programs));
+  TRY(rig->add_machines(sandbox, machines, folder, programs));
+  return rig;
+}
+
+Result<std::unique_ptr<Rig>> make_member_rig(const std::vector<MachineSpec>& machines,
+                                             const std::vector<std::string>& hosts, int self,
+                                             const Path& folder, const Path& programs) {
+  TRY(make_folders(folder));
+  auto rig =
+      std::make_unique<HostRig>(Path(), make_peer_wiring(hosts, self), std::vector<std::string>());
+  TRY(rig->add_machines(fail(ENOTSUP, "the disk is the machine's own"), machines, folder,
+                        programs));
   return rig;
 }
 

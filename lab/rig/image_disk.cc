@@ -111,6 +111,13 @@ class ImageDisk final : public Disk {
     return {};
   }
 
+  Result<> fill(const Path& path) override {
+    const Fd file = TRY(open_file(path, O_WRONLY | O_CREAT));
+    // This fails, and keeps what it got.
+    if (::fallocate(file.get(), 0, 0, disk_bytes) != 0 && errno == ENOSPC) return {};
+    return fail_errno("cannot fill {}", folder_.string());
+  }
+
   Result<> keep_old() override { return clone_file(image_, pool() / "old.img"); }
   Result<> restore_old() override { return clone_file(pool() / "old.img", image_); }
 

@@ -46,6 +46,7 @@ void add_usage(pid_t pid, Usage& usage) {
     return;
   }
   usage.processes += 1;
+  usage.descriptors += numbers_in(fmt::format("/proc/{}/fd", pid)).size();
   usage.cpu += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
   usage.memory_bytes += 1024 * (number_after(proc_file(pid, "smaps_rollup"), "\nPss:") +
                                 number_after(proc_file(pid, "status"), "\nVmPTE:"));

@@ -34,6 +34,7 @@ struct Usage {
   Duration cpu{};
   /// Shared pages are split among their users. Page tables count.
   std::uint64_t memory_bytes = 0;
+  std::uint64_t descriptors = 0;
 };
 
 /// The usage of one process, and of all that descend from it.
@@ -58,8 +59,13 @@ class Machine {
   virtual Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) = 0;
   /// Kills one of the machine's processes, and waits until it has gone.
   virtual Result<> crash(int pid) = 0;
-  /// Needs MachineSpec::steps_clock. The step outlasts a power cut.
+  /// Needs MachineSpec::has_dials. The step outlasts a power cut.
   virtual Result<> step_clock(std::chrono::seconds step) = 0;
+  /// Until `mend_disk`, syncs fail with EIO and sync nothing. Needs MachineSpec::has_dials.
+  virtual Result<> fail_syncs() = 0;
+  /// Takes all the room that is left, until `mend_disk`.
+  virtual Result<> fill_disk() = 0;
+  virtual Result<> mend_disk() = 0;
   /// Keeps the disk as a power cut now would leave it. Needs MachineSpec::keeps_old_disk.
   virtual Result<> keep_old_disk() = 0;
 
@@ -72,7 +78,7 @@ class Machine {
 /// What a scenario will ask of a machine. Only those that need these pay for them.
 struct MachineSpec {
   std::string name;
-  bool steps_clock = false;
+  bool has_dials = false;
   bool keeps_old_disk = false;
 };
 

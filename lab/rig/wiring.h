@@ -8,7 +8,7 @@
 
 namespace perdure::lab {
 
-/// The network between the machines of one host. The lab itself reaches all that are plugged in.
+/// The network between the machines. The lab itself reaches all that are plugged in.
 class Wiring {
  public:
   virtual ~Wiring() = default;
@@ -33,5 +33,9 @@ Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& sandbox, int m
 
 /// A loopback address for each machine. It needs no rights, and cannot unplug or isolate.
 std::unique_ptr<Wiring> make_loopback_wiring();
+
+/// A real network, on which this host is machine `self`. It can work only its own end: nftables
+/// drops what passes between this host and the IPv4 addresses of the others.
+std::unique_ptr<Wiring> make_peer_wiring(std::vector<std::string> hosts, int self);
 
 }  // namespace perdure::lab

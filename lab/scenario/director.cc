@@ -1,21 +1,16 @@
 #include "lab/scenario/director.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-
 #include <condition_variable>
 #include <thread>
 
-#include "lab/plan/parse.h"
 #include "lab/record/recorder.h"
 #include "lab/rig/parallel.h"
 #include "lab/scenario/injector.h"
+#include "lab/scenario/stage.h"
 
 namespace perdure::lab {
 namespace {
 
-/// How long the site has to come back after the last fault, and then to drain.
-constexpr double deadline_s = 30;
 /// The time to resume counts only once 30 s of good service have followed it.
 constexpr double watch_s = 35;
 /// Service is judged in windows of at least this long and this many calls, by their p99.
@@ -24,61 +19,17 @@ constexpr std::uint64_t window_calls_min = 2000;
 constexpr double start_limit_s = 180;
 constexpr Duration listing_period = 2s;
 
-void sleep_until(Time time) { std::this_thread::sleep_for(Duration(time - real_time())); }
-
-std::vector<MachineSpec> specs_for(const Script& script) {
-  std::vector<MachineSpec> specs;
-  for (const MachineLayout& machine : script.layout) specs.push_back({.name = machine.name});
-  for (const int index : machines_of(script.layout, script.victims_of(Action::step_clock))) {
-    specs[index].steps_clock = true;
-  }
-  for (const int index : machines_of(script.layout, script.victims_of(Action::restore_old_disk))) {
-    specs[index].keeps_old_disk = true;
-  }
-  return specs;
-}
-
-Run blank_record(const Plan& plan, const Layout& layout) {
-  Run run{.scenario = plan.scenario_name,
-          .scale = plan.scale_name,
-          .seed = plan.seed,
-          .processes = static_cast<std::uint32_t>(plan.scale.processes),
-          .checkpoint_interval_s = plan.process.checkpoint_interval_s,
-          .timeout_s = plan.calls.timeout_s,
-          .lease_term_s = plan.leases.term_s,
-          .cpu_burst_ms = plan.process.cpu_burst_ms,
-          .deadline_s = deadline_s};
-  for (const MachineLayout& machine : layout) {
-    const Parts servers = those_of(machine.parts, is_server);
-    run.machines.push_back({machine.name, machine.rack, {servers.begin(), servers.end()}});
-  }
-  return run;
-}
-
-std::string describe(const Cue& cue, const Layout& layout) {
-  std::vector<std::string> names;
-  if (cue.is_late_launch || cue.action == Action::restart_servers) {
-    names.assign(cue.victims.begin(), cue.victims.end());
-  } else {
-    for (const int index : machines_of(layout, cue.victims)) names.push_back(layout[index].name);
-    if (names.size() == layout.size()) names = {"every machine"};
-  }
-  if (names.empty()) names = {"nothing to pick, since shares round down"};
-  return fmt::format("{}: {}", cue.is_late_launch ? "late server" : name_of(cue.action),
-                     fmt::join(names, ", "));
-}
-
-class Director {
+class Director : Narrator {
  public:
   Director(const Plan& plan, const Script& script, Rig& rig, const Path& folder,
            const Path& programs)
-      : plan_(plan),
+      : Narrator(blank_record(plan, script.layout), real_time()),
+        plan_(plan),
         script_(script),
         rig_(rig),
         folder_(folder),
         parts_(all_parts(script.layout)),
         machines_(machines_of(script.layout, parts_)),
-        run_(blank_record(plan, script.layout)),
         site_(rig, script.layout, folder, programs),
         injector_(rig, site_, script.layout, run_) {}
 
@@ -100,16 +51,9 @@ class Director {
 
  private:
   Result<> start_recorder() {
-    // A socket's path holds only 107 bytes, so it goes by way of a descriptor.
-    TRY(make_folders(folder_ / "sockets"));
-    socket_folder_ = TRY(open_file(folder_ / "sockets", O_PATH));
-    std::vector<Path> sockets;
-    for (const int machine : machines_) {
-      sockets.emplace_back(
-          fmt::format("/proc/{}/fd/{}/{}", ::getpid(), socket_folder_.get(), machine));
-    }
-    recorder_ = TRY(Recorder::start(folder_, sockets, run_.processes));
-    return site_.write_site_file(sockets);
+    sockets_ = TRY(TraceSockets::make(folder_ / "sockets", machines_.size()));
+    recorder_ = TRY(Recorder::start(folder_, sockets_.paths, run_.processes));
+    return site_.write_site_file(sockets_.paths);
   }
 
   Result<> start_load() {
@@ -130,20 +74,20 @@ class Director {
   Result<> warm_up() {
     const Scenario& scenario = plan_.scenario;
     const bool has_steady_phase = scenario.steps.empty() && scenario.measure_s > 0;
-    const auto wait_until = [&](double seconds) {
-      sleep_until(run_.load.from + from_seconds(seconds));
+    const auto wait_for_age = [&](double seconds) {
+      wait_until(run_.load.from + from_seconds(seconds));
     };
     say("warming up for {} s", scenario.warm_s);
-    wait_until(has_steady_phase ? scenario.warm_s : scenario.warm_s / 3);
+    wait_for_age(has_steady_phase ? scenario.warm_s : scenario.warm_s / 3);
     if (has_steady_phase) say("measuring for {} s", scenario.measure_s);
     run_.steady.from = real_time();
     run_.usage.push_back(site_.sample_usage());
 
-    wait_until(scenario.warm_s / 2);
+    wait_for_age(scenario.warm_s / 2);
     TRY(in_parallel(machines_of(script_.layout, script_.victims_of(Action::restore_old_disk)),
                     [&](int machine) { return rig_.machine(machine).keep_old_disk(); }));
 
-    wait_until(scenario.warm_s + (has_steady_phase ? scenario.measure_s : 0));
+    wait_for_age(scenario.warm_s + (has_steady_phase ? scenario.measure_s : 0));
     run_.usage.push_back(site_.sample_usage());
     run_.steady.until = real_time();
     return {};
@@ -154,7 +98,7 @@ class Director {
     Time origin = real_time();
     std::vector<Time> times;
     for (const Cue& cue : script_.cues) {
-      sleep_until(origin + from_seconds(cue.at_s));
+      wait_until(origin + from_seconds(cue.at_s));
       times.push_back(TRY(perform(cue)));
       // The scenario's clock stands still while the lab gets a step ready, so gaps stay as written.
       if (!cue.is_late_launch) origin = times.back() - from_seconds(cue.at_s);
@@ -164,7 +108,7 @@ class Director {
     if (rack_loss && times.size() > 1) run_.return_from = times.back();
 
     if (await(&Progress::running, "running", deadline_s)) watch();
-    sleep_until(origin + from_seconds(plan_.scenario.measure_s));
+    wait_until(origin + from_seconds(plan_.scenario.measure_s));
     return {};
   }
 
@@ -185,6 +129,18 @@ class Director {
     }
   }
 
+  /// Footprints are taken here, between faults, since a disk that is being read cannot be
+  /// unmounted. The steady figures would show their cost, so a short run takes none.
+  void wait_until(Time time) {
+    if (plan_.scenario.measure_s < footprint_run_min_s) return sleep_until(time);
+    wait_and_sample(time, [&](Time due) {
+      for (const int machine : machines_) {
+        if (const auto sample = site_.sample_footprint(machine, due))
+          run_.footprints.push_back(*sample);
+      }
+    });
+  }
+
   Result<Time> perform(const Cue& cue) {
     const Time time = TRY(injector_.perform(cue));
     say("{}", describe(cue, script_.layout));
@@ -196,9 +152,7 @@ class Director {
     say("draining");
     tolerate(site_.tell_planners_to_drain());
     await(&Progress::drained, "drained", deadline_s + plan_.calls.blocking_dequeue_wait_s);
-    for (const std::string& part : site_.dead_parts()) {
-      note_caveat(fmt::format("{} ended by itself; see logs/{}.log", part, part));
-    }
+    note_deaths(site_.dead_parts(parts_));
   }
 
   /// The final data is what survives one more power cut. Servers start again before it is read,
@@ -227,7 +181,7 @@ class Director {
     std::condition_variable_any alarm;
     while (!alarm.wait_for(lock, stop, listing_period, [&] { return stop.stop_requested(); })) {
       if (recorder_->progress().running < run_.processes) continue;
-      if (auto sample = site_.sample_checkpoints(plan_.scale.processes)) {
+      if (auto sample = site_.sample_checkpoints(plan_.scale.processes, 10s)) {
         run_.checkpoints.push_back(std::move(*sample));
       }
     }
@@ -247,33 +201,15 @@ class Director {
     }
   }
 
-  /// The run goes on without that step, and the checker judges what is missing.
-  void tolerate(const Result<>& step) {
-    if (!step) note_caveat(step.error().message);
-  }
-
-  void note_caveat(const std::string& caveat) {
-    say("note: {}", caveat);
-    run_.caveats.push_back(caveat);
-  }
-
-  template <typename... Args>
-  void say(fmt::format_string<Args...> text, Args&&... args) const {
-    fmt::print(stderr, "[{:6.1f} s] {}\n", to_seconds(real_time() - began_),
-               fmt::format(text, std::forward<Args>(args)...));
-  }
-
-  const Time began_ = real_time();
   const Plan& plan_;
   const Script& script_;
   Rig& rig_;
   const Path& folder_;
   const Parts parts_;
   const Victims machines_;
-  Run run_;
   Operator site_;
   Injector injector_;
-  Fd socket_folder_;
+  TraceSockets sockets_;
   std::unique_ptr<Recorder> recorder_;
 };
 

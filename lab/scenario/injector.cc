@@ -1,14 +1,23 @@
 #include "lab/scenario/injector.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "lab/plan/parse.h"
 #include "lab/rig/parallel.h"
+#include "lab/rig/rot.h"
 
 namespace perdure::lab {
 namespace {
 
 constexpr std::chrono::seconds clock_step = 600s;
+/// For a part that has just met a failed write.
+constexpr Duration time_to_stop = 1s;
+
+Parts without_exceptions(const Cue& cue) {
+  return those_of(cue.victims,
+                  [&](const std::string& part) { return !cue.exceptions.contains(part); });
+}
 
 Time to_real_time(Instant instant) {
   return real_time() - (std::chrono::steady_clock::now() - instant).count();
@@ -43,7 +52,33 @@ Result<Time> Injector::perform(const Cue& cue) {
       for (const int machine : machines) site_.note_replaced_disk(machine);
       return begin_fault(cue.action, machines, now, now);
     case Action::restart_servers:
-      return restart(cue.victims);
+      return restart(cue, TRY(site_.prepare_launch(cue.victims)));
+    case Action::swap_addresses:
+      return restart(cue, TRY(site_.prepare_swap(cue.victims)));
+    case Action::stop_servers:
+      for (const std::string& part : cue.victims) {
+        run_.faults.push_back(
+            {.kind = std::string(name_of(cue.action)), .start = now, .parts = {part}});
+      }
+      TRY(site_.crash(cue.victims));
+      return now;
+    case Action::start_servers:
+      return start_stopped(cue.victims);
+    case Action::back_up_disk:
+      TRY(on_each(machines, &Machine::keep_old_disk));
+      return real_time();
+    case Action::fill_disk:
+      TRY(on_each(machines, &Machine::fill_disk));
+      return begin_fault(cue.action, machines, now);
+    case Action::fail_syncs:
+      TRY(on_each(machines, &Machine::fail_syncs));
+      return begin_fault(cue.action, machines, now);
+    case Action::mend_disk:
+      return mend(cue, machines);
+    case Action::corrupt_blobs:
+    case Action::corrupt_logs:
+      for (const int machine : machines) TRY(corrupt(cue, machine));
+      return begin_fault(cue.action, machines, now, now);
     case Action::step_clock:
       for (const int machine : machines) {
         const bool backwards = cue.exceptions.contains(*layout_[machine].parts.begin());
@@ -56,23 +91,57 @@ Result<Time> Injector::perform(const Cue& cue) {
 
 Result<Time> Injector::power_on(const Cue& cue, const Victims& machines) {
   if (cue.is_late_launch) return start(TRY(site_.prepare_launch(cue.victims)), cue.victims);
-  const Parts on_time = those_of(
-      cue.victims, [&](const std::string& part) { return !cue.exceptions.contains(part); });
+  const Parts on_time = without_exceptions(cue);
   TRY(site_.switch_on(machines));
   const Operator::Launch launch = TRY(site_.prepare_launch(on_time));
   return end_faults(Action::power_cut, machines, start(launch, on_time));
 }
 
-Result<Time> Injector::restart(const Parts& parts) {
-  const Operator::Launch launch = TRY(site_.prepare_launch(parts));
+Result<Time> Injector::restart(const Cue& cue, const Operator::Launch& launch) {
+  const Parts& parts = cue.victims;
   const Time began = real_time();
   TRY(site_.crash(parts));
   const Time launched = start(launch, parts);
-  run_.faults.push_back({.kind = std::string(name_of(Action::restart_servers)),
+  run_.faults.push_back({.kind = std::string(name_of(cue.action)),
                          .start = began,
                          .end = launched,
                          .parts = {parts.begin(), parts.end()}});
   return launched;
+}
+
+Result<Time> Injector::start_stopped(const Parts& parts) {
+  const Time launched = start(TRY(site_.prepare_launch(parts)), parts);
+  for (FaultRecord& fault : run_.faults) {
+    if (fault.end == never && fault.parts.size() == 1 && parts.contains(fault.parts[0])) {
+      fault.end = launched;
+    }
+  }
+  return launched;
+}
+
+/// A part may stop when its disk fails it. So `perdure up` follows, as it would from an operator.
+Result<Time> Injector::mend(const Cue& cue, const Victims& machines) {
+  TRY(on_each(machines, &Machine::mend_disk));
+  std::this_thread::sleep_for(time_to_stop);
+  const Parts parts = without_exceptions(cue);
+  const Time launched = start(TRY(site_.prepare_launch(parts)), parts);
+  end_faults(Action::fill_disk, machines, launched);
+  return end_faults(Action::fail_syncs, machines, launched);
+}
+
+Result<> Injector::corrupt(const Cue& cue, int machine) {
+  const char* prefix = cue.action == Action::corrupt_blobs ? "blob-" : "log-";
+  return rig_.machine(machine).read_disk([&](const Path& disk) -> Result<> {
+    for (const std::string& node : those_of(layout_[machine].parts, is_node)) {
+      if (TRY(flip_bits(disk / node, prefix, cue.seed)) > 0) continue;
+      run_.caveats.push_back(fmt::format("{} had no {}* file to corrupt", node, prefix));
+    }
+    return {};
+  });
+}
+
+Result<> Injector::on_each(const Victims& machines, Result<> (Machine::*work)()) {
+  return in_parallel(machines, [&](int machine) { return (rig_.machine(machine).*work)(); });
 }
 
 Time Injector::start(const Operator::Launch& launch, const Parts& parts) {

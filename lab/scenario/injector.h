@@ -16,7 +16,11 @@ class Injector {
 
  private:
   Result<Time> power_on(const Cue& cue, const Victims& machines);
-  Result<Time> restart(const Parts& parts);
+  Result<Time> restart(const Cue& cue, const Operator::Launch& launch);
+  Result<Time> start_stopped(const Parts& parts);
+  Result<Time> mend(const Cue& cue, const Victims& machines);
+  Result<> corrupt(const Cue& cue, int machine);
+  Result<> on_each(const Victims& machines, Result<> (Machine::*work)());
   Time start(const Operator::Launch& launch, const Parts& parts);
   Result<Instant> isolate(const Cue& cue);
   Result<> replace_disk(Action action, int machine);

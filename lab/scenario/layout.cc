@@ -11,6 +11,7 @@ bool is_server(const std::string& part) {
 }
 
 bool is_node(const std::string& part) { return part.starts_with("node-"); }
+bool is_etcd(const std::string& part) { return part.starts_with("etcd-"); }
 bool is_naming(const std::string& part) { return part.starts_with("names-"); }
 
 Layout spread_parts(const Scale& scale) {

@@ -13,6 +13,7 @@ using Parts = std::set<std::string>;
 
 bool is_server(const std::string& part);
 bool is_node(const std::string& part);
+bool is_etcd(const std::string& part);
 bool is_naming(const std::string& part);
 
 struct MachineLayout {

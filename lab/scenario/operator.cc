@@ -1,5 +1,6 @@
 #include "lab/scenario/operator.h"
 
+#include <sys/stat.h>
 #include <toml++/toml.h>
 
 #include <nlohmann/json.hpp>
@@ -29,6 +30,24 @@ constexpr const char* rebind_script = R"(
 
 std::string every_planner() { return fmt::format("{}-*", planner_name); }
 
+/// What a part last said of itself, if anything.
+json published(const Path& folder) {
+  const json record = json::parse(read_file(folder / "part.json").value_or(""), nullptr, false);
+  return record.is_object() ? record : json::object();
+}
+
+/// Files come and go meanwhile, so a failure means only that there is nothing to count.
+std::uint64_t room_taken_by(const Path& folder) {
+  std::uint64_t bytes = 0;
+  std::error_code gone;
+  for (std::filesystem::recursive_directory_iterator entry(folder, gone), end; entry != end;
+       entry.increment(gone)) {
+    struct stat status{};
+    if (::lstat(entry->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
+  }
+  return bytes;
+}
+
 Result<> start_and_wait(const Operator::Launch& launch) {
   for (const auto& job : launch) job->start();
   for (const auto& job : launch) TRY(job->wait(command_limit));
@@ -38,11 +57,7 @@ Result<> start_and_wait(const Operator::Launch& launch) {
 }  // namespace
 
 Operator::Operator(Rig& rig, const Layout& layout, Path folder, Path programs)
-    : rig_(rig),
-      layout_(layout),
-      folder_(std::move(folder)),
-      programs_(std::move(programs)),
-      saved_disks_(layout.size()) {
+    : rig_(rig), layout_(layout), folder_(std::move(folder)), programs_(std::move(programs)) {
   for (int index = 0; index < std::ssize(layout); ++index) {
     for (const std::string& part : layout[index].parts) machine_of_[part] = index;
   }
@@ -82,9 +97,13 @@ Result<> Operator::switch_on(const Victims& machines) {
   });
 }
 
+Result<> Operator::start(const Parts& parts) {
+  return start_and_wait(TRY(prepare_up(parts, true)));
+}
+
 Result<> Operator::bring_up(const Parts& parts) {
   if (parts.empty()) return {};
-  TRY(start_and_wait(TRY(prepare_up(parts, true))));
+  TRY(start(parts));
   // Without --machine, `up` finds them all running, and waits until they are ready.
   std::vector<std::string> words{"up", "--only"};
   words.insert(words.end(), parts.begin(), parts.end());
@@ -112,6 +131,24 @@ Result<Operator::Launch> Operator::prepare_up(const Parts& parts, bool wait) {
     std::ranges::set_intersection(layout_[machine].parts, parts, std::back_inserter(words));
     if (!wait) words.emplace_back("--no-wait");
     launch.push_back(TRY(prepare(machine, perdure(words))));
+  }
+  return launch;
+}
+
+Result<Operator::Launch> Operator::prepare_swap(const Parts& servers) {
+  Launch launch;
+  for (const int machine : machines_of(layout_, servers)) {
+    std::vector<std::string> ring;
+    std::ranges::set_intersection(layout_[machine].parts, servers, std::back_inserter(ring));
+    for (std::size_t i = 0; i < ring.size(); ++i) {
+      const std::string& server = ring[i];
+      const std::string address =
+          published(folder_of(ring[(i + 1) % ring.size()])).value("address", ":0");
+      const Command serve{{programs_ / "perdure", "serve", server.substr(0, server.find('-')),
+                           "--site", site_file(), "--name", server, "--port",
+                           address.substr(address.rfind(':') + 1)}};
+      launch.push_back(TRY(rig_.machine(machine).prepare(serve, log_of(server))));
+    }
   }
   return launch;
 }
@@ -161,9 +198,8 @@ Result<> Operator::save_journals() const {
 }
 
 Result<> Operator::save_servers(int machine, const Path& disk) {
-  const int number = saved_disks_[machine]++;
   for (const std::string& server : those_of(layout_[machine].parts, is_server)) {
-    const Path copy = server_copy(folder_, server, number);
+    const Path copy = next_server_copy(folder_, server);
     TRY(make_folders(copy));
     if (!std::filesystem::exists(disk / server)) continue;
     TRY(run_command({{"cp", "--archive", "--no-target-directory", disk / server, copy}}, {},
@@ -172,9 +208,9 @@ Result<> Operator::save_servers(int machine, const Path& disk) {
   return {};
 }
 
-Result<CheckpointSample> Operator::sample_checkpoints(int processes) const {
+Result<CheckpointSample> Operator::sample_checkpoints(int processes, Duration limit) const {
   CheckpointSample sample{.asked = real_time(), .ages_s = std::vector<double>(processes, -1)};
-  const std::string listing = TRY(run_command(perdure({"ps", "--json"}), {}, 10s));
+  const std::string listing = TRY(run_command(perdure({"ps", "--json"}), {}, limit));
   sample.answered = real_time();
   try {
     const json listed = json::parse(listing).at("processes");
@@ -201,8 +237,21 @@ UsageSample Operator::sample_usage() const {
   return sample;
 }
 
-Parts Operator::dead_parts() const {
-  const Parts parts = all_parts(layout_);
+std::optional<FootprintSample> Operator::sample_footprint(int machine, Time due) const {
+  const Parts& parts = layout_[machine].parts;
+  FootprintSample sample{.time = due};
+  for (const FamilyUsage& part : usage_of(parts)) {
+    if (part.head.processes == 0) return std::nullopt;
+    sample.memory_bytes += part.head.memory_bytes;
+    sample.descriptors += part.head.descriptors;
+  }
+  for (const std::string& part : those_of(parts, std::not_fn(is_server))) {
+    sample.disk_bytes += room_taken_by(folder_of(part));
+  }
+  return sample;
+}
+
+Parts Operator::dead_parts(const Parts& parts) const {
   const std::vector<FamilyUsage> usages = usage_of(parts);
   Parts dead;
   auto usage = usages.begin();
@@ -219,9 +268,7 @@ Path Operator::folder_of(const std::string& part) const {
 }
 
 int Operator::pid_of(const std::string& part) const {
-  const json record =
-      json::parse(read_file(folder_of(part) / "part.json").value_or(""), nullptr, false);
-  return record.is_object() ? record.value("pid", 0) : 0;
+  return published(folder_of(part)).value("pid", 0);
 }
 
 std::vector<FamilyUsage> Operator::usage_of(const Parts& parts) const {

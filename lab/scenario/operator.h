@@ -21,10 +21,14 @@ class Operator {
   /// `trace_sockets` has one for each machine.
   Result<> write_site_file(const std::vector<Path>& trace_sockets) const;
   Result<> switch_on(const Victims& machines);
+  /// Starts the parts, and waits until they listen.
+  Result<> start(const Parts& parts);
   /// Starts the parts, and waits until they serve.
   Result<> bring_up(const Parts& parts);
   /// The same, left for the caller to start. It also rebinds the servers whose disk was replaced.
   Result<Launch> prepare_launch(const Parts& parts);
+  /// Each server is to start at the address that the next one on its machine has now.
+  Result<Launch> prepare_swap(const Parts& servers);
   Result<> crash(const Parts& parts);
   /// The machine, which is off, has another disk now.
   void note_replaced_disk(int machine);
@@ -35,11 +39,13 @@ class Operator {
   /// Copies the folders of the machine's servers, from the disk at `disk`.
   Result<> save_servers(int machine, const Path& disk);
 
-  /// For any thread. Fails if the site does not answer in a few seconds.
-  [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes) const;
+  /// For any thread. Fails if the site does not answer in time.
+  [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes, Duration limit) const;
   [[nodiscard]] UsageSample sample_usage() const;
-  /// Those whose process has ended. Every machine must be on.
-  [[nodiscard]] Parts dead_parts() const;
+  /// Nothing, unless all the machine's parts are running.
+  [[nodiscard]] std::optional<FootprintSample> sample_footprint(int machine, Time due) const;
+  /// Those whose process has ended. Their machines must be on.
+  [[nodiscard]] Parts dead_parts(const Parts& parts) const;
 
  private:
   [[nodiscard]] Path site_file() const { return folder_ / "site.toml"; }
@@ -59,8 +65,6 @@ class Operator {
   std::map<std::string, int> machine_of_;
   /// Servers whose disk was replaced, each with its latest rebind, if any.
   std::map<std::string, std::shared_ptr<Job>> unbound_;
-  /// How many of each machine's disks have been saved.
-  std::vector<int> saved_disks_;
 };
 
 }  // namespace perdure::lab

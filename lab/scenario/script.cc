@@ -15,6 +15,8 @@ std::size_t share_of(double share, std::size_t count) {
   return static_cast<std::size_t>(std::floor(share * static_cast<double>(count) + 1e-9));
 }
 
+bool picks_parts(Target target) { return target > Target::machine; }
+
 Parts merged(const std::vector<Parts>& units) {
   Parts all;
   for (const Parts& unit : units) all.insert(unit.begin(), unit.end());
@@ -45,6 +47,9 @@ class Author {
   struct State {
     bool off = false;
     bool paused = false;
+    bool stopped = false;
+    /// Its disk is full, or fails to sync.
+    bool ailing = false;
     /// From 1, while it is cut off.
     int island = 0;
     /// When it is to be launched, while it is late.
@@ -53,11 +58,14 @@ class Author {
 
   /// Whether the action would change the part.
   [[nodiscard]] bool affects(const Step& step, const std::string& part) const {
+    if (step.same && !last_victims_.contains(part)) return false;
     const State& state = states_.at(part);
     switch (step.action) {
       case Action::power_on:
       case Action::wipe_disk:
       case Action::restore_old_disk:
+      case Action::corrupt_blobs:
+      case Action::corrupt_logs:
         return state.off;
       case Action::unpause:
         return state.paused;
@@ -65,14 +73,24 @@ class Author {
         return state.island != 0;
       case Action::power_cut:
       case Action::step_clock:
+      case Action::back_up_disk:
         return !state.off;
       case Action::pause:
         return !state.off && !state.paused;
       case Action::cut_off:
         return !state.off && state.island == 0;
+      case Action::fill_disk:
+      case Action::fail_syncs:
+        return !state.off && !state.ailing;
+      case Action::mend_disk:
+        return state.ailing && !state.off;
+      case Action::start_servers:
+        return state.stopped && !state.paused;
       case Action::restart_servers:
-        return !state.off && !state.paused && !state.due_s &&
-               (step.what == Target::naming || is_server(part));
+      case Action::stop_servers:
+      case Action::swap_addresses:
+        return !state.off && !state.paused && !state.stopped && !state.due_s &&
+               (picks_parts(step.what) || is_server(part));
     }
     return false;
   }
@@ -85,6 +103,8 @@ class Author {
         if (target == Target::rack) units[machine.rack].insert(part);
         if (target == Target::servers && is_server(part)) units[part].insert(part);
         if (target == Target::naming && is_naming(part)) units[part].insert(part);
+        if (target == Target::etcd && is_etcd(part)) units[part].insert(part);
+        if (target == Target::nodes && is_node(part)) units[part].insert(part);
       }
     }
     std::vector<Parts> list;
@@ -103,6 +123,7 @@ class Author {
       Parts unit = those_of(whole, [&](const std::string& part) { return affects(step, part); });
       if (unit.empty() || (draws && wants_running && std::ranges::all_of(unit, is_paused)))
         continue;
+      if (step.action == Action::swap_addresses && unit.size() < 2) continue;
       units.push_back(std::move(unit));
     }
     std::ranges::shuffle(units, random_);
@@ -114,14 +135,19 @@ class Author {
   Cue cue_for(const Step& step) {
     const std::vector<Parts> units = pick(step);
     Cue cue{.at_s = step.at_s, .action = step.action, .victims = merged(units)};
-    const bool single_parts = step.what == Target::servers || step.what == Target::naming;
-    if (single_parts && step.action != Action::restart_servers) {
+    last_victims_ = cue.victims;
+    if (picks_parts(step.what) && !strikes_processes(step.action)) {
       singled_out_.insert(cue.victims.begin(), cue.victims.end());
     }
     for (const Parts& unit : units) change_states(step.action, unit);
     if (step.action == Action::power_on) cue.exceptions = hold_back(cue.victims, step.late_servers);
     if (step.action == Action::step_clock) cue.exceptions = half_of_the_machines(cue.victims);
     if (step.action == Action::cut_off || step.action == Action::reconnect) cue.islands = islands();
+    if (step.action == Action::mend_disk) {
+      cue.exceptions = those_of(cue.victims, [&](auto& part) { return states_.at(part).stopped; });
+    }
+    if (step.action == Action::corrupt_blobs || step.action == Action::corrupt_logs)
+      cue.seed = random_();
     return cue;
   }
 
@@ -129,12 +155,17 @@ class Author {
     if (action == Action::cut_off) ++islands_made_;
     for (const std::string& part : unit) {
       State& state = states_.at(part);
-      if (action == Action::power_cut) state = {.off = true, .island = state.island};
+      if (action == Action::power_cut)
+        state = {.off = true, .ailing = state.ailing, .island = state.island};
       if (action == Action::power_on) state.off = false;
       if (action == Action::pause) state.paused = true;
       if (action == Action::unpause) state.paused = false;
       if (action == Action::cut_off) state.island = islands_made_;
       if (action == Action::reconnect) state.island = 0;
+      if (action == Action::stop_servers) state.stopped = true;
+      if (action == Action::start_servers) state.stopped = false;
+      if (action == Action::fill_disk || action == Action::fail_syncs) state.ailing = true;
+      if (action == Action::mend_disk) state.ailing = false;
     }
   }
 
@@ -185,6 +216,7 @@ class Author {
   std::mt19937_64 random_;
   std::map<std::string, State> states_;
   Parts singled_out_;
+  Parts last_victims_;
   int islands_made_ = 0;
   double now_s_ = 0;
 };
@@ -202,8 +234,11 @@ Parts Script::victims_of(Action action) const {
 Script write_script(const Plan& plan) {
   Author author(plan);
   Script script{.cues = author.write(plan.scenario.steps)};
-  script.finale = author.write(
-      {{.action = Action::unpause}, {.action = Action::reconnect}, {.action = Action::power_on}});
+  script.finale = author.write({{.action = Action::unpause},
+                                {.action = Action::reconnect},
+                                {.action = Action::power_on},
+                                {.action = Action::mend_disk},
+                                {.action = Action::start_servers}});
   std::erase_if(script.finale, [](const Cue& cue) { return cue.victims.empty(); });
   script.layout = author.layout();
   return script;

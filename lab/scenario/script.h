@@ -8,14 +8,17 @@ namespace perdure::lab {
 struct Cue {
   double at_s = 0;
   Action action = Action::power_on;
-  /// Except for restart_servers and late launches, always whole machines of Script::layout.
+  /// Whole machines of Script::layout, except in late launches and steps that strike processes.
   Parts victims;
   /// A power_on that only launches a server which an earlier one held back.
   bool is_late_launch = false;
   /// Among the victims. For power_on, the late servers. For step_clock, those that step backwards.
+  /// For mend_disk, those that stay stopped.
   Parts exceptions;
   /// For cut_off and reconnect: every island that there is afterwards.
   std::vector<Parts> islands;
+  /// For the steps that flip bits: which ones.
+  std::uint64_t seed = 0;
 };
 
 /// All that a run will do to its machines, drawn from the seed before anything starts.
@@ -23,7 +26,7 @@ struct Script {
   Layout layout;
   /// In order of time.
   std::vector<Cue> cues;
-  /// Undoes what the cues leave off, paused or cut off. Its times mean nothing.
+  /// Undoes what the cues leave off, paused, cut off, stopped or ailing. Its times mean nothing.
   std::vector<Cue> finale;
 
   [[nodiscard]] Parts victims_of(Action action) const;

@@ -25,7 +25,7 @@ class FolderRig : public ::testing::Test {
 
   void start(const Result<Sandbox>& rights) {
     const std::vector<MachineSpec> specs{
-        {.name = "a", .steps_clock = true}, {.name = "b", .keeps_old_disk = true}, {.name = "c"}};
+        {.name = "a", .has_dials = true}, {.name = "b", .keeps_old_disk = true}, {.name = "c"}};
     auto made = make_host_rig(rights, specs, scratch_.path() / "machines", PROGRAMS);
     ASSERT_TRUE(made) << made.error().message;
     rig_ = std::move(*made);

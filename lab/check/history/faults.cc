@@ -10,9 +10,14 @@ namespace {
 
 bool touches(Span span, Time from, Time until) { return span.from <= until && from < span.until; }
 bool kills(const FaultRecord& fault) {
-  return fault.kind == "power_cut" || fault.kind == "restart_servers";
+  return fault.kind == "power_cut" || fault.kind == "restart_servers" ||
+         fault.kind == "stop_servers" || fault.kind == "swap_addresses";
 }
-bool silences(const FaultRecord& fault) { return fault.kind == "pause" || fault.kind == "cut_off"; }
+/// A part whose disk takes no writes can do nothing, and may stop until the disk is mended.
+bool silences(const FaultRecord& fault) {
+  return fault.kind == "pause" || fault.kind == "cut_off" || fault.kind == "fill_disk" ||
+         fault.kind == "fail_syncs";
+}
 
 template <typename T>
 std::span<const T> lookup(const std::map<trace::ServerId, std::vector<T>>& table,
@@ -53,7 +58,8 @@ void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
   if (fault.kind == "wipe_disk" || fault.kind == "restore_old_disk") {
     disk_losses_[*server].push_back(fault.start);
   } else if (silences(fault)) {
-    outages_[*server].push_back({{fault.start, fault.end}, false});
+    outages_[*server].push_back(
+        {.span = {fault.start, fault.end}, .full = fault.kind == "fill_disk"});
   } else if (kills(fault)) {
     Time launched = never;
     for (auto [launch, end] = launches_.equal_range(name); launch != end; ++launch) {
@@ -74,6 +80,12 @@ std::span<const Time> Faults::disk_losses(trace::ServerId server) const {
 bool Faults::was_down(trace::ServerId server, Time from, Time until) const {
   return std::ranges::any_of(
       outages(server), [&](const Outage& outage) { return touches(outage.span, from, until); });
+}
+
+bool Faults::was_full(trace::ServerId server, Time from, Time until) const {
+  return std::ranges::any_of(outages(server), [&](const Outage& outage) {
+    return outage.full && touches(outage.span, from, until);
+  });
 }
 
 Time Faults::next_power_cut(std::uint32_t machine, Time from) const {

@@ -19,6 +19,8 @@ class Faults {
     Span span;
     /// The server was killed, not just paused or cut off.
     bool crash = false;
+    /// Its disk was full.
+    bool full = false;
   };
 
   explicit Faults(const Run& run);
@@ -27,6 +29,7 @@ class Faults {
   [[nodiscard]] std::span<const Outage> outages(trace::ServerId server) const;
   /// Whether any outage touches the time from `from` to `until`, both included.
   [[nodiscard]] bool was_down(trace::ServerId server, Time from, Time until) const;
+  [[nodiscard]] bool was_full(trace::ServerId server, Time from, Time until) const;
   /// When its disk was wiped or replaced by an old one.
   [[nodiscard]] std::span<const Time> disk_losses(trace::ServerId server) const;
 

@@ -9,16 +9,18 @@ namespace perdure::lab::check {
 namespace {
 
 /// A server's rows are in the order that they happened, so each one's times bound its neighbours'.
-void narrow_times(std::vector<Effect>& effects) {
+/// Each bound is widened by the clocks' error, so that it holds on every machine's clock.
+void narrow_times(std::vector<Effect>& effects, Time clock_error) {
   Time earliest = 0;
   for (Effect& effect : effects) {
-    if (effect.call != nullptr) earliest = std::max(earliest, effect.call->issued());
+    if (effect.call != nullptr) earliest = std::max(earliest, effect.call->issued() - clock_error);
     effect.earliest = earliest;
   }
   Time latest = never;
   for (Effect& effect : std::views::reverse(effects)) {
-    if (effect.call != nullptr && effect.call->effect->row->position == effect.row->position) {
-      latest = std::min(latest, effect.call->answered());
+    if (effect.call != nullptr && effect.call->effect->row->position == effect.row->position &&
+        effect.call->answered() != never) {
+      latest = std::min(latest, effect.call->answered() + clock_error);
     }
     effect.latest = latest;
   }
@@ -78,7 +80,7 @@ void History::join_effects(Volume& volume) {
                        first.row->position == row.position &&
                        first.row->incarnation == row.incarnation;
   }
-  narrow_times(volume.effects);
+  narrow_times(volume.effects, run.clock_error);
 }
 
 }  // namespace perdure::lab::check

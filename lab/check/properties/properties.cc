@@ -19,7 +19,7 @@ void check_properties(const History& history, Findings& findings) {
     for (const auto check : {check_effects, check_incarnations, check_leases}) {
       check(history, history.volumes[i], findings);
     }
-    replay(history.volumes[i], reads, findings);
+    replay(history.volumes[i], history.faults, reads, findings);
   });
 }
 

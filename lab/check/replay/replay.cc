@@ -104,7 +104,8 @@ ReadsByOpen gather_reads(const History& history) {
   return reads;
 }
 
-void replay(const Volume& volume, const ReadsByOpen& reads, Findings& findings) {
+void replay(const Volume& volume, const Faults& faults, const ReadsByOpen& reads,
+            Findings& findings) {
   const std::unique_ptr<Model> model = model_for(volume, reads, findings);
   for (const Effect& effect : volume.effects) {
     // P5 and P7 report these.
@@ -114,6 +115,10 @@ void replay(const Volume& volume, const ReadsByOpen& reads, Findings& findings) 
     if (request_digest(request, issue) != effect.row->request) {
       findings.add(p5, *effect.call, "reached position {} with other arguments than it was given",
                    effect.row->position);
+    }
+    if (effect.row->error == ENOSPC &&
+        faults.was_full(issue.server, effect.earliest, effect.latest)) {
+      continue;
     }
     // P13 judges these.
     const bool lost_lease = issue.token != 0 && effect.row->error == ENOLCK;

@@ -26,7 +26,8 @@ using ReadsByOpen = std::unordered_map<const Effect*, std::vector<Read>>;
 
 [[nodiscard]] ReadsByOpen gather_reads(const History& history);
 
-void replay(const Volume& volume, const ReadsByOpen& reads, Findings& findings);
+void replay(const Volume& volume, const Faults& faults, const ReadsByOpen& reads,
+            Findings& findings);
 
 /// One kind of server.
 class Model {

@@ -1,29 +1,43 @@
-// Preloaded into the programs of a machine whose wall clock a scenario steps, because Linux has no
-// namespace for that clock. It adds the seconds in the file that clock_file_variable names, which
-// the lab changes while they run.
+// Preloaded into the programs of a machine whose wall clock a scenario steps, or whose syncs it
+// fails, because Linux has no namespace for the one and no switch for the other.
 
-#include "lab/rig/clock/shift.h"
+#include "lab/rig/preload/dials.h"
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <ctime>
 
 namespace {
 
-const std::atomic<std::int64_t>* map_shift() {
-  const char* path = std::getenv(perdure::lab::clock_file_variable);
+using perdure::lab::Dials;
+
+const volatile Dials* map_dials() {
+  const char* path = std::getenv(perdure::lab::dials_variable);
   const int file = path == nullptr ? -1 : ::open(path, O_RDONLY | O_CLOEXEC);
-  const void* mapped = ::mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, file, 0);
-  // To run on with the host's clock would pass a test that was never made.
+  const void* mapped = ::mmap(nullptr, sizeof(Dials), PROT_READ, MAP_SHARED, file, 0);
+  // To run on without them would pass a test that was never made.
   if (mapped == MAP_FAILED) std::abort();
   ::close(file);
-  return static_cast<const std::atomic<std::int64_t>*>(mapped);
+  return static_cast<const Dials*>(mapped);
+}
+
+const volatile Dials& dials() {
+  static const volatile Dials* const mapped = map_dials();
+  return *mapped;
+}
+
+int sync_with(long call, int file) {
+  const auto error = static_cast<int>(dials().sync_error);
+  if (error == 0) return static_cast<int>(::syscall(call, file));
+  errno = error;
+  return -1;
 }
 
 timespec wall_time() {
@@ -37,10 +51,9 @@ timespec wall_time() {
 extern "C" int clock_gettime(clockid_t clock, timespec* reading) noexcept {
   static const auto real =
       reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
-  static const std::atomic<std::int64_t>* const shift_s = map_shift();
   const int result = real(clock, reading);
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
-    reading->tv_sec += *shift_s;
+    reading->tv_sec += dials().clock_shift_s;
   }
   return result;
 }
@@ -56,3 +69,6 @@ extern "C" time_t time(time_t* reading) noexcept {
   if (reading != nullptr) *reading = now;
   return now;
 }
+
+extern "C" int fsync(int file) { return sync_with(SYS_fsync, file); }
+extern "C" int fdatasync(int file) { return sync_with(SYS_fdatasync, file); }

@@ -1,0 +1,91 @@
+#include "lab/scenario/stage.h"
+
+#include <fcntl.h>
+
+#include <thread>
+
+#include "lab/plan/parse.h"
+
+namespace perdure::lab {
+
+void sleep_until(Time time) { std::this_thread::sleep_for(Duration(time - real_time())); }
+
+std::vector<MachineSpec> specs_for(const Script& script) {
+  std::vector<MachineSpec> specs;
+  for (const MachineLayout& machine : script.layout) specs.push_back({.name = machine.name});
+  for (const Cue& cue : script.cues) {
+    for (const int index : machines_of(script.layout, cue.victims)) {
+      specs[index].has_dials |=
+          cue.action == Action::step_clock || cue.action == Action::fail_syncs;
+      specs[index].keeps_old_disk |=
+          cue.action == Action::restore_old_disk || cue.action == Action::back_up_disk;
+    }
+  }
+  return specs;
+}
+
+Run blank_record(const Plan& plan, const Layout& layout) {
+  Run run{.scenario = plan.scenario_name,
+          .scale = plan.scale_name,
+          .seed = plan.seed,
+          .processes = static_cast<std::uint32_t>(plan.scale.processes),
+          .checkpoint_interval_s = plan.process.checkpoint_interval_s,
+          .timeout_s = plan.calls.timeout_s,
+          .lease_term_s = plan.leases.term_s,
+          .cpu_burst_ms = plan.process.cpu_burst_ms,
+          .deadline_s = deadline_s};
+  for (const MachineLayout& machine : layout) {
+    const Parts servers = those_of(machine.parts, is_server);
+    run.machines.push_back({machine.name, machine.rack, {servers.begin(), servers.end()}});
+  }
+  return run;
+}
+
+std::string describe(const Cue& cue, const Layout& layout) {
+  std::vector<std::string> names;
+  if (cue.is_late_launch || strikes_processes(cue.action)) {
+    names.assign(cue.victims.begin(), cue.victims.end());
+  } else {
+    for (const int index : machines_of(layout, cue.victims)) names.push_back(layout[index].name);
+    if (names.size() == layout.size()) names = {"every machine"};
+  }
+  if (names.empty()) names = {"nothing to pick, since shares round down"};
+  return fmt::format("{}: {}", cue.is_late_launch ? "late server" : name_of(cue.action),
+                     fmt::join(names, ", "));
+}
+
+void wait_and_sample(Time until, const std::function<void(Time due)>& sample) {
+  constexpr Time period = 5 * second;
+  for (Time due = 0; (due = (real_time() / period + 1) * period) + second < until;) {
+    sleep_until(due);
+    sample(due);
+  }
+  sleep_until(until);
+}
+
+Result<TraceSockets> TraceSockets::make(const Path& folder, std::size_t machines) {
+  TRY(make_folders(folder));
+  TraceSockets sockets{TRY(open_file(folder, O_PATH))};
+  for (std::size_t machine = 0; machine < machines; ++machine) {
+    sockets.paths.emplace_back(
+        fmt::format("/proc/{}/fd/{}/{}", ::getpid(), sockets.folder.get(), machine));
+  }
+  return sockets;
+}
+
+void Narrator::note_caveat(const std::string& caveat) {
+  say("note: {}", caveat);
+  run_.caveats.push_back(caveat);
+}
+
+void Narrator::tolerate(const Result<>& step) {
+  if (!step) note_caveat(step.error().message);
+}
+
+void Narrator::note_deaths(const Parts& dead) {
+  for (const std::string& part : dead) {
+    note_caveat(fmt::format("{0} ended by itself; see logs/{0}.log", part));
+  }
+}
+
+}  // namespace perdure::lab
