@@ -135,9 +135,9 @@ struct Step {
   /// At most one of these is set. With neither, the step takes every candidate.
   std::optional<double> share;
   std::optional<int> count;
+  LateServers late_servers;
   /// It picks only among the victims of the step before.
   bool same = false;
-  LateServers late_servers;
   bool operator==(const Step&) const = default;
 };
 
