@@ -36,7 +36,7 @@ void ClockLender::lend(guest::AddressSpace& guest, int thread) {
 
 void ClockLender::take_back(guest::AddressSpace& guest) {
   std::vector<std::int64_t> readings = guest.take_readings();
-  if (!readings.empty()) outside_.take_readings(std::move(readings), anchored_.lent != 0);
+  if (!readings.empty()) outside_.take_readings(readings, anchored_.lent != 0);
 }
 
 }  // namespace perdure::kernel

@@ -75,7 +75,7 @@ void Desk::store_files(JobPtr job) {
   auto pin = std::move(waiting.to_store.back());
   waiting.to_store.pop_back();
   waiting.stored.push_back(shard_.uploads().upload(
-      std::move(pin),
+      pin,
       lifetime_.guard([this, job = std::move(job)]() mutable { store_files(std::move(job)); })));
 }
 

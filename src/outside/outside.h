@@ -74,7 +74,7 @@ class Outside {
   /// `has_cpu_time` says that some may be of a CPU clock, which must then never go back behind
   /// them.
   virtual ClockTerms lend_clocks() { return {}; }
-  virtual void take_readings(std::vector<std::int64_t> /*readings*/, bool /*has_cpu_time*/) {}
+  virtual void take_readings(std::span<std::int64_t> /*readings*/, bool /*has_cpu_time*/) {}
 
   /// The clocks as of the latest log entry, for free. Good for testing a deadline or stamping a
   /// file, but too old to start a sleep from.

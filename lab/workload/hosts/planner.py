@@ -22,7 +22,7 @@ class Routes:
         self.stops[state % ROUTES_KEPT] = route
 
     def are_whole(self) -> bool:
-        return sum(map(sum, self.stops.values())) == self.checksum
+        return sum(sum(route) for route in self.stops.values()) == self.checksum
 
 
 def main() -> None:

@@ -24,7 +24,9 @@ double age_s(const ProcessInfo& process) {
 }
 
 Json json_of(const ProcessInfo& process) {
-  const auto unless = [](bool is_absent, auto value) { return is_absent ? Json() : Json(value); };
+  const auto unless = [](bool is_absent, const auto& value) {
+    return is_absent ? Json() : Json(value);
+  };
   return {{"name", process.name()},
           {"state", ProcessInfo::State_Name(process.state())},
           {"node", fmt::format("node-{}", process.node())},

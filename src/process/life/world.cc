@@ -133,7 +133,7 @@ outside::ClockTerms World::lend_clocks() {
   return {.offsets = {{.running = offset, .boot = offset + Duration(position.away_ns())}}};
 }
 
-void World::take_readings(std::vector<std::int64_t> readings, bool has_cpu_time) {
+void World::take_readings(std::span<std::int64_t> readings, bool has_cpu_time) {
   if (!readings_.empty() || !tape_->is_live()) {
     readings_.erase(readings_.begin(),
                     readings_.begin() + std::min(readings.size(), readings_.size()));

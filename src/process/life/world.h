@@ -56,7 +56,7 @@ class World final : public outside::Outside {
   std::uint64_t read_resident_bytes() override;
   std::string read_random(std::size_t count) override;
   outside::ClockTerms lend_clocks() override;
-  void take_readings(std::vector<std::int64_t> readings, bool has_cpu_time) override;
+  void take_readings(std::span<std::int64_t> readings, bool has_cpu_time) override;
   [[nodiscard]] outside::Clocks last_clocks() const override;
   void wake_at(std::optional<Duration> deadline) override { wake_at_ = deadline; }
   [[nodiscard]] outside::Resumes resumes() const override;

@@ -14,7 +14,7 @@ struct Uploads::Upload {
   bool is_done = false;
 };
 
-Uploads::Claim Uploads::upload(std::shared_ptr<const Pin> pin, Task done) {
+Uploads::Claim Uploads::upload(const std::shared_ptr<const Pin>& pin, Task done) {
   Claim upload = uploads_[pin->id].lock();
   if (!upload) {
     upload = std::make_shared<Upload>(Upload{.pin = pin, .chunks = chunks_of(pin->id, pin->size)});
@@ -38,7 +38,7 @@ void Uploads::put_next(const Claim& upload) {
     for (Task& done : std::exchange(upload->waiting, {})) done();
     return;
   }
-  const auto if_claimed = [this, weak = std::weak_ptr(upload)](auto step) {
+  const auto if_claimed = [this, weak = std::weak_ptr(upload)](const auto& step) {
     return lifetime_.guard([weak, step](auto&&... args) {
       if (const Claim claim = weak.lock()) step(claim, std::forward<decltype(args)>(args)...);
     });

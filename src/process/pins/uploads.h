@@ -21,7 +21,7 @@ class Uploads {
       : loop_(loop), reader_(reader), log_(log) {}
 
   /// Runs `done` once a record may name the file, provided that the claim is still held.
-  [[nodiscard]] Claim upload(std::shared_ptr<const Pin> pin, Task done);
+  [[nodiscard]] Claim upload(const std::shared_ptr<const Pin>& pin, Task done);
 
  private:
   void put_next(const Claim& upload);
