@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -141,6 +142,7 @@ def make_site(tmp_path):
     yield make
     for made in sites:
         made.tear_down()
+        shutil.rmtree(made.dir, ignore_errors=True)
 
 
 @pytest.fixture
