@@ -7,13 +7,13 @@
 
 #include <algorithm>
 #include <csignal>
-#include <ctime>
 #include <sstream>
 
 #include "base/file.h"
 #include "guest/host_process.h"
 #include "guest/map_commands.h"
 #include "guest/saved.pb.h"
+#include "guest/stall_watch.h"
 
 namespace perdure::guest {
 namespace {
@@ -190,14 +190,7 @@ bool AddressSpace::running() const { return host_->running(); }
 const std::optional<Error>& AddressSpace::lost() const { return host_->lost(); }
 int AddressSpace::host_pid() const { return host_->pid(); }
 
-Duration AddressSpace::host_cpu_time() const {
-  // What clock_getcpuclockid gives, without the system call that it spends on checking.
-  constexpr clockid_t scheduler_clock = 2;
-  const clockid_t clock = ~host_->pid() * 8 + scheduler_clock;
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
+Duration AddressSpace::host_cpu_time() const { return cpu_time_of(host_->pid()); }
 
 std::uint64_t AddressSpace::resident_bytes() const {
   std::istringstream pages(read_file(fmt::format("/proc/{}/statm", host_->pid())).value_or(""));

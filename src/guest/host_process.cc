@@ -13,19 +13,20 @@
 #include <cstring>
 
 #include "base/invariant.h"
+#include "base/long_work.h"
 #include "guest/address_space.h"
+#include "guest/stall_watch.h"
 
 namespace perdure::guest {
 namespace {
 
 /// Starting happens off the loop, and competes with every other restore.
 constexpr Duration start_patience = 60s;
-/// A flush stalls the loop, but giving up costs a restore.
+/// For a stub that is only waiting for a CPU or a disk. StallWatch gives up on any other at once.
 constexpr Duration flush_patience = 5s;
-constexpr Duration poll_interval = 100ms;
 constexpr std::uint32_t nobody = 65534;
-/// Linux moves at most 2 GiB in one call.
-constexpr std::uint64_t transfer_bytes_max = 1 << 30;
+/// One piece of a long transfer.
+constexpr std::uint64_t transfer_bytes_max = 8 << 20;
 
 struct Refusal {
   std::string_view what;
@@ -189,11 +190,16 @@ bool HostProcess::take_stop() {
 /// Counts its own polls rather than the clock, so that a freeze of the whole machine is not held
 /// against the stub.
 Result<> HostProcess::await_stop(Duration patience) {
-  const auto interval_ms = std::chrono::ceil<std::chrono::milliseconds>(poll_interval).count();
+  StallWatch watch(pid_);
   for (Duration waited = 0s; waited < patience && !lost_;) {
     pollfd readable{.fd = channel_.get(), .events = POLLIN};
-    if (::poll(&readable, 1, static_cast<int>(interval_ms)) == 0) waited += poll_interval;
+    const bool is_silent = ::poll(&readable, 1, StallWatch::look_interval / 1ms) == 0;
+    if (is_silent) waited += StallWatch::look_interval;
+    // Looking comes first, since a stub that has just answered is asleep too.
+    const Result<> outlook = is_silent ? watch.look() : Result<>{};
     if (take_stop()) return {};
+    if (!outlook) return lose(outlook.error());
+    note_progress();
   }
   return lose({ETIMEDOUT, "the host process has stopped answering"});
 }
@@ -241,6 +247,7 @@ Result<> HostProcess::transfer(Transfer call, std::span<const image::Range> rang
                                  : fail_errno("cannot reach the program's memory").error());
     }
     bytes += size;
+    note_progress();
   }
   return {};
 }

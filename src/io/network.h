@@ -45,6 +45,8 @@ class Link {
   virtual void start(Events events) = 0;
   /// Never blocks, and may precede the handshake. One turn's messages leave in one write.
   virtual void send(std::string_view message) = 0;
+  /// The same, but it does not wait for the end of the turn. It calls nothing back.
+  virtual void send_now(std::string_view message) { send(message); }
   /// What `send` has queued and the network has not yet taken. Senders bound it.
   [[nodiscard]] virtual std::size_t backlog_bytes() const = 0;
 };

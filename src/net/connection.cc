@@ -1,17 +1,14 @@
 #include "net/connection.h"
 
 #include <array>
-#include <bit>
-#include <cstring>
 
 #include "base/invariant.h"
+#include "net/framing.h"
 #include "net/socket.h"
 
 namespace perdure::net {
 namespace {
 
-static_assert(std::endian::native == std::endian::little);
-constexpr std::uint32_t refusal_bit = 1U << 31;
 constexpr Duration handshake_time_max = 10s;
 constexpr std::size_t tls_record_bytes = 16 << 10;
 /// A long backlog is encrypted this much at a time, so that it is not held twice.
@@ -44,6 +41,12 @@ void Connection::open(const TlsContext& tls, Result<Fd> socket, Side side) {
 void Connection::send(std::string_view message) {
   INVARIANT(message.size() <= io::message_bytes_max);
   queue(message.size(), message);
+}
+
+void Connection::send_now(std::string_view message) {
+  send(message);
+  // The flush that `send` has arranged meets any error again.
+  if (tls_ && tls_->established()) std::ignore = push_to_socket();
 }
 
 void Connection::refuse(std::string_view reason) { queue(reason.size() | refusal_bit, reason); }
@@ -102,19 +105,13 @@ Result<> Connection::on_readable() {
 }
 
 Result<std::size_t> Connection::deliver(std::string_view bytes) {
-  std::size_t used = 0;
-  std::uint32_t header = 0;
-  while (!closed_ && bytes.size() - used >= sizeof header) {
-    std::memcpy(&header, &bytes[used], sizeof header);
-    const std::size_t size = header & ~refusal_bit;
-    if (size > io::message_bytes_max) return fail(EMSGSIZE, "a message is over the size limit");
-    const std::string_view message = bytes.substr(used + sizeof header, size);
-    if (message.size() < size) break;
-    if ((header & refusal_bit) != 0) return fail(EPROTONOSUPPORT, "{}", message);
-    used += sizeof header + size;
-    if (events_.on_message) events_.on_message(message);
+  std::string_view rest = bytes;
+  while (!closed_) {
+    const std::optional<std::string_view> message = TRY(take_message(rest));
+    if (!message) break;
+    if (events_.on_message) events_.on_message(*message);
   }
-  return used;
+  return bytes.size() - rest.size();
 }
 
 Result<> Connection::on_writable() {

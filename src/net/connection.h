@@ -11,9 +11,7 @@
 
 namespace perdure::net {
 
-/// Messages over one TLS stream. Each is a four-byte little-endian length and then its bytes. A
-/// length with its top bit set marks a refusal, whose bytes are the reason, and ends the
-/// connection.
+/// Messages over one TLS stream, framed as framing.h says.
 ///
 /// It is shared only with its own running callback, so that the callback may drop its owner.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -26,6 +24,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// It may be called from inside one of the present events, if that then touches no capture.
   void set_events(io::Link::Events events) { events_ = std::move(events); }
   void send(std::string_view message);
+  void send_now(std::string_view message);
   void refuse(std::string_view reason);
   [[nodiscard]] std::size_t backlog_bytes() const;
   /// Sends what it can without waiting, and reports nothing more.

@@ -19,6 +19,7 @@ class TlsLink final : public io::Link {
 
   void start(Events events) override { connection_->set_events(std::move(events)); }
   void send(std::string_view message) override { connection_->send(message); }
+  void send_now(std::string_view message) override { connection_->send_now(message); }
   [[nodiscard]] std::size_t backlog_bytes() const override { return connection_->backlog_bytes(); }
 
  private:

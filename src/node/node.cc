@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/long_work.h"
 #include "calls/make_client.h"
 #include "guest/launcher.h"
 #include "remote/names.h"
@@ -38,6 +39,7 @@ Result<std::unique_ptr<Node>> Node::open(io::Loop& loop, io::Network& network, i
   node.disk_ = TRY(io::open_disk(chosen.folder / "store"));
   node.store_ = TRY(store::open(loop, network, port, *node.disk_,
                                 {.self = chosen.self, .nodes = chosen.nodes}, node));
+  node.showing_life_ = on_progress([&node] { node.store_->show_life(); });
   node.pins_.emplace(*node.store_);
   node.restorer_ = loop.make_worker("restore", restore_threads());
   node.packer_ = loop.make_worker("pack", 2);

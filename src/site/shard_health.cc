@@ -17,6 +17,9 @@ ShardHealth judge_shards(const coordinator::NodeAdmin::Replies& replies, std::si
       health.recorded_count = status.config().shard_count();
       if (shard >= shard_count) continue;
       if (status.owned()) owned[shard] = true;
+      if (status.disk_fails()) {
+        health.trouble = fmt::format("node-{} {}", node.value(), status.trouble());
+      }
       if (troubles[shard].empty() || !status.trouble().empty()) {
         troubles[shard] = fmt::format("node-{}: {}", node.value(),
                                       status.trouble().empty() ? "electing" : status.trouble());

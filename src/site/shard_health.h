@@ -11,7 +11,7 @@ struct ShardHealth {
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count = 0;
   std::size_t owned = 0;
-  /// Empty if every shard is owned. Otherwise why the first one is not.
+  /// Why the first shard without an owner has none; or else a disk that fails; or else empty.
   std::string trouble;
 };
 

@@ -120,7 +120,7 @@ class Vigil {
     for (const auto& member : starter_.members()) {
       if (!member.address) return fmt::format("{} is starting", member.part.name);
     }
-    if (!shards_.trouble.empty()) {
+    if (!shards_.trouble.empty() && shards_.owned < shards_.count) {
       return fmt::format("{} of {} shards are owned; {}", shards_.owned, shards_.count,
                          shards_.trouble);
     }

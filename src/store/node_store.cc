@@ -108,7 +108,14 @@ void NodeStore::turn() {
   send_replies();
 }
 
+void NodeStore::show_life() {
+  if (loop_.now() - last_shown_ < tick_length * heartbeat_ticks) return;
+  last_shown_ = loop_.now();
+  mesh_.beat_now();
+}
+
 void NodeStore::tick() {
+  last_shown_ = loop_.now();
   ticker_ = loop_.after(tick_length, [this] { tick(); });
   if (context_.elections_held > 0) --context_.elections_held;
   mesh_.tick();

@@ -28,6 +28,7 @@ class NodeStore final : public Store {
   Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes, bool may_exist,
                 Task done) override;
   Result<std::string> read_blob(BlobId id) override;
+  void show_life() override;
   [[nodiscard]] std::vector<ShardStatus> status() const override;
 
  private:
@@ -74,6 +75,8 @@ class NodeStore final : public Store {
   std::vector<PendingReply> replies_;
   AdminService admin_;
   Hold ticker_;
+  /// When peers were last given a chance to hear from this node.
+  Instant last_shown_;
 };
 
 }  // namespace perdure::store

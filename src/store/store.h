@@ -65,6 +65,10 @@ class Store {
   /// other replicas, so a later try may succeed.
   [[nodiscard]] virtual Result<std::string> read_blob(BlobId id) = 0;
 
+  /// Keeps peers from taking a long turn of the loop for a crash. It may be called at any point of
+  /// one, and as often as is convenient.
+  virtual void show_life() {}
+
   [[nodiscard]] virtual std::vector<ShardStatus> status() const = 0;
 };
 

@@ -214,7 +214,7 @@ TEST_F(AddressSpaceTest, AStubThatNeverAnswersIsLostRatherThanAwaited) {
   EXPECT_EQ(error_of(memory().write(map_pages(1), "x")), ESRCH);
 
   EXPECT_EQ(await_stop().kind, Stop::Kind::lost);
-  EXPECT_EQ(space->lost()->code, ETIMEDOUT);
+  EXPECT_THAT(space->lost()->message, HasSubstr("frozen"));
 }
 
 TEST_F(AddressSpaceTest, AHostKillIsALossWhetherRunningOrStopped) {

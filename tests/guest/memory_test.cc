@@ -3,6 +3,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/long_work.h"
 #include "guest/saved.pb.h"
 #include "tests/guest/fixture.h"
 
@@ -25,6 +26,17 @@ TEST_F(MemoryTest, AccessOutsideTheMapOrAgainstItsProtectionIsAFault) {
   EXPECT_EQ(error_of(memory().write(start + page_bytes - 1, "ab")), EFAULT);
   EXPECT_EQ(read(start + page_bytes - 1, 2), "\0\0"s);
   EXPECT_FALSE(space->lost());
+}
+
+TEST_F(MemoryTest, ALongCopyNotesItsProgressAsItGoes) {
+  constexpr std::size_t size = 64 << 20;
+  const Address start = map_pages(size / page_bytes);
+  int notes = 0;
+  const Hold listening = on_progress([&] { ++notes; });
+
+  read(start, size);
+
+  EXPECT_GE(notes, 8);
 }
 
 TEST_F(MemoryTest, AStringMayEndAtTheEdgeOfTheMap) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "net/socket.h"
 #include "tests/base/scratch_folder.h"
 
@@ -82,6 +84,24 @@ TEST_F(Links, APeerThatSpeaksPlainTextIsDropped) {
   loop.run();
 
   EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(Links, AMessageSentNowLeavesWhileItsLoopIsBusy) {
+  Loop busy;
+  const auto client = make_network(busy, {key_of('a')});
+  const auto link = client->dial(address, "sink/1");
+  link->start({.on_message = [&](std::string_view) { busy.stop(); }, .on_close = [](auto&) {}});
+  const Hold sink = port->serve("sink/1", [&](std::unique_ptr<io::Link> peer) {
+    peer->start({.on_message = [&](std::string_view) { loop.stop(); }, .on_close = [](auto&) {}});
+    peer->send("ready");
+    accepted.push_back(std::move(peer));
+  });
+  std::jthread until_heard([&] { loop.run(); });
+  busy.run();
+
+  link->send_now("alive");
+
+  until_heard.join();
 }
 
 TEST_F(Links, AnUnknownServiceIsRefusedByName) {

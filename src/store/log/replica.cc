@@ -262,6 +262,7 @@ ShardStatus Replica::status() const {
   status.set_ballot(log_.promise().value());
   status.set_committed(committed_);
   status.set_trouble(trouble());
+  status.set_disk_fails(!context_.disk_trouble.empty());
   return status;
 }
 

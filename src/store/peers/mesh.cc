@@ -97,6 +97,12 @@ void Mesh::tick() {
   for (auto& [node, peer] : peers_) watch(node, peer);
 }
 
+void Mesh::beat_now() {
+  for (auto& [node, peer] : peers_) {
+    if (peer.link) peer.link->send_now("");
+  }
+}
+
 void Mesh::watch(NodeId node, Peer& peer) {
   if (peer.presence == Presence::present && now_ - peer.heard >= silence_ticks) {
     spdlog::warn("node-{} has fallen silent", node.value());

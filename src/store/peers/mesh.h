@@ -50,6 +50,8 @@ class Mesh {
 
   void flush();
   void tick();
+  /// A heartbeat to every peer, from the middle of a turn.
+  void beat_now();
 
  private:
   /// Orders the opening of links and the learning of boots.

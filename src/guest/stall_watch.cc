@@ -1,0 +1,49 @@
+#include "guest/stall_watch.h"
+
+#include <cstdlib>
+#include <ctime>
+
+#include "base/file.h"
+
+namespace perdure::guest {
+namespace {
+
+/// More than one, so that a machine that is thawed one process after another loses none.
+constexpr int idle_looks_max = 5;
+constexpr Duration cpu_time_base = 100ms;
+/// Unmapping and protecting take time in proportion to the pages that the process holds.
+constexpr Duration cpu_time_per_kib = 500ns;
+
+/// Points past a label of /proc/PID/status, or at nothing.
+const char* field(const std::string& status, std::string_view label) {
+  const std::size_t place = status.find(label);
+  return place == std::string::npos ? "" : status.c_str() + place + label.size();
+}
+
+}  // namespace
+
+Result<> StallWatch::look() {
+  const std::string status = read_file(fmt::format("/proc/{}/status", pid_)).value_or("");
+  const char state = *field(status, "\nState:\t");
+  const bool is_idle = state == 'S' || state == 'T' || state == 't';
+  if (is_idle && ++idle_looks_ == idle_looks_max) {
+    return fail(ETIMEDOUT, "the host process is frozen, or sleeps when it should answer");
+  }
+
+  const Duration cpu_time = cpu_time_of(pid_);
+  if (!first_cpu_time_) first_cpu_time_ = cpu_time;
+  const std::int64_t peak_kib = std::strtoll(field(status, "\nVmHWM:"), nullptr, 10);
+  if (cpu_time - *first_cpu_time_ <= cpu_time_base + cpu_time_per_kib * peak_kib) return {};
+  return fail(ETIMEDOUT, "the host process computes when it should answer");
+}
+
+Duration cpu_time_of(pid_t pid) {
+  // What clock_getcpuclockid gives, without the system call that it spends on checking.
+  constexpr clockid_t scheduler_clock = 2;
+  const clockid_t clock = ~pid * 8 + scheduler_clock;
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace perdure::guest

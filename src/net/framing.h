@@ -1,0 +1,33 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string_view>
+
+#include "io/network.h"
+
+/// On a stream, each message is a four-byte little-endian length and then its bytes. A length with
+/// its top bit set marks a refusal, whose bytes are the reason, and ends the connection.
+namespace perdure::net {
+
+static_assert(std::endian::native == std::endian::little);
+inline constexpr std::uint32_t refusal_bit = 1U << 31;
+
+/// Takes one message from the front of `stream`, if a whole one is there. A refusal is an error.
+[[nodiscard]] inline Result<std::optional<std::string_view>> take_message(
+    std::string_view& stream) {
+  std::uint32_t header = 0;
+  if (stream.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, stream.data(), sizeof header);
+  const std::size_t size = header & ~refusal_bit;
+  if (size > io::message_bytes_max) return fail(EMSGSIZE, "a message is over the size limit");
+  const std::string_view message = stream.substr(sizeof header, size);
+  if (message.size() < size) return std::nullopt;
+  if ((header & refusal_bit) != 0) return fail(EPROTONOSUPPORT, "{}", message);
+  stream.remove_prefix(sizeof header + size);
+  return message;
+}
+
+}  // namespace perdure::net
