@@ -13,8 +13,8 @@ Result<FileRef> DescriptorTable::get(int number) const {
 }
 
 Result<int> DescriptorTable::next_free(int lowest) const {
-  int number = lowest;
-  for (auto used = entries_.lower_bound(lowest); used != entries_.end(); ++used, ++number) {
+  int number = std::max(lowest, all_used_below_);
+  for (auto used = entries_.lower_bound(number); used != entries_.end(); ++used, ++number) {
     if (used->first != number) break;
   }
   if (number >= limit_) return fail(EMFILE);
@@ -24,6 +24,7 @@ Result<int> DescriptorTable::next_free(int lowest) const {
 Result<int> DescriptorTable::add(FileRef file, bool close_on_exec, int lowest) {
   const int number = TRY(next_free(lowest));
   TRY(put(number, std::move(file), close_on_exec));
+  if (lowest <= all_used_below_) all_used_below_ = number + 1;
   return number;
 }
 
@@ -37,6 +38,7 @@ Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
 Result<FileRef> DescriptorTable::remove(int number) {
   FileRef file = TRY(get(number));
   entries_.erase(number);
+  all_used_below_ = std::min(all_used_below_, number);
   locks_.holders.erase(file->lock_domain());
   return file;
 }
@@ -85,6 +87,7 @@ SavedTable DescriptorTable::save(Saver& saver) const {
 
 Result<> DescriptorTable::restore(const SavedTable& saved, Restorer& restorer) {
   entries_.clear();
+  all_used_below_ = 0;
   for (const auto& entry : saved.entries()) {
     FileRef file = TRY(restorer.file(entry.file()));
     entries_[entry.number()] = Entry{std::move(file), entry.close_on_exec()};

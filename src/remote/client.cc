@@ -21,6 +21,7 @@ struct Client::Round {
   std::map<ShardId, Claim> claims;
   std::size_t heard = 0;
   std::size_t refused = 0;
+  std::size_t denied = 0;
   std::string trouble = "its nodes do not answer";
   Hold timer;
 
@@ -28,6 +29,7 @@ struct Client::Round {
     ++heard;
     if (!reply) {
       if (reply.error().code == ECONNREFUSED) ++refused;
+      if (reply.error().code == EACCES) ++denied;
       trouble = fmt::format("node-{}: {}", node.value(), reply.error().message);
       return;
     }
@@ -113,6 +115,7 @@ void Client::finish(Round& round) {
   round.timer = {};
   Census census{.shards_missing = shard_count_ - round.claims.size(),
                 .is_stopped = round.refused == peers_.size(),
+                .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),
                 .trouble = round.trouble};
   for (auto& [shard, claim] : round.claims) {
     owners_[shard] = claim.node;

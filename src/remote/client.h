@@ -17,6 +17,8 @@ struct Census {
   std::size_t shards_missing = 0;
   /// No node listens at all.
   bool is_stopped = false;
+  /// Every node that listens has another key, so waiting would not help.
+  bool has_wrong_key = false;
   /// If shards are missing: why, in words.
   std::string trouble;
 };

@@ -202,6 +202,9 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   command.add_option("--memory", spec.memory_bytes, "The most that its memory and /tmp may hold")
       ->transform(CLI::AsSizeValue(false))
       ->default_str("8GiB");
+  command.add_option("--disk", spec.disk_bytes, "The most that its output and journals may hold")
+      ->transform(CLI::AsSizeValue(false))
+      ->default_str("8GiB");
   command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
       ->check(CLI::Range(0.01, 86400.0))
       ->capture_default_str();

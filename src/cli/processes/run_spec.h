@@ -21,6 +21,7 @@ struct RunSpecOptions {
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;
   double lock_term_s = outside::default_lock_term / 1s;
+  std::uint64_t disk_bytes = std::uint64_t{8} << 30;
   double checkpoint_every_s = 5;
 };
 

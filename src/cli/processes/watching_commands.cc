@@ -58,6 +58,7 @@ Result<int> ps(const Options& options) {
   Fleet fleet(TRY(open_site(options.selection.location)));
   const remote::Census census = fleet.survey(options.name);
   if (census.is_stopped) return fleet.not_running();
+  if (census.has_wrong_key) return fail(EACCES, "{}", census.trouble);
   if (options.json) {
     Json processes = Json::array();
     for (const ProcessInfo& process : census.processes) processes.push_back(json_of(process));

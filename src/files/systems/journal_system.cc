@@ -36,7 +36,8 @@ class JournalFile final : public NamedFile {
   using NamedFile::NamedFile;
 
   /// Every write appends, wherever it asks to go.
-  Result<std::size_t> write(Memo&, std::string_view bytes, Offset at) override {
+  Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
+    TRY(pace_long_write(outside(), memo));
     const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes));
     if (!at) set_cursor(outside().stream_end(stream()).value_or(0));
     return size;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view input_kind = "input";
 constexpr std::string_view output_kind = "output";
+constexpr std::uint64_t unsynced_bytes_max = 4 << 20;
 
 Status stream_status(std::string_view stream) {
   return made_up_status(stream_device, stream, S_IFIFO | S_IRUSR | S_IWUSR);
@@ -99,7 +100,8 @@ class Output final : public File {
   Output(Services& services, std::string_view stream)
       : File(O_WRONLY), outside_(services.outside), stream_(stream) {}
 
-  Result<std::size_t> write(Memo&, std::string_view bytes, Offset) override {
+  Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset) override {
+    TRY(pace_long_write(outside_, memo));
     return append_to_stream(outside_, stream_, bytes);
   }
   Result<> sync(Memo& memo) override { return sync_streams(outside_, memo); }
@@ -143,6 +145,13 @@ Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view
   if (!end && end.error().code == EAGAIN) return blocked();
   TRY(end);
   return bytes.size();
+}
+
+Result<> pace_long_write(outside::Outside& outside, Memo& memo) {
+  const std::uint64_t stretch = memo.progress() / unsynced_bytes_max;
+  if (stretch == 0) return {};
+  TRY(memo.ask(Key("pace", stretch), [&] { return outside.sync_streams(); }));
+  return {};
 }
 
 Result<> sync_streams(outside::Outside& outside, Memo& memo) {

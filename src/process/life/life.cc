@@ -7,6 +7,9 @@ namespace {
 constexpr Duration time_slice = 20ms;
 /// A crash lengthens a sleep by about this much at most.
 constexpr Duration unlogged_sleep_max = 500ms;
+constexpr Duration weigh_every = 2s;
+/// Covers the stub's own pages, in each of an image's host processes.
+constexpr std::uint64_t resident_slack_bytes = 16 << 20;
 
 Standing standing_of(const kernel::Ending& ending) {
   Standing standing;
@@ -99,6 +102,20 @@ void Life::tick() {
   lock_keeper_.tick(kernel_->servers_with_locks());
   const bool is_busy = std::exchange(has_run_since_tick_, kernel_->state() == State::executing);
   if (is_busy && schedule_->has_too_much_to_redo(kernel_->host_cpu_time())) request_checkpoint();
+  if (facilities_.loop.now() >= next_weighing_) weigh();
+}
+
+// The kernel's count misses pages that were filled and then made unreachable, and any that the
+// program has mapped through its stub's own system calls.
+void Life::weigh() {
+  next_weighing_ = facilities_.loop.now() + weigh_every;
+  const std::uint64_t limit = spec_->memory_bytes_max();
+  if (has_stopped_ || !kernel_ || limit == 0) return;
+  const std::uint64_t held = kernel_->resident_bytes();
+  if (held <= limit || held - limit <= resident_slack_bytes) return;
+  stop(End::stuck, fmt::format("it holds {} MiB, past its memory limit of {} MiB. Run it again "
+                               "with a higher --memory",
+                               held >> 20, limit >> 20));
 }
 
 void Life::on_event(Entry event) {

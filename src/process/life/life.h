@@ -72,6 +72,8 @@ class Life {
   bool advance_program();
   void rest();
   void wind_up();
+  /// Parks a program that holds more of the host's memory than it may.
+  void weigh();
 
   void arm_alarm();
   void arm_preemption();
@@ -104,6 +106,7 @@ class Life {
   bool is_held_ = false;
   bool has_stopped_ = false;
 
+  Instant next_weighing_{};
   std::optional<Duration> armed_alarm_;
   Hold alarm_timer_;
   Hold slice_timer_;

@@ -97,6 +97,7 @@ class World final : public outside::Outside {
   void log_sending(const Call& call, std::uint64_t fingerprint);
   void on_answered(CallId id, const Entry::Answered& answered);
   void announce(CallId id);
+  Result<> check_disk_for(std::size_t bytes);
   void write_stream(std::string_view stream, std::string_view bytes);
 
   Facilities& facilities_;

@@ -18,6 +18,7 @@ bool is_journal_name(std::string_view name) {
 
 Result<std::uint64_t> World::append(std::string_view stream, std::string_view bytes) {
   if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
+  TRY(check_disk_for(bytes.size()));
   const bool is_error = stream == outside::standard_error;
   if (is_error || stream == outside::standard_output) {
     write_stream(output_stream, OutputFrame{is_error, bytes}.encode());
@@ -28,6 +29,19 @@ Result<std::uint64_t> World::append(std::string_view stream, std::string_view by
   if (!end && streams_.all().size() >= streams_max) return fail(ENOSPC);
   write_stream(stream, bytes);
   return end.value_or(0) + bytes.size();
+}
+
+/// One program's endless output must not fill the disks that its neighbours' logs need.
+Result<> World::check_disk_for(std::size_t bytes) {
+  const std::uint64_t limit = dossier_.spec().disk_bytes_max();
+  std::uint64_t kept = 0;
+  for (const auto& [name, stream] : streams_.all()) kept += end_of(stream) - stream.start();
+  if (limit == 0 || kept + bytes <= limit) return {};
+  report(
+      fmt::format("its output and journals have reached their limit of {} MiB, so writes to "
+                  "them fail. Trim a journal, or run it with a higher --disk",
+                  limit >> 20));
+  return fail(EDQUOT);
 }
 
 void World::write_stream(std::string_view stream, std::string_view bytes) {
