@@ -37,8 +37,13 @@ class Applicant {
 
   /// Nothing while it must still wait.
   std::optional<std::string_view> try_once() {
-    for (const Part& other : members_) {
-      if (other.name == context_.part.name || is_waiting(other)) continue;
+    // All are asked first: a founder that is alone has no quorum, and its list counts only once the
+    // others know of each other.
+    std::vector<Part> witnesses = members_;
+    std::erase_if(witnesses, [&](const Part& other) {
+      return other.name == context_.part.name || is_waiting(other);
+    });
+    for (const Part& other : witnesses) {
       // The peers' door answers even without a quorum.
       const auto reply = ask(other, Door::peers, "/members");
       const Json list = Json::parse(reply.value_or(""), nullptr, false);
