@@ -14,6 +14,20 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 
+# The stub and the programs that run under it opt out, with -fno-sanitize=all: a sanitizer's shadow
+# memory does not fit in a checkpointed address space.
+set(PERDURE_SANITIZE "" CACHE STRING "What to pass to -fsanitize=, such as address,undefined")
+if(PERDURE_SANITIZE)
+  # Instrumented code draws false warnings from the optimiser.
+  add_compile_options(-fsanitize=${PERDURE_SANITIZE} -fno-sanitize-recover=all -O1
+                      -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS -Wno-error)
+  add_link_options(-fsanitize=${PERDURE_SANITIZE})
+endif()
+option(PERDURE_LIBFUZZER "Link the fuzz targets to libFuzzer, which needs clang" OFF)
+if(PERDURE_LIBFUZZER)
+  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fsanitize=fuzzer-no-link>)
+endif()
+
 option(BUILD_TESTING "Build the tests" ON)
 include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)

@@ -2,6 +2,7 @@
 perdure_library(lab_workload EXCLUDE "/workload/(planner|hosts)/" DEPENDS fmt::fmt-header-only)
 target_include_directories(perdure_lab_workload PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(perdure_lab_workload PRIVATE XXH_INLINE_ALL)
+target_compile_options(perdure_lab_workload PRIVATE -fno-sanitize=all)
 
 file(GLOB planner_sources CONFIGURE_DEPENDS planner/*.cc)
 add_library(lab_planner STATIC ${planner_sources})

@@ -5,3 +5,6 @@ set_target_properties(perdure_client PROPERTIES OUTPUT_NAME perdure POSITION_IND
                       ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 target_compile_options(perdure_client PRIVATE -fno-stack-protector)
 target_include_directories(perdure_client PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+# Whatever links this runs under the stub, where no sanitizer can.
+target_compile_options(perdure_client PUBLIC $<BUILD_INTERFACE:-fno-sanitize=all>)
+target_link_options(perdure_client PUBLIC $<BUILD_INTERFACE:-fno-sanitize=all>)

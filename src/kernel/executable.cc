@@ -8,16 +8,14 @@
 #include "base/file.h"
 #include "guest/loader.h"
 #include "kernel/file_content.h"
+#include "kernel/script_line.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
 namespace {
 
-/// Linux's limits.
-constexpr std::size_t script_line_bytes_max = 255;
+/// Linux's limit.
 constexpr std::uint64_t script_depth_max = 4;
-
-constexpr std::string_view blanks = " \t";
 
 Result<Executable> copy_to_host(FileId id, std::string_view content) {
   Fd copy(::memfd_create("perdure-exec", MFD_CLOEXEC));
@@ -39,27 +37,10 @@ Result<Executable> read_executable(const Syscall& call, files::File& file, std::
   return copy;
 }
 
-std::string_view trim(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(blanks), text.size()));
-  return text.substr(0, text.find_last_not_of(blanks) + 1);
-}
-
-/// The interpreter and its one optional argument, or nothing if this is no script.
 Result<std::vector<std::string>> read_script_line(const Syscall& call, const Executable& script) {
   const Result<std::string> start = read_at(script.file.content.fd, 0, script_line_bytes_max);
   if (!start) call.system().lose(start.error());
-  const std::string text = TRY(start);
-  if (text.starts_with("\xEF\xBB\xBF#!")) {
-    return fail(ENOEXEC, "a byte-order mark stands before its #! line: save it without one");
-  }
-  if (!text.starts_with("#!")) return {};
-
-  const std::string_view line = trim(std::string_view(text).substr(2, text.find('\n') - 2));
-  if (line.empty()) return fail(ENOEXEC, "its #! line names no interpreter");
-  const std::size_t name_end = line.find_first_of(blanks);
-  std::vector words{std::string(line.substr(0, name_end))};
-  if (name_end != std::string_view::npos) words.emplace_back(trim(line.substr(name_end)));
-  return words;
+  return parse_script_line(TRY(start));
 }
 
 Result<files::FileRef> open_interpreter(const Syscall& call, const std::string& path) {
