@@ -17,6 +17,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("PERDURE_BUILD", ROOT / "build"))
 PERDURE = BUILD / "bin" / "perdure"
 PROGRAMS = BUILD / "tests" / "programs"
+SANITIZED = "PERDURE_SANITIZE:STRING=\n" not in (BUILD / "CMakeCache.txt").read_text()
 # Only so that a hang ends the test. Nothing here asserts on speed.
 PATIENCE_S = 120
 
@@ -155,3 +156,9 @@ def empty_site(make_site):
 def site(empty_site):
     """Running: four nodes in four racks, with storage-0, queue-0 and ledger-0."""
     return empty_site.up(nodes=4)
+
+
+@pytest.fixture
+def lone(empty_site):
+    """The same with one node, which no stall of a busy test machine can fail over."""
+    return empty_site.up(nodes=1)

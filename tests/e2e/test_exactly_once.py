@@ -3,30 +3,13 @@
 import random
 
 import pytest
-from conftest import PROGRAMS, eventually
-
-PAYER = PROGRAMS / "payer"
+from conftest import eventually
+from payments import PAYER, assert_paid_once, open_accounts, paid_by
 
 
 @pytest.fixture
 def bank(site):
-    site.run("ledger", "open", "customer", 10**15)
-    site.run("ledger", "open", "carrier")
-    return site
-
-
-def paid_by(site, name):
-    rows = site.query("ledger-0", "SELECT memo, cents FROM entries "
-                                  f"WHERE process_name = '{name}' ORDER BY id")
-    return [f"{int(memo)} {cents}" for memo, cents in rows]
-
-
-def assert_paid_once(site, name, count):
-    site.run("wait", name)
-    paid = paid_by(site, name)
-    assert [line.split()[0] for line in paid] == [str(i) for i in range(count)]
-    assert site.run("logs", name).stdout.splitlines() == paid
-    assert site.run("journal", name, "paid").stdout.splitlines() == paid
+    return open_accounts(site)
 
 
 def test_each_transfer_happens_once_whichever_parts_are_killed(bank):

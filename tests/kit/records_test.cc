@@ -142,10 +142,25 @@ TEST_F(Records, StragglerFromAnOldConnectionIsFencedAfterItsMarkIsFreed) {
 }
 
 TEST_F(Records, AlteredCapabilityIsRefused) {
-  Handle altered = life.attach(ledger.name);
-  altered.capability.set_rights(7);
+  using calls::Capability;
+  const TestServer other(world, "ledger-1", ledger.open);
+  const std::string others_mac = life.attach(other.name).capability.mac();
+  const std::vector<std::function<void(Capability&)>> alterations = {
+      [](Capability& it) { it.set_rights(it.rights() ^ 4); },
+      [](Capability& it) { it.set_object(it.object() + 1); },
+      [](Capability& it) { it.set_generation(it.generation() + 1); },
+      [](Capability& it) { it.mutable_mac()->back() ^= 1; },
+      [](Capability& it) { it.mutable_mac()->pop_back(); },
+      [](Capability& it) { it.clear_mac(); },
+      [&](Capability& it) { it.set_mac(others_mac); },
+  };
 
-  EXPECT_THAT(life.call(altered, transfer(1)), FailsWith(EBADF));
+  for (const auto& alter : alterations) {
+    Handle altered = life.attach(ledger.name);
+    alter(altered.capability);
+    EXPECT_THAT(life.call(altered, transfer(1)), FailsWith(EBADF));
+    EXPECT_THAT(life.call(altered, balance("a")), FailsWith(EBADF));
+  }
   EXPECT_EQ(balance_on_disk("b"), 0);
 }
 

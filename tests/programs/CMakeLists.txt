@@ -14,3 +14,16 @@ foreach(source IN LISTS sources)
   test_program(${name} ${source})
 endforeach()
 test_program(report_static report.c -static)
+test_program(intruder intruder.cc)
+target_include_directories(program_intruder PRIVATE ${PROJECT_SOURCE_DIR}/src)
+
+# Libraries that make this host look like another one to the parts that they are preloaded into.
+file(GLOB sources CONFIGURE_DEPENDS hosts/*.c)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  add_library(host_${name} MODULE ${source})
+  target_compile_options(host_${name} PRIVATE -fno-sanitize=all)
+  target_link_options(host_${name} PRIVATE -fno-sanitize=all)
+  set_target_properties(host_${name} PROPERTIES OUTPUT_NAME ${name} PREFIX ""
+                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/programs)
+endforeach()

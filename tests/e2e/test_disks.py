@@ -1,0 +1,124 @@
+"""A site on a small file system of its own, which fills up or loses power. They need root."""
+
+import contextlib
+import fcntl
+import os
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from conftest import eventually, kill_and_wait
+from payments import paid_by, paying
+
+# The ioctl that stops a file system, and its flag for writing nothing more.
+SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
+
+
+def pids_using(folder):
+    """The site's commands and parts, each of which has the folder in its environment."""
+    pids = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"PERDURE_DIR={folder}/".encode() in (process / "environ").read_bytes():
+                pids.append(int(process.name))
+    return pids
+
+
+def kill_users(folder):
+    while pids := pids_using(folder):
+        kill_and_wait(pids)
+
+
+@contextlib.contextmanager
+def mounted(site, *source):
+    """Puts the site's folder on that file system, and kills all that uses it at the end."""
+    disk = site.work / "disk"
+    disk.mkdir(exist_ok=True)
+    if subprocess.run(["mount", *source, disk], capture_output=True).returncode != 0:
+        pytest.skip("cannot mount a file system")
+    site.dir = disk / "site"
+    site.env["PERDURE_DIR"] = str(site.dir)
+    try:
+        yield disk
+    finally:
+        kill_users(disk)
+        eventually(lambda: subprocess.run(["umount", disk]).returncode == 0, "the unmount")
+
+
+def fill(disk):
+    with contextlib.suppress(OSError), open(disk / "ballast", "ab", buffering=0) as ballast:
+        while True:
+            ballast.write(bytes(1 << 20))
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_a_full_disk_is_reported_and_work_resumes_unaided_once_there_is_room(empty_site, nodes):
+    site = empty_site
+
+    def is_reported():
+        fill(disk)
+        return "No space left" in site.run("status").stdout
+
+    with mounted(site, "-t", "tmpfs", "-o", "size=1g", "tmpfs") as disk:
+        site.up(nodes=nodes)
+        subprocess.run(["mount", "-o", f"remount,size={used_bytes(disk) + (64 << 20)}", disk],
+                       check=True)
+        pids = {name: part["pid"] for name, part in site.parts().items() if "etcd" not in name}
+        with paying(site, 400, "--checkpoint-every", 0.1):
+            eventually(is_reported, "a report of the full disk")
+            time.sleep(1)
+            assert len(paid_by(site, "pay-0")) < 400
+            (disk / "ballast").unlink()
+        assert pids.items() <= {name: part["pid"] for name, part in site.parts().items()}.items()
+
+
+def used_bytes(disk):
+    space = os.statvfs(disk)
+    return (space.f_blocks - space.f_bfree) * space.f_frsize
+
+
+def cut_power(disk):
+    folder = os.open(disk, os.O_RDONLY)
+    fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSH)
+    os.close(folder)
+
+
+@pytest.fixture
+def image(empty_site):
+    path = empty_site.work / "disk.img"
+    subprocess.run(["truncate", "--size=1G", path], check=True)
+    subprocess.run(["/sbin/mkfs.ext4", "-q", path], check=True)
+    return "-o", "loop", path
+
+
+@pytest.mark.parametrize("nodes, milestone", [
+    (1, "."), (1, "site.toml"), (1, "key"), (1, "ledger-0/server.db"), (1, "node-0/*/log-*"),
+    (1, "control/*"), (3, "etcd-0/*.pem"), (3, "etcd-1/*/member"), (3, "node-2/*/log-*")])
+def test_a_site_whose_first_start_lost_power_starts_and_works(empty_site, image, nodes, milestone):
+    site = empty_site
+    with mounted(site, *image) as disk, site.start("up", "--nodes", nodes) as up:
+        while up.poll() is None and not any(disk.glob(f"site/{milestone}")):
+            pass
+        # A commit of the journal keeps new names, without the bytes that nobody has synced.
+        with open(disk / "other", "w") as other:
+            os.fsync(other.fileno())
+        cut_power(disk)
+        up.kill()
+
+    with mounted(site, *image), paying(site.up(nodes=nodes), 3):
+        pass
+
+
+def test_power_cuts_during_checkpoints_and_journal_writes_lose_nothing(empty_site, image):
+    site = empty_site
+    with contextlib.ExitStack() as power:
+        disk = power.enter_context(mounted(site, *image))
+        with paying(site.up(nodes=1), 200, "--checkpoint-every", 0.01):
+            for turn in range(1, 6):
+                site.wait_for_lines("pay-0", turn * 30)
+                cut_power(disk)
+                power.close()
+                power.enter_context(mounted(site, *image))
+                site.run("up")
