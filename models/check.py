@@ -15,7 +15,7 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
 MEMORY_MIB = 1024
-DEEP_MEMORY_MIB = 4000
+DEEP_MEMORY_MIB = 15_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -70,15 +70,14 @@ def explore(search: Search, trail: bool) -> str:
     """Builds the verifier, and returns what it prints."""
     defines = search.defines() + (["-DUNSORTED"] if trail else [])
     # A counterexample comes early, and optimizing would take longer than finding it.
-    options = ["-O0" if search.without else "-O1", "-w", "-DSAFETY", "-DNOREDUCE",
+    level = "-O2" if search.deep else "-O0" if search.without else "-O1"
+    # Whole states are stored: Spin's hash compaction silently merges some of these.
+    options = [level, "-w", "-DSAFETY", "-DNOREDUCE",
                f"-DMEMLIM={DEEP_MEMORY_MIB if search.deep or trail else MEMORY_MIB}"]
-    if search.deep:
-        # Each state is kept as a 64-bit hash, so that ten times as many fit.
-        options += ["-O2", "-DHC4"]
     with tempfile.TemporaryDirectory() as folder:
         run(["spin", *defines, "-a", str(search.model)], folder)
         run(["gcc", *options, "-o", "pan", "pan.c"], folder)
-        output = run(["./pan", "-n", "-w26" if search.deep else "-w23"], folder)
+        output = run(["./pan", "-n", "-w25" if search.deep else "-w23"], folder)
         if trail and "assertion violated" in output:
             print(run(["./pan", "-S", f"{search.model.name}.trail"], folder).partition("pan:")[0], end="")
         return output
@@ -124,7 +123,7 @@ def main() -> int:
     if arguments.list:
         print("\n".join(search.name for search in searches))
         return 0
-    jobs = arguments.jobs or min(4 if arguments.deep else 8, len(os.sched_getaffinity(0)))
+    jobs = arguments.jobs or min(1 if arguments.deep else 8, len(os.sched_getaffinity(0)))
     with concurrent.futures.ThreadPoolExecutor(jobs) as pool:
         results = list(pool.map(lambda search: check(search, arguments.trail), searches))
     return 0 if all(results) else 1

@@ -7,8 +7,9 @@
  *   BALLOTS    at most 4
  *   ENTRIES    for each ballot, its opening entry included; at most 9 in all
  *   FAULTS     restarts; at most 3
- *   DISKS      what a restart may find: any of INTACT, OLD and WIPED, joined by +
- *   CHANGES    of members, at most 2, whose entries then stand in for the records
+ *   DISKS      what a restart may find: any of INTACT, OLD and WIPED, joined by +; with
+ *              TOMBSTONE, a removed member that drops its log counts as a fault too
+ *   CHANGES    of members, at most 2; the only record is then one right after the last
  *   MOVES      what a change may be: any of ADD, REMOVE and REPLACE, joined by +
  */
 
@@ -35,8 +36,10 @@ mtype = {
   one_old_disk,             /* assumed of the faults: while a disk is old, no other is lost */
   joint_commit,             /* during a change, a commit needs a quorum of both sets */
   joint_election,           /* ... and so does an election */
+  same_sets_for_election,   /* a candidate resigns if the log that it copies has other members */
   joint_until_committed,    /* a change ends only once its start is committed */
-  proof_follows_log         /* a proof is by the members that the log names when it ends */
+  proof_follows_log,        /* a proof is by the members that the log names when it ends */
+  return_after_removal      /* a tombstone counts again only once its log holds its removal */
 };
 
 /* The properties. */
@@ -73,6 +76,7 @@ typedef Replica {
   unsigned first_sets : 3;     /* without proof_follows_log: those in force when it started */
   unsigned old : 1;            /* the faults' own notes, until it is proven */
   unsigned wiped : 1;
+  unsigned removed_by : 3;     /* a tombstone's: the set that it was left out of */
   /* Masks of ballots, for the quorum that the claimant of each is gathering: */
   unsigned counted : 5;        /* its report is in it, or on its way there */
   unsigned outdated : 5;       /* that report is from an earlier boot */
@@ -85,6 +89,7 @@ typedef Ballot {
   unsigned claimed : 1;        /* somebody stands for it or leads it */
   unsigned leading : 1;
   unsigned led : 1;            /* now, or earlier */
+  unsigned sets : 3;           /* those in force when the candidate stood */
   unsigned gathering : 1;      /* some report is counted */
   unsigned reported : 4;       /* the best head among votes, or the least among acknowledgements */
   unsigned end : 4;            /* the owner's head in memory; its disk follows like any other */
@@ -124,7 +129,11 @@ hidden byte i, set, size, found, enough, wanted, spare, was_catching_up;
 proctype Node() {
 end:
   do
+#if CHANGES > 0
+  for_ballots(report, may_stand, stand)
+#else
   for_ballots(step, may_stand, stand)
+#endif
   for_ballots(report, may_vote, vote)
   one(step, may_adopt, lead_if_elected, 0)
   for_entries(step, may_adopt, lead_if_elected)
@@ -135,6 +144,7 @@ end:
   for_replicas(step, may_remove, remove)
   for_replicas(step, may_replace, replace)
   step(may_end_change, append_next(newest(in_force[mine.end])))
+  step(may_follow_change, append_next(in_force[mine.end]))
 #else
   step(may_append, append_next(in_force[mine.end]))
 #endif
@@ -145,6 +155,7 @@ end:
   step(may_fail(INTACT), printf("%d restarts\n", _pid - 1); restart())
   step(may_fail(OLD), lose_disk_if_allowed(false))
   step(may_fail(WIPED), lose_disk_if_allowed(true))
+  step(may_leave, leave())
 #endif
   od
 }

@@ -8,6 +8,7 @@ inline resign() {
      ballot[me.promise].leading = false;
      ballot[me.promise].committed = 0;
      ballot[me.promise].end = 0;
+     ballot[me.promise].sets = 0;
      clear_quorum(me.promise)
   :: else
   fi
@@ -21,7 +22,7 @@ inline raise_promise(b) {
 }
 
 #define may_stand(b) \
-  (b > me.promise && is_proven(me) && !ballot[b].claimed && \
+  (b > me.promise && is_proven(me) && (me.sets & in_force[me.head]) && !ballot[b].claimed && \
    (!ballot[b].taken || has(me.took, b) || !keeps(node_in_ballot)))
 
 inline stand(b) {
@@ -30,7 +31,8 @@ inline stand(b) {
   me.stands = true;
   me.took = me.took | bit_of(b);
   ballot[b].taken = true;
-  ballot[b].claimed = true
+  ballot[b].claimed = true;
+  ballot[b].sets = in_force[me.head]
 }
 
 #define may_vote(b) \
@@ -56,6 +58,7 @@ inline vote(b) {
 #define may_adopt(e) \
   (e <= LAST_ENTRY && me.stands && !mine.leading && mine.gathering && exists(e) && \
    ballot_of(e) < me.promise && e >= me.head && (me.sets & in_force[e]) && \
+   (in_force[e] == mine.sets || !keeps(same_sets_for_election)) && \
    (e >= mine.reported || !keeps(adopt_best_log)))
 
 inline lead_if_elected(e) {
@@ -67,6 +70,7 @@ inline lead_if_elected(e) {
   :: enough && !mine.led ->
      printf("%d leads ballot %d, from head %d\n", _pid - 1, me.promise, e);
      mine.led = true;
+     mine.sets = 0;
      clear_quorum(me.promise);
      mine.leading = true;
      append(me.promise, opening_of(me.promise), e, in_force[e])

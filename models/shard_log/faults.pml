@@ -3,12 +3,17 @@
 #define INTACT 1
 #define OLD 2
 #define WIPED 4
+#define TOMBSTONE 8
 #define may_fail(disk) (faults < FAULTS && ((DISKS) & disk))
 
 inline restart() {
   resign();
   forget_answers();
   faults++;
+  if
+  :: keeps(proof_nonce) -> me.nonce = faults; forget_answers()
+  :: else
+  fi;
   if
   :: keeps(proof) -> me.nonce = faults
   :: else -> me.old = false; me.wiped = false
@@ -50,4 +55,21 @@ inline lose_disk_if_allowed(is_wiped) {
      restart()
   :: else
   fi
+}
+
+/* Replica::leave_or_return. It keeps its promise and its boot, and may be invited back at once. */
+#define settled in_force[committed]
+#define may_leave \
+  (may_fail(TOMBSTONE) && settled > 1 && !is_joint(settled) && !(me.sets & settled) && \
+   newest(in_force[me.head]) <= settled)
+
+inline leave() {
+  printf("%d drops its log, and becomes a tombstone\n", _pid - 1);
+  resign();
+  forget_answers();
+  faults++;
+  me.nonce = faults;
+  me.head = 0;
+  me.whole = false;
+  me.removed_by = settled
 }

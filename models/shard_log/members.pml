@@ -35,3 +35,7 @@ inline begin_change(leaver, joiners) {
 #define may_end_change \
   (may_append && is_joint(in_force[mine.end]) && \
    (mine.committed == mine.end || !keeps(joint_until_committed)))
+
+#define may_follow_change \
+  (may_append && changes == CHANGES && mine.end > 0 && !is_joint(in_force[mine.end]) && \
+   holds(mine.end, mine.end - 1) && is_joint(in_force[mine.end - 1]))

@@ -27,23 +27,28 @@ inline answer(n) {
   fi
 }
 
+/* A tombstone that returns has no new nonce, so any report since its boot is an answer. */
 #define may_answer_early \
-  (!keeps(proof_nonce) && faults < FAULTS && me.whole && !has(me.answered, faults + 1))
+  ((!keeps(proof_nonce) || (DISKS) & TOMBSTONE) && \
+   faults < FAULTS && me.whole && !has(me.answered, faults + 1))
 
 inline forget_answers() {
   answers[me.nonce].promise = 0;
   answers[me.nonce].head = 0;
   each (i, 0, REPLICAS - 1) { replica[i].answered = replica[i].answered & ~bit_of(me.nonce) }
   me.nonce = 0;
-  me.first_sets = 0
+  me.first_sets = 0;
+  me.removed_by = 0
 }
 
 #define proving_sets (keeps(proof_follows_log) -> in_force[me.head] : me.first_sets)
 /* A step that turns out not to be possible must not end a replica's turn. */
 #define keep_turn() catching_up = was_catching_up; me.catching_up = was_catching_up
 
+#define holds_removal ((in_force[me.head] & (me.removed_by - 1)) == 0)
 #define may_try_proof \
-  (!is_proven(me) && (me.head >= answers[me.nonce].head || !keeps(proof_log)))
+  (!is_proven(me) && (me.head >= answers[me.nonce].head || !keeps(proof_log)) && \
+   (!me.removed_by || holds_removal || !keeps(return_after_removal)))
 
 inline prove_if_answered() {
   enough = true;

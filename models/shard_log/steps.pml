@@ -32,7 +32,9 @@ c_code {
  * them just before. So once it takes any, only it moves, until it has reported.
  */
 #define its_turn (!catching_up || me.catching_up)
-#define has_audience (!is_proven(me) || any_ballot(awaits_me) || any_replica(may_answer))
+#define has_audience \
+  (!is_proven(me) || any_ballot(awaits_me) || any_replica(may_answer) || \
+   (CHANGES > 0 && me.promise < BALLOTS))
 #define awaits_me(b) \
   (b <= BALLOTS && ballot[b % (BALLOTS + 1)].claimed && may_count(b) && \
    (b >= me.promise || !keeps(ack_needs_promise)))
