@@ -79,7 +79,8 @@ def explore(search: Search, trail: bool) -> str:
         run(["gcc", *options, "-o", "pan", "pan.c"], folder)
         output = run(["./pan", "-n", "-w25" if search.deep else "-w23"], folder)
         if trail and "assertion violated" in output:
-            print(run(["./pan", "-S", f"{search.model.name}.trail"], folder).partition("pan:")[0], end="")
+            steps = run(["./pan", "-S", f"{search.model.name}.trail"], folder)
+            print(steps.partition("pan:")[0], end="")
         return output
 
 
@@ -123,7 +124,7 @@ def main() -> int:
     if arguments.list:
         print("\n".join(search.name for search in searches))
         return 0
-    jobs = arguments.jobs or min(1 if arguments.deep else 8, len(os.sched_getaffinity(0)))
+    jobs = arguments.jobs or (1 if arguments.deep else min(8, len(os.sched_getaffinity(0))))
     with concurrent.futures.ThreadPoolExecutor(jobs) as pool:
         results = list(pool.map(lambda search: check(search, arguments.trail), searches))
     return 0 if all(results) else 1
