@@ -14,7 +14,7 @@ void note_outcome(const Issued& call, Record& record) {
   if (!call.is_write() || call.outcome->error() == ESTALE) return;
   const auto [first, is_first] = record.first_outcomes.try_emplace(call.tag, *call.outcome);
   if (is_first && call.outcome->error() == ECANCELED) ++record.counts["a write was cancelled"];
-  if (first->second.SerializeAsString() != call.outcome->SerializeAsString()) {
+  if (!same(first->second, *call.outcome)) {
     record.violation("P6: {} got two results", call.tag);
   }
 }

@@ -173,7 +173,8 @@ class Ordeal {
     ServerHost& server = any_server();
     DiskState& state = disks_[server.name];
     if (state.backup) return replace_disk(server, *std::exchange(state.backup, {}));
-    if (!state.is_wrong) state.backup = server.machine.disk().image();
+    const bool serves = server.machine.running() && !server.failure() && !state.is_wrong;
+    if (serves) state.backup = server.machine.disk().image();
   }
 
   /// The operator does not always notice. But an old disk that nobody can tell from the right one
@@ -184,11 +185,8 @@ class Ordeal {
     server.save_volumes(true);
     server.machine.disk().restore(image);
     const std::vector<kit::AuditRow> rows = server.audit();
-    const bool can_be_told =
-        image.empty() ||
-        (!rows.empty() && std::ranges::all_of(replicas_, [&](const NamesHost& replica) {
-          return replica.remembers_beyond(server.name, rows.back());
-        }));
+    const auto can_tell = [&](const NamesHost& replica) { return replica.remembers_beyond(rows); };
+    const bool can_be_told = image.empty() || std::ranges::all_of(replicas_, can_tell);
     disks_[server.name] = {.is_wrong = true};
     if (!can_be_told || chance_.percent(30)) rebind(server);
   }

@@ -13,10 +13,6 @@ struct Effect {
 /// By tag.
 using Effects = std::map<std::string, Effect>;
 
-bool same(const auto& one, const auto& other) {
-  return one.SerializeAsString() == other.SerializeAsString();
-}
-
 Duration real_time_of(const kit::AuditRow& row) {
   return (row.wall_time - Duration(std::chrono::years(50)) + 10'000 * clock_step) % clock_step;
 }

@@ -18,6 +18,10 @@ inline constexpr std::int64_t opening_cents = 1'000'000;
 /// Clocks step by a multiple of this, so that an audit row still shows its real time.
 inline constexpr Duration clock_step = 1h;
 
+bool same(const auto& message, const auto& other) {
+  return message.SerializeAsString() == other.SerializeAsString();
+}
+
 /// One call, as a program knows it.
 struct Issued {
   /// Names the process, the call, and every input before it.

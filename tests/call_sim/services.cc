@@ -72,11 +72,15 @@ void NamesHost::start() {
   machine.start<ReplicaProgram>(control_, std::move(options));
 }
 
-bool NamesHost::remembers_beyond(const std::string& name, const kit::AuditRow& row) const {
+bool NamesHost::remembers_beyond(const std::vector<kit::AuditRow>& rows) const {
+  const auto start = std::find_if(rows.rbegin(), rows.rend(), [](const kit::AuditRow& row) {
+    return row.kind == kit::audit_kind::start;
+  });
   return std::ranges::any_of(cache_, [&](const names::Entry& entry) {
     const names::Position& at = entry.position();
-    return entry.name() == name &&
-           std::pair(at.incarnation(), at.commit()) > std::pair(row.incarnation, row.position);
+    return same(kit::digest_of(entry.volume()), start->results.strings(0)) &&
+           std::pair(at.incarnation(), at.commit()) >
+               std::pair(rows.back().incarnation, rows.back().position);
   });
 }
 
@@ -108,12 +112,8 @@ void ServerHost::save_volumes(bool destroyed) {
   for (kit::AuditRow& row : audit()) {
     if (row.kind == kit::audit_kind::start) {
       const kit::Digest& id = row.results.strings(0);
-      current =
-          std::ranges::find_if(record_.volumes,
-                               [&](const Volume& volume) {
-                                 return volume.id.SerializeAsString() == id.SerializeAsString();
-                               }) -
-          record_.volumes.begin();
+      const auto has_id = [&](const Volume& volume) { return same(volume.id, id); };
+      current = std::ranges::find_if(record_.volumes, has_id) - record_.volumes.begin();
       if (current == record_.volumes.size()) record_.volumes.push_back({id, {}, destroyed});
     }
     if (current >= known) record_.volumes[current].rows.push_back(std::move(row));

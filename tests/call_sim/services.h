@@ -21,8 +21,8 @@ class NamesHost {
   NamesHost(sim::World& world, std::size_t number, testing::ControlData& control);
 
   void start();
-  /// Whether it would still know, after a crash, that the server has got beyond this row.
-  [[nodiscard]] bool remembers_beyond(const std::string& name, const kit::AuditRow& row) const;
+  /// Whether it would still know, after a crash, that a volume has got beyond these rows.
+  [[nodiscard]] bool remembers_beyond(const std::vector<kit::AuditRow>& rows) const;
 
   sim::Machine machine;
 

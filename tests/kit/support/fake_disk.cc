@@ -16,7 +16,8 @@ FakeDisk& fake_disk() {
 
 using perdure::testing::fake_disk;
 
-extern "C" int fdatasync(int) {
+extern "C" int fdatasync(int fd) {
+  if (fake_disk().sync) return fake_disk().sync(fd);
   ++fake_disk().syncs;
   if (!fake_disk().syncs_fail) return 0;
   errno = EIO;
