@@ -2,6 +2,9 @@ perdure_library(lab_rig DEPENDS perdure::base EXCLUDE "/rig/(keeper|preload)/")
 target_include_directories(perdure_lab_rig PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_library(perdure-lab-preload MODULE preload/dials.cc)
+# It is loaded into etcd and the host's tools too, which have no sanitizer.
+target_compile_options(perdure-lab-preload PRIVATE -fno-sanitize=all)
+target_link_options(perdure-lab-preload PRIVATE -fno-sanitize=all)
 set_target_properties(perdure-lab-preload PROPERTIES LIBRARY_OUTPUT_DIRECTORY
                                                    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 

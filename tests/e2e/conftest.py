@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -18,6 +19,7 @@ BUILD = Path(os.environ.get("PERDURE_BUILD", ROOT / "build"))
 PERDURE = BUILD / "bin" / "perdure"
 PROGRAMS = BUILD / "tests" / "programs"
 SANITIZED = "PERDURE_SANITIZE:STRING=\n" not in (BUILD / "CMakeCache.txt").read_text()
+DEFECT = re.compile("broken invariant|runtime error:|Assertion .* failed|Sanitizer")
 # Only so that a hang ends the test. Nothing here asserts on speed.
 PATIENCE_S = 120
 
@@ -127,8 +129,11 @@ class Site:
             return
         self.kill()
         # pytest shows this only for a test that failed.
-        for log in sorted(self.dir.glob("*/log")):
-            print(f"--- {log}\n{log.read_text(errors='replace')[-2000:]}")
+        logs = {log: log.read_text(errors="replace") for log in sorted(self.dir.glob("*/log"))}
+        for log, text in logs.items():
+            print(f"--- {log}\n{text[-2000:]}")
+        # A test that restarts parts would not notice one that had died of its own defect.
+        assert not [log for log, text in logs.items() if DEFECT.search(text)]
 
 
 @pytest.fixture

@@ -158,14 +158,14 @@ def test_servers_that_come_back_at_each_others_addresses_get_only_their_own_call
         # The node's table keeps the old addresses for as long as the name service is frozen.
         send(site, signal.SIGSTOP, "names")
         site.kill("ledger-0", "ledger-1")
-        for index, port in enumerate(ports):
-            site.run("up", "--only", f"ledger-{index}", "--no-wait",
-                     env={**site.env, "LD_PRELOAD": PROGRAMS / "next_port.so", "NEXT_PORT": port})
+        servers = [site.start("serve", "ledger", "--name", f"ledger-{index}", "--port", port,
+                              stdout=None, stderr=None) for index, port in enumerate(ports)]
         time.sleep(1)
         send(site, signal.SIGCONT, "names")
 
     assert site.parts()["ledger-0"]["address"].endswith(f":{ports[0]}")
     assert site.query("ledger-1", "SELECT * FROM entries") == []
+    assert all(server.poll() is None for server in servers)
 
 
 def test_a_handle_keeps_to_its_own_file_or_goes_stale_and_a_new_one_works(lone):

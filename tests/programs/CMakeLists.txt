@@ -17,13 +17,9 @@ test_program(report_static report.c -static)
 test_program(intruder intruder.cc)
 target_include_directories(program_intruder PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
-# Libraries that make this host look like another one to the parts that they are preloaded into.
-file(GLOB sources CONFIGURE_DEPENDS hosts/*.c)
-foreach(source IN LISTS sources)
-  cmake_path(GET source STEM name)
-  add_library(host_${name} MODULE ${source})
-  target_compile_options(host_${name} PRIVATE -fno-sanitize=all)
-  target_link_options(host_${name} PRIVATE -fno-sanitize=all)
-  set_target_properties(host_${name} PROPERTIES OUTPUT_NAME ${name} PREFIX ""
-                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/programs)
-endforeach()
+# Preloaded into a site's parts, to make this CPU look like a lesser one.
+add_library(no_movbe MODULE preload/no_movbe.c)
+target_compile_options(no_movbe PRIVATE -fno-sanitize=all)
+target_link_options(no_movbe PRIVATE -fno-sanitize=all)
+set_target_properties(no_movbe PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY
+                                          ${PROJECT_BINARY_DIR}/tests/programs)
