@@ -90,6 +90,14 @@ class Outside {
   virtual Result<CallId> attach(std::string_view server, std::string_view folder) = 0;
   /// Calls on a handle apply in this order. One that is stale is answered with ESTALE.
   virtual Result<CallId> call(HandleId handle, calls::Operation operation) = 0;
+  /// The same, for a write behind unanswered ones on its handle. It may be held back, so that it
+  /// can grow, until the handle's next call or answer, or `hasten`.
+  virtual Result<CallId> call_soon(HandleId handle, calls::Operation operation) {
+    return call(handle, std::move(operation));
+  }
+  /// Adds to the last string of a call that is still held back. False if it is not.
+  virtual bool extend(CallId /*call*/, std::string_view /*bytes*/) { return false; }
+  virtual void hasten(CallId /*call*/) {}
   /// Looks at the host's files; host/query.h has the operations.
   virtual Result<CallId> ask_host(calls::Operation operation) = 0;
   /// Uses the host's network; outside/network.h has the operations.

@@ -1,6 +1,7 @@
 """Mounted files as other programs share them: failed writes, locks, mappings and SQLite."""
 
 import contextlib
+import os
 import random
 import resource
 import sqlite3
@@ -78,6 +79,44 @@ def test_a_failed_write_that_the_program_never_heard_of_is_in_its_status(site, e
     assert done.returncode == status
     assert "a write to a mount failed: File too large" in done.stderr
     assert "a write to a mount failed" in site.processes()["job"]["reason"]
+
+
+BURSTS = """
+import os
+at_cursor = os.open("plain", os.O_WRONLY | os.O_CREAT)
+at_end = os.open("appended", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+number = 0
+while not os.path.exists("stop"):
+    for number in range(number + 1, number + 2001):
+        for file in (at_cursor, at_end): os.write(file, b"%08d\\n" % number)
+        if number % 700 == 0: os.pwrite(at_cursor, b"x", 9 * number - 1)
+    assert os.lseek(at_end, 0, os.SEEK_CUR) == 9 * number
+print(number)
+"""
+
+
+def test_bursts_of_small_writes_are_joined_and_land_once_through_crashes(site):
+    site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--checkpoint-every", 0.2, "--",
+             "python3", "-Sc", BURSTS)
+    chance = random.Random(4)
+    assert crash_until_done(site, "job", TEN_CRASHES[::2], lambda: chance.uniform(0, 0.2))[0] == 5
+    on_server(site, "stop").touch()
+    site.run("wait", "job")
+
+    numbers = range(1, int(site.run("logs", "job").stdout) + 1)
+    assert on_server(site, "appended").read_text() == "".join(f"{n:08d}\n" for n in numbers)
+    assert on_server(site, "plain").read_text() == "".join(
+        f"{n:08d}" + ("\n" if n % 700 else "x") for n in numbers)
+
+
+def test_the_end_of_a_burst_lands_while_the_program_computes(site):
+    program = ("import os; fd = os.open('f', os.O_WRONLY | os.O_CREAT)\n"
+               "for _ in range(3000): os.write(fd, b'x')\nwhile True: pass")
+
+    site.run("run", "--detach", *ON_MOUNT, "--", "python3", "-Sc", program)
+
+    file = on_server(site, "f")
+    eventually(lambda: file.exists() and file.stat().st_size == 3000)
 
 
 def test_locks_hold_between_durable_processes(puppet):
@@ -202,14 +241,17 @@ def inserts(writer, count):
 SCHEMA = "CREATE TABLE rows (writer, number, seen, filler); CREATE INDEX late ON rows (number);"
 
 
-def check_database(site, name, writers, count):
-    with contextlib.closing(sqlite3.connect(on_server(site, name))) as database:
+def read_database(site):
+    """The writer and number of each row, once the database has proved whole."""
+    with contextlib.closing(sqlite3.connect(on_server(site, "db"))) as database:
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
         rows = database.execute("SELECT writer, number, seen FROM rows ORDER BY rowid").fetchall()
-    assert [seen for _, _, seen in rows] == list(range(len(writers) * count))
-    for writer in writers:
-        assert [number for who, number, _ in rows if who == writer] == list(range(count))
-    return [who for who, _, _ in rows]
+    assert [seen for _, _, seen in rows] == list(range(len(rows)))
+    return [(writer, number) for writer, number, _ in rows]
+
+
+def check_database(site, writers, count):
+    assert sorted(read_database(site)) == [(who, n) for who in writers for n in range(count)]
 
 
 def test_the_sqlite_shell_goes_through_ten_crashes(site):
@@ -219,7 +261,7 @@ def test_the_sqlite_shell_goes_through_ten_crashes(site):
 
     def check(survivor):
         assert (survivor.status, survivor.stdout, survivor.stderr) == (0, b"ok\n", "")
-        check_database(site, "db", ["only"], count)
+        check_database(site, ["only"], count)
 
     survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5)
 
@@ -240,12 +282,59 @@ def test_two_sqlite_writers_share_a_database_through_crashes(site):
 
     site.run("wait", *writers)
 
-    check_database(site, "db", writers, count)
+    check_database(site, writers, count)
     assert sum(process["resumes"] for process in site.processes().values()) > 0
 
 
+PERSISTENT = """
+import itertools, os, sqlite3, sys
+database = sqlite3.connect("db", timeout=600, isolation_level=None)
+for number in itertools.takewhile(lambda _: not os.path.exists("stop"), itertools.count()):
+    try:
+        database.execute("INSERT INTO rows SELECT ?, ?, count(*), randomblob(900) FROM rows",
+                         (sys.argv[1], number))
+        print(number, flush=True)
+    except sqlite3.DatabaseError as error:  # SQLite calls a read's EIO a malformed image.
+        print(error, file=sys.stderr)
+        database.close()
+        database = sqlite3.connect("db", timeout=600, isolation_level=None)
+"""
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
+def test_sqlite_writers_that_lose_their_locks_lose_no_commit(site, seed):
+    writers = ["left", "right"]
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", SCHEMA)
+    for writer in writers:
+        site.run("run", "--detach", "--name", writer, *ON_MOUNT, "--lock-term", 1, "--",
+                 "python3", "-Sc", PERSISTENT, writer)
+    chance = random.Random(seed)
+
+    def commits(writer):
+        return [int(line) for line in site.run("logs", writer).stdout.split()]
+
+    def rob_one():
+        """Stops a writer until the other has got on. True if it lost a lock that way."""
+        victim, other = chance.sample(writers, 2)
+        site.wait_for_lines(victim, len(commits(victim)) + 1 + chance.randrange(3))
+        site.run("pause", victim)
+        site.wait_for_lines(other, len(commits(other)) + 2)
+        done = len(commits(victim))
+        site.run("resume", "--detach", victim)
+        site.wait_for_lines(victim, done + 1)
+        return site.run("logs", victim).stderr
+
+    eventually(rob_one, "a lost lock")
+    on_server(site, "stop").touch()
+    site.run("wait", *writers)
+
+    rows = read_database(site)
+    assert len(rows) == len(set(rows))
+    assert {(writer, number) for writer in writers for number in commits(writer)} <= set(rows)
+
+
 def test_sqlite_can_use_wal_only_without_shared_memory(site):
-    work = "PRAGMA journal_mode = WAL; CREATE TABLE t (x); INSERT INTO t VALUES (7); SELECT x FROM t"
+    work = "PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 7; SELECT * FROM t"
 
     shared = site.run("run", *ON_MOUNT, "--", "sqlite3", "shared", work, check=False)
     alone = site.run("run", *ON_MOUNT, "--", "sqlite3", "alone",

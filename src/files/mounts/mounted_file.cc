@@ -80,12 +80,16 @@ Result<T> MountedFile::noting_loss(Result<T> result) {
   return result;
 }
 
+Result<> MountedFile::wait_for_turn(Memo& memo) {
+  TRY(writes_.wait_for_others(memo, target()));
+  return locks_.wait_for_releases(memo);
+}
+
 Result<std::size_t> MountedFile::write(Memo& memo, std::string_view bytes, Offset at) {
   bytes = bytes.substr(0, piece_bytes_max);
   const bool appends = (flags() & O_APPEND) != 0;
   if (!appends) TRY(settle_cursor(memo));
-  TRY(writes_.wait_for_others(memo, target()));
-  TRY(locks_.wait_for_releases(memo));
+  TRY(wait_for_turn(memo));
   TRY(locks_.confirm(memo, handle_));
   TRY(writes_.wait_for_room(bytes.size()));
   // A write that has moved bytes would return their count, and so lose the error.
@@ -108,7 +112,7 @@ Result<> MountedFile::settle_cursor(Memo&) {
 }
 
 Result<std::string> MountedFile::read_at(Memo& memo, std::uint64_t offset, std::size_t size) {
-  TRY(writes_.wait_for_others(memo, target()));
+  TRY(wait_for_turn(memo));
   size = std::min<std::uint64_t>(size, INT64_MAX - offset);
   return noting_loss(read_in_pieces(offset, size, [&](std::int64_t start, std::int64_t piece) {
     return memo.ask(Key("read", handle_.value(), start, piece), [&] {
@@ -118,13 +122,13 @@ Result<std::string> MountedFile::read_at(Memo& memo, std::uint64_t offset, std::
 }
 
 Result<Status> MountedFile::stat(Memo& memo) {
-  TRY(writes_.wait_for_others(memo, target()));
+  TRY(wait_for_turn(memo));
   return mount_.status_from(
       *TRY(mount_.ask_file(memo, handle_, make_operation(PERDURE_OP_STAT, {0}, {""}))));
 }
 
 Result<> MountedFile::change(Memo& memo, const Change& change) {
-  TRY(writes_.wait_for_others(memo, target()));
+  TRY(wait_for_turn(memo));
   for (calls::Operation& operation : Mount::operations_for(change, "", true)) {
     TRY(mount_.ask_file(memo, handle_, std::move(operation)));
   }
@@ -132,13 +136,14 @@ Result<> MountedFile::change(Memo& memo, const Change& change) {
 }
 
 Result<Page> MountedFile::list(Memo& memo, const std::string& after) {
+  TRY(wait_for_turn(memo));
   return parse_page(
       *TRY(mount_.ask_file(memo, handle_, make_operation(PERDURE_OP_LIST, {}, {after}))));
 }
 
 /// A server answers a write only once it is durable, so a sync has nothing to ask of it.
 Result<> MountedFile::sync(Memo& memo) {
-  TRY(writes_.wait_for_others(memo, target()));
+  TRY(wait_for_turn(memo));
   return flush(memo);
 }
 

@@ -41,6 +41,8 @@ class MountedFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override;
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
   Result<> settle_cursor(Memo& memo) override;
+  /// For what the program did earlier through other handles, and this one's calls must follow.
+  Result<> wait_for_turn(Memo& memo);
   /// An I/O error may mean that the image's locks are lost, which the next write must then say.
   template <typename T>
   Result<T> noting_loss(Result<T> result);

@@ -6,6 +6,19 @@
 #include "files/tree/services.h"
 
 namespace perdure::files {
+namespace {
+
+/// With this many of a handle's writes in flight, the next can wait for more bytes at no loss.
+constexpr int burst_writes = 8;
+constexpr std::size_t joined_bytes_max = 256 << 10;
+
+/// All of a write but its bytes, as if it began `skipped` bytes later.
+std::uint64_t shape_of(const calls::Operation& write, bool moves_cursor, std::size_t skipped) {
+  const std::uint64_t offset = write.numbers().empty() ? 0 : write.numbers(0) + skipped;
+  return Key("write", write.code(), write.lease_token(), moves_cursor, offset).value();
+}
+
+}  // namespace
 
 Result<> WriteBehind::wait_for_room(std::size_t size) {
   reap();
@@ -15,12 +28,31 @@ Result<> WriteBehind::wait_for_room(std::size_t size) {
 }
 
 Result<> WriteBehind::start(Target target, calls::Operation write, bool moves_cursor) {
+  if (join(target.handle, write, moves_cursor)) return {};
   const std::size_t size = write.strings(0).size();
-  const Result<CallId> call = outside_.call(target.handle, std::move(write));
+  const auto is_its_own = [&](const Write& other) { return other.target.handle == target.handle; };
+  const bool may_grow =
+      size < joined_bytes_max && std::ranges::count_if(in_flight_, is_its_own) >= burst_writes;
+  const std::uint64_t sequel = may_grow ? shape_of(write, moves_cursor, size) : 0;
+  const Result<CallId> call = may_grow ? outside_.call_soon(target.handle, std::move(write))
+                                       : outside_.call(target.handle, std::move(write));
   if (!call && call.error().code == EAGAIN) return blocked();
-  in_flight_.push_back({TRY(call), target, size, moves_cursor});
+  in_flight_.push_back({TRY(call), target, size, moves_cursor, sequel});
   writers_.try_emplace(target.handle);
   return {};
+}
+
+bool WriteBehind::join(HandleId handle, const calls::Operation& write, bool moves_cursor) {
+  const auto last = std::find_if(in_flight_.rbegin(), in_flight_.rend(),
+                                 [&](const Write& other) { return other.target.handle == handle; });
+  const std::string& bytes = write.strings(0);
+  if (last == in_flight_.rend() || last->sequel != shape_of(write, moves_cursor, 0) ||
+      last->size + bytes.size() > joined_bytes_max || !outside_.extend(last->call, bytes)) {
+    return false;
+  }
+  last->size += bytes.size();
+  last->sequel = shape_of(write, moves_cursor, bytes.size());
+  return true;
 }
 
 CallId WriteBehind::newest() const {
@@ -35,9 +67,13 @@ template <typename Matches>
 Result<> WriteBehind::wait_for_earlier(Memo& memo, Key mark, Matches matches) {
   reap();
   const CallId last{memo.first(mark, newest().value())};
-  const auto awaited = [&](const Write& write) { return write.call <= last && matches(write); };
-  if (std::ranges::any_of(in_flight_, awaited)) return blocked();
-  return {};
+  Result<> result;
+  for (Write& write : in_flight_) {
+    if (write.call > last || !matches(write)) continue;
+    if (std::exchange(write.sequel, 0) != 0) outside_.hasten(write.call);
+    result = blocked();
+  }
+  return result;
 }
 
 Result<> WriteBehind::wait_for_all(Memo& memo) {
@@ -123,6 +159,7 @@ SavedWrites WriteBehind::save() const {
     saved_write.set_inode(write.target.inode);
     saved_write.set_size(write.size);
     saved_write.set_moves_cursor(write.moves_cursor);
+    saved_write.set_sequel(write.sequel);
   }
   for (const auto& [handle, writer] : writers_) {
     SavedWrites::Writer& saved_writer = *saved.add_writers();
@@ -139,7 +176,8 @@ void WriteBehind::restore(const SavedWrites& saved) {
     in_flight_.push_back({CallId{write.call()},
                           {HandleId{write.handle()}, write.inode()},
                           write.size(),
-                          write.moves_cursor()});
+                          write.moves_cursor(),
+                          write.sequel()});
   }
   for (const SavedWrites::Writer& writer : saved.writers()) {
     writers_[HandleId{writer.handle()}] = {

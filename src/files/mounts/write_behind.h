@@ -32,6 +32,8 @@ class WriteBehind {
 
   /// Blocks until another write of this size may start.
   Result<> wait_for_room(std::size_t size);
+  /// Call `wait_for_room` first.
+  /// In a burst it joins the handle's last write, if it carries on from that and that has not left.
   /// If `moves_cursor`, it is an append whose end `take_cursor` will give.
   Result<> start(Target target, calls::Operation write, bool moves_cursor);
 
@@ -66,6 +68,8 @@ class WriteBehind {
     Target target;
     std::uint64_t size = 0;
     bool moves_cursor = false;
+    /// If it may be held back: a hash of what a write must be like to join it. Otherwise 0.
+    std::uint64_t sequel = 0;
   };
   /// An open handle that has written.
   struct Writer {
@@ -75,6 +79,7 @@ class WriteBehind {
 
   template <typename Matches>
   Result<> wait_for_earlier(Memo& memo, Key mark, Matches matches);
+  [[nodiscard]] bool join(HandleId handle, const calls::Operation& write, bool moves_cursor);
   void finish(const Write& write, const calls::Outcome& outcome);
   void report(int error);
 

@@ -14,7 +14,7 @@ bool changes_data(const calls::Operation& operation) {
 }
 
 std::size_t bytes_of(const Call& call) {
-  std::size_t bytes = 0;
+  std::size_t bytes = call.gathered ? call.gathered->size() : 0;
   if (!call.request) return bytes;
   for (const std::string& text : call.request->operation().strings()) bytes += text.size();
   return bytes;
@@ -43,6 +43,7 @@ Call restore(const SavedCall& saved) {
             .timed_out = saved.timed_out(),
             .cancelled = saved.cancelled(),
             .forgotten = saved.forgotten()};
+  if (saved.has_gathered()) call.gathered = saved.gathered();
   if (saved.has_request()) {
     call.request = std::make_shared<const calls::Request>(saved.request());
   } else {
@@ -62,6 +63,7 @@ SavedCall save_call(CallId id, const Call& call) {
   saved.set_timed_out(call.timed_out);
   saved.set_cancelled(call.cancelled);
   saved.set_forgotten(call.forgotten);
+  if (call.gathered) saved.set_gathered(*call.gathered);
   if (call.request) {
     *saved.mutable_request() = *call.request;
   } else {
@@ -94,6 +96,7 @@ CallTable::CallTable(ProcessId process, const SavedCalls& saved)
   for (const auto& [id, handle] : saved.handles()) handles_.emplace(id, handle);
   for (const SavedCall& call : saved.calls()) {
     unanswered_bytes_ += bytes_of(calls_[CallId{call.id()}] = restore(call));
+    if (call.has_gathered()) held_[HandleId{call.request().handle()}] = CallId{call.id()};
   }
 }
 
@@ -167,8 +170,36 @@ std::optional<Call> CallTable::prepare_close(HandleId id) {
 CallId CallTable::add(Call call) {
   last_call_ = last_call_.next();
   unanswered_bytes_ += bytes_of(call);
+  if (call.gathered) held_[call.handle()] = last_call_;
   calls_.emplace_hint(calls_.end(), last_call_, std::move(call));
   return last_call_;
+}
+
+std::optional<CallId> CallTable::held_on(HandleId handle) const {
+  const auto found = held_.find(handle);
+  return found == held_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool CallTable::extend(CallId id, std::string_view bytes) {
+  Call* call = find(id);
+  if (call == nullptr || !call->gathered) return false;
+  call->gathered->append(bytes);
+  unanswered_bytes_ += bytes.size();
+  return true;
+}
+
+Call CallTable::completed(CallId id) const {
+  const Call& held = calls_.at(id);
+  calls::Request request = *held.request;
+  request.mutable_operation()->mutable_strings()->rbegin()->append(*held.gathered);
+  Call call = make_call(held.target, held.server, std::move(request));
+  call.forgotten = held.forgotten;
+  return call;
+}
+
+void CallTable::release(CallId id, Call completed) {
+  held_.erase(completed.handle());
+  calls_.at(id) = std::move(completed);
 }
 
 void CallTable::answer(const Entry::Answered& answered) {

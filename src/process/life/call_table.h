@@ -25,6 +25,8 @@ struct Call {
   bool cancelled = false;
   bool forgotten = false;
   std::optional<outside::Answer> answer;
+  /// Set while it is held back: what its last string has gained. Nothing of it is logged or sent.
+  std::optional<std::string> gathered;
 
   // While it is unanswered:
   [[nodiscard]] std::uint32_t code() const { return request->operation().code(); }
@@ -60,6 +62,14 @@ class CallTable {
   [[nodiscard]] std::optional<Call> prepare_close(HandleId handle);
   CallId add(Call call);
 
+  /// The handle's newest call, if that is held back.
+  [[nodiscard]] std::optional<CallId> held_on(HandleId handle) const;
+  /// False unless the call is held back.
+  bool extend(CallId id, std::string_view bytes);
+  /// A held call with all that it has gathered, for `release`.
+  [[nodiscard]] Call completed(CallId id) const;
+  void release(CallId id, Call completed);
+
   void answer(const Entry::Answered& answered);
   void erase(CallId id) { calls_.erase(id); }
 
@@ -69,6 +79,7 @@ class CallTable {
   HandleId last_handle_;
   std::map<HandleId, Handle> handles_;
   std::map<CallId, Call> calls_;
+  std::map<HandleId, CallId> held_;
   std::uint64_t input_offset_;
   std::size_t unanswered_bytes_ = 0;
 };

@@ -34,7 +34,7 @@ Courier::Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& 
                                       },
                                   .on_fenced = events_.on_fenced})) {
   for (const auto& [id, call] : view_.table.calls()) {
-    if (call.answer) continue;
+    if (call.answer || call.gathered) continue;
     if (call.target == SavedCall::NETWORK) {
       switchboard_.reset(id);
       continue;

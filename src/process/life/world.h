@@ -63,6 +63,9 @@ class World final : public outside::Outside {
 
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
   Result<CallId> call(HandleId handle, calls::Operation operation) override;
+  Result<CallId> call_soon(HandleId handle, calls::Operation operation) override;
+  bool extend(CallId id, std::string_view bytes) override { return table_->extend(id, bytes); }
+  void hasten(CallId id) override;
   Result<CallId> ask_host(calls::Operation operation) override;
   Result<CallId> ask_network(calls::Operation operation) override;
   Result<CallId> read_input() override;
@@ -94,6 +97,7 @@ class World final : public outside::Outside {
   [[nodiscard]] Duration cpu_time_now() const;
   Result<CallId> start(Target target, std::string_view server, calls::Operation operation);
   CallId start(Call call);
+  void release_held(HandleId handle);
   void log_sending(const Call& call, std::uint64_t fingerprint);
   void on_answered(CallId id, const Entry::Answered& answered);
   void announce(CallId id);

@@ -44,7 +44,33 @@ Result<CallId> World::attach(std::string_view server, std::string_view folder) {
 Result<CallId> World::call(HandleId handle, calls::Operation operation) {
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
   TRY(table_->check_room());
+  release_held(handle);
   return start(table_->prepare(handle, std::move(operation)));
+}
+
+Result<CallId> World::call_soon(HandleId handle, calls::Operation operation) {
+  TRY(table_->check_room());
+  release_held(handle);
+  Call call = table_->prepare(handle, std::move(operation));
+  if (call.answer) return start(std::move(call));
+  call.gathered.emplace();
+  return table_->add(std::move(call));
+}
+
+void World::hasten(CallId id) {
+  if (const Call* call = table_->find(id); call != nullptr && call->gathered) {
+    release_held(call->handle());
+  }
+}
+
+void World::release_held(HandleId handle) {
+  const std::optional<CallId> id = table_->held_on(handle);
+  if (!id) return;
+  Call call = table_->completed(*id);
+  // While it is still held, for the reason that `start` gives.
+  log_sending(call, call.fingerprint);
+  table_->release(*id, std::move(call));
+  if (courier_ && !tape_->divergence()) courier_->start(*id);
 }
 
 Result<CallId> World::ask_host(calls::Operation operation) {
@@ -102,7 +128,9 @@ void World::on_answered(CallId id, const Entry::Answered& answered) {
   } else if (call.is_write() && call.code() == PERDURE_OP_CLOSE) {
     closed_.push_back({call.server, call.request});
   }
+  const HandleId handle = call.handle();
   table_->answer(answered);
+  release_held(handle);
   if (!call.forgotten) return announce(id);
   const std::optional<HandleId> unwanted = call.answer->opened;
   table_->erase(id);
@@ -152,6 +180,7 @@ void World::forget(CallId id) {
 }
 
 void World::close(HandleId handle) {
+  release_held(handle);
   if (auto call = table_->prepare_close(handle)) start(std::move(*call));
 }
 

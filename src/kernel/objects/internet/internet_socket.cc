@@ -79,7 +79,7 @@ Result<> InternetSocket::listen(const Syscall& call, int backlog) {
 Result<std::shared_ptr<Socket>> InternetSocket::accept(const Syscall& call, int flags) {
   if (!inner_) return fail(is_stream() ? EINVAL : EOPNOTSUPP);
   std::shared_ptr<Socket> inner = TRY(if_ready(inner_->accept(call, 0)));
-  const auto accepted = TRY(make(call, family(), type(), 0, flags));
+  auto accepted = TRY(make(call, family(), type(), 0, flags));
   accepted->inner_ = std::move(inner);
   *accepted->state_.mutable_options() = state_.options();
   accepted->timeouts = timeouts;

@@ -42,7 +42,7 @@ bool is_bound(const Syscall& call, int family, std::uint16_t port) {
 
 Result<std::shared_ptr<Socket>> bind(const Syscall& call, int family, std::uint16_t port) {
   if (port == 0) port = TRY(find_free_port(call, family));
-  const std::shared_ptr<Socket> socket = UnixSocket::make(call, SOCK_STREAM, 0);
+  std::shared_ptr<Socket> socket = UnixSocket::make(call, SOCK_STREAM, 0);
   TRY(socket->bind(call, address_of(family, port)));
   return socket;
 }

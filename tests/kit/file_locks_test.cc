@@ -1,0 +1,94 @@
+#include <fcntl.h>
+
+#include "servers/storage/storage.h"
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+/// `life` holds the first ten bytes of a file for a term of 10 s, and `rival` has the file open.
+struct FileLocks : WorldTest {
+  static calls::Operation about(std::uint32_t code, int type, int start = 0, int end = 10) {
+    return make_operation(code, {1, 0, type, start, end, Duration(10s).count(), 2});
+  }
+  static calls::Operation lock(int type, int start = 0, int end = 10) {
+    return about(PERDURE_OP_LOCK, type, start, end);
+  }
+  Handle open_file(Life& who) const {
+    Handle root = who.attach(storage.name);
+    return who.open(root, make_operation(PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0600}, {"file"}));
+  }
+  Outcome write_under_lock() {
+    calls::Operation write = make_operation(PERDURE_OP_WRITE, {0}, {"bytes"});
+    write.set_lease_token(token);
+    return life.call(file, write);
+  }
+  CallId rival_waits(int start, int end) {
+    Handle own_number = rivals_file;
+    own_number.id = HandleId{1000U + start};
+    own_number.sequence = 0;
+    return rival.start(own_number, about(PERDURE_OP_AWAIT_LOCK, F_WRLCK, start, end));
+  }
+
+  TestServer storage{world, "storage-0",
+                     [](const Path& folder) { return servers::open_storage(folder, {}, {}); }};
+  Life rival{node};
+  Handle file = open_file(life);
+  Handle rivals_file = open_file(rival);
+  std::int64_t token = life.call(file, lock(F_WRLCK)).numbers(0);
+};
+
+TEST_F(FileLocks, OutliveARestartOfTheServer) {
+  storage.restart();
+
+  EXPECT_THAT(rival.call(rivals_file, lock(F_RDLCK, 9, 12)), FailsWith(EAGAIN));
+  EXPECT_THAT(write_under_lock(), Succeeds());
+}
+
+TEST_F(FileLocks, ALapsedOneEndsOnlyWhenItIsInSomebodysWay) {
+  world.run_for(1min);
+  EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 10, 20)), Succeeds());
+  EXPECT_THAT(write_under_lock(), Succeeds());
+
+  EXPECT_THAT(rival.call(rivals_file, lock(F_RDLCK, 9, 10)), Succeeds());
+
+  EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
+}
+
+TEST_F(FileLocks, ALapsedOneThatWasReportedFreeHasEnded) {
+  EXPECT_THAT(rival.call(rivals_file, about(PERDURE_OP_TEST_LOCK, F_RDLCK)),
+              HasNumbers(F_WRLCK, 0, 10, 0));
+  world.run_for(10s);
+
+  EXPECT_THAT(rival.call(rivals_file, about(PERDURE_OP_TEST_LOCK, F_RDLCK)), HasNumbers());
+
+  storage.restart();
+  EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
+}
+
+TEST_F(FileLocks, AWaitEndsWithTheHoldersTerm) {
+  const CallId wait = rival_waits(0, 10);
+  world.run_for(9s);
+  EXPECT_FALSE(rival.answered(wait));
+
+  EXPECT_THAT(rival.wait(wait), Succeeds());
+}
+
+TEST_F(FileLocks, AWaitForOneRangeDoesNotHoldUpAWaitForAnother) {
+  const CallId older = rival_waits(0, 5);
+  const CallId newer = rival_waits(5, 10);
+  world.run_for(1s);
+
+  life.call(file, lock(F_UNLCK, 5, 10));
+  world.run_for(1s);
+
+  EXPECT_TRUE(rival.answered(newer));
+  EXPECT_FALSE(rival.answered(older));
+}
+
+TEST_F(FileLocks, ARangeOfNoBytesIsRefused) {
+  EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 30, 30)), FailsWith(EINVAL));
+}
+
+}  // namespace
+}  // namespace perdure::testing
