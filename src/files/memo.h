@@ -69,6 +69,7 @@ class Memo {
     return answer(key);
   }
   [[nodiscard]] bool started(Key key) const { return calls_.contains(key.value()); }
+  [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
   /// Takes over the handle that this key's call opened. One that nobody takes is closed.
   [[nodiscard]] HandleId take_handle(Key key);
   /// Drops every answer, once a long transfer is done with a piece.

@@ -89,6 +89,8 @@ std::optional<Duration> nearest_deadline(System& system, Duration after) {
 bool may_have_news(System& system, const Thread& thread) {
   if (thread.progress->parked || !system.requests().outside_has_news()) return false;
   if (thread.progress->call_in_flight || system.requests().has_news()) return true;
+  // A wait for a lock on a mount is a call, though a signal may end it.
+  if (thread.memo.has_calls()) return true;
   return std::ranges::any_of(thread.process.descriptors.entries(),
                              [](const auto& entry) { return entry.second.file->has_arrival(); });
 }

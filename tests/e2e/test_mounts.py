@@ -174,6 +174,19 @@ def test_locks_hold_between_children_and_a_wait_holds_up_nothing_else(site):
     assert done.stdout == "60\ninterrupted\n60 True\n"
 
 
+def test_a_waiter_gets_its_lock_while_its_child_computes(puppet):
+    holder, waiter = puppet("holder"), puppet("waiter")
+    assert holder("flock(fd, LOCK_EX)") == "None"
+    assert waiter("os.fork() > 0 or exec('while True: pass')") == "True"
+    waiter.begin("os.mkdir('about to wait'), flock(fd, LOCK_EX)")
+    eventually(lambda: holder("os.path.exists('about to wait')") == "True")
+    time.sleep(0.3)
+
+    holder("flock(fd, LOCK_UN)")
+
+    assert waiter.answer() == "(None, None)"
+
+
 def test_the_node_renews_the_locks_of_a_program_that_sleeps(site, puppet):
     holder, rival = puppet("holder", "--lock-term", 4), puppet("rival")
     assert holder("flock(fd, LOCK_EX)") == "None"

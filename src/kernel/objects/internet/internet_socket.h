@@ -38,6 +38,7 @@ class InternetSocket final : public Socket {
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   Result<files::Status> stat(files::Memo& memo) override;
   int poll() override;
+  [[nodiscard]] bool has_arrival() const override { return line_ && line_->has_arrival(); }
   Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
   [[nodiscard]] std::uint64_t changes() const override;
   [[nodiscard]] std::string name() const override;

@@ -38,6 +38,7 @@ class Line {
   /// SO_ERROR.
   [[nodiscard]] int take_error();
   [[nodiscard]] std::uint64_t changes() const;
+  [[nodiscard]] bool has_arrival() const { return changes() != state_.changes(); }
 
  private:
   /// Acts on the answers that have come, and asks for more input.
