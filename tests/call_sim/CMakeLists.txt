@@ -1,1 +1,1 @@
-perdure_tests(call_sim DEPENDS perdure::process perdure::servers perdure::sim)
+perdure_tests(call_sim DEPENDS perdure::node perdure::servers perdure::sim)

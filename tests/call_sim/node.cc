@@ -1,9 +1,8 @@
 #include "tests/call_sim/node.h"
 
-#include <csignal>
-
 #include "calls/make_client.h"
 #include "guest/launcher.h"
+#include "node/farewell.h"
 #include "process/life/world.h"
 #include "tests/process/memory_shard.h"
 
@@ -41,6 +40,11 @@ class Writer final : public testing::MemoryShard {
     shard_.blobs[id] = *bytes;
     return loop_.after(delay(), std::move(done));
   }
+  void confirm(ShardId, Task done) override {
+    confirmation_ = loop_.after(delay(), [this, done = std::move(done)]() mutable {
+      if (is_current()) done();
+    });
+  }
   Result<std::string> read_blob(BlobId id) override { return shard_.blobs.at(id); }
 
   ShardLog log;
@@ -63,6 +67,7 @@ class Writer final : public testing::MemoryShard {
   io::Loop& loop_;
   Shard& shard_;
   Hold commit_;
+  Hold confirmation_;
 };
 
 Image read_image(const Dossier& dossier) {
@@ -106,9 +111,9 @@ class SimulatedLife {
 
   [[nodiscard]] const Program& program() const { return program_; }
 
-  void drain() {
+  void signal(int number) {
     Entry event;
-    event.set_signal(SIGTERM);
+    event.set_signal(number);
     on_event(std::move(event));
   }
 
@@ -130,7 +135,11 @@ class SimulatedLife {
   }
 
   void apply(const Entry& event) {
-    if (event.has_signal()) program_.drain();
+    if (event.signal() == SIGTERM) program_.drain();
+    if (event.signal() == SIGKILL) {
+      program_.exit();
+      world_.cancel_waits();
+    }
     world_.apply(event);
   }
 
@@ -141,7 +150,8 @@ class SimulatedLife {
     if (tape.has_entries()) tape.diverge("it waits where it went on before");
     if (tape.divergence()) return diverge(*tape.divergence());
     alarm_ = {};
-    if (!world_.alarm()) return;
+    if (program_.has_exited() && !writer_ && !world_.has_writes_outstanding()) take_checkpoint();
+    if (!world_.alarm() || program_.has_exited()) return;
     alarm_ = facilities_.loop.after(*world_.alarm() - tape.running_now(), [this] {
       Entry event;
       event.mutable_alarm();
@@ -152,7 +162,7 @@ class SimulatedLife {
   bool advance() {
     Tape& tape = world_.tape();
     if (tape.divergence()) return false;
-    if (world_.take_change()) {
+    if (world_.take_change() && !program_.has_exited()) {
       tape.begin_step(program_.state());
       program_.step(world_, shard_.record);
       return true;
@@ -168,7 +178,8 @@ class SimulatedLife {
       if (has_stopped_) return;
       recorder_.flush();
       world_.courier()->tick();
-      if (!writer_ && facilities_.loop.random() % 6 == 0) take_checkpoint();
+      if (!writer_ && !program_.has_exited() && facilities_.loop.random() % 6 == 0)
+        take_checkpoint();
       tick();
     });
   }
@@ -180,13 +191,20 @@ class SimulatedLife {
     shard_.snapshots.push_back(program_);
     world_.save(image, draft);
     draft.image = image.SerializeAsString();
+    if (program_.has_exited()) {
+      draft.standing.set_state(Standing::ENDED);
+      has_stopped_ = true;
+    }
     const Recorder::Cut cut = recorder_.cut();
     draft.checkpoint.set_next_batch(cut.next_batch);
+    const auto on_appended = [this, cut, is_last = program_.has_exited()](LogIndex index) {
+      writer_.reset();
+      if (is_last) return stop();
+      recorder_.on_checkpoint_appended(cut, index);
+      if (!has_stopped_) run();
+    };
     writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, dossier_, std::move(draft),
-                                                 [this, cut](LogIndex index) {
-                                                   writer_.reset();
-                                                   recorder_.on_checkpoint_appended(cut, index);
-                                                 });
+                                                 on_appended);
   }
 
   void on_fenced() {
@@ -227,24 +245,59 @@ class SimulatedLife {
 class Tenure {
  public:
   Tenure(io::Loop& loop, calls::Client& client, Shard& shard)
-      : writer(loop, shard),
-        pins_(writer),
+      : shard_(shard),
+        writer_(loop, shard),
+        pins_(writer_),
         worker_(loop.make_worker("packer", 1)),
-        facilities_{loop, writer, client, idle_launcher(), pins_, *worker_, *worker_, *worker_},
-        dossier_(std::move(Dossier::read_all(writer.log, shard.log).value().at(0))) {
-    life.emplace(facilities_, *dossier_, shard,
-                 [this, &loop] { ending_ = loop.after({}, [this] { life.reset(); }); });
+        facilities_{loop, writer_, client, idle_launcher(), pins_, *worker_, *worker_, *worker_},
+        dossier_(std::move(Dossier::read_all(writer_.log, shard.log).value().at(0))) {
+    begin_life();
   }
-  ~Tenure() { life.reset(); }
 
-  Writer writer;
-  std::optional<SimulatedLife> life;
+  [[nodiscard]] const Program* program() const {
+    if (!writer_.is_current()) return nullptr;
+    return life_ ? &life_->program() : ended_;
+  }
+
+  void signal(int number) {
+    if (life_) life_->signal(number);
+  }
+
+  void lose_life() {
+    if (life_) begin_life();
+  }
 
  private:
+  [[nodiscard]] bool has_ended() const { return dossier_->standing().state() == Standing::ENDED; }
+
+  void begin_life() {
+    ending_ = {};
+    life_.reset();
+    if (has_ended()) return say_farewell();
+    life_.emplace(facilities_, *dossier_, shard_, [this] {
+      ending_ = facilities_.loop.after({}, [this] {
+        life_.reset();
+        if (has_ended()) say_farewell();
+      });
+    });
+  }
+
+  void say_farewell() {
+    ended_ = &shard_.snapshots.at(std::stoul(read_image(*dossier_).kernel()));
+    const auto on_done = [this] { shard_.has_said_farewell = true; };
+    if (dossier_->checkpoint().servers().empty()) return on_done();
+    farewell_.emplace(facilities_.client, *dossier_, on_done);
+  }
+
+  Shard& shard_;
+  Writer writer_;
   Pins pins_;
   std::unique_ptr<io::Worker> worker_;
   Facilities facilities_;
   std::unique_ptr<Dossier> dossier_;
+  std::optional<SimulatedLife> life_;
+  const Program* ended_ = nullptr;
+  std::optional<node::Farewell> farewell_;
   Hold ending_;
 };
 
@@ -279,15 +332,15 @@ void Node::take_over(Shard& shard) {
 
 const Program* Node::program_of(const Shard& shard) const {
   const auto found = tenures_.find(shard.number);
-  if (found == tenures_.end()) return nullptr;
-  const Tenure& tenure = *found->second;
-  return tenure.writer.is_current() && tenure.life ? &tenure.life->program() : nullptr;
+  return found == tenures_.end() ? nullptr : found->second->program();
 }
 
-void Node::drain() {
-  for (const auto& [number, tenure] : tenures_) {
-    if (tenure->life) tenure->life->drain();
-  }
+void Node::signal(const Shard& shard, int number) {
+  if (tenures_.contains(shard.number)) tenures_[shard.number]->signal(number);
+}
+
+void Node::lose_process(const Shard& shard) {
+  if (tenures_.contains(shard.number)) tenures_[shard.number]->lose_life();
 }
 
 }  // namespace perdure::call_sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <deque>
 
 #include "io/network.h"
@@ -22,6 +23,8 @@ struct Shard {
   /// Until then its owner cannot reach a quorum.
   Instant stalled_until;
   std::map<BlobId, std::string> blobs;
+  /// Its process has ended, and every server has let go of it.
+  bool has_said_farewell = false;
   /// An image names its program by its place here.
   std::deque<Program> snapshots;
 };
@@ -38,7 +41,10 @@ class Node {
   void take_over(Shard& shard);
   /// Null unless this node has the shard's highest ballot.
   [[nodiscard]] const Program* program_of(const Shard& shard) const;
-  void drain();
+  /// SIGTERM drains the shard's process, and SIGKILL ends it. One that is not here ignores both.
+  void signal(const Shard& shard, int number);
+  /// As when the host kills it: its next life has the same ballot and connections.
+  void lose_process(const Shard& shard);
 
  private:
   io::Loop& loop_;

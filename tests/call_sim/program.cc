@@ -23,6 +23,11 @@ void note_outcome(const Issued& call, Record& record) {
 
 std::uint64_t Program::draw(std::uint64_t limit) { return (state_ = hash64(1, state_)) % limit; }
 
+void Program::exit() {
+  has_exited_ = true;
+  for (const auto& [id, call] : pending_) history_[call.index].is_abandoned = true;
+}
+
 void Program::step(outside::Outside& outside, Record& record) {
   outside_ = &outside;
   now_ = outside.read_clocks().running;
@@ -30,7 +35,7 @@ void Program::step(outside::Outside& outside, Record& record) {
   for (const CallId id : outside.take_news()) take(id, record);
   if (is_draining_) {
     for (const auto& [id, call] : pending_) {
-      if (history_[call.index].code == PERDURE_OP_DEQUEUE_WAIT) outside.cancel(id);
+      if (history_[call.index].may_wait()) outside.cancel(id);
     }
     return outside.wake_at({});
   }
@@ -50,7 +55,7 @@ void Program::take(CallId id, Record& record) {
   if (outside_->answer(id) == nullptr) {
     if (now_ - call.at < call_timeout) record.violation("P12: {} timed out early", call.tag);
     const bool sets_up = opens || call.code == PERDURE_OP_OPEN_ACCOUNT;
-    if (!sets_up && (call.code == PERDURE_OP_DEQUEUE_WAIT || draw(4) == 0)) outside_->cancel(id);
+    if (!sets_up && (call.may_wait() || draw(4) == 0)) outside_->cancel(id);
     return;
   }
   const outside::Answer answer = *outside_->answer(id);
@@ -69,6 +74,8 @@ void Program::take(CallId id, Record& record) {
   for (const Role role : {ledger, queues, feed, jobs}) {
     if (error == ESTALE && slots_[role].handle == call.handle) close(role);
   }
+  const bool acks = call.code == PERDURE_OP_TAKE_WAIT && error == 0 && draw(3) != 0;
+  if (acks) issue(jobs, make_operation(PERDURE_OP_ACK, {answer.outcome.numbers(0)}));
   if (opens) adopt(*opens, answer);
 }
 
@@ -112,7 +119,8 @@ void Program::act() {
   } else if (choice < 72) {
     issue(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {next_tag()}));
   } else if (choice < 90) {
-    issue(jobs, make_operation(choice < 84 ? PERDURE_OP_DEQUEUE_WAIT : PERDURE_OP_DEQUEUE));
+    constexpr std::array codes{PERDURE_OP_DEQUEUE, PERDURE_OP_DEQUEUE_WAIT, PERDURE_OP_TAKE_WAIT};
+    issue(jobs, make_operation(codes[draw(codes.size())]));
   } else if (choice < 96) {
     issue(static_cast<Role>(draw(role_count)), make_operation(PERDURE_OP_PROBE));
   } else {

@@ -20,9 +20,13 @@ class Program {
   /// From its next step it starts nothing, and cancels what waits.
   void drain() { is_draining_ = true; }
 
+  /// It takes no further step, so its calls may stay unanswered.
+  void exit();
+
+  [[nodiscard]] bool has_exited() const { return has_exited_; }
   [[nodiscard]] const std::vector<Issued>& history() const { return history_; }
   [[nodiscard]] std::uint64_t state() const { return state_; }
-  [[nodiscard]] bool is_idle() const { return pending_.empty(); }
+  [[nodiscard]] bool is_idle() const { return pending_.empty() || has_exited_; }
 
  private:
   enum Role : std::uint8_t { ledger, queues, feed, jobs, role_count };
@@ -53,6 +57,7 @@ class Program {
   Duration now_{};
   Duration due_{};
   bool is_draining_ = false;
+  bool has_exited_ = false;
   std::array<Slot, role_count> slots_;
   std::string account_;
   std::int64_t token_ = 0;

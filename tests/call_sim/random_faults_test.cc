@@ -13,7 +13,7 @@ namespace perdure::call_sim {
 namespace {
 
 constexpr std::size_t node_count = 3;
-constexpr std::size_t process_count = 3;
+constexpr std::size_t process_count = 4;
 constexpr int faults_per_seed = 40;
 /// Of simulated time, from the last fault's end.
 constexpr Duration deadline = 30s;
@@ -92,6 +92,9 @@ class Ordeal {
         {"takeover from a live owner", 5, [](Ordeal& it) { it.take_over(it.any_shard()); }},
         {"stalled log", 3,
          [](Ordeal& it) { it.any_shard().stalled_until = it.world_.clock.now() + it.any_span(); }},
+        {"process lost on its node", 4, [](Ordeal& it) { it.lose_process(); }},
+        {"process ended", 1, [](Ordeal& it) { it.signal(it.shards_.back(), SIGKILL); }},
+        {"name replica wiped", 1, [](Ordeal& it) { it.wipe_replica(); }},
         {"etcd down", 1, [](Ordeal& it) { it.control_.available = false; }},
     };
     return all;
@@ -202,6 +205,25 @@ class Ordeal {
     if (hosts_[node].running()) nodes_[node]->take_over(shard);
   }
 
+  void lose_process() {
+    const Shard& shard = any_shard();
+    for (std::size_t i = 0; i < node_count; ++i) {
+      if (hosts_[i].running()) nodes_[i]->lose_process(shard);
+    }
+  }
+
+  void signal(const Shard& shard, int number) {
+    for (std::size_t i = 0; i < node_count; ++i) {
+      if (hosts_[i].running()) nodes_[i]->signal(shard, number);
+    }
+  }
+
+  /// Not while it is a witness against a wrong disk.
+  void wipe_replica() {
+    const auto is_wrong = [](const auto& disk) { return disk.second.is_wrong; };
+    if (std::ranges::none_of(disks_, is_wrong)) replicas_[chance_.below(replica_count)].wipe();
+  }
+
   static void mend_disk(ServerHost& server) {
     server.machine.set_job_latency({100us, 1ms});
     server.machine.disk().set_full(false);
@@ -273,6 +295,7 @@ class Ordeal {
     std::vector<std::size_t> issued;
     for (const Shard& shard : shards_) issued.push_back(program_of(shard)->history().size());
     const auto uses_both_servers = [&](const Shard& shard, const Program& program) {
+      if (program.has_exited()) return shard.has_said_farewell;
       std::set<std::string> volumes;
       for (const Issued& call : program.history() | std::views::drop(issued[shard.number])) {
         if (call.is_write() && call.outcome && call.outcome->error() == 0)
@@ -281,7 +304,7 @@ class Ordeal {
       return volumes.size() >= server_names.size();
     };
     if (!comes_to(uses_both_servers)) return record_.violation("P10: a server stays out of reach");
-    for (Node* node : nodes_) node->drain();
+    for (const Shard& shard : shards_) signal(shard, SIGTERM);
     comes_to([](const Shard&, const Program& program) { return program.is_idle(); });
     if (!record_.violations.empty()) return;
 

@@ -27,6 +27,7 @@ class LeaseBook {
     if (row.kind != kit::audit_kind::start) served_ += now - last_row_at_;
     last_row_at_ = now;
     if (row.kind == kit::audit_kind::lease_expired) ++record_.counts["a lease ran out"];
+    if (row.kind == kit::audit_kind::end_process && row.process == holder_.first) token_ = 0;
     if (row.kind != kit::audit_kind::write) return;
     if (row.code == PERDURE_OP_CLOSE) {
       if (row.process == holder_.first && row.handle == holder_.second) token_ = 0;
@@ -96,12 +97,18 @@ void check_volume(const Volume& volume, Effects& effects, Record& record) {
         row.incarnation <= std::exchange(incarnation, row.incarnation)) {
       record.violation("P7: incarnation {} came twice", row.incarnation);
     }
+    if (row.kind == "requeue") {
+      ++record.counts["a taken message went back"];
+      handed_out.erase(row.results.numbers(0));
+    }
     if (row.kind != kit::audit_kind::write || row.code == PERDURE_OP_CLOSE) continue;
     if (!effects.try_emplace(row.tag, &volume, &row).second) {
       record.violation("P5: {} ran twice", row.tag);
     }
-    const bool dequeues = (row.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE && row.error == 0;
-    if (dequeues && !handed_out.insert(row.results.numbers(0)).second) {
+    const std::uint32_t code = row.code & ~PERDURE_OP_WAIT_BIT;
+    const bool hands_out =
+        row.error == 0 && (code == PERDURE_OP_DEQUEUE || code == PERDURE_OP_TAKE);
+    if (hands_out && !handed_out.insert(row.results.numbers(0)).second) {
       record.violation("P5: {} got a message that another had", row.tag);
     }
   }
@@ -123,7 +130,6 @@ void check_outcomes(const Effects& effects, Record& record) {
 class HandleBook {
  public:
   void add(const Issued& call, const Effect* effect, Record& record) {
-    if (!call.outcome) return record.violation("P9: {} never ended", call.tag);
     if (effect != nullptr) {
       if (!same(effect->volume->id, kit::digest_of(call.volume))) {
         record.violation("P7: {} reached another volume", call.tag);
@@ -133,6 +139,8 @@ class HandleBook {
       }
       if (call.code == PERDURE_OP_TRANSFER && effect->row->error == 0) --cents_;
     }
+    if (call.is_abandoned) return;
+    if (!call.outcome) return record.violation("P9: {} never ended", call.tag);
     if (call.outcome->error() == ESTALE) return check_stale(call, effect, record);
     if (call.outcome->error() != 0) return;
     if (call.code == PERDURE_OP_BALANCE && call.outcome->numbers(0) != cents_) {

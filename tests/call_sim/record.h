@@ -32,8 +32,11 @@ struct Issued {
   std::uint32_t code = 0;
   Duration at{};
   std::optional<calls::Outcome> outcome;
+  /// Its process ended without the outcome.
+  bool is_abandoned = false;
 
   [[nodiscard]] bool is_write() const { return (code & PERDURE_OP_READ_BIT) == 0; }
+  [[nodiscard]] bool may_wait() const { return (code & PERDURE_OP_WAIT_BIT) != 0; }
 };
 
 /// The audit rows that a server wrote under one volume ID.

@@ -21,6 +21,10 @@ class NamesHost {
   NamesHost(sim::World& world, std::size_t number, testing::ControlData& control);
 
   void start();
+  void wipe() {
+    machine.cut_power();
+    cache_.clear();
+  }
   /// Whether it would still know, after a crash, that a volume has got beyond these rows.
   [[nodiscard]] bool remembers_beyond(const std::vector<kit::AuditRow>& rows) const;
 
