@@ -194,6 +194,16 @@ TEST_F(Disks, TheScrubRepairsABlobThatNobodyReads) {
   EXPECT_EQ(read_blob_file(disk(2), id).value_or(""), content_of(id));
 }
 
+TEST_F(Disks, ADiskWhoseBlobsHaveAllRottedIsRepairedInSeconds) {
+  std::vector<BlobId> ids;
+  for (std::uint64_t i = 0; i < 100; ++i) ids.push_back({i + 1, 1000});
+  for (const BlobId id : ids) owner().append_blob(shard, id);
+  site.run_for(5s);
+  for (const BlobId id : ids) disk(2).flip_bit(blob_file_name(id), 500);
+  site.run_for(10s);
+  for (const BlobId id : ids) EXPECT_EQ(read_blob_file(disk(2), id).value_or(""), content_of(id));
+}
+
 TEST_F(Disks, ABlobLivesAsLongAsItsHold) {
   const BlobId id{1, 1000};
   const auto bytes = std::make_shared<const std::string>(content_of(id));

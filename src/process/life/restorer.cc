@@ -58,6 +58,9 @@ Restorer::Restorer(const Dossier& dossier, std::shared_ptr<const outside::Spec> 
   for (const std::string& piece : dossier.checkpoint().image()) {
     image_.push_back(stored_id<BlobId>(piece));
   }
+  for (const std::string& blob : dossier.checkpoint().blobs()) {
+    blobs_.push_back(stored_id<BlobId>(blob));
+  }
   for (const auto& logged : dossier.batches()) {
     for (const Entry& entry : logged.batch->entries()) {
       if (entry.answered().has_pinned()) files_.push_back(entry.answered().pinned());
@@ -66,6 +69,17 @@ Restorer::Restorer(const Dossier& dossier, std::shared_ptr<const outside::Spec> 
 }
 
 Result<Restorer::Restored> Restorer::run(Facilities& facilities, outside::Outside& outside) const {
+  Result<Restored> restored = restore(facilities, outside);
+  if (!restored && restored.error().code == EIO) {
+    // The store repairs the damage that a read finds. Finding one blob in each try would use up
+    // the tries, and park the process.
+    for (const BlobId blob : blobs_) std::ignore = facilities.store.read_blob(blob);
+  }
+  return restored;
+}
+
+Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
+                                             outside::Outside& outside) const {
   Restored restored{.image = TRY(read_image(facilities.store, image_))};
   for (const FileRef& file : files_) {
     auto pin = TRY(facilities.pins.load(file));

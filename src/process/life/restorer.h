@@ -30,8 +30,12 @@ class Restorer {
   Result<Restored> run(Facilities& facilities, outside::Outside& outside) const;
 
  private:
+  Result<Restored> restore(Facilities& facilities, outside::Outside& outside) const;
+
   std::shared_ptr<const outside::Spec> spec_;
   std::vector<BlobId> image_;
+  /// The others that the image reaches.
+  std::vector<BlobId> blobs_;
   std::vector<FileRef> files_;
 };
 

@@ -14,6 +14,8 @@ namespace {
 /// A released blob is often retained again at once, by a record that is still on its way.
 constexpr Ticks linger_ticks = ticks(2s);
 constexpr Ticks scrub_ticks = ticks(2s);
+/// Damage seldom comes alone. This hurries the scrub for as long as it keeps finding more.
+constexpr int scrubs_after_damage = 16;
 constexpr Ticks trouble_ticks = ticks(3s);
 constexpr std::size_t unwritten_bytes_max = 32 << 20;
 /// Bounds the files that are open at once.
@@ -207,6 +209,7 @@ void Shelf::verify(BlobId id) {
         spdlog::error("blob {} is damaged; fetching it from another replica", id.hex());
         items_.at(id).state = State::absent;
         events_.on_missing(id);
+        for (int more = 0; more < scrubs_after_damage; ++more) scrub();
       });
 }
 
