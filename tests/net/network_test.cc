@@ -1,6 +1,7 @@
 #include "net/network.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <thread>
 
@@ -118,6 +119,19 @@ TEST_F(Links, ADialToAClosedPortNamesTheAddress) {
 
   EXPECT_EQ(error.code, ECONNREFUSED);
   EXPECT_THAT(error.message, HasSubstr(address.text()));
+}
+
+TEST(Listener, AFreshPortCanBeTakenWhileItsLastConnectionsLinger) {
+  Fd listener = open_listener({"127.0.0.1", 0}).value();
+  const io::Address address = bound_address(listener.get());
+  const Fd client = start_connecting(resolve(address.host).value(), address.port).value();
+  pollfd arrival{.fd = listener.get(), .events = POLLIN};
+  ASSERT_EQ(::poll(&arrival, 1, -1), 1);
+  const Fd accepted(::accept(listener.get(), nullptr, nullptr));
+
+  listener = {};
+
+  EXPECT_TRUE(open_listener(address));
 }
 
 TEST_F(Links, ALastMessageLeavesBeforeTheLinkCloses) {
