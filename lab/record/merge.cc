@@ -39,6 +39,15 @@ Result<> add_fault(const FaultRecord& fault, Run& run) {
   return fail(ENOENT, "the record of {} from before a power cut is missing", fault.machines.at(0));
 }
 
+Run without_events(Run run) {
+  run.faults.clear();
+  run.launches.clear();
+  run.checkpoints.clear();
+  run.footprints.clear();
+  run.caveats.clear();
+  return run;
+}
+
 Result<> add_sitting(const Run& sitting, Run& run) {
   if (sitting.seed != run.seed || sitting.load.from != run.load.from ||
       sitting.load.until != run.load.until) {
@@ -90,12 +99,9 @@ Result<> merge_records(std::span<const Path> members, const Path& folder) {
   int traces = 0;
   for (const auto& [began, member] : sittings) {
     const Path sitting = member / "sittings" / began;
-    Run own = TRY(load_run(sitting));
-    if (run) {
-      TRY(add_sitting(own, *run));
-    } else {
-      run = std::move(own);
-    }
+    const Run own = TRY(load_run(sitting));
+    if (!run) run = without_events(own);
+    TRY(add_sitting(own, *run));
     for (const Path& trace : entries_of(trace_folder(sitting))) {
       copy_tree(trace, trace_folder(folder) / fmt::format("{}.bin", traces++));
     }

@@ -56,6 +56,39 @@ steps = [
 ]
 """
 
+# However they are stretched, each of the three is drawn at least once.
+MIX = """
+[scale.tiny]
+machines = 4
+processes = 24
+
+[scenario.mix]
+warm_s = 6
+mix = { of = ["servers", "disks", "rot"], for_s = 11.5 }
+
+[scenario.servers]
+steps = [
+  { at_s = 0, do = "swap_addresses" },
+  { at_s = 1, do = "stop_servers", what = "naming" },
+  { at_s = 2, do = "start_servers" },
+]
+
+[scenario.disks]
+steps = [
+  { at_s = 0, do = "fill_disk", count = 1 },
+  { at_s = 1, do = "fail_syncs", count = 1 },
+  { at_s = 3, do = "mend_disk" },
+]
+
+[scenario.rot]
+steps = [
+  { at_s = 0, do = "power_cut", count = 1 },
+  { at_s = 0, do = "corrupt_blobs" },
+  { at_s = 0, do = "corrupt_logs" },
+  { at_s = 2, do = "power_on" },
+]
+"""
+
 
 def lab(*args):
     return subprocess.run([BUILD / "bin" / "perdure-lab", *map(str, args)], text=True,
@@ -84,6 +117,21 @@ def test_every_promise_holds(tmp_path, scenario):
     assert (out / "plot.svg").exists()
     assert not (out / "machines").exists()
     shutil.rmtree(out)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_every_promise_holds_in_a_short_random_mix(tmp_path):
+    workload = tmp_path / "mix.toml"
+    workload.write_text(MIX)
+
+    run = lab("run", workload, "--scenario", "mix", "--out", tmp_path / "out")
+
+    assert run.returncode == 0, run.stderr + run.stdout
+    result = json.loads(run.stdout.splitlines()[-1])
+    assert result["faults"].keys() == {"swap_addresses", "stop_servers", "fill_disk", "fail_syncs",
+                                       "power_cut", "corrupt_blobs", "corrupt_logs"}
+    assert not [caveat for caveat in result["caveats"] if "disks are in memory" not in caveat]
+    shutil.rmtree(tmp_path / "out")
 
 
 def test_an_unknown_key_is_refused_by_line_before_anything_starts(tmp_path):

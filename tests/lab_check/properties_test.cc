@@ -80,6 +80,30 @@ TEST_F(Properties, AMissingStepMakesTheRunInconclusive) {
   EXPECT_THAT(verdict(), ElementsAre("gap"));
 }
 
+TEST_F(Properties, NoSpaceIsAnAnswerOnlyWhileTheDiskIsFull) {
+  const Time filled = now;
+  call(actor, open_file, {.error = ENOSPC});
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+  evidence.run.faults.push_back({"fill_disk", filled, now, {"machine-2"}});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Properties, AReadFromTheFutureIsExcusedOnlyByTheClocksError) {
+  call(other, open_file, {.opened = 7});
+  call(actor, open_file, {.opened = 7});
+  const Sent early = issue(other, read);
+  Actor ahead = actor;
+  const std::string bytes = issue(ahead, append).payload();
+  evidence.lives[0][0].messages.pop_back();
+  deliver(other, outcome_of(early, {{100}, bytes}));
+  now += 20 * millisecond;
+  call(actor, append, {.numbers = {0}, .object = 7});
+  disk(storage).data.files["shared-0"] = {bytes.size(), hash64(bytes)};
+  EXPECT_THAT(verdict(), ElementsAre("P8"));
+  evidence.run.clock_error = 50 * millisecond;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Properties, UnexposedWorkMayVanish) {
   const Actor checkpoint = actor;
   issue(actor, open_file);

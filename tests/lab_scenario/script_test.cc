@@ -46,6 +46,47 @@ TEST(Script, ThePowerReturnsToTheRackThatLostIt) {
   EXPECT_THAT(script.finale, IsEmpty());
 }
 
+Plan faults(std::string_view scale, std::string_view scenario, std::uint64_t seed) {
+  return choose_plan(load_workload(FAULTS).value(), scale, scenario, seed, 3600).value();
+}
+
+TEST(Mix, TheSeedAloneDecidesIt) {
+  EXPECT_EQ(faults("tiny", "random", 1), faults("tiny", "random", 1));
+  EXPECT_NE(faults("tiny", "random", 1).scenario, faults("tiny", "random", 2).scenario);
+  EXPECT_GE(faults("tiny", "random", 1).scenario.measure_s, 3600);
+}
+
+TEST(Mix, HarmsOneDiskAtATimeAndLeavesTheSiteWhole) {
+  const std::set harms{Action::wipe_disk, Action::restore_old_disk, Action::corrupt_blobs,
+                       Action::corrupt_logs};
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    for (const Plan& plan : {faults("small", "random", seed), faults("dozen", "apart", seed)}) {
+      const Script script = write_script(plan);
+      EXPECT_THAT(script.finale, IsEmpty());
+      EXPECT_THAT(script.layout, SizeIs(plan.scale.machines));
+      double last_harm_s = -100;
+      for (const Cue& cue : script.cues) {
+        EXPECT_THAT(cue.victims, ::testing::Not(IsEmpty())) << name_of(cue.action);
+        if (!harms.contains(cue.action)) continue;
+        EXPECT_THAT(machines_of(script.layout, cue.victims), SizeIs(1));
+        EXPECT_GT(cue.at_s - std::exchange(last_harm_s, cue.at_s), 20);
+      }
+    }
+  }
+}
+
+TEST(Mix, CannotHoldItself) {
+  const auto workload = parse_workload(R"(scenario.x.mix = { of = ["x"], for_s = 9 })", "").value();
+  EXPECT_THAT(choose_plan(workload, "tiny", "x", 1).error().message,
+              ::testing::HasSubstr("cannot be in a mix"));
+}
+
+TEST(Script, AStepCanStrikeTheSameVictimsAsTheOneBefore) {
+  const Script script = script_of(R"({ at_s = 0, do = "cut_off", what = "rack", count = 1 },
+                                     { at_s = 1, do = "pause", same = true })");
+  EXPECT_EQ(script.cues[1].victims, script.cues[0].victims);
+}
+
 TEST(Script, TheSeedChoosesTheVictims) {
   const auto victims = [](int seed) {
     return write_script(reference("hiccup", seed)).cues[0].victims;
