@@ -92,18 +92,18 @@ bool recover_file(std::string_view input) {
 
 const Registration wal_frames("wal_frames", {recover_file, file_seeds});
 
-constexpr std::string_view blob_content = "some pages of a checkpoint";
-
-Seeds blob_seeds() {
+std::string file_of_blob(std::string_view bytes) {
   Folder folder;
-  const auto file = store::write_blob_file(folder.disk, blob, blob_content).value();
-  return {file->read(0, file->size().value()).value()};
+  const auto file = store::write_blob_file(folder.disk, blob, bytes).value();
+  return file->read(0, file->size().value()).value();
 }
+
+Seeds blob_seeds() { return {file_of_blob("some pages of a checkpoint")}; }
 
 bool read_blob(std::string_view input) {
   Folder folder(sim::Disk::Image{{store::blob_file_name(blob), std::string(input)}});
   const auto bytes = store::read_blob_file(folder.disk, blob);
-  INVARIANT(bytes ? *bytes == blob_content : bytes.error().code == EIO);
+  INVARIANT(bytes ? file_of_blob(*bytes) == input : bytes.error().code == EIO);
   return bytes.has_value();
 }
 
