@@ -1,9 +1,13 @@
 #include "node/admission.h"
 
+#include <algorithm>
+
 namespace perdure::node {
 namespace {
 
-constexpr std::size_t admitted_max = 12;
+constexpr std::size_t unsaved_bytes_max = 48 << 20;
+constexpr std::size_t admitted_min = 4;
+constexpr std::size_t admitted_max = 256;
 /// Long enough for most programs to load, and to fill their heap.
 constexpr Duration settling_time = 100ms;
 
@@ -18,13 +22,18 @@ Hold Admission::apply(Applicant applicant) {
   });
 }
 
+void Admission::on_first_checkpoint(std::size_t bytes) {
+  usual_bytes_ = ((usual_bytes_ * 7) + bytes) / 8 + 1;
+}
+
 void Admission::review_after(Duration delay) {
   timer_ = loop_.after(delay, [this] { review(); });
 }
 
 void Admission::review() {
   const Instant now = loop_.now();
-  while (!waiting_.empty() && admitted_.size() < admitted_max) {
+  const std::size_t room = std::clamp(unsaved_bytes_max / usual_bytes_, admitted_min, admitted_max);
+  while (!waiting_.empty() && admitted_.size() < room) {
     auto next = waiting_.extract(waiting_.begin());
     (admitted_[next.key()] = {std::move(next.mapped()), now}).applicant.start();
   }

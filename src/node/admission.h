@@ -24,6 +24,8 @@ class Admission {
 
   /// Drop the Hold at the process's first checkpoint, or its end.
   Hold apply(Applicant applicant);
+  /// The smaller first checkpoints turn out to be, the more processes may start at once.
+  void on_first_checkpoint(std::size_t bytes);
 
  private:
   struct Admitted {
@@ -36,6 +38,8 @@ class Admission {
   void review();
 
   io::Loop& loop_;
+  /// A moving average of those sizes.
+  std::size_t usual_bytes_ = 4 << 20;
   std::uint64_t last_ticket_ = 0;
   std::map<std::uint64_t, Applicant> waiting_;
   std::map<std::uint64_t, Admitted> admitted_;

@@ -36,6 +36,7 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
                  std::unique_ptr<process::Dossier> dossier)
     : facilities_(facilities),
       uploads_(uploads),
+      admission_(admission),
       dossier_(std::move(dossier)),
       checkpoints_(dossier_->checkpoint().count()),
       checkpoint_at_(instant_of(dossier_->checkpoint(), facilities.loop)) {
@@ -43,24 +44,24 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
   if (has_ended()) say_farewell();
   if (state() != Standing::RUNNING) return;
   if (checkpoints_ == 0 && dossier_->batches().empty()) {
-    apply_to_start(admission);
+    apply_to_start();
   } else {
     begin_life();
   }
 }
 
-void Process::apply_to_start(Admission& admission) {
+void Process::apply_to_start() {
   const auto hurry = [this] {
     if (live()) life_->checkpoint([] {});
     return live() != nullptr;
   };
-  admission_ = admission.apply({.start = [this] { begin_life(); }, .hurry = hurry});
+  place_ = admission_.apply({.start = [this] { begin_life(); }, .hurry = hurry});
 }
 
 void Process::drop_life() {
   life_.reset();
   retry_ = {};
-  admission_ = {};
+  place_ = {};
 }
 
 bool Process::is_gone() const {
@@ -137,8 +138,9 @@ void Process::on_life_ended(Life::End end, std::string reason) {
                                   [this] { begin_life(); });
 }
 
-void Process::on_checkpoint_appended(process::LogIndex index) {
-  admission_ = {};
+void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes) {
+  if (place_ && !has_ended()) admission_.on_first_checkpoint(bytes);
+  place_ = {};
   const process::Checkpoint& checkpoint = dossier_->checkpoint();
   dossier_->log().when_committed(
       index, lifetime_.guard(

@@ -51,11 +51,11 @@ class Process {
   void tick();
 
  private:
-  void apply_to_start(Admission& admission);
+  void apply_to_start();
   void begin_life();
   void drop_life();
   void on_life_ended(process::Life::End end, std::string reason);
-  void on_checkpoint_appended(process::LogIndex index);
+  void on_checkpoint_appended(process::LogIndex index, std::size_t bytes);
   void stop_at_checkpoint(Task done);
   void stand(process::Standing::State state, std::string reason);
   void end_without_life();
@@ -65,6 +65,7 @@ class Process {
 
   process::Facilities& facilities_;
   process::Uploads& uploads_;
+  Admission& admission_;
   std::unique_ptr<process::Dossier> dossier_;
   std::unique_ptr<process::Life> life_;
   std::unique_ptr<process::CheckpointWriter> writer_;
@@ -80,7 +81,7 @@ class Process {
   std::string trouble_;
   Hold retry_;
   /// Its place among the starts, until its first checkpoint.
-  Hold admission_;
+  Hold place_;
   Hold kill_deadline_;
   std::vector<int> signals_;
   std::vector<std::string> reports_;

@@ -296,18 +296,21 @@ void Life::write(CheckpointWriter::Draft draft) {
   const bool is_last = draft.standing.state() == Standing::ENDED;
   if (is_last) has_stopped_ = true;
 
+  std::size_t bytes = draft.image.size();
+  for (const auto& [id, blob] : draft.snapshot.added) bytes += blob.size();
   auto waiters = std::make_shared<std::vector<Task>>(std::exchange(awaiting_checkpoint_, {}));
-  writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, dossier_, std::move(draft),
-                                               [this, cut, is_last, waiters](LogIndex index) {
-                                                 writer_.reset();
-                                                 events_.on_checkpoint_appended(index);
-                                                 for (Task& done : *waiters)
-                                                   facilities_.loop.post(std::move(done));
-                                                 if (is_last) return stop(End::exited, {});
-                                                 world_.on_checkpoint_appended();
-                                                 recorder_.on_checkpoint_appended(cut, index);
-                                                 run();
-                                               });
+  writer_ =
+      std::make_unique<CheckpointWriter>(facilities_.packer, dossier_, std::move(draft),
+                                         [this, cut, is_last, bytes, waiters](LogIndex index) {
+                                           writer_.reset();
+                                           events_.on_checkpoint_appended(index, bytes);
+                                           for (Task& done : *waiters)
+                                             facilities_.loop.post(std::move(done));
+                                           if (is_last) return stop(End::exited, {});
+                                           world_.on_checkpoint_appended();
+                                           recorder_.on_checkpoint_appended(cut, index);
+                                           run();
+                                         });
 }
 
 void Life::stop(End end, std::string reason) {

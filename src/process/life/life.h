@@ -26,7 +26,8 @@ class Life {
   struct Events {
     /// The life does nothing more. Posted, so it may destroy the life.
     std::function<void(End, std::string reason)> on_end;
-    std::function<void(LogIndex)> on_checkpoint_appended;
+    /// With the size of its new pages and files.
+    std::function<void(LogIndex, std::size_t bytes)> on_checkpoint_appended;
     /// It has caught up, or has come to want input.
     std::function<void()> on_change;
     std::function<void(std::string)> on_report;

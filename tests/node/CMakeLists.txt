@@ -1,0 +1,1 @@
+perdure_tests(node DEPENDS perdure::node perdure::sim)

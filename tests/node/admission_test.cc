@@ -1,0 +1,63 @@
+#include "node/admission.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/machine.h"
+
+namespace perdure::node {
+namespace {
+
+struct Fleet {
+  explicit Fleet(sim::Machine& machine) : admission(machine.loop()) {
+    for (int i = 0; i < 1000; ++i) {
+      places.push_back(admission.apply(
+          {.start = [this] { ++started; }, .hurry = [this] { return ++hurried > 0; }}));
+    }
+  }
+
+  Admission admission;
+  std::vector<Hold> places;
+  int started = 0;
+  int hurried = 0;
+};
+
+class Starts : public ::testing::Test {
+ protected:
+  void finish_first_checkpoints(int count, std::size_t bytes) {
+    for (int i = 0; i < count; ++i) {
+      fleet.admission.on_first_checkpoint(bytes);
+      fleet.places[i] = {};
+      world.clock.run_for(1ms);
+    }
+  }
+
+  sim::World world{1};
+  sim::Machine machine{world, "a"};
+  Fleet& fleet = machine.start<Fleet>();
+};
+
+TEST_F(Starts, OnlyAFewRunWithoutACheckpointAndEachIsAskedForOneOnce) {
+  world.clock.run_for(50ms);
+  EXPECT_EQ(fleet.started, 12);
+  EXPECT_EQ(fleet.hurried, 0);
+
+  world.clock.run_for(10s);
+
+  EXPECT_EQ(fleet.started, 12);
+  EXPECT_EQ(fleet.hurried, 12);
+}
+
+TEST_F(Starts, SmallProcessesStartManyAtATime) {
+  finish_first_checkpoints(100, 100 << 10);
+
+  EXPECT_EQ(fleet.started - 100, 256);
+}
+
+TEST_F(Starts, BigProcessesStartAFewAtATime) {
+  finish_first_checkpoints(100, 1 << 30);
+
+  EXPECT_EQ(fleet.started - 100, 4);
+}
+
+}  // namespace
+}  // namespace perdure::node
