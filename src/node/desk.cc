@@ -130,10 +130,7 @@ void Desk::act(JobPtr job) {
       return job->responder.reply({});
     case Request::kSignal:
       if (request.signal() < 1 || request.signal() > SIGRTMAX) break;
-      process->signal(request.signal());
-      // Behind the entry, which the recorder appends at the end of this turn.
-      return facilities_.loop.post(
-          lifetime_.guard([this, job = std::move(job)]() mutable { confirm(std::move(job), {}); }));
+      return signal(std::move(job), *process);
     default:
       break;
   }
@@ -173,6 +170,21 @@ void Desk::command(JobPtr job, Process& process) {
   }
   if (!is_done) return retry_on_change(std::move(job), process, &Desk::act);
   confirm(std::move(job), reply_with_journals(process));
+}
+
+void Desk::signal(JobPtr job, Process& process) {
+  if (process.has_ended()) return confirm(std::move(job), {});
+  if (process.state() != Standing::RUNNING) {
+    const std::string name = job->request.name();
+    return confirm(
+        std::move(job),
+        fail(EBUSY, "{0} is not running, so it cannot take a signal; `perdure resume {0}` first",
+             name));
+  }
+  if (process.live() == nullptr) return retry_on_change(std::move(job), process, &Desk::act);
+  // If the life ends first, the job is dropped and the caller asks again.
+  const int number = job->request.signal();
+  process.live()->signal(number, [job = std::move(job)]() mutable { job->responder.reply({}); });
 }
 
 void Desk::follow(JobPtr job, Process& process) {

@@ -30,6 +30,7 @@ class Desk {
   void create(JobPtr job);
   void act(JobPtr job);
   void command(JobPtr job, Process& process);
+  void signal(JobPtr job, Process& process);
   void follow(JobPtr job, Process& process);
   /// Adds the stream's bytes from `offset`, or from its start if that is later, and replies.
   void send_stream(JobPtr job, remote::Reply reply, const process::Stream* stream,

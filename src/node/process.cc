@@ -23,7 +23,6 @@ constexpr Duration kill_grace = 2s;
 /// Lets watchers whose callers have left be dropped.
 constexpr Duration watch_max = 5s;
 constexpr std::size_t reports_max = 32;
-constexpr std::size_t signals_max = 64;
 
 /// On this machine's steady clock, so that a later step of the wall clock does not change its age.
 Instant instant_of(const process::Checkpoint& checkpoint, const io::Loop& loop) {
@@ -114,11 +113,7 @@ void Process::begin_life() {
       Life::Events{
           .on_end = std::bind_front(&Process::on_life_ended, this),
           .on_checkpoint_appended = std::bind_front(&Process::on_checkpoint_appended, this),
-          .on_change =
-              [this] {
-                for (const int number : std::exchange(signals_, {})) signal(number);
-                notify();
-              },
+          .on_change = [this] { notify(); },
           .on_report = std::bind_front(&Process::report, this)});
 }
 
@@ -150,15 +145,10 @@ void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes)
                  }));
 }
 
-void Process::signal(int number) {
-  if (live()) return life_->signal(number);
-  if (!has_ended() && signals_.size() < signals_max) signals_.push_back(number);
-}
-
 void Process::kill() {
   if (has_ended() || writer_ || kill_deadline_) return;
   if (!live()) return end_without_life();
-  life_->signal(SIGKILL);
+  life_->signal(SIGKILL, [] {});
   kill_deadline_ = facilities_.loop.after(kill_grace, [this] {
     if (!has_ended()) end_without_life();
   });

@@ -32,8 +32,6 @@ class Process {
   /// Runs `watcher` once, after the next change or a few seconds.
   void watch(Task watcher) { watchers_.push_back(std::move(watcher)); }
 
-  /// Delivered once it is live.
-  void signal(int number);
   /// Ends it soon, whatever its state.
   void kill();
   /// Stops it at a fresh checkpoint, until `resume`.
@@ -83,7 +81,6 @@ class Process {
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
   Hold kill_deadline_;
-  std::vector<int> signals_;
   std::vector<std::string> reports_;
   std::vector<Task> watchers_;
   Instant watchers_run_;

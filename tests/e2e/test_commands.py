@@ -84,6 +84,20 @@ def test_a_paused_process_stays_paused_across_a_restart_until_it_is_resumed(site
     assert site.run("resume", "nap").stdout == "a\nb\n"
 
 
+def test_a_signal_that_was_confirmed_survives_a_crash(site):
+    script = "trap 'sleep 2; exit 9' TERM; echo ready; while :; do sleep 1; done"
+    site.run("run", "--detach", "--name", "polite", "--", "sh", "-c", script)
+    site.wait_for_lines("polite", 1)
+    site.run("pause", "polite")
+    assert "perdure resume polite" in site.refusal("kill", "--signal", "term", "polite")
+    site.run("resume", "--detach", "polite")
+
+    site.run("kill", "--signal", "term", "polite")
+    site.kill()
+
+    assert site.run("resume", "polite", check=False).returncode == 9
+
+
 def test_checkpoint_completes_one_now(site):
     site.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600, "--", "sleep", 1000)
     assert site.wait_for_state("nap", "running")["checkpoints"] == 0

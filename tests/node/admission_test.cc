@@ -24,6 +24,7 @@ struct Fleet {
 class Starts : public ::testing::Test {
  protected:
   void finish_first_checkpoints(int count, std::size_t bytes) {
+    world.clock.run_for(1ms);
     for (int i = 0; i < count; ++i) {
       fleet.admission.on_first_checkpoint(bytes);
       fleet.places[i] = {};

@@ -46,6 +46,8 @@ class Courier {
   /// Lets the server forget a write, once its recorded answer is committed.
   void settle(const std::string& server, const calls::Request& write);
 
+  /// Runs `effect` once all that has been recorded so far is committed.
+  void after_commit(Task effect);
   void on_committed(Mark mark) { gate_.on_committed(mark); }
   /// Called a few times a second.
   void tick();
@@ -62,7 +64,6 @@ class Courier {
   void release(CallId id);
   void on_outcome(CallId id, calls::Outcome outcome);
   void answer(CallId id, calls::Outcome outcome, const Pin* pin);
-  void after_commit(Task effect);
 
   Facilities& facilities_;
   View view_;

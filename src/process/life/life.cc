@@ -88,11 +88,11 @@ std::optional<Duration> Life::unlogged_sleep() const {
   return running;
 }
 
-void Life::signal(int number) {
+void Life::signal(int number, Task done) {
   Entry event;
   event.set_signal(number);
   on_event(std::move(event));
-  recorder_.hurry();
+  world_.courier()->after_commit(std::move(done));
 }
 
 void Life::tick() {

@@ -49,7 +49,8 @@ class Life {
   [[nodiscard]] std::optional<Duration> unlogged_sleep() const;
 
   void feed(std::string bytes) { world_.courier()->feed(std::move(bytes)); }
-  void signal(int number);
+  /// Runs `done` once no crash can undo it.
+  void signal(int number, Task done);
   /// Runs `done` once a checkpoint of this moment or a later one has been appended.
   void checkpoint(Task done);
   /// The program gets no further than its next checkpoint.
