@@ -126,6 +126,8 @@ class File {
   /// Moves its bytes into a window of Vfs::shared_pages, for good, and gives the window's start.
   /// ENODEV for any but a private file.
   virtual Result<std::uint64_t> share() { return fail(ENODEV); }
+  /// Its inode, if it stands for a named pipe. The kernel then opens the pipe in its place.
+  [[nodiscard]] virtual std::optional<std::uint64_t> named_pipe() const { return std::nullopt; }
   /// As /proc/self/fd shows it.
   [[nodiscard]] virtual std::string name() const;
 

@@ -88,8 +88,8 @@ class Vfs {
   Result<> change(const Caller& caller, PathAt path, const Change& change);
   Result<> make_folder(const Caller& caller, PathAt path, std::uint32_t mode);
   Result<> make_symlink(const Caller& caller, PathAt path, std::string_view target);
-  /// The name that bind(2) gives an AF_UNIX socket. Only private files can be one: else EPERM.
-  Result<Status> make_socket(const Caller& caller, PathAt path);
+  /// A named pipe or a socket's name, as `mode` says. Only private files can be one: else EPERM.
+  Result<Status> make_special(const Caller& caller, PathAt path, std::uint32_t mode);
   Result<> remove(const Caller& caller, PathAt path, bool folder);
   /// `flags` as for renameat2(2).
   Result<> rename(const Caller& caller, PathAt from, PathAt to, unsigned flags);

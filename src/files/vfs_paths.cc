@@ -164,12 +164,12 @@ Result<> Vfs::make_folder(const Caller& caller, PathAt path, std::uint32_t mode)
   });
 }
 
-Result<Status> Vfs::make_socket(const Caller& caller, PathAt path) {
+Result<Status> Vfs::make_special(const Caller& caller, PathAt path, std::uint32_t mode) {
   const MountTable& mounts = parts_->services.mounts;
-  Walk walk(mounts, caller, "make socket", not_following(path));
+  Walk walk(mounts, caller, "make special", not_following(path));
   return walk.run([&](Place& place) -> Result<Status> {
     if (is_fixed(mounts, place)) return fail(EEXIST);
-    return place.system.make_socket(place, ACCESSPERMS & ~caller.context.umask);
+    return place.system.make_special(place, mode & ~caller.context.umask);
   });
 }
 

@@ -12,7 +12,7 @@
 
 namespace perdure::guest {
 
-/// The first thread's stack, which does not grow. Its top is off a 2 MiB boundary, so that the host
+/// The first thread's stack, as it starts. Its top is off a 2 MiB boundary, so that the host
 /// does not spend a huge page on a shallow stack.
 inline constexpr std::uint64_t stack_bytes = 8 << 20;
 inline constexpr Range stack_range{user_range.end - page_bytes - stack_bytes,

@@ -34,6 +34,7 @@ struct Timer {
   /// Who gets the signal, or zero for the whole process.
   int thread = 0;
   Countdown countdown;
+  /// Of its last signal that was taken.
   int overruns = 0;
   /// On a CPU clock: the running time before which it cannot expire.
   Duration check_at{};

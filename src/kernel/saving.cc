@@ -19,7 +19,7 @@ namespace perdure::kernel {
 namespace {
 
 /// Raise it with any change to the format, or to what a program or Outside can observe.
-constexpr std::uint32_t version = 3;
+constexpr std::uint32_t version = 4;
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -273,7 +273,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
 
   files::Restorer restorer(saved.files(), source);
-  PipeEnd::add_kinds(restorer, *this);
+  PipeEnd::add_kinds(restorer, pipes);
   ProcessFile::add_kind(restorer, *this);
   SignalFile::add_kind(restorer, *this);
   TimerFile::add_kind(restorer, *this);

@@ -11,6 +11,7 @@
 #include "guest/launcher.h"
 #include "kernel/clock_lender.h"
 #include "kernel/kernel.h"
+#include "kernel/objects/pipe.h"
 #include "kernel/objects/unix_network.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
@@ -98,8 +99,7 @@ class System {
   Thread* calling_thread = nullptr;
   /// In no fixed order.
   std::set<const TimerFile*> timer_files;
-  /// What all pipes can hold.
-  std::uint64_t pipe_capacity = 0;
+  Pipes pipes;
   /// The first thread is still loading the program.
   bool starting = true;
   /// Set once the first process has ended. The image ends when its last writes are answered.

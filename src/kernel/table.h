@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -19,6 +20,8 @@ class Table {
     /// Registers beyond these may hold anything, so they stay out of the call's fingerprint.
     std::size_t argument_count = 0;
     std::function<Reply(Syscall&)> handler;
+    /// Set if it always gives this, as `add_constant` takes it.
+    std::optional<std::int64_t> constant;
   };
 
   /// The handler's parameters are the call's arguments, each cut down to its own integer type.
@@ -34,10 +37,12 @@ class Table {
 
   /// A call with a fixed reply, 0 or more or a negated errno value, that is not worth a report.
   void add_constant(std::uint64_t number, std::string_view name, std::int64_t reply) {
-    add(number, {name, 0, [reply](Syscall&) -> Reply {
+    add(number, {name, 0,
+                 [reply](Syscall&) -> Reply {
                    if (reply < 0) return fail(static_cast<int>(-reply));
                    return reply;
-                 }});
+                 },
+                 reply});
   }
 
   /// Null if the call is not supported.
@@ -45,6 +50,9 @@ class Table {
     const auto found = entries_.find(number);
     return found == entries_.end() ? nullptr : &found->second;
   }
+
+  /// By number.
+  [[nodiscard]] const std::map<std::uint64_t, Entry>& entries() const { return entries_; }
 
  private:
   void add(std::uint64_t number, Entry entry) {

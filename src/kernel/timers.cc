@@ -17,7 +17,8 @@ int capped(std::uint64_t overruns) {
 }
 
 /// A timer has at most one signal pending. Further expiries count as its overruns.
-void send_expiry(System& system, Process& process, int id, Timer& timer, std::uint64_t count) {
+void send_expiry(System& system, Process& process, int id, const Timer& timer,
+                 std::uint64_t count) {
   if (timer.signal == 0) return;
   siginfo_t info = signal_from_kernel(timer.signal);
   if (id < 0) {
@@ -28,13 +29,13 @@ void send_expiry(System& system, Process& process, int id, Timer& timer, std::ui
   if (timer.thread != 0 && thread == nullptr) return;
   for (siginfo_t& pending : thread != nullptr ? thread->pending : process.pending) {
     if (pending.si_code != SI_TIMER || pending.si_timerid != id) continue;
-    timer.overruns = pending.si_overrun = capped(pending.si_overrun + count);
+    pending.si_overrun = capped(pending.si_overrun + count);
     return;
   }
   info.si_code = SI_TIMER;
   info.si_timerid = id;
   info.si_ptr = reinterpret_cast<void*>(timer.value);
-  timer.overruns = info.si_overrun = capped(count - 1);
+  info.si_overrun = capped(count - 1);
   std::ignore = thread != nullptr ? send_signal(*thread, info) : send_signal(system, process, info);
 }
 

@@ -19,8 +19,11 @@ def shortest_paths(seed):
 
 def in_threads(seeds):
     totals = {}
-    threads = [threading.Thread(target=lambda seed=seed: totals.update({seed: shortest_paths(seed)}))
-               for seed in seeds]
+
+    def work(seed):
+        totals[seed] = shortest_paths(seed)
+
+    threads = [threading.Thread(target=work, args=[seed]) for seed in seeds]
     for thread in threads:
         thread.start()
     for thread in threads:

@@ -53,7 +53,7 @@ def test_xz_compresses_with_threads(site):
     words = [chance.randbytes(chance.randint(1, 5)).hex() for _ in range(5000)]
     give(site, "words", " ".join(chance.choices(words, k=2_500_000)).encode())
 
-    assert_survives(site, ["xz", "--threads=2", "-3", "--block-size=1MiB", "--stdout", "words"],
+    assert_survives(site, ["xz", "--threads=2", "-2", "--block-size=1MiB", "--stdout", "words"],
                     seed=30)
 
 

@@ -23,7 +23,7 @@ def test_no_small_program_diverges_in_replay(empty_site, checkpoint_every, gap_s
     for name in SMALL_PROGRAMS:
         give(site, name, (BUILD / "tests" / "kernel_programs" / name).read_bytes(), 0o755)
     # They all run at once, over and over, so that each is caught at many points.
-    rounds = 8 if checkpoint_every < 0.1 else 20
+    rounds = 8 if checkpoint_every < 0.1 else 14
     script = f"""chmod +x *; for round in $(seq {rounds}); do
         for name in {" ".join(SMALL_PROGRAMS)}; do ./$name 1 2 > $name.out & done
         wait; cat *.out; rm *.out

@@ -50,6 +50,11 @@ constexpr const char* pipeline = R"sh(
   yes | head -n 2
   (exit 3); echo $?
   sleep 0.01 & wait
+  fifo=/tmp/fifo-$$; mkfifo $fifo
+  for word in first second; do echo $word > $fifo & cat $fifo; wait; done
+  cat $fifo & sleep 0.01; echo third > $fifo; wait
+  echo lost | dd of=$fifo oflag=nonblock 2>/dev/null || echo no reader
+  exec 3<> $fifo; rm $fifo; echo fourth >&3; read word <&3; echo $word
   cp /bin/echo /tmp/copied-$$ && /tmp/copied-$$ from tmp; rm /tmp/copied-$$
   printf '#!/bin/sh\necho script "$@"\n' > script; chmod +x script; ./script a b
 )sh";

@@ -32,7 +32,8 @@ PrivateFile::~PrivateFile() {
 Result<FileRef> PrivateFile::open(Opening opening, Inodes& inodes, Inode& inode) {
   TRY(check_existing(inode.status, opening.flags));
   TRY(check_owner_access(inode.status, access_needed(opening.flags)));
-  if ((opening.flags & O_TRUNC) != 0) TRY(inodes.change(inode, {.size = 0}));
+  if ((opening.flags & O_TRUNC) != 0 && !S_ISFIFO(inode.status.mode))
+    TRY(inodes.change(inode, {.size = 0}));
   return std::make_shared<PrivateFile>(std::move(opening), inodes, inode);
 }
 
@@ -97,6 +98,10 @@ Result<> PrivateFile::lock_records(const Caller& caller, LockRange lock, bool wa
 
 Mapping PrivateFile::mapping() const {
   return {is_folder() ? Mapping::Kind::none : Mapping::Kind::copy};
+}
+
+std::optional<std::uint64_t> PrivateFile::named_pipe() const {
+  return S_ISFIFO(inode_.status.mode) ? std::optional(inode_.status.inode) : std::nullopt;
 }
 
 std::string_view PrivateFile::kind() const { return private_kind; }

@@ -29,6 +29,7 @@ class PrivateFile final : public NamedFile {
   [[nodiscard]] std::uint64_t lock_domain() const override { return inode_.status.inode; }
   [[nodiscard]] Mapping mapping() const override;
   Result<std::uint64_t> share() override { return inodes_.share(inode_); }
+  [[nodiscard]] std::optional<std::uint64_t> named_pipe() const override;
   [[nodiscard]] std::string_view kind() const override;
 
  private:

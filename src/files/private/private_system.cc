@@ -153,8 +153,8 @@ Result<> PrivateSystem::make_symlink(Place& place, std::string_view target) {
   return written;
 }
 
-Result<Status> PrivateSystem::make_socket(Place& place, std::uint32_t mode) {
-  return TRY(create(place, S_IFSOCK | mode))->status;
+Result<Status> PrivateSystem::make_special(Place& place, std::uint32_t mode) {
+  return TRY(create(place, mode))->status;
 }
 
 Result<> PrivateSystem::remove(Place& place, bool folder) {

@@ -30,7 +30,7 @@ class PrivateSystem final : public FileSystem {
   Result<> change(Place& place, const Change& change) override;
   Result<> make_folder(Place& place, std::uint32_t mode) override;
   Result<> make_symlink(Place& place, std::string_view target) override;
-  Result<Status> make_socket(Place& place, std::uint32_t mode) override;
+  Result<Status> make_special(Place& place, std::uint32_t mode) override;
   Result<> remove(Place& place, bool folder) override;
   Result<> rename(Place& from, Place& to, unsigned flags) override;
   Result<> link(Place& from, Place& to) override;

@@ -23,7 +23,7 @@ Result<std::string> FileSystem::read_link(Place& place) {
 
 Result<> FileSystem::change(Place& place, const Change&) { return refuse_to_change(place); }
 Result<> FileSystem::make_folder(Place& place, std::uint32_t) { return refuse_to_create(place); }
-Result<Status> FileSystem::make_socket(Place&, std::uint32_t) { return fail(EPERM); }
+Result<Status> FileSystem::make_special(Place&, std::uint32_t) { return fail(EPERM); }
 
 Result<> FileSystem::make_symlink(Place& place, std::string_view) {
   return refuse_to_create(place);

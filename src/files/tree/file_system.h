@@ -51,7 +51,7 @@ class FileSystem {
   virtual Result<> change(Place& place, const Change& change);
   virtual Result<> make_folder(Place& place, std::uint32_t mode);
   virtual Result<> make_symlink(Place& place, std::string_view target);
-  virtual Result<Status> make_socket(Place& place, std::uint32_t mode);
+  virtual Result<Status> make_special(Place& place, std::uint32_t mode);
   virtual Result<> remove(Place& place, bool folder);
   /// Both places of these two are in this file system.
   virtual Result<> rename(Place& from, Place& to, unsigned flags);

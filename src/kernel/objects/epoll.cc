@@ -28,13 +28,13 @@ std::uint32_t Epoll::Watch::due_events() const {
 Result<> Epoll::add(int descriptor, const files::FileRef& file, epoll_event event) {
   if (file->seekable()) return fail(EPERM);
   if (file.get() == this) return fail(EINVAL);
-  std::erase_if(watches_, [](const Watch& watch) { return watch.file.expired(); });
+  sweep(descriptor);
   if (find(descriptor, file) != watches_.end()) return fail(EEXIST);
   if (auto* inner = dynamic_cast<Epoll*>(file.get())) {
     if (nested_ || inner->watches_an_epoll()) return fail(ELOOP);
     inner->nested_ = true;
   }
-  watches_.push_back({descriptor, file, event});
+  append({descriptor, file, event});
   return {};
 }
 
@@ -48,7 +48,8 @@ Result<> Epoll::modify(int descriptor, const files::FileRef& file, epoll_event e
 Result<> Epoll::remove(int descriptor, const files::FileRef& file) {
   const auto watch = find(descriptor, file);
   if (watch == watches_.end()) return fail(ENOENT);
-  watches_.erase(watch);
+  watch->file.reset();
+  sweep(descriptor);
   return {};
 }
 
@@ -73,9 +74,27 @@ int Epoll::poll() {
 }
 
 std::list<Epoll::Watch>::iterator Epoll::find(int descriptor, const files::FileRef& file) {
-  return std::ranges::find_if(watches_, [&](const Watch& watch) {
-    return watch.descriptor == descriptor && watch.file.lock() == file;
-  });
+  for (auto [entry, end] = by_descriptor_.equal_range(descriptor); entry != end; ++entry) {
+    if (entry->second->file.lock() == file) return entry->second;
+  }
+  return watches_.end();
+}
+
+Epoll::Watch& Epoll::append(Watch watch) {
+  const auto added = watches_.insert(watches_.end(), std::move(watch));
+  by_descriptor_.emplace(added->descriptor, added);
+  return *added;
+}
+
+void Epoll::sweep(int descriptor) {
+  for (auto [entry, end] = by_descriptor_.equal_range(descriptor); entry != end;) {
+    if (entry->second->file.expired()) {
+      watches_.erase(entry->second);
+      entry = by_descriptor_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
 }
 
 bool Epoll::watches_an_epoll() const {
@@ -107,8 +126,7 @@ void Epoll::add_kind(files::Restorer& restorer) {
     auto epoll = std::make_shared<Epoll>();
     epoll->nested_ = saved.nested();
     for (const SavedEpoll::Watch& entry : saved.watches()) {
-      Watch& watch = epoll->watches_.emplace_back();
-      watch.descriptor = entry.number();
+      Watch& watch = epoll->append({entry.number()});
       watch.file = TRY(restorer.file(entry.file()));
       watch.event = {entry.events(), {.u64 = entry.data()}};
       if (entry.has_reported_at()) watch.reported_at = entry.reported_at();

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -46,9 +47,14 @@ class Epoll final : public files::File {
   };
 
   [[nodiscard]] std::list<Watch>::iterator find(int descriptor, const files::FileRef& file);
+  Watch& append(Watch watch);
+  /// Forgets the ended watches that have this descriptor.
+  void sweep(int descriptor);
   [[nodiscard]] bool watches_an_epoll() const;
 
+  /// In the order in which they report.
   std::list<Watch> watches_;
+  std::multimap<int, std::list<Watch>::iterator> by_descriptor_;
   /// Another epoll has watched this one.
   bool nested_ = false;
 };

@@ -8,24 +8,37 @@
 #include <climits>
 
 #include "kernel/objects/objects.pb.h"
+#include "kernel/syscall.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
 
 /// Bytes on their way from one end to the other. No descriptor refers to it: it is a File so that
 /// a checkpoint holds it once for both ends.
-class Pipe final : public files::File {
+class Pipe final : public files::File, public std::enable_shared_from_this<Pipe> {
  public:
-  Pipe(SavedPipe state, std::uint64_t& total_capacity)
-      : File(O_RDWR), state_(std::move(state)), total_capacity_(total_capacity) {
-    total_capacity_ += state_.capacity();
+  Pipe(SavedPipe state, Pipes& all) : File(O_RDWR), state_(std::move(state)), all_(all) {
+    all_.capacity += state_.capacity();
+    if (state_.named()) all_.named.emplace(state_.inode(), this);
   }
-  ~Pipe() override { total_capacity_ -= state_.capacity(); }
+  ~Pipe() override {
+    all_.capacity -= state_.capacity();
+    if (state_.named()) all_.named.erase(state_.inode());
+  }
+
+  static Result<std::shared_ptr<Pipe>> make(Pipes& all, std::uint64_t inode, bool named) {
+    SavedPipe state;
+    state.set_inode(inode);
+    state.set_named(named);
+    auto pipe = std::make_shared<Pipe>(std::move(state), all);
+    if (!pipe->resize(pipe_bytes_default)) return fail(ENFILE);
+    return pipe;
+  }
 
   Result<> resize(std::size_t capacity) {
-    const std::uint64_t total = total_capacity_ - state_.capacity() + capacity;
+    const std::uint64_t total = all_.capacity - state_.capacity() + capacity;
     if (total > all_pipes_bytes_max) return fail(EPERM);
-    total_capacity_ = total;
+    all_.capacity = total;
     change().set_capacity(capacity);
     return {};
   }
@@ -42,34 +55,77 @@ class Pipe final : public files::File {
     return state_.SerializeAsString();
   }
 
+  /// The ends that are open.
+  std::size_t readers = 0;
+  std::size_t writers = 0;
+
  private:
   SavedPipe state_;
-  std::uint64_t& total_capacity_;
+  Pipes& all_;
 };
 
-Result<std::pair<files::FileRef, files::FileRef>> PipeEnd::make_pipe(System& system, int flags) {
-  SavedPipe state;
-  state.set_inode(system.new_serial());
-  const auto pipe = std::make_shared<Pipe>(std::move(state), system.pipe_capacity);
-  if (!pipe->resize(pipe_bytes_default)) return fail(ENFILE);
-  return std::pair{std::make_shared<PipeEnd>(pipe, O_RDONLY | (flags & O_NONBLOCK)),
-                   std::make_shared<PipeEnd>(pipe, O_WRONLY | (flags & O_NONBLOCK))};
+Result<std::pair<files::FileRef, files::FileRef>> PipeEnd::make_pipe(const Syscall& call,
+                                                                     int flags) {
+  const auto pipe = TRY(Pipe::make(call.system().pipes, call.system().new_serial(), false));
+  const files::FileRef reader = open(pipe, O_RDONLY | (flags & O_NONBLOCK));
+  return std::pair{reader, open(pipe, O_WRONLY | (flags & O_NONBLOCK))};
 }
 
-void PipeEnd::add_kinds(files::Restorer& restorer, System& system) {
+Result<files::FileRef> PipeEnd::open_named(const Syscall& call, std::uint64_t inode, int flags) {
+  files::Memo& memo = call.thread().memo;
+  const files::Key key("pipe end");
+  if (!memo.held(key)) {
+    Pipes& all = call.system().pipes;
+    const auto pipe = all.named.contains(inode) ? all.named.at(inode)->shared_from_this()
+                                                : TRY(Pipe::make(all, inode, true));
+    flags &= O_ACCMODE | O_NONBLOCK;
+    if (flags == (O_WRONLY | O_NONBLOCK) && pipe->readers == 0) return fail(ENXIO);
+    memo.hold(key, open(pipe, flags));
+  }
+  const auto end = std::dynamic_pointer_cast<PipeEnd>(memo.held(key));
+  if ((flags & O_NONBLOCK) == 0 && !end->has_met_peer()) return files::waiting();
+  return end;
+}
+
+std::shared_ptr<PipeEnd> PipeEnd::open(const std::shared_ptr<Pipe>& pipe, int flags) {
+  auto end = std::make_shared<PipeEnd>(pipe, flags);
+  SavedPipe& state = pipe->change();
+  if (end->readable()) state.set_readers_ever(state.readers_ever() + 1);
+  if (end->writable()) state.set_writers_ever(state.writers_ever() + 1);
+  end->peers_missed_ =
+      end->readable() ? state.writers_ever() - pipe->writers : state.readers_ever() - pipe->readers;
+  return end;
+}
+
+void PipeEnd::add_kinds(files::Restorer& restorer, Pipes& pipes) {
   restorer.add_kind("pipe", [&](const files::SavedFile& file) -> Result<files::FileRef> {
-    return std::make_shared<Pipe>(TRY(files::parse_saved<SavedPipe>(file.state())),
-                                  system.pipe_capacity);
+    return std::make_shared<Pipe>(TRY(files::parse_saved<SavedPipe>(file.state())), pipes);
   });
   restorer.add_kind("pipe-end", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedPipeEnd>(file.state()));
     auto pipe = std::dynamic_pointer_cast<Pipe>(TRY(restorer.file(saved.pipe())));
     if (!pipe) return fail(EBADMSG, "a pipe in the checkpoint is damaged");
-    return std::make_shared<PipeEnd>(std::move(pipe), file.flags());
+    auto end = std::make_shared<PipeEnd>(std::move(pipe), file.flags());
+    end->peers_missed_ = saved.peers_missed();
+    return end;
   });
 }
 
-PipeEnd::~PipeEnd() { pipe_->change().set_shut(true); }
+PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) {
+  if (readable()) ++pipe_->readers;
+  if (writable()) ++pipe_->writers;
+}
+
+PipeEnd::~PipeEnd() {
+  if (readable()) --pipe_->readers;
+  if (writable()) --pipe_->writers;
+  pipe_->change();
+}
+
+bool PipeEnd::has_met_peer() const {
+  const SavedPipe& state = pipe_->state();
+  return (readable() ? state.writers_ever() : state.readers_ever()) > peers_missed_;
+}
 
 std::size_t PipeEnd::capacity() const { return pipe_->state().capacity(); }
 
@@ -82,7 +138,7 @@ Result<> PipeEnd::set_capacity(std::size_t size) {
 
 Result<std::string> PipeEnd::peek(std::size_t size) const {
   const SavedPipe& state = pipe_->state();
-  if (state.bytes().empty() && !state.shut()) return not_ready();
+  if (state.bytes().empty() && pipe_->writers > 0) return not_ready();
   return state.bytes().substr(0, size);
 }
 
@@ -94,7 +150,7 @@ Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset)
 
 Result<std::size_t> PipeEnd::write(files::Memo&, std::string_view bytes, files::Offset) {
   if (bytes.empty()) return 0;
-  if (pipe_->state().shut()) return fail(EPIPE);
+  if (pipe_->readers == 0) return fail(EPIPE);
   // POSIX keeps a small write in one piece.
   const std::size_t least = bytes.size() <= PIPE_BUF ? bytes.size() : 1;
   if (pipe_->room() < least) return not_ready();
@@ -108,11 +164,12 @@ Result<files::Status> PipeEnd::stat(files::Memo&) {
 }
 
 int PipeEnd::poll() {
-  const SavedPipe& state = pipe_->state();
-  if (readable()) {
-    return (state.bytes().empty() ? 0 : POLLIN | POLLRDNORM) | (state.shut() ? POLLHUP : 0);
-  }
-  return (pipe_->room() < PIPE_BUF ? 0 : POLLOUT | POLLWRNORM) | (state.shut() ? POLLERR : 0);
+  int events = 0;
+  if (readable() && !pipe_->state().bytes().empty()) events |= POLLIN | POLLRDNORM;
+  if (readable() && pipe_->writers == 0 && has_met_peer()) events |= POLLHUP;
+  if (writable() && pipe_->room() >= PIPE_BUF) events |= POLLOUT | POLLWRNORM;
+  if (writable() && pipe_->readers == 0) events |= POLLERR;
+  return events;
 }
 
 Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return pipe_->state().bytes().size(); }
@@ -124,6 +181,7 @@ std::string PipeEnd::name() const { return fmt::format("pipe:[{}]", pipe_->state
 std::string PipeEnd::save(files::Saver& saver) const {
   SavedPipeEnd saved;
   saved.set_pipe(saver.add(*pipe_));
+  saved.set_peers_missed(peers_missed_);
   return saved.SerializeAsString();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <utility>
@@ -17,16 +18,26 @@ inline constexpr std::size_t pipe_bytes_max = 1 << 20;
 inline constexpr std::uint64_t all_pipes_bytes_max = 256 << 20;
 
 class Pipe;
-class System;
+class Syscall;
+
+/// What an image keeps about all its pipes. They see to it themselves, so it is not saved.
+struct Pipes {
+  std::uint64_t capacity = 0;
+  /// The named pipes that are open, by inode.
+  std::map<std::uint64_t, Pipe*> named;
+};
 
 /// One end of a pipe.
 class PipeEnd final : public files::File, public EdgeSource {
  public:
   /// The end to read, and the end to write. `flags` may hold O_NONBLOCK.
-  static Result<std::pair<files::FileRef, files::FileRef>> make_pipe(System& system, int flags);
-  static void add_kinds(files::Restorer& restorer, System& system);
+  static Result<std::pair<files::FileRef, files::FileRef>> make_pipe(const Syscall& call,
+                                                                     int flags);
+  /// open(2) of a named pipe. It waits for the other end, as fifo(7) says.
+  static Result<files::FileRef> open_named(const Syscall& call, std::uint64_t inode, int flags);
+  static void add_kinds(files::Restorer& restorer, Pipes& pipes);
 
-  PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std::move(pipe)) {}
+  PipeEnd(std::shared_ptr<Pipe> pipe, int flags);
   ~PipeEnd() override;
 
   [[nodiscard]] std::size_t capacity() const;
@@ -47,7 +58,14 @@ class PipeEnd final : public files::File, public EdgeSource {
   [[nodiscard]] std::string save(files::Saver& saver) const override;
 
  private:
+  /// For an end that is new, and not restored.
+  static std::shared_ptr<PipeEnd> open(const std::shared_ptr<Pipe>& pipe, int flags);
+  /// True if the other end is open, or has been since this one was.
+  [[nodiscard]] bool has_met_peer() const;
+
   std::shared_ptr<Pipe> pipe_;
+  /// The other ends that had come and gone before this one was opened.
+  std::uint64_t peers_missed_ = 0;
 };
 
 }  // namespace perdure::kernel

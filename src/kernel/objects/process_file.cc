@@ -14,9 +14,11 @@ void ProcessFile::add_kind(files::Restorer& restorer, System& system) {
 }
 
 Result<int> ProcessFile::process_behind(const Syscall& call, int descriptor) {
-  const auto file = std::dynamic_pointer_cast<ProcessFile>(TRY(call.caller().file(descriptor)));
-  if (!file) return fail(EBADF);
-  return file->process_;
+  const files::FileRef file = TRY(call.caller().file(descriptor));
+  if (const auto* own = dynamic_cast<const ProcessFile*>(file.get())) return own->process_;
+  // A process's folder in /proc serves too. Only the caller's own exists.
+  if (file->name() == fmt::format("/proc/{}", call.process().id)) return call.process().id;
+  return fail(EBADF);
 }
 
 int ProcessFile::poll() {

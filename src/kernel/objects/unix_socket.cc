@@ -90,7 +90,8 @@ Result<> UnixSocket::bind(const Syscall& call, std::string_view address) {
     state().set_address(unnamed() + name);
     return {};
   }
-  const Result<files::Status> made = call.vfs().make_socket(call.caller(), {name});
+  const Result<files::Status> made =
+      call.vfs().make_special(call.caller(), {name}, S_IFSOCK | ACCESSPERMS);
   if (!made) return made.error().code == EEXIST ? fail(EADDRINUSE) : std::unexpected(made.error());
   state().set_place(fmt::format("{}:{}", made->device, made->inode));
   state().set_address(unnamed() + name + '\0');

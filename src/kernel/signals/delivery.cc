@@ -68,6 +68,9 @@ std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
     if (found == pending->end()) continue;
     const siginfo_t info = *found;
     pending->erase(found);
+    if (info.si_code == SI_TIMER && thread.process.timers.contains(info.si_timerid)) {
+      thread.process.timers.at(info.si_timerid).overruns = info.si_overrun;
+    }
     return info;
   }
   return std::nullopt;

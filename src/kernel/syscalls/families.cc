@@ -8,16 +8,32 @@
 
 namespace perdure::kernel {
 
+std::span<const Family> families() {
+  static constexpr Family all[] = {
+      {"Files", add_file_calls},
+      {"Memory", add_memory_calls},
+      {"Starting and waiting", add_child_calls},
+      {"Replacing and ending", add_lifecycle_calls},
+      {"Futexes", add_futex_calls},
+      {"Signals", add_signal_calls},
+      {"Clocks and sleeps", add_time_calls},
+      {"Timers", add_timer_calls},
+      {"Pipes", add_pipe_calls},
+      {"Sockets", add_socket_calls},
+      {"Messages", add_message_calls},
+      {"Polling", add_poll_calls},
+      {"Epoll", add_epoll_calls},
+      {"Identity and limits", add_identity_calls},
+      {"The machine", add_machine_calls},
+      {"Perdure's own", add_perdure_calls},
+  };
+  return all;
+}
+
 const Table& system_calls() {
   static const Table table = [] {
     Table all;
-    for (const auto add :
-         {add_child_calls, add_epoll_calls, add_file_calls, add_futex_calls, add_identity_calls,
-          add_lifecycle_calls, add_machine_calls, add_memory_calls, add_message_calls,
-          add_perdure_calls, add_pipe_calls, add_poll_calls, add_signal_calls, add_socket_calls,
-          add_time_calls, add_timer_calls}) {
-      add(all);
-    }
+    for (const Family& family : families()) family.add(all);
     return all;
   }();
   return table;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "kernel/table.h"
 
 namespace perdure::kernel {
@@ -21,6 +23,13 @@ void add_signal_calls(Table& table);
 void add_socket_calls(Table& table);
 void add_time_calls(Table& table);
 void add_timer_calls(Table& table);
+
+struct Family {
+  /// As docs/compatibility.md shows it.
+  std::string_view title;
+  void (*add)(Table& table);
+};
+[[nodiscard]] std::span<const Family> families();
 
 /// All of them.
 const Table& system_calls();

@@ -17,7 +17,7 @@ constexpr int open_flags = O_NONBLOCK | O_CLOEXEC;
 
 Reply sys_pipe2(Syscall& call, Address numbers, int flags) {
   if ((flags & ~open_flags) != 0) return fail(EINVAL);
-  const auto [reader, writer] = TRY(PipeEnd::make_pipe(call.system(), flags));
+  const auto [reader, writer] = TRY(PipeEnd::make_pipe(call, flags));
   return open_pair(call, reader, writer, numbers, flags);
 }
 

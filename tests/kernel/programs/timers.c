@@ -76,7 +76,9 @@ static void posix_timers(void) {
   struct signalfd_siginfo info;
   SHOW(read(file, &info, sizeof info));
   SHOW(info.ssi_code == SI_TIMER && info.ssi_int == 42 && info.ssi_overrun >= 3);
-  SHOW(timer_getoverrun(timer) >= 3);
+  /* The next signal is pending by then, and must not change the count. */
+  usleep(1500);
+  SHOW(timer_getoverrun(timer) == (int)info.ssi_overrun);
   SHOW(timer_delete(timer));
   SHOW(timer_delete(timer));
 }

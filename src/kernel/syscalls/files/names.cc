@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "kernel/objects/pipe.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
 
@@ -14,6 +15,7 @@ Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint
   // Nothing is made or truncated if there is no number for it.
   TRY(caller.descriptors.next_free());
   files::FileRef file = TRY(call.vfs().open(caller, path.at(), flags, mode));
+  if (const auto inode = file->named_pipe()) file = TRY(PipeEnd::open_named(call, *inode, flags));
   return caller.descriptors.add(std::move(file), (flags & O_CLOEXEC) != 0);
 }
 
@@ -23,9 +25,13 @@ Reply sys_openat(Syscall& call, int folder, Address path, int flags) {
 }
 
 Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode) {
-  if ((mode & S_IFMT) != 0 && !S_ISREG(mode)) return fail(EPERM);
+  if ((mode & S_IFMT) != 0 && !S_ISREG(mode) && !S_ISFIFO(mode)) return fail(EPERM);
   const PathArgument path = TRY(read_path(call, folder, address));
-  TRY(call.vfs().open(call.caller(), path.at(), O_CREAT | O_EXCL | O_WRONLY, mode));
+  if (S_ISFIFO(mode)) {
+    TRY(call.vfs().make_special(call.caller(), path.at(), mode));
+  } else {
+    TRY(call.vfs().open(call.caller(), path.at(), O_CREAT | O_EXCL | O_WRONLY, mode));
+  }
   return 0;
 }
 

@@ -31,7 +31,7 @@ Result<> check_offset(const File& file, Offset at) {
 
 /// read(2) and write(2) keep to a socket's timeouts too.
 Error within_timeout(const Syscall& call, const File& file, Duration Socket::Timeouts::* which,
-                     Error error) {
+                     const Error& error) {
   const auto* socket = dynamic_cast<const Socket*>(&file);
   return socket == nullptr ? error : limit_wait(call, error, 0, socket->timeouts.*which);
 }
