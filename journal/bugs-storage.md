@@ -4,6 +4,7 @@
 |---|---|---|
 | Acknowledged writes vanished after a power cut | A start dropped the edits of a file that it could not find, as when its file system was not yet mounted | `MissingFile.*` |
 | A create, mkdir, link, remove or rename was reported as done, and was not | Another program came between the commit and the change, which was only logged | `Overtaken.*`, `Hooks.AHeldBackReply*` |
+| A file was created, or taken for removed, in a bare mount point | A change of names was redone by path, before its file system was mounted | `Overtaken.NothingIsRedoneInABareMountPoint` |
 | A file that another program had removed came back after a power cut | The newest change of names was redone even if it had been answered | `Overtaken.AnAnsweredChangeIsNeverMadeAgain` |
 
 Refusing to start while a file is missing was the other cure for the first. It would stop a personal

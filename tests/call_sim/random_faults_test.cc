@@ -292,8 +292,8 @@ class Ordeal {
   void finish() {
     mend();
     start_stopped(100);
-    std::vector<std::size_t> issued;
-    for (const Shard& shard : shards_) issued.push_back(program_of(shard)->history().size());
+    std::array<std::size_t, process_count> issued{};
+    for (const Shard& shard : shards_) issued[shard.number] = program_of(shard)->history().size();
     const auto uses_both_servers = [&](const Shard& shard, const Program& program) {
       if (program.has_exited()) return shard.has_said_farewell;
       std::set<std::string> volumes;
@@ -308,8 +308,8 @@ class Ordeal {
     comes_to([](const Shard&, const Program& program) { return program.is_idle(); });
     if (!record_.violations.empty()) return;
 
-    std::vector<std::vector<Issued>> histories;
-    for (const Shard& shard : shards_) histories.push_back(program_of(shard)->history());
+    std::vector<std::vector<Issued>> histories(process_count);
+    for (const Shard& shard : shards_) histories[shard.number] = program_of(shard)->history();
     for (ServerHost& server : servers_) {
       stop(server, true);
       server.save_volumes(false);

@@ -65,8 +65,9 @@ class Scratch:
 
 def judge(run, programs, out):
     """Runs the lab, prints the row, and says whether the verdict was the right one."""
-    lab = subprocess.run([programs / "perdure-lab", "run", HERE / "workload.toml", "--scale", "tiny",
-                          "--scenario", run.scenario, "--out", out], text=True, capture_output=True)
+    lab = subprocess.run([programs / "perdure-lab", "run", HERE / "workload.toml",
+                          "--scale", "tiny", "--scenario", run.scenario, "--out", out],
+                         text=True, capture_output=True)
     if lab.returncode in (0, 1):
         result = json.loads(lab.stdout.splitlines()[-1])
         broken = [name for name, word in result.get("properties", {}).items() if word == "broken"]
@@ -99,8 +100,8 @@ def main():
     scratch = Scratch(folder, options.jobs)
     sound = scratch.build("sound")
     with ThreadPoolExecutor(options.at_once) as pool:
-        verdicts = [pool.submit(judge, Run(scenario, "None", scenario, []), sound, folder / scenario)
-                    for scenario in sorted({defect.scenario for defect in defects})]
+        verdicts = [pool.submit(judge, Run(name, "None", name, []), sound, folder / name)
+                    for name in sorted({defect.scenario for defect in defects})]
         for defect in defects:
             programs = scratch.build_with(defect)
             verdicts.append(pool.submit(judge, defect, programs, programs.parent / "run"))

@@ -106,7 +106,19 @@ TEST_F(Overtaken, AfterACrashTheEffectIsUnknown) {
   fs::remove(files() / "plan");
   restart();
   ASSERT_EQ(overruled_.size(), 1);
-  EXPECT_EQ(overruled_[0].error(), ENOENT);
+  EXPECT_EQ(overruled_[0].error(), EIO);
+  EXPECT_TRUE(overruled_[0].effect_unknown());
+}
+
+TEST_F(Overtaken, NothingIsRedoneInABareMountPoint) {
+  fs::create_directory(files() / "disk");
+  perform(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {"disk/plan"});
+  commit();
+  fs::rename(files() / "disk", scratch_.path() / "away");
+  fs::create_directory(files() / "disk");
+  restart();
+  EXPECT_THAT(describe_tree(files() / "disk"), IsEmpty());
+  ASSERT_EQ(overruled_.size(), 1);
   EXPECT_TRUE(overruled_[0].effect_unknown());
 }
 

@@ -185,6 +185,8 @@ Result<> apply_name_change(const Intent& intent, const Tree& tree,
 
 Result<> redo_name_change(const Intent& intent, const Tree& tree) {
   const Place place = TRY(tree.find(intent.path()));
+  // Under a file system that is not mounted yet lies another folder.
+  if (place.folder.identity() != intent.folder()) return fail(ENOENT);
   if (!looks_made(intent, place)) TRY(change(intent, place, tree, std::nullopt));
   return sync_change(intent, place, tree);
 }

@@ -51,8 +51,7 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
 
 Result<Outcome> create(Request& request, const Place& place, int flags) {
   if (place.wants_folder) return fail(EISDIR);
-  Intent intent = make_intent(Intent::CREATE);
-  intent.set_path(TRY(request.tree.path_of(place)));
+  Intent intent = TRY(intent_for(Intent::CREATE, request, place));
   intent.set_mode(safe_mode(request.call.number(1)));
   TRY(may_add(place));
   const Inode draft = TRY(make_draft(place, intent));

@@ -100,8 +100,10 @@ void Intents::confirm(kit::Context& context) {
   if (intent.kind() == Intent::CREATE && made.error().code == EEXIST && !redone) {
     return context.overrule(holder, caller.sequence(), std::nullopt);
   }
+  // A program that sees only an errno takes any but EIO to mean that nothing changed.
   kit::Outcome outcome =
-      calls::refusal(made.error().code, "another program changed the files at the same time");
+      redone ? calls::refusal(EIO, "the server crashed, and the files have changed since")
+             : calls::refusal(made.error().code, "another program changed the files first");
   outcome.set_effect_unknown(redone);
   context.overrule(holder, caller.sequence(), outcome);
 }

@@ -9,12 +9,6 @@ namespace {
 
 constexpr std::size_t page_bytes_max = 512 << 10;
 
-Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place& place) {
-  Intent intent = make_intent(kind);
-  intent.set_path(TRY(request.tree.path_of(place)));
-  return intent;
-}
-
 void displace(Request& request, const Inode& inode, Intent& intent) {
   if (const auto id = request.objects.id_of(inode)) {
     intent.mutable_displaced()->set_object(id->value());

@@ -40,6 +40,13 @@ Result<Place> Request::existing(int which, LastLink last) {
   return found;
 }
 
+Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place& place) {
+  Intent intent = make_intent(kind);
+  intent.set_path(TRY(request.tree.path_of(place)));
+  intent.set_folder(place.folder.identity());
+  return intent;
+}
+
 void Request::edit(Intent intent, ObjectId object, const Inode& target) {
   if (intent.kind() != Intent::WRITE) hold_back_reply(call, intent);
   intents.add_edit(std::move(intent), object, target);

@@ -49,6 +49,9 @@ inline Intent make_intent(Intent::Kind kind) {
   return intent;
 }
 
+/// For a change to the name at `place`.
+Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place& place);
+
 /// Without the set-ID bits, which would lend the server's own rights to the caller's program.
 inline mode_t safe_mode(std::int64_t mode) { return mode & (ACCESSPERMS | S_ISVTX); }
 
