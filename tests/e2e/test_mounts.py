@@ -13,6 +13,7 @@ from conftest import eventually
 from crashes import MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, survive_ten_crashes
 
 ON_MOUNT = ("--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT)
+each_seed = pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
 
 # Runs each line of its input as Python, and prints the value or the name of the error.
 PUPPET = """
@@ -95,10 +96,11 @@ print(number)
 """
 
 
-def test_bursts_of_small_writes_are_joined_and_land_once_through_crashes(site):
+@each_seed
+def test_bursts_of_small_writes_land_once_through_crashes(site, seed):
     site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--checkpoint-every", 0.2, "--",
              "python3", "-Sc", BURSTS)
-    chance = random.Random(4)
+    chance = random.Random(seed)
     assert crash_until_done(site, "job", TEN_CRASHES[::2], lambda: chance.uniform(0, 0.2))[0] == 5
     on_server(site, "stop").touch()
     site.run("wait", "job")
@@ -267,7 +269,8 @@ def check_database(site, writers, count):
     assert sorted(read_database(site)) == [(who, n) for who in writers for n in range(count)]
 
 
-def test_the_sqlite_shell_goes_through_ten_crashes(site):
+@each_seed
+def test_the_sqlite_shell_goes_through_ten_crashes(site, seed):
     count = 150
     on_server(site, "script").write_text(
         f"DROP TABLE IF EXISTS rows; {SCHEMA}\n{inserts('only', count)}PRAGMA integrity_check;")
@@ -276,17 +279,19 @@ def test_the_sqlite_shell_goes_through_ten_crashes(site):
         assert (survivor.status, survivor.stdout, survivor.stderr) == (0, b"ok\n", "")
         check_database(site, ["only"], count)
 
-    survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5)
+    survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5,
+                        seed=4 * seed)
 
 
-def test_two_sqlite_writers_share_a_database_through_crashes(site):
+@each_seed
+def test_two_sqlite_writers_share_a_database_through_crashes(site, seed):
     count, writers = 100, ["left", "right"]
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db", SCHEMA)
     for writer in writers:
         on_server(site, writer).write_text(".timeout 600000\n" + inserts(writer, count))
         site.run("run", "--detach", "--name", writer, *ON_MOUNT, "--checkpoint-every", 0.2, "--",
                  "sqlite3", "-bail", "db", f".read {writer}")
-    chance = random.Random(2)
+    chance = random.Random(seed)
     for kind in chance.sample(TEN_CRASHES, 5):
         time.sleep(chance.uniform(0, 0.2))
         if victim := await_life(site, chance.choice(writers), 0, 0):
@@ -314,7 +319,7 @@ for number in itertools.takewhile(lambda _: not os.path.exists("stop"), itertool
 """
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
+@each_seed
 def test_sqlite_writers_that_lose_their_locks_lose_no_commit(site, seed):
     writers = ["left", "right"]
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db", SCHEMA)
