@@ -13,7 +13,7 @@
 namespace perdure::files {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 constexpr std::array private_folders{"/tmp", "/var/tmp", "/dev/shm"};
 constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 
