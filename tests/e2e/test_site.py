@@ -1,5 +1,6 @@
 """Making, starting, stopping and inspecting a site."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -155,21 +156,49 @@ def test_a_wiped_machine_rejoins_and_its_etcd_counts_again(site):
     eventually(lambda: site.run("server", "rebind", "queue-0", check=False).returncode == 0)
 
 
-def test_etcd_answers_nobody_who_lacks_the_key(site):
-    address = site.parts()["etcd-0"]["address"]
+def read_etcd(site, scheme="https", with_key=True):
+    """A read through etcd-0, which answers only once it has caught up."""
     tls = ssl.create_default_context(cafile=site.dir / "etcd-0/trusted-ca.pem")
     tls.check_hostname = False
+    if with_key:
+        tls.load_cert_chain(site.dir / "etcd-0/cert.pem", site.dir / "etcd-0/key.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=tls))
+    address = site.parts()["etcd-0"]["address"]
+    return opener.open(f"{scheme}://{address}/v3/kv/range", b'{"key": "eA=="}', PATIENCE_S)
 
-    def read(scheme):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                             urllib.request.HTTPSHandler(context=tls))
-        return opener.open(f"{scheme}://{address}/v3/kv/range", b'{"key": "eA=="}', PATIENCE_S)
 
+def test_a_member_of_etcd_with_an_old_disk_rejoins_and_counts_again(site):
+    data, backup = site.dir / "etcd-0/data", site.work / "backup"
+
+    def rebind():
+        eventually(lambda: site.run("server", "rebind", "queue-0", check=False).returncode == 0)
+
+    def answers():
+        with contextlib.suppress(OSError):
+            return read_etcd(site)
+
+    eventually(lambda: len(list(site.dir.glob("etcd-*/data/member/wal"))) == 3 and answers())
+    site.kill("etcd-0", "queue-0")
+    shutil.copytree(data, backup)
+    # Only a leader that saw it take an entry notices the loss, so that takes two rounds or more.
+    while not data.with_suffix(".old").exists():
+        site.kill("etcd-0")
+        shutil.rmtree(data)
+        shutil.copytree(backup, data)
+        rebind()
+        site.run("up", "--only", "etcd-0", "--no-wait")
+        eventually(answers, "etcd-0 to answer")
+
+    site.kill("etcd-1")
+    rebind()
+
+
+def test_etcd_answers_nobody_who_lacks_the_key(site):
     for scheme in ("http", "https"):
         with pytest.raises(OSError):
-            read(scheme)
-    tls.load_cert_chain(site.dir / "etcd-0/cert.pem", site.dir / "etcd-0/key.pem")
-    assert read("https").status == 200
+            read_etcd(site, scheme, with_key=False)
+    assert read_etcd(site).status == 200
 
 
 def test_machines_can_be_started_one_by_one(empty_site):

@@ -6,6 +6,7 @@
 #include "control/etcd/certificates.h"
 #include "net/socket.h"
 #include "site/etcd/admission.h"
+#include "site/etcd/rollback.h"
 #include "site/launch.h"
 
 namespace perdure::site {
@@ -67,6 +68,9 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
 Error become_etcd(const PartContext& context) {
   auto words = command_for(context);
   if (!words) return words.error();
+  if (const auto watched = watch_for_rollback(context.site, context.part); !watched) {
+    return watched.error();
+  }
   ::fcntl(context.lock.get(), F_SETFD, 0);
   ::execvp("etcd", as_arguments(*words).data());
   return fail_errno("cannot run etcd, which Debian's etcd-server package holds").error();
