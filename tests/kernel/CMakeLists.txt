@@ -3,6 +3,7 @@ target_sources(kernel_test PRIVATE ../files/fake_outside.cc ../files/fake_storag
 
 set(programs_folder ${PROJECT_BINARY_DIR}/tests/kernel_programs)
 target_compile_definitions(kernel_test PRIVATE PROGRAMS="${programs_folder}"
+                           DOCS="${PROJECT_SOURCE_DIR}/docs"
                            PROGRAM_SOURCES="${CMAKE_CURRENT_SOURCE_DIR}/programs")
 
 # kernel_program(NAME SOURCE [link option...])

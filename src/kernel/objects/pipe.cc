@@ -82,7 +82,7 @@ Result<files::FileRef> PipeEnd::open_named(const Syscall& call, std::uint64_t in
     if (flags == (O_WRONLY | O_NONBLOCK) && pipe->readers == 0) return fail(ENXIO);
     memo.hold(key, open(pipe, flags));
   }
-  const auto end = std::dynamic_pointer_cast<PipeEnd>(memo.held(key));
+  auto end = std::dynamic_pointer_cast<PipeEnd>(memo.held(key));
   if ((flags & O_NONBLOCK) == 0 && !end->has_met_peer()) return files::waiting();
   return end;
 }
