@@ -17,6 +17,7 @@ Result<int> DescriptorTable::next_free(int lowest) const {
   for (auto used = entries_.lower_bound(number); used != entries_.end(); ++used, ++number) {
     if (used->first != number) break;
   }
+  if (lowest <= all_used_below_) all_used_below_ = number;
   if (number >= limit_) return fail(EMFILE);
   return number;
 }
@@ -24,7 +25,6 @@ Result<int> DescriptorTable::next_free(int lowest) const {
 Result<int> DescriptorTable::add(FileRef file, bool close_on_exec, int lowest) {
   const int number = TRY(next_free(lowest));
   TRY(put(number, std::move(file), close_on_exec));
-  if (lowest <= all_used_below_) all_used_below_ = number + 1;
   return number;
 }
 

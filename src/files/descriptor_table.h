@@ -66,7 +66,7 @@ class DescriptorTable {
 
   std::map<int, Entry> entries_;
   /// Where the search for a free number starts, so that filling the table takes linear time.
-  int all_used_below_ = 0;
+  mutable int all_used_below_ = 0;
   Locks locks_;
   /// Programs loop up to the soft limit to close descriptors, so it starts lower than the hard one.
   int limit_ = 4096;
