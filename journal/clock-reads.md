@@ -29,3 +29,9 @@ CPU clocks continue from the node's last answer until the thread changes.
 
 What is left is mostly Linux's own delivery of `SIGSYS`, which saves the vector registers. Only option 2
 avoids that.
+
+## The same trick for `brk`
+
+`glpsol` on `tsp.mod` calls `brk` 4,751 times in a second or two, and 4,415 of those give back about 8 KiB.
+The answer follows from the image, so the stub gives it with no log entry, and the node unmaps the pages at
+the next stop. Growing still goes to the node, which is what makes regained pages zero.

@@ -156,6 +156,13 @@ void AddressSpace::answer_timestamp(std::uint64_t ticks) {
   registers_.rip += (timestamp_has_core_ ? rdtscp_instruction : rdtsc_instruction).size();
 }
 
+void AddressSpace::lend_heap(Range heap) {
+  host_->shared().mailbox.heap_start = heap.start;
+  host_->shared().mailbox.heap_end = heap.end;
+}
+
+Address AddressSpace::heap_end() const { return host_->shared().mailbox.heap_end; }
+
 void AddressSpace::lend_clocks(stub::ClockLoan loan, std::span<const std::int64_t> replay) {
   if (!replay.empty()) {
     loan = {.replaying = 1, .room = std::min<std::uint32_t>(replay.size(), stub::readings_max)};

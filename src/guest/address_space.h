@@ -96,6 +96,9 @@ class AddressSpace {
   void reset_vector_state();
   /// Completes the instruction of a `timestamp` stop.
   void answer_timestamp(std::uint64_t ticks);
+  /// Lets the stub lower the end of this brk(2) heap in the next run, and says where it then is.
+  void lend_heap(Range heap);
+  [[nodiscard]] Address heap_end() const;
   /// Lets the stub answer clock reads in the next run: from `replay` if that has any, else afresh.
   void lend_clocks(stub::ClockLoan loan, std::span<const std::int64_t> replay);
   /// What it answered in the last run. It ends the loan.

@@ -43,6 +43,7 @@ class HostedKernel final : public Kernel {
     if (!system_.lost()) {
       space.guest().registers() = thread.registers;
       system_.clock_lender.lend(space.guest(), thread.id);
+      space.guest().lend_heap(space.notes.heap);
       executing_ = true;
       space.guest().resume();
     }
@@ -143,6 +144,7 @@ class HostedKernel final : public Kernel {
     if (system_.lost()) return;
     executing_ = false;
     system_.clock_lender.take_back(space.guest());
+    space.follow_heap_end();
     running_thread().registers = space.guest().registers();
     if (stop->kind != guest::Stop::Kind::interrupted) trap_ = stop;
     call_on_stop();

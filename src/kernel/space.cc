@@ -121,6 +121,14 @@ Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint6
   return moved_to;
 }
 
+void Space::follow_heap_end() {
+  guest::Range& heap = notes.heap;
+  const Address old_end = guest::page_ceil(heap.end);
+  heap.end = std::clamp(guest_->heap_end(), heap.start, heap.end);
+  const Address new_end = guest::page_ceil(heap.end);
+  if (new_end < old_end) std::ignore = unmap(new_end, old_end - new_end);
+}
+
 void Space::grow_stack(std::uint64_t size) {
   const Address start = notes.stack.end - guest::page_floor(std::min(size, stack_bytes_max));
   const guest::Region* top = memory().layout().find(notes.stack.end - 1);

@@ -64,6 +64,9 @@ class Space {
   Result<Address> remap(Address address, std::uint64_t old_size, std::uint64_t new_size, int flags,
                         Address new_address);
 
+  /// After a run: takes away the pages of the heap that the program gave up meanwhile.
+  void follow_heap_end();
+
   /// Lets the first stack reach this size, as far as there is room. It never shrinks.
   void grow_stack(std::uint64_t size);
 

@@ -123,6 +123,11 @@ struct Mailbox {
   Step failed_step;
   std::int32_t failed_errno;
 
+  /// The program's brk(2) heap. The stub itself lowers the end, which allocators do in thousands of
+  /// small steps, and the node takes the pages away at the next stop.
+  std::uint64_t heap_start;
+  std::uint64_t heap_end;
+
   ClockLoan clocks;
   Registers registers;
   Command commands[commands_per_turn_max];

@@ -124,6 +124,15 @@ void serve_trace(mcontext_t& frame) {
   frame.gregs[REG_RAX] = 0;
 }
 
+bool serve_heap_shrink(mcontext_t& frame) {
+  Mailbox& mailbox = shared().mailbox;
+  const auto end = static_cast<std::uint64_t>(frame.gregs[REG_RDI]);
+  if (end <= mailbox.heap_start || end > mailbox.heap_end) return false;
+  mailbox.heap_end = end;
+  frame.gregs[REG_RAX] = frame.gregs[REG_RDI];
+  return true;
+}
+
 }  // namespace
 
 void on_signal(int number, siginfo_t* info, void* context) {
@@ -134,6 +143,7 @@ void on_signal(int number, siginfo_t* info, void* context) {
     return;  // Another process sent it.
   } else if (number == SIGSYS && info->si_arch == AUDIT_ARCH_X86_64) {
     if (info->si_syscall == PERDURE_SYS_TRACE) return serve_trace(frame);
+    if (info->si_syscall == SYS_brk && serve_heap_shrink(frame)) return;
     if (serve_clock_read(info->si_syscall, frame)) return;
   }
   stop_for_node(number, *info, frame);

@@ -10,6 +10,9 @@ static void heap(void) {
   char* start = sbrk(0);
   CHECK(sbrk(3 * page) == start);
   start[3 * page - 1] = 5;
+  start[2 * page] = 1;
+  CHECK(brk(start + 2 * page) == 0 && brk(start + 1) == 0 && sbrk(0) == start + 1);
+  CHECK(brk(start + 3 * page) == 0 && start[2 * page] == 0);
   CHECK(brk(start) == 0 && sbrk(3 * page) == start);
   SHOW(start[3 * page - 1]);
 }
