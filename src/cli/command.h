@@ -31,6 +31,15 @@ void add_site_options(CLI::App& command, site::Location& location);
 /// Finds the site and gets ready to talk to it.
 Result<site::Context> open_site(const site::Location& location);
 
+/// Runs the loop until `ask` has had its answer.
+template <typename T>
+Result<T> ask_control_store(const site::Context& context, auto ask) {
+  Result<T> answer = context.wait_for<T>(ask);
+  if (answer) return answer;
+  return fail(answer.error().code, "{}; once the site's etcd is running, repeat this command",
+              answer.error().message);
+}
+
 /// Which part a foreground command runs.
 struct PartChoice {
   site::Location location;

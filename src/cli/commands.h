@@ -23,6 +23,11 @@ void add_site_commands(CLI::App& app);
 
 void add_node_command(CLI::App& app);
 
+/// After `add_node_command`.
+void add_retire_command(CLI::App& app);
+
+void add_shard_commands(CLI::App& app);
+
 void add_part_commands(CLI::App& app);
 
 void add_server_commands(CLI::App& app);

@@ -21,6 +21,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_journal_command(app);
   add_steering_commands(app);
   add_site_commands(app);
+  add_shard_commands(app);
 
   add_server_commands(app);
   add_ledger_commands(app);
@@ -30,6 +31,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_doctor_command(app);
 
   add_node_command(app);
+  add_retire_command(app);
   add_part_commands(app);
 }
 

@@ -34,7 +34,7 @@ Result<int> run_node(const site::PartContext& context) {
 }  // namespace
 
 void add_node_command(CLI::App& app) {
-  add_part_command(app, site::Kind::node, "Run a node in the foreground", run_node);
+  add_part_command(app, site::Kind::node, "Run a node in the foreground, or retire one", run_node);
 }
 
 }  // namespace perdure::cli

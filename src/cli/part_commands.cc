@@ -1,11 +1,14 @@
 // The foreground commands of a site's control parts: names, coordinator and etcd.
 
+#include <spdlog/spdlog.h>
+
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "coordinator/coordinator.h"
 #include "names/replica/cache.h"
 #include "names/replica/replica.h"
 #include "site/etcd/member.h"
+#include "site/site_file.h"
 
 namespace perdure::cli {
 namespace {
@@ -29,15 +32,42 @@ Result<int> run_names(const site::PartContext& context) {
   return 0;
 }
 
-Result<int> run_coordinator(const site::PartContext& context) {
-  coordinator::Coordinator::Options options{.addresses = context.site.node_addresses(),
-                                            .shard_count = context.site.shard_count};
-  for (const site::Part& node : context.site.parts_of(Kind::node)) {
-    options.nodes.push_back({NodeId{node.number}, node.machine.name, node.machine.rack});
+/// Tells the coordinator whenever site.toml changes, so that a node can be added to a running site.
+class RollWatch {
+ public:
+  RollWatch(const site::Context& context, coordinator::Coordinator& coordinator)
+      : context_(context), coordinator_(coordinator), seen_(stamp()) {
+    look();
   }
+
+ private:
+  [[nodiscard]] std::filesystem::file_time_type stamp() const {
+    std::error_code ignored;
+    return std::filesystem::last_write_time(context_.site.file, ignored);
+  }
+
+  void look() {
+    timer_ = context_.loop->after(1s, [this] { look(); });
+    if (const auto now = stamp(); std::exchange(seen_, now) == now) return;
+    const Result<site::Site> site = site::read_site(context_.site.file);
+    if (!site) return spdlog::warn("keeping to the earlier nodes: {}", site.error().message);
+    coordinator_.set_roll({site->node_places(), site->node_addresses()});
+  }
+
+  const site::Context& context_;
+  coordinator::Coordinator& coordinator_;
+  std::filesystem::file_time_type seen_;
+  Hold timer_;
+};
+
+Result<int> run_coordinator(const site::PartContext& context) {
+  const site::Site& site = context.site;
   const auto control = context.control_store();
-  const coordinator::Coordinator coordinator(*context.loop, *context.network, *control,
-                                             std::move(options));
+  coordinator::Coordinator coordinator(*context.loop, *context.network, *control,
+                                       {.roll = {site.node_places(), site.node_addresses()},
+                                        .shard_count = site.shard_count,
+                                        .patience = site.patience});
+  const RollWatch watch(context, coordinator);
   context.run();
   return 0;
 }

@@ -168,8 +168,14 @@ nlohmann::ordered_json to_json(const site::Status& status) {
                      {"address", address.empty() ? Json() : Json(address)},
                      {"state", state}});
   }
-  const auto& [count, recorded_count, owned, trouble] = status.shards;
-  return {{"parts", parts}, {"shards", {{"count", count}, {"owned", owned}, {"trouble", trouble}}}};
+  const site::ShardHealth& shards = status.shards;
+  return {{"parts", parts},
+          {"shards",
+           {{"count", shards.count},
+            {"owned", shards.owned},
+            {"trouble", shards.trouble},
+            {"degraded", shards.degraded},
+            {"repair", shards.repair}}}};
 }
 
 void print_status(const site::Status& status) {
@@ -179,9 +185,16 @@ void print_status(const site::Status& status) {
                     pid ? std::to_string(*pid) : "-", address.empty() ? "-" : address});
   }
   print_table(rows);
-  const auto& [count, recorded_count, owned, trouble] = status.shards;
-  fmt::print("\n{} of {} shards are owned{}{}.\n", owned, count, trouble.empty() ? "" : "; ",
-             trouble);
+  const site::ShardHealth& shards = status.shards;
+  fmt::print("\n{} of {} shards are owned{}{}.\n", shards.owned, shards.count,
+             shards.trouble.empty() ? "" : "; ", shards.trouble);
+  if (shards.degraded > 0) fmt::print("{} lack a replica: {}.\n", shards.degraded, shards.repair);
+  if (shards.without_quorum > 0) {
+    fmt::print(
+        "{} have no quorum. Start the missing nodes or, if their disks are lost for good, see "
+        "`perdure shard accept-loss`.\n",
+        shards.without_quorum);
+  }
 }
 
 void add_up(CLI::App& app) {

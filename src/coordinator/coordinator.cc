@@ -9,43 +9,22 @@
 namespace perdure::coordinator {
 namespace {
 
-constexpr std::uint32_t plan_version = 1;
-constexpr const char* plan_key = "shards";
 constexpr const char* election_key = "coordinator";
 constexpr Duration election_term = 5s;
-constexpr Duration node_patience = 2s;
+constexpr Duration node_patience = 1s;
+constexpr Duration creation_patience = 3s;
 constexpr Duration pause_min = 2ms;
-constexpr Duration pause_max = 1s;
-
-ShardPlan first_plan(const Coordinator::Options& options) {
-  ShardPlan plan;
-  plan.set_version(plan_version);
-  for (store::ShardConfig& config : place_shards(options.nodes, options.shard_count)) {
-    plan.add_uncreated(config.shard());
-    *plan.add_shards() = std::move(config);
-  }
-  return plan;
-}
-
-bool answered(const NodeAdmin::Replies& replies, std::uint64_t node) {
-  const auto found = replies.find(NodeId{node});
-  return found != replies.end() && found->second.has_value();
-}
 
 bool all_answered(const NodeAdmin::Replies& replies, const store::ShardConfig& config) {
-  return std::ranges::all_of(config.members(), std::bind_front(answered, std::cref(replies)));
+  return std::ranges::all_of(members_of(config), [&](NodeId node) {
+    return replies.contains(node) && replies.at(node).has_value();
+  });
 }
 
-/// These may hold data. A member that still lacks one must learn it from the others.
-std::set<std::uint64_t> shards_in_use(const NodeAdmin::Replies& replies) {
-  std::set<std::uint64_t> shards;
-  for (const auto& [node, reply] : replies) {
-    if (!reply) continue;
-    for (const store::ShardStatus& status : reply->shards()) {
-      if (status.owned() || status.committed() > 0) shards.insert(status.config().shard());
-    }
-  }
-  return shards;
+Result<> check_all_answered(const Survey& survey) {
+  if (survey.silent.empty()) return {};
+  return fail(EAGAIN, "shards are created only once every node has answered, and node-{} has not",
+              survey.silent.begin()->value());
 }
 
 }  // namespace
@@ -55,21 +34,25 @@ Coordinator::Coordinator(io::Loop& loop, io::Network& network, control::Store& c
     : loop_(loop),
       control_(control),
       options_(std::move(options)),
-      nodes_(loop, network, options_.addresses),
+      nodes_(loop, network, options_.roll.addresses),
       started_at_(loop.now()) {
   begin_round();
 }
 
 void Coordinator::begin_round() {
+  if (next_roll_) {
+    options_.roll = *std::exchange(next_roll_, std::nullopt);
+    nodes_.set_nodes(options_.roll.addresses);
+  }
   control_.lease(election_key, election_term, lifetime_.guard([this](const Result<bool>& held) {
-    if (!held) return end_round(std::unexpected(held.error()));
-    if (std::exchange(elected_, *held) != *held) {
-      spdlog::info(elected_ ? "elected" : "no longer elected");
-      elected_at_ = loop_.now();
+    const bool elected = held.value_or(false);
+    if (elected != steward_.has_value()) {
+      spdlog::info(elected ? "elected" : "no longer elected");
+      // How long a node has been away is known only to one who has kept watching.
+      steward_ = elected ? std::optional(Steward(options_.patience)) : std::nullopt;
     }
-    if (!elected_ || stage_ == Stage::created) return end_round({});
-    if (stage_ == Stage::unknown) return read_plan({});
-    nodes_.ask_all({}, node_patience, [this](const Replies& survey) { read_plan(survey); });
+    if (!elected) return end_round(held ? Result<>{} : std::unexpected(held.error()));
+    nodes_.ask_all({}, node_patience, [this](const Replies& replies) { on_replies(replies); });
   }));
 }
 
@@ -77,75 +60,107 @@ void Coordinator::end_round(const Result<>& outcome) {
   const std::string trouble = outcome ? "" : outcome.error().message;
   if (std::exchange(last_trouble_, trouble) != trouble && !outcome) spdlog::info("{}", trouble);
   // A new site waits for its first rounds, so they follow each other closely.
-  const bool is_idle = outcome && (!elected_ || stage_ == Stage::created);
-  const Duration pause = back_off(loop_.now() - started_at_, pause_min, pause_max);
-  timer_ = loop_.after(is_idle ? pause_max : pause, [this] { begin_round(); });
+  const bool is_idle = all_created_ || (outcome && !steward_);
+  const Duration pause = back_off(loop_.now() - started_at_, pause_min, options_.survey_every);
+  timer_ = loop_.after(is_idle ? options_.survey_every : pause, [this] { begin_round(); });
 }
 
-void Coordinator::read_plan(Replies survey) {
-  control_.get(plan_key, lifetime_.guard([this, survey = std::move(survey)](const auto& item) {
-    const Result<> begun = item ? on_plan(*item, survey) : std::unexpected(item.error());
+void Coordinator::on_replies(const Replies& replies) {
+  read_plan(control_, lifetime_.guard([this, replies](Result<StoredPlan> stored) {
+    const Result<> begun =
+        stored ? on_plan(std::move(*stored), replies) : std::unexpected(stored.error());
     if (!begun) end_round(begun);
   }));
 }
 
-Result<> Coordinator::on_plan(const std::optional<control::Item>& item, const Replies& survey) {
-  stage_ = Stage::creating;
-  if (!item) {
-    write_plan(first_plan(options_), control::Revision{0});
-    return {};
+Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
+  const Survey survey(replies, options_.shard_count);
+  const std::size_t recorded = stored.exists() ? stored.plan.shard_count() : survey.recorded_count;
+  if (recorded != options_.shard_count) {
+    return std::unexpected(wrong_shard_count(recorded, options_.shard_count));
   }
-  ShardPlan plan;
-  if (!plan.ParseFromString(item->value) || plan.version() != plan_version) {
-    return fail(EPROTO, "the plan of the shards is damaged, or from a newer Perdure");
-  }
-  if (std::cmp_not_equal(plan.shards_size(), options_.shard_count)) {
-    return std::unexpected(wrong_shard_count(plan.shards_size(), options_.shard_count));
-  }
-  if (plan.uncreated().empty()) stage_ = Stage::created;
-  create(std::move(plan), item->revision, survey);
+  if (!stored.exists()) return make_plan(survey);
+  retired_ = stored.retired();
+  all_created_ = stored.plan.uncreated().empty();
+  if (!all_created_) return create(std::move(stored), survey);
+  tend(survey, replies);
   return {};
 }
 
-void Coordinator::create(ShardPlan plan, control::Revision revision, const Replies& survey) {
-  const bool out_of_patience = loop_.now() - elected_at_ >= options_.patience;
-  std::set<std::uint64_t> created = shards_in_use(survey);
-  std::vector<store::ShardConfig> sent;
-  NodeAdmin::Requests requests;
-  for (const std::uint64_t shard : plan.uncreated()) {
-    const store::ShardConfig& config = plan.shards().at(shard);
-    if (created.contains(shard) || (!all_answered(survey, config) && !out_of_patience)) continue;
-    sent.push_back(config);
-    for (const std::uint64_t node : config.members()) {
-      if (answered(survey, node)) *requests[NodeId{node}].add_create() = config;
+Result<> Coordinator::make_plan(const Survey& survey) {
+  StoredPlan stored;
+  stored.plan.set_shard_count(options_.shard_count);
+  stored.set_retired(retired_);
+  if (all_created_ || std::ranges::any_of(survey.shards, &ShardView::used)) {
+    spdlog::warn("the control store has lost the plan of the shards; going by what the nodes hold");
+  } else {
+    TRY(check_all_answered(survey));
+    for (store::ShardConfig& config : place_shards(options_.roll.places, options_.shard_count)) {
+      stored.plan.add_uncreated(config.shard());
+      *stored.plan.add_shards() = std::move(config);
     }
   }
+  write(std::move(stored));
+  return {};
+}
 
-  nodes_.ask_again(requests, node_patience,
-                   [=, this, plan = std::move(plan)](const Replies& replies) mutable {
+Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
+  std::set<std::uint64_t> created;
+  std::vector<store::ShardConfig> sent;
+  for (const std::uint64_t shard : stored.plan.uncreated()) {
+    // A member that still lacks a shard that is in use must learn it from the others.
+    if (survey.shards.at(shard).used) {
+      created.insert(shard);
+    } else if (survey.silent.empty()) {
+      sent.push_back(stored.plan.shards().at(shard));
+    }
+  }
+  if (created.empty()) TRY(check_all_answered(survey));
+
+  NodeAdmin::Requests requests;
+  for (const store::ShardConfig& config : sent) {
+    for (const NodeId node : members_of(config)) *requests[node].add_create() = config;
+  }
+  nodes_.ask_again(requests, creation_patience,
+                   [=, this, stored = std::move(stored)](const Replies& replies) mutable {
                      for (const store::ShardConfig& config : sent) {
                        if (all_answered(replies, config)) created.insert(config.shard());
                      }
-                     record(std::move(plan), revision, created);
+                     record(std::move(stored), created);
                    });
+  return {};
 }
 
-void Coordinator::record(ShardPlan plan, control::Revision revision,
-                         const std::set<std::uint64_t>& created) {
-  auto& uncreated = *plan.mutable_uncreated();
+void Coordinator::record(StoredPlan stored, const std::set<std::uint64_t>& created) {
+  auto& uncreated = *stored.plan.mutable_uncreated();
   const auto gone = std::ranges::remove_if(
       uncreated, [&](std::uint64_t shard) { return created.contains(shard); });
   if (gone.empty()) return end_round({});
   uncreated.erase(gone.begin(), gone.end());
-  write_plan(plan, revision);
+  write(std::move(stored));
 }
 
-void Coordinator::write_plan(const ShardPlan& plan, control::Revision revision) {
+void Coordinator::write(StoredPlan stored) {
   // Whether it won or lost a race, the next round reads what the plan now is.
-  control_.compare_and_put(plan_key, revision, plan.SerializeAsString(),
-                           lifetime_.guard([this](const Result<bool>& written) {
-                             end_round(written ? Result<>{} : std::unexpected(written.error()));
-                           }));
+  write_plan(control_, std::move(stored), lifetime_.guard([this](const Result<bool>& written) {
+    end_round(written ? Result<>{} : std::unexpected(written.error()));
+  }));
+}
+
+void Coordinator::tend(const Survey& survey, const Replies& replies) {
+  const Coordinator::Roll& roll = options_.roll;
+  Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, retired_), loop_.now());
+  for (const NodeId node : survey.answered) {
+    for (const std::uint64_t unknown : replies.at(node)->unknown_nodes()) {
+      const auto address = roll.addresses.find(NodeId{unknown});
+      if (address == roll.addresses.end()) continue;
+      (*advice.requests[node].mutable_addresses())[unknown] = address->second.text();
+    }
+  }
+  nodes_.ask_again(advice.requests, node_patience,
+                   [this, obstacle = std::move(advice.obstacle)](const Replies&) {
+                     end_round(obstacle.empty() ? Result<>{} : fail(EAGAIN, "{}", obstacle));
+                   });
 }
 
 }  // namespace perdure::coordinator

@@ -3,51 +3,65 @@
 #include <set>
 #include <vector>
 
-#include "control/store.h"
 #include "coordinator/node_admin.h"
-#include "coordinator/placement.h"
-#include "coordinator/plan.pb.h"
+#include "coordinator/plan.h"
+#include "coordinator/steward.h"
 
 namespace perdure::coordinator {
 
-/// Stands for election. While elected, it places a new site's shards and creates them. It keeps
-/// nothing of its own, and two that both think that they are elected do no harm.
+/// Stands for election. While elected, it places a new site's shards and creates them, and from
+/// then on passes a Steward's proposals to their owners. It keeps nothing of its own, and two that
+/// both think that they are elected do no harm.
 ///
 /// Creating a shard lets its replicas start empty, which would be wrong for a node that has lost
-/// its disk. So each round first hears from the nodes, then reads which shards are still uncreated,
-/// and then writes only to those same connections. However late a request is, it cannot reach a
-/// node that has restarted since the plan was read.
+/// its disk, and the control store may have been wiped or rolled back too. So each round first
+/// hears from the nodes, then reads which shards are still uncreated, and creates one only if every
+/// node of the site has answered and none has seen it used. It writes only to those same
+/// connections, so a late request cannot reach a node that has restarted since it answered.
 class Coordinator {
  public:
-  struct Options {
-    std::vector<NodePlace> nodes;
+  /// The site's nodes.
+  struct Roll {
+    std::vector<NodePlace> places;
     std::map<NodeId, io::Address> addresses;
+  };
+
+  struct Options {
+    Roll roll;
     std::size_t shard_count = 0;
-    /// For this long a shard waits for all its members, so that its home can be its first owner.
-    Duration patience = 5s;
+    Patience patience;
+    /// The pause between surveys of a site that has been created.
+    Duration survey_every = 1s;
   };
 
   Coordinator(io::Loop& loop, io::Network& network, control::Store& control, Options options);
+
+  /// Takes effect with the next round.
+  void set_roll(Roll roll) { next_roll_ = std::move(roll); }
 
  private:
   using Replies = NodeAdmin::Replies;
 
   void begin_round();
   void end_round(const Result<>& outcome);
-  void read_plan(Replies survey);
-  Result<> on_plan(const std::optional<control::Item>& item, const Replies& survey);
-  void create(ShardPlan plan, control::Revision revision, const Replies& survey);
-  void record(ShardPlan plan, control::Revision revision, const std::set<std::uint64_t>& created);
-  void write_plan(const ShardPlan& plan, control::Revision revision);
+  void on_replies(const Replies& replies);
+  Result<> on_plan(StoredPlan stored, const Replies& replies);
+  Result<> make_plan(const Survey& survey);
+  Result<> create(StoredPlan stored, const Survey& survey);
+  void record(StoredPlan stored, const std::set<std::uint64_t>& created);
+  void write(StoredPlan stored);
+  void tend(const Survey& survey, const Replies& replies);
 
   io::Loop& loop_;
   control::Store& control_;
   Options options_;
+  std::optional<Roll> next_roll_;
   NodeAdmin nodes_;
-  bool elected_ = false;
-  Instant elected_at_;
+  /// Only while it is elected.
+  std::optional<Steward> steward_;
   /// What the plan said when it was last read.
-  enum class Stage : std::uint8_t { unknown, creating, created } stage_ = Stage::unknown;
+  bool all_created_ = false;
+  std::set<NodeId> retired_;
   std::string last_trouble_;
   Instant started_at_;
   Hold timer_;

@@ -4,6 +4,12 @@
 
 namespace perdure::coordinator {
 
+void NodeAdmin::set_nodes(std::map<NodeId, io::Address> nodes) {
+  INVARIANT(!done_);
+  nodes_ = std::move(nodes);
+  links_.clear();
+}
+
 void NodeAdmin::ask_all(const store::AdminRequest& request, Duration patience, Done done) {
   Requests requests;
   for (const auto& [node, address] : nodes_) {

@@ -23,6 +23,9 @@ class NodeAdmin {
   NodeAdmin(io::Loop& loop, io::Network& network, std::map<NodeId, io::Address> nodes)
       : loop_(loop), network_(network), nodes_(std::move(nodes)) {}
 
+  /// Only between rounds.
+  void set_nodes(std::map<NodeId, io::Address> nodes);
+
   /// `done` is called when every node has answered or failed, or else after `patience`.
   void ask_all(const store::AdminRequest& request, Duration patience, Done done);
 

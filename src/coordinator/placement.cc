@@ -6,11 +6,10 @@
 #include <tuple>
 
 #include "base/invariant.h"
+#include "store/log/config.h"
 
 namespace perdure::coordinator {
 namespace {
-
-constexpr std::size_t racks_to_outlive_one = 3;
 
 /// A node, with its names turned into numbers, and what it has been given so far.
 struct Seat {
@@ -92,7 +91,7 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes,
     ++seats[shard % seats.size()].replicas;
   }
   // Rank by rank, so that the later members can even out what the successors left uneven.
-  for (std::size_t rank = 1; rank < members_max; ++rank) {
+  for (std::size_t rank = 1; rank < store::members_max; ++rank) {
     for (Members& members : shards) add_member(seats, members);
   }
 

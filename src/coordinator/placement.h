@@ -5,12 +5,20 @@
 
 #include "base/id.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "store/admin.pb.h"
 
 namespace perdure::coordinator {
 
 inline constexpr std::size_t shards_per_node = 8;
-inline constexpr std::size_t members_max = 4;
+inline constexpr std::size_t racks_to_outlive_one = 3;
+
+struct Patience {
+  /// A node that is away for this long has its replicas rebuilt elsewhere.
+  Duration repair = 60s;
+  /// Shards move for the sake of balance only after this long without a failure.
+  Duration calm = 20s;
+};
 
 struct NodePlace {
   NodeId id;

@@ -32,6 +32,8 @@ class HostFile final : public File {
 
   void start_write_back() override { ::sync_file_range(fd_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
+  void forget_cache() override { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
   Result<> sync() override {
     if (::fdatasync(fd_.get()) != 0) return fail_errno("cannot sync {}", path_.native());
     return {};

@@ -1,5 +1,7 @@
 #include "names/bindings.h"
 
+#include <set>
+
 namespace perdure::names {
 namespace {
 
@@ -38,6 +40,39 @@ Result<std::vector<Entry>> decode_all(Result<std::vector<control::Item>> items) 
   return entries;
 }
 
+/// Reads the name's binding, blank if it has none, and writes what `revise` makes of it, if
+/// anything. Gives the binding that then stands.
+void update(control::Store& store, const std::string& name,
+            std::function<std::optional<Entry>(const Entry&)> revise, control::Done<Entry> done) {
+  store.get(key_of(name), [=, &store, done = std::move(done)](auto item) mutable {
+    if (!item) return done(std::unexpected(item.error()));
+    const Result<Entry> stored = *item ? decode(**item) : Entry{};
+    const std::optional<Entry> revised = stored ? revise(*stored) : std::nullopt;
+    if (!revised) return done(stored);
+    const control::Item wanted{.key = key_of(name), .value = encode(*revised)};
+    store.compare_and_put(wanted.key, item->value_or(control::Item{}).revision, wanted.value,
+                          [=, &store, done = std::move(done)](Result<bool> written) mutable {
+                            if (!written) return done(std::unexpected(written.error()));
+                            if (*written) return done(decode(wanted));
+                            update(store, name, revise, std::move(done));
+                          });
+  });
+}
+
+Entry succeed(const Entry& stored, const Entry& known, const std::string& volume) {
+  std::set<std::string> former{stored.volume(), known.volume()};
+  former.insert(stored.former_volumes().begin(), stored.former_volumes().end());
+  former.insert(known.former_volumes().begin(), known.former_volumes().end());
+  former.erase("");
+  former.erase(volume);
+  Entry entry;
+  entry.set_kind(known.kind().empty() ? stored.kind() : known.kind());
+  entry.set_volume(volume);
+  entry.set_binding(std::max(stored.binding(), known.binding()) + 1);
+  for (const std::string& each : former) entry.add_former_volumes(each);
+  return entry;
+}
+
 }  // namespace
 
 void list_bindings(control::Store& store, control::Done<std::vector<Entry>> done) {
@@ -46,37 +81,20 @@ void list_bindings(control::Store& store, control::Done<std::vector<Entry>> done
 }
 
 void bind(control::Store& store, const Entry& proposal, control::Done<Entry> done) {
-  const control::Item wanted{.key = key_of(proposal.name()), .value = encode(proposal)};
-  store.compare_and_put(wanted.key, control::Revision{0}, wanted.value,
-                        [&store, wanted, done = std::move(done)](Result<bool> written) mutable {
-                          if (!written) return done(std::unexpected(written.error()));
-                          if (*written) return done(decode(wanted));
-                          store.get(
-                              wanted.key, [wanted, done = std::move(done)](auto item) mutable {
-                                if (!item) return done(std::unexpected(item.error()));
-                                done(decode(item->value_or(control::Item{.key = wanted.key})));
-                              });
-                        });
+  const auto revise = [proposal](const Entry& stored) {
+    return stored.binding() < proposal.binding() ? std::optional(proposal) : std::nullopt;
+  };
+  update(store, proposal.name(), revise, std::move(done));
 }
 
-void rebind(control::Store& store, const std::string& name, const std::string& kind,
-            VolumeId volume, control::Done<void> done) {
-  store.get(key_of(name), [=, &store, done = std::move(done)](auto item) mutable {
-    if (!item) return done(std::unexpected(item.error()));
-    Result<Entry> entry = *item ? decode(**item) : Entry{};
-    if (!entry) return done(std::unexpected(entry.error()));
-    if (entry->volume() == volume.bytes()) return done({});
-
-    if (!entry->volume().empty()) entry->add_former_volumes(entry->volume());
-    entry->set_kind(kind);
-    entry->set_volume(volume.bytes());
-    entry->set_binding(entry->binding() + 1);
-    store.compare_and_put(key_of(name), item->value_or(control::Item{}).revision, encode(*entry),
-                          [name, done = std::move(done)](Result<bool> written) mutable {
-                            if (!written) return done(std::unexpected(written.error()));
-                            if (*written) return done({});
-                            done(fail(EAGAIN, "the binding of {} has just changed", name));
-                          });
+void rebind(control::Store& store, const Entry& known, std::optional<VolumeId> volume,
+            control::Done<void> done) {
+  const auto revise = [known, bytes = volume ? volume->bytes() : ""](const Entry& stored) {
+    const bool is_done = stored.volume() == bytes && stored.binding() >= known.binding();
+    return is_done ? std::nullopt : std::optional(succeed(stored, known, bytes));
+  };
+  update(store, known.name(), revise, [done = std::move(done)](Result<Entry> entry) mutable {
+    done(entry ? Result<>{} : std::unexpected(entry.error()));
   });
 }
 

@@ -8,6 +8,8 @@ namespace perdure::names {
 
 inline constexpr std::string_view register_service = "names.register/1";
 inline constexpr std::string_view table_service = "names.table/1";
+/// Dialling it makes a replica read the control store. It closes the link once it has.
+inline constexpr std::string_view reread_service = "names.reread/1";
 inline constexpr std::string_view peer_service = "names.peer/1";
 
 /// Each client keeps this many replicas, so that losing one costs no time.

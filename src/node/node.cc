@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration tick_every = 250ms;
 constexpr Duration quiet_check_every = 10ms;
+constexpr Duration parting_check_every = 2ms;
 
 /// More than the cores, since a restore spends part of its time waiting for the disk.
 int restore_threads() {
@@ -70,7 +71,6 @@ void Node::on_committed(ShardId id, store::LogIndex through) {
 }
 
 void Node::on_lost(ShardId id) {
-  spdlog::warn("no longer owns shard {}", id.value());
   shards_.erase(id);
   unreadable_.erase(id);
 }
@@ -82,18 +82,29 @@ void Node::on_quiesce(Task done) {
 
 void Node::quiesce() {
   bool is_quiet = true;
-  for (const auto& [id, owned] : shards_) {
-    for (const auto& [name, process] : owned.shard->named()) {
-      process->quiesce();
-      is_quiet = is_quiet && process->is_at_rest();
-    }
-    is_quiet = is_quiet && owned.shard->log().is_committed();
-  }
+  for (const auto& [id, owned] : shards_) is_quiet = owned.shard->quiesce() && is_quiet;
   if (!is_quiet) {
     quiescing_ = loop_.after(quiet_check_every, [this] { quiesce(); });
     return;
   }
   for (Task& done : std::exchange(awaiting_quiet_, {})) loop_.post(std::move(done));
+}
+
+void Node::on_hand_over(ShardId id, Task done) {
+  const auto owned = shards_.find(id);
+  if (owned == shards_.end() || owned->second.shard->quiesce()) return loop_.post(std::move(done));
+  owned->second.parting = loop_.after(
+      parting_check_every,
+      [this, id, done = std::move(done)]() mutable { on_hand_over(id, std::move(done)); });
+}
+
+bool Node::is_recovering() const {
+  for (const auto& [id, owned] : shards_) {
+    for (const auto& [name, process] : owned.shard->named()) {
+      if (process->state() == process::Standing::RUNNING && !process->live()) return true;
+    }
+  }
+  return false;
 }
 
 void Node::serve(remote::Request request, Responder responder) {

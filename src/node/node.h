@@ -35,11 +35,14 @@ class Node final : public store::Owner {
   void on_committed(ShardId shard, store::LogIndex through) override;
   void on_lost(ShardId shard) override;
   void on_quiesce(Task done) override;
+  void on_hand_over(ShardId shard, Task done) override;
+  [[nodiscard]] bool is_recovering() const override;
 
  private:
   struct Owned {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<Desk> desk;
+    Hold parting;
   };
 
   Node(io::Loop& loop, Options options);

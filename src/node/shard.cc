@@ -74,6 +74,15 @@ void Shard::adopt(std::unique_ptr<Dossier> dossier) {
   if (process->state() != process::Standing::PURGED) process->remove(true);
 }
 
+bool Shard::quiesce() {
+  bool is_quiet = true;
+  for (const auto& [name, process] : named_) {
+    process->quiesce();
+    is_quiet = is_quiet && process->is_at_rest();
+  }
+  return is_quiet && log_.is_committed();
+}
+
 void Shard::tick() {
   for (const auto& [id, process] : processes_) process->tick();
   log_sleepers();

@@ -27,6 +27,10 @@ class Shard {
   /// and passes on its journals.
   void create(ProcessId id, const outside::Spec& spec);
 
+  /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
+  /// and all is committed.
+  [[nodiscard]] bool quiesce();
+
   /// Called a few times a second.
   void tick();
 

@@ -1,41 +1,92 @@
 #include "site/shard_health.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-#include "coordinator/placement.h"
+#include "coordinator/terrain.h"
 
 namespace perdure::site {
+namespace {
 
-ShardHealth judge_shards(const coordinator::NodeAdmin::Replies& replies, std::size_t shard_count) {
-  ShardHealth health{.count = shard_count, .recorded_count = shard_count};
-  std::vector<bool> owned(shard_count);
-  std::vector<std::string> troubles(shard_count);
-  for (const auto& [node, reply] : replies) {
-    if (!reply) continue;
-    for (const store::ShardStatus& status : reply->shards()) {
-      const std::uint64_t shard = status.config().shard();
-      health.recorded_count = status.config().shard_count();
-      if (shard >= shard_count) continue;
-      if (status.owned()) owned[shard] = true;
-      if (status.disk_fails()) {
-        health.trouble = fmt::format("node-{} {}", node.value(), status.trouble());
-      }
-      if (troubles[shard].empty() || !status.trouble().empty()) {
-        troubles[shard] = fmt::format("node-{}: {}", node.value(),
-                                      status.trouble().empty() ? "electing" : status.trouble());
-      }
+using coordinator::Nodes;
+using coordinator::ShardView;
+using coordinator::Survey;
+
+Nodes members_away(const ShardView& shard, const Survey& survey) {
+  Nodes nodes = store::voters(shard.config());
+  std::erase_if(nodes, [&](NodeId node) { return survey.answered.contains(node); });
+  return nodes;
+}
+
+std::string outlook(const ShardView& shard, NodeId away, const Survey& survey, const Site& site) {
+  const coordinator::Terrain terrain(site.node_places(), {});
+  const Nodes others = coordinator::without(coordinator::members_of(shard.config()), away);
+  const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
+  if (std::ranges::any_of(terrain.spares(others), runs)) {
+    return fmt::format("node-{} is away, and after {} s its replicas are rebuilt elsewhere",
+                       away.value(), site.patience.repair / 1s);
+  }
+  return fmt::format("node-{} is away, and its replicas wait for it: there is no spare {}",
+                     away.value(), terrain.domain_name());
+}
+
+std::string first_disk_trouble(const Survey& survey) {
+  for (const ShardView& shard : survey.shards) {
+    for (const auto& [node, status] : shard.replicas) {
+      if (status.disk_fails()) return fmt::format("node-{} {}", node.value(), status.trouble());
     }
   }
+  return "";
+}
 
-  health.owned = std::ranges::count(owned, true);
-  const std::size_t first = std::find(owned.begin(), owned.end(), false) - owned.begin();
-  if (health.recorded_count != shard_count) {
-    health.trouble = coordinator::wrong_shard_count(health.recorded_count, shard_count).message;
-  } else if (first < shard_count) {
-    health.trouble =
-        fmt::format("shard {} has no owner ({})", first,
-                    troubles[first].empty() ? "no running node holds it" : troubles[first]);
+}  // namespace
+
+std::string list_nodes(const std::vector<NodeId>& nodes) {
+  std::string text;
+  for (const NodeId node : nodes) {
+    text += fmt::format("{}node-{}", text.empty() ? "" : ", ", node.value());
   }
+  return text;
+}
+
+bool lacks_quorum(const ShardView& shard) {
+  return !shard.owner && std::ranges::all_of(shard.replicas, [](const auto& replica) {
+    return replica.second.lacks_quorum();
+  });
+}
+
+std::string why_waiting(const ShardView& shard, const Survey& survey) {
+  std::string reason = "no running node holds it";
+  for (const auto& [node, status] : shard.replicas) {
+    const bool knows = !status.trouble().empty();
+    reason = fmt::format("node-{}: {}", node.value(), knows ? status.trouble() : "electing");
+    if (knows && status.lacks_quorum() == lacks_quorum(shard)) break;
+  }
+  const Nodes away = members_away(shard, survey);
+  return away.empty() ? reason : fmt::format("{}; no answer from {}", reason, list_nodes(away));
+}
+
+ShardHealth judge_shards(const Survey& survey, const Site& site) {
+  ShardHealth health{.count = site.shard_count, .recorded_count = survey.recorded_count};
+  if (health.recorded_count != health.count) {
+    health.trouble = coordinator::wrong_shard_count(health.recorded_count, health.count).message;
+  }
+  for (std::size_t number = 0; number < survey.shards.size(); ++number) {
+    const ShardView& shard = survey.shards[number];
+    if (shard.used && lacks_quorum(shard)) ++health.without_quorum;
+    if (shard.owner) {
+      ++health.owned;
+      const Nodes away = members_away(shard, survey);
+      if (!away.empty() && health.degraded++ == 0) {
+        health.repair = outlook(shard, away.front(), survey, site);
+      }
+    } else if (health.trouble.empty()) {
+      health.trouble =
+          fmt::format("shard {} has no owner ({})", number, why_waiting(shard, survey));
+    }
+  }
+  if (health.trouble.empty()) health.trouble = first_disk_trouble(survey);
   return health;
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <string>
 
-#include "coordinator/node_admin.h"
+#include "coordinator/survey.h"
+#include "site/site.h"
 
 namespace perdure::site {
 
@@ -13,8 +15,22 @@ struct ShardHealth {
   std::size_t owned = 0;
   /// Why the first shard without an owner has none; or else a disk that fails; or else empty.
   std::string trouble;
+  /// Shards that have too few replicas running to elect an owner.
+  std::size_t without_quorum = 0;
+  /// Owned shards with a member that is away, and what is to become of the first one's replica.
+  std::size_t degraded = 0;
+  std::string repair;
 };
 
-ShardHealth judge_shards(const coordinator::NodeAdmin::Replies& replies, std::size_t shard_count);
+ShardHealth judge_shards(const coordinator::Survey& survey, const Site& site);
+
+/// What a shard that has no owner waits for.
+std::string why_waiting(const coordinator::ShardView& shard, const coordinator::Survey& survey);
+
+/// Whether it has no owner, and will have none unless more of its replicas return.
+bool lacks_quorum(const coordinator::ShardView& shard);
+
+/// "node-1, node-2".
+std::string list_nodes(const std::vector<NodeId>& nodes);
 
 }  // namespace perdure::site

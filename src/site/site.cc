@@ -43,6 +43,14 @@ std::map<NodeId, io::Address> Site::node_addresses() const {
   return addresses;
 }
 
+std::vector<coordinator::NodePlace> Site::node_places() const {
+  std::vector<coordinator::NodePlace> places;
+  for (const Part& node : parts_of(Kind::node)) {
+    places.push_back({NodeId{node.number}, node.machine.name, node.machine.rack});
+  }
+  return places;
+}
+
 std::vector<Path> Site::private_paths(const Machine& machine) const {
   std::vector<Path> paths{file, key_file, control_folder()};
   for (const Part& part : parts) {

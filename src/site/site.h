@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/id.h"
+#include "coordinator/placement.h"
 #include "io/network.h"
 
 namespace perdure::site {
@@ -53,6 +54,7 @@ struct Site {
   /// `run` made it, and starts it when it is needed.
   bool personal = false;
   std::size_t shard_count = 0;
+  coordinator::Patience patience;
   std::vector<Machine> machines;
   std::vector<Part> parts;
 
@@ -63,6 +65,7 @@ struct Site {
   [[nodiscard]] std::vector<Part> parts_of(Kind kind) const;
   [[nodiscard]] std::vector<io::Address> addresses_of(Kind kind) const;
   [[nodiscard]] std::map<NodeId, io::Address> node_addresses() const;
+  [[nodiscard]] std::vector<coordinator::NodePlace> node_places() const;
   /// The site's own files on this machine, which no process may see.
   [[nodiscard]] std::vector<Path> private_paths(const Machine& machine) const;
 };

@@ -18,6 +18,7 @@ constexpr std::int64_t format_version = 1;
 constexpr std::size_t file_bytes_max = 16 << 20;
 constexpr std::size_t parts_max = 100'000;
 constexpr std::int64_t shards_max = 32'768;
+constexpr std::int64_t patience_s_max = 31'536'000;
 constexpr std::int64_t port_max = 65'535;
 
 /// Absolute, without dots or a final slash.
@@ -56,7 +57,8 @@ class Reader {
       return wrong(top["version"].node()->source(),
                    fmt::format("this Perdure reads version {}, not {}", format_version, version));
     }
-    TRY(allow_only(top, {"version", "key", "audit", "personal", "shards", "machine", "roots"}));
+    TRY(allow_only(top, {"version", "key", "audit", "personal", "shards", "repair_after_s",
+                         "balance_after_s", "machine", "roots"}));
     site_.key_file = resolve_path(folder_, TRY(field<std::string>(top, "key", "key")));
     site_.audit = TRY(field<bool>(top, "audit", false));
     site_.personal = TRY(field<bool>(top, "personal", false));
@@ -70,6 +72,9 @@ class Reader {
     TRY(check_roles());
     const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
     site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
+    auto& [repair, calm] = site_.patience;
+    repair = 1s * TRY(number(top, "repair_after_s", patience_s_max, repair / 1s));
+    calm = 1s * TRY(number(top, "balance_after_s", patience_s_max, calm / 1s));
     return std::move(site_);
   }
 

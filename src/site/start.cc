@@ -110,7 +110,7 @@ class Vigil {
   void survey_shards() {
     if (!nodes_) return;
     nodes_->ask_all({}, node_patience, [this](const auto& replies) {
-      shards_ = judge_shards(replies, context_.site.shard_count);
+      shards_ = judge_shards({replies, context_.site.shard_count}, context_.site);
       context_.loop->stop();
     });
     context_.loop->run();

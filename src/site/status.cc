@@ -54,7 +54,7 @@ void ask_nodes(const Context& context, Status& status) {
   }
   coordinator::NodeAdmin nodes(*context.loop, *context.network, addresses);
   nodes.ask_all({}, patience, [&](const auto& replies) {
-    status.shards = judge_shards(replies, context.site.shard_count);
+    status.shards = judge_shards({replies, context.site.shard_count}, context.site);
     for (PartStatus& one : status.parts) {
       if (one.part.kind != Kind::node || one.state != "unknown") continue;
       one.state = replies.at(NodeId{one.part.number}) ? "running" : "unreachable";

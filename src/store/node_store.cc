@@ -9,7 +9,7 @@ Result<std::unique_ptr<Store>> open(io::Loop& loop, io::Network& network, io::Po
                                     io::Disk& disk, Options options, Owner& owner) {
   const std::vector<std::string> files = TRY(disk.list());
   Recovered recovered = TRY(recover(disk, files, options));
-  for (const SavedLog& log : recovered.logs) TRY(check_config(log.config, options));
+  for (const SavedLog& log : recovered.logs) TRY(check_shape(log.config));
   return std::make_unique<NodeStore>(loop, network, port, disk, std::move(options), owner, files,
                                      std::move(recovered));
 }
@@ -30,7 +30,13 @@ NodeStore::NodeStore(io::Loop& loop, io::Network& network, io::Port& port, io::D
                .mesh = mesh_,
                .shelf = blobs_.shelf(),
                .owner = owner,
-               .on_resigned = [this](ShardId shard) { blobs_.spreader().abandon(shard); }},
+               .stir = [this](ShardId shard) { stir(shard); },
+               .on_resigned = [this](ShardId shard) { blobs_.spreader().abandon(shard); },
+               .on_members_changed =
+                   [this](ShardId shard) {
+                     const auto [peers, needed] = blob_peers_of(shard);
+                     blobs_.spreader().redirect(shard, peers, needed);
+                   }},
       wal_(loop, disk, options_, std::move(recovered.layout), std::move(recovered.last_batch),
            [this] { on_synced(); }),
       admin_(port, std::bind_front(&NodeStore::on_admin, this)),
@@ -50,10 +56,15 @@ void NodeStore::confirm(ShardId shard, Task done) { tenure_of(shard).confirm(std
 Hold NodeStore::put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes,
                          bool /*may_exist*/, Task done) {
   INVARIANT(bytes && bytes->size() <= blob_bytes_max && slots_.contains(shard));
-  std::vector<NodeId> peers = slots_.at(shard).replica->log().members();
-  const std::size_t peers_needed = quorum_of(peers.size()) - 1;
+  auto [peers, needed] = blob_peers_of(shard);
+  return blobs_.spreader().put(shard, std::move(peers), needed, id, bytes, std::move(done));
+}
+
+std::pair<Nodes, std::size_t> NodeStore::blob_peers_of(ShardId shard) const {
+  const Log& log = slots_.at(shard).replica->log();
+  Nodes peers = log.participants();
   std::erase(peers, options_.self);
-  return blobs_.spreader().put(shard, std::move(peers), peers_needed, id, bytes, std::move(done));
+  return {std::move(peers), quorum_of(log.config().members_size()) - 1};
 }
 
 Result<std::string> NodeStore::read_blob(BlobId id) { return blobs_.shelf().read(id); }
@@ -121,6 +132,7 @@ void NodeStore::tick() {
   mesh_.tick();
   wal_.tick();
   blobs_.tick();
+  context_.pace.tick();
   for (auto& [shard, slot] : slots_) slot.replica->tick();
   stir_all();
 }
@@ -142,10 +154,10 @@ void NodeStore::on_packet(NodeId peer, const wire::Packet& packet) {
   for (const wire::BlobNotice& notice : packet.notices()) blobs_.on_notice(peer, notice);
   for (const wire::Report& report : packet.reports()) {
     Replica* replica = stir(ShardId{report.shard()});
-    // This is how a node that lost its disk learns its shards.
+    // This is how a node that lost its disk learns its shards, and a newcomer its new ones.
     if (replica == nullptr && report.has_config() && report.config().shard() == report.shard() &&
-        check_config(report.config(), options_)) {
-      replica = &add_replica({.config = report.config()});
+        check_shape(report.config()) && takes_part(report.config(), options_.self)) {
+      replica = &add_replica({.config = report.config(), .era = report.era()});
     }
     if (replica != nullptr) replica->on_report(peer, report);
   }
@@ -161,62 +173,6 @@ void NodeStore::on_synced() {
   for (auto& [shard, slot] : slots_) slot.stirred |= slot.replica->log().on_synced();
   if (std::exchange(strays_to_remove_, false)) blobs_.shelf().remove_strays();
   wake();
-}
-
-void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond respond) {
-  PendingReply reply{.respond = std::move(respond)};
-  if (auto created = create(request)) {
-    reply.created = std::move(*created);
-  } else {
-    reply.error = created.error().message;
-  }
-  if (request.hold_elections()) {
-    context_.elections_held = election_hold_ticks;
-    stir_all();
-  }
-  auto queue_reply = lifetime_.guard([this, reply = std::move(reply)]() mutable {
-    replies_.push_back(std::move(reply));
-    wake();
-  });
-  if (request.quiesce()) return context_.owner.on_quiesce(std::move(queue_reply));
-  queue_reply();
-}
-
-Result<std::vector<ShardId>> NodeStore::create(const AdminRequest& request) {
-  std::vector<ShardId> created;
-  for (const ShardConfig& config : request.create()) {
-    TRY(check_config(config, options_));
-    Replica* replica = stir(created.emplace_back(config.shard()));
-    Log& log = (replica != nullptr ? *replica : add_replica({.config = config})).log();
-    if (!same_config(config, log.config())) {
-      return fail(EEXIST, "shard {} exists on node-{} with another configuration", config.shard(),
-                  options_.self.value());
-    }
-    // A shard that has had a ballot is not new, whoever says so. This replica must be proven.
-    if (log.promise() == Ballot{}) log.make_whole();
-  }
-  return created;
-}
-
-void NodeStore::send_replies() {
-  const auto is_durable = [&](ShardId shard) {
-    const Log& log = slots_.at(shard).replica->log();
-    return log.durable() && log.durable()->whole == log.whole();
-  };
-  for (PendingReply& pending : std::exchange(replies_, {})) {
-    if (!std::ranges::all_of(pending.created, is_durable)) {
-      if (wal_.trouble().empty()) {
-        replies_.push_back(std::move(pending));
-        continue;
-      }
-      pending.error = wal_.trouble();
-    }
-    AdminReply reply;
-    reply.set_error(pending.error);
-    reply.set_node(options_.self.value());
-    for (ShardStatus& shard : status()) *reply.add_shards() = std::move(shard);
-    pending.respond(reply);
-  }
 }
 
 }  // namespace perdure::store

@@ -40,7 +40,7 @@ class NodeStore final : public Store {
   /// An admin request that waits for its replicas to be durable.
   struct PendingReply {
     AdminService::Respond respond;
-    std::string error;
+    AdminReply reply;
     std::vector<ShardId> created;
   };
 
@@ -48,6 +48,8 @@ class NodeStore final : public Store {
   /// Null if there is no such replica.
   Replica* stir(ShardId shard);
   Tenure& tenure_of(ShardId shard);
+  /// Whom a blob is offered to, and how many of them must store it.
+  [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
   void stir_all();
   void wake();
   void turn();
@@ -58,9 +60,16 @@ class NodeStore final : public Store {
   void on_packet(NodeId peer, const wire::Packet& packet);
   void on_synced();
 
+  // In node_store_admin.cc.
   void on_admin(const AdminRequest& request, AdminService::Respond respond);
-  Result<std::vector<ShardId>> create(const AdminRequest& request);
+  Result<> carry_out(const AdminRequest& request, PendingReply& pending);
+  Result<> learn_addresses(const AdminRequest& request);
+  Result<> create(const ShardConfig& config);
+  Result<> accept_loss(const ShardConfig& config);
+  Result<> propose(const ShardConfig& config);
+  Result<Replica*> find_replica(std::uint64_t shard);
   void send_replies();
+  void describe_node(AdminReply& reply) const;
 
   io::Loop& loop_;
   Options options_;

@@ -37,6 +37,11 @@ class Owner {
   virtual void on_lost(ShardId shard) = 0;
   /// The site is being stopped on purpose.
   virtual void on_quiesce(Task done) = 0;
+  /// The shard is about to pass to another node. Call `done` once it is at rest and all is
+  /// committed, so that little is replayed there. `on_lost` follows then, or after 3 s.
+  virtual void on_hand_over(ShardId shard, Task done) = 0;
+  /// Whether some of what it owns has yet to resume. No hand-over is begun meanwhile.
+  [[nodiscard]] virtual bool is_recovering() const = 0;
 };
 
 /// A node's replicas. It never looks inside a record or a blob.
@@ -69,6 +74,7 @@ class Store {
   /// one, and as often as is convenient.
   virtual void show_life() {}
 
+  /// Tombstones are among them.
   [[nodiscard]] virtual std::vector<ShardStatus> status() const = 0;
 };
 

@@ -31,6 +31,11 @@ inline constexpr Ticks stuck_ticks = ticks(5s);
 inline constexpr Ticks rest_ticks = ticks(2s);
 inline constexpr Ticks election_hold_ticks = ticks(10s);
 
+/// A hand-over waits this long for the shard's checkpoints, and then goes ahead as a crash would.
+inline constexpr Ticks parting_ticks = ticks(3s);
+/// A member keeps up while it has all that was committed this long ago, or twice that.
+inline constexpr Ticks lag_ticks = ticks(250ms);
+
 /// The pause before a failed write is made afresh.
 inline constexpr Ticks rewrite_ticks = ticks(500ms);
 

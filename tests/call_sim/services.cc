@@ -126,7 +126,10 @@ void ServerHost::rebind(sim::World& world, testing::ControlData& control) {
   testing::MemoryStore store(loop, control);
   bool is_done = false;
   control.available = true;
-  names::rebind(store, name, kind_of(name), kit::sqlite::renew_volume(folder_).value(),
+  names::Entry known;
+  known.set_name(name);
+  known.set_kind(kind_of(name));
+  names::rebind(store, known, kit::sqlite::renew_volume(folder_).value(),
                 [&](const Result<>& rebound) { is_done = rebound.has_value(); });
   if (!world.clock.run_until([&] { return is_done; }, 1s)) record_.violation("a rebind failed");
 }

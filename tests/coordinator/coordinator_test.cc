@@ -33,7 +33,8 @@ struct NodeProgram {
     for (const std::uint64_t shard : created) {
       store::ShardStatus& status = *reply.add_shards();
       status.mutable_config()->set_shard(shard);
-      status.set_owned(owns);
+      status.mutable_config()->set_shard_count(shard_count);
+      status.set_ballot(owns ? 1 : 0);
     }
     link->send(reply.SerializeAsString());
   }
@@ -55,8 +56,8 @@ struct CoordinatorProgram {
     Coordinator::Options options{.shard_count = shard_count};
     for (int i = 0; i < node_count; ++i) {
       const std::string host = fmt::format("node-{}", i);
-      options.nodes.push_back({NodeId(i), host, host});
-      options.addresses[NodeId(i)] = {host, 1};
+      options.roll.places.push_back({NodeId(i), host, host});
+      options.roll.addresses[NodeId(i)] = {host, 1};
     }
     return options;
   }
@@ -146,17 +147,49 @@ TEST_F(Creation, AShardInUseIsNotCreatedAgainEvenIfThatWasNeverRecorded) {
   EXPECT_TRUE(nodes[1]->created.empty());
 }
 
-TEST_F(Creation, AMissingMemberIsAwaitedOnlyForAWhile) {
+TEST_F(Creation, NothingIsCreatedWhileANodeIsMissing) {
   machines[3].kill();
 
-  world.clock.run_for(2s);
+  world.clock.run_for(10min);
   EXPECT_TRUE(nodes[0]->created.empty());
-  world.clock.run_for(10s);
-  EXPECT_EQ(nodes[0]->created.size(), shard_count);
-  EXPECT_EQ(uncreated(), shard_count);
 
-  nodes[0]->owns = true;
+  wipe(3);
   EXPECT_TRUE(all_get_recorded());
+}
+
+TEST_F(Creation, AWipedControlStoreAuthorisesNoShardAgain) {
+  ASSERT_TRUE(all_get_recorded());
+  nodes[3]->owns = true;
+  first.kill();
+  control = {};
+  for (const int node : {0, 1, 2}) wipe(node);
+  // The one node that knows better is out of reach at first.
+  world.fabric.isolate("node-3");
+  second.start<CoordinatorProgram>(control);
+
+  world.clock.run_for(10min);
+  EXPECT_EQ(uncreated(), std::nullopt);
+  world.fabric.heal();
+
+  EXPECT_TRUE(all_get_recorded());
+  for (const int node : {0, 1, 2}) EXPECT_TRUE(nodes[node]->created.empty());
+}
+
+TEST_F(Creation, ASnapshotFromBeforeTheCreationAuthorisesNoShardAgain) {
+  ASSERT_TRUE(world.clock.run_until([&] { return uncreated().has_value(); }, 1min));
+  const auto snapshot = control.items;
+  ASSERT_TRUE(all_get_recorded());
+  nodes[3]->owns = true;
+  for (const int node : {0, 1, 2}) wipe(node);
+  world.fabric.isolate("node-3");
+
+  control.items = snapshot;
+  world.clock.run_for(10min);
+  ASSERT_EQ(uncreated(), shard_count);
+  world.fabric.heal();
+
+  EXPECT_TRUE(all_get_recorded());
+  for (const int node : {0, 1, 2}) EXPECT_TRUE(nodes[node]->created.empty());
 }
 
 }  // namespace

@@ -126,6 +126,12 @@ class Names : public ::testing::TestWithParam<int> {
     servers.back().kill();
   }
 
+  void rebind_to(std::optional<VolumeId> chosen) {
+    testing::MemoryStore operator_store(node_machine.loop(), control);
+    rebind(operator_store, entry(), chosen, [](const Result<>& done) { EXPECT_TRUE(done); });
+    world.clock.run_for(at_once);
+  }
+
   sim::World world{static_cast<std::uint64_t>(GetParam())};
   testing::ControlData control;
   std::array<std::vector<Entry>, replica_count> caches;
@@ -240,10 +246,7 @@ TEST_P(Names, AServerThatHasBeenReplacedIsToldToStop) {
 
 TEST_P(Names, ARebindAdmitsTheNewVolumeAndNeverAgainTheOld) {
   run_first_incarnation();
-  testing::MemoryStore operator_store(node_machine.loop(), control);
-  rebind(operator_store, "ledger-0", "ledger", other_volume,
-         [](const Result<>& done) { EXPECT_TRUE(done); });
-  world.clock.run_for(at_once);
+  rebind_to(other_volume);
 
   start_server(1, other_volume);
   EXPECT_TRUE(is_found());
@@ -253,6 +256,65 @@ TEST_P(Names, ARebindAdmitsTheNewVolumeAndNeverAgainTheOld) {
   EXPECT_FALSE(is_found(1s));
   EXPECT_FALSE(old.refusal.empty());
   EXPECT_THAT(entry().former_volumes(), ElementsAre(volume.bytes()));
+}
+
+TEST_P(Names, ARetiredNameAdmitsNoServer) {
+  const ServerProgram& server = start_server(1);
+  ASSERT_TRUE(is_found());
+
+  rebind_to(std::nullopt);
+  world.clock.run_for(1min);
+
+  EXPECT_THAT(server.refusal, HasSubstr("has been retired"));
+  EXPECT_EQ(entry().volume(), "");
+  EXPECT_THAT(entry().former_volumes(), ElementsAre(volume.bytes()));
+}
+
+TEST_P(Names, ARolledBackControlStoreGetsItsRebindBack) {
+  run_first_incarnation();
+  const auto snapshot = control.items;
+  rebind_to(other_volume);
+  world.clock.run_for(1min);
+
+  control.items = snapshot;
+  world.clock.run_for(1min);
+  cut_all_power();
+  caches = {};
+  start_site();
+
+  const ServerProgram& old = start_server(2, volume, 10);
+  EXPECT_FALSE(is_found(10s));
+  EXPECT_THAT(old.refusal, HasSubstr("is bound to volume"));
+}
+
+TEST_P(Names, ARebindOverAWipedControlStoreStillVoidsTheOldVolume) {
+  run_first_incarnation();
+  control.items.clear();
+
+  rebind_to(other_volume);
+  start_server(1, other_volume);
+
+  EXPECT_TRUE(is_found());
+  EXPECT_THAT(entry().former_volumes(), ElementsAre(volume.bytes()));
+}
+
+TEST_P(Names, NoNameIsBoundWhileTheOnlyReplicaThatRemembersIsAway) {
+  run_first_incarnation();
+  cut_all_power();
+  control.items.clear();
+  for (int i = 1; i < replica_count; ++i) {
+    caches[i].clear();
+    replicas[i].start<ReplicaProgram>(control, caches[i]);
+  }
+
+  const ServerProgram& impostor = start_server(1, other_volume);
+  world.clock.run_for(1min);
+  EXPECT_FALSE(impostor.accepted);
+  replicas[0].start<ReplicaProgram>(control, caches[0]);
+  world.clock.run_for(1min);
+
+  EXPECT_FALSE(impostor.accepted);
+  EXPECT_THAT(impostor.refusal, HasSubstr("is bound to volume"));
 }
 
 TEST_P(Names, AStormOfRegistrationsArrivesInAFewBatches) {

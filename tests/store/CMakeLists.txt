@@ -1,1 +1,1 @@
-perdure_tests(store DEPENDS perdure::store perdure::sim perdure::net)
+perdure_tests(store DEPENDS perdure::coordinator perdure::store perdure::sim perdure::net)

@@ -19,6 +19,8 @@ struct RealNode final : Owner {
   }
   void on_committed(ShardId, LogIndex through) override { committed = through; }
   void on_lost(ShardId) override { owned = false; }
+  void on_hand_over(ShardId, Task) override {}
+  [[nodiscard]] bool is_recovering() const override { return false; }
   void on_quiesce(Task done) override { done(); }
 
   perdure::testing::ScratchFolder folder;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "store/log/config.h"
 
 namespace perdure::store::testing {
 namespace {
@@ -100,6 +101,12 @@ void TestNode::on_committed(ShardId shard, LogIndex through) {
        records.pop_front()) {
     site_.history(shard).on_committed(tenure.ballot, records.front());
   }
+  if (tenure.part && tenure.uncommitted.empty()) std::exchange(tenure.part, nullptr)();
+}
+
+void TestNode::on_hand_over(ShardId shard, Task done) {
+  append(shard);
+  tenures_.at(shard).part = std::move(done);
 }
 
 void TestNode::on_lost(ShardId shard) {
@@ -119,7 +126,9 @@ SimulatedSite::SimulatedSite(std::uint64_t seed, Shape shape)
 }
 
 Options SimulatedSite::options_of(std::size_t node) const {
-  Options options{.self = NodeId{node}, .log_file_bytes = shape_.log_file_bytes};
+  Options options{.self = NodeId{node},
+                  .log_file_bytes = shape_.log_file_bytes,
+                  .log_scrub_every = shape_.log_scrub_every};
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
     options.nodes[NodeId{each}] = address_of(each);
   }
@@ -185,13 +194,26 @@ std::optional<std::size_t> SimulatedSite::owner_of(ShardId shard) {
   return std::nullopt;
 }
 
-bool SimulatedSite::is_proven(std::size_t number) {
-  if (!machine(number).running() || node(number).refusal()) return false;
-  std::ptrdiff_t replicas = 0;
-  for (std::size_t shard = 0; shard < shape_.shards; ++shard) {
-    replicas += std::ranges::count(config_of(ShardId{shard}).members(), number);
+coordinator::Survey SimulatedSite::survey() {
+  coordinator::NodeAdmin::Replies replies;
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    if (!machine(each).running() || node(each).refusal()) continue;
+    AdminReply& reply = *replies[NodeId{each}];
+    for (ShardStatus& status : node(each).store().status()) *reply.add_shards() = std::move(status);
   }
-  return std::ranges::count_if(node(number).store().status(), &ShardStatus::proven) == replicas;
+  return {replies, shape_.shards};
+}
+
+bool SimulatedSite::is_proven(std::size_t node) { return is_proven(node, survey()); }
+
+bool SimulatedSite::is_proven(std::size_t node, const coordinator::Survey& survey) {
+  const NodeId id{node};
+  return survey.answered.contains(id) &&
+         std::ranges::all_of(survey.shards, [&](const coordinator::ShardView& shard) {
+           if (!shard.status.has_config()) return false;
+           if (!takes_part(shard.config(), id)) return !shard.replicas.contains(id);
+           return shard.replicas.contains(id) && shard.replicas.at(id).proven();
+         });
 }
 
 bool SimulatedSite::is_settled() {
@@ -199,14 +221,15 @@ bool SimulatedSite::is_settled() {
     const auto owner = owner_of(ShardId{shard});
     if (!owner || !node(*owner).all_committed(ShardId{shard})) return false;
   }
+  const coordinator::Survey seen = survey();
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
-    if (!is_proven(each)) return false;
+    if (!is_proven(each, seen)) return false;
   }
   return true;
 }
 
-bool SimulatedSite::run_until(const std::function<bool()>& done, Duration limit) {
-  for (Duration waited{}; waited < limit && !done(); waited += 1ms) run_for(1ms);
+bool SimulatedSite::run_until(const std::function<bool()>& done, Duration limit, Duration step) {
+  for (Duration waited{}; waited < limit && !done(); waited += step) run_for(step);
   return done();
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 
+#include "coordinator/survey.h"
 #include "sim/machine.h"
 #include "store/open.h"
 #include "tests/store/history.h"
@@ -37,9 +38,12 @@ class TestNode final : public Owner {
   void on_committed(ShardId shard, LogIndex through) override;
   void on_lost(ShardId shard) override;
   void on_quiesce(Task done) override;
+  void on_hand_over(ShardId shard, Task done) override;
+  [[nodiscard]] bool is_recovering() const override { return recovering; }
 
   int confirmations = 0;
   int losses = 0;
+  bool recovering = false;
   Task finish_quiescing;
 
  private:
@@ -48,6 +52,8 @@ class TestNode final : public Owner {
     std::deque<LogIndex> untrimmed;
     std::deque<Record> uncommitted;
     std::map<std::uint64_t, Hold> puts;
+    /// Runs once the last record before a hand-over is committed.
+    Task part;
   };
 
   void check_blobs(ShardId shard, const Record& record);
@@ -61,13 +67,15 @@ class TestNode final : public Owner {
   std::uint64_t puts_made_ = 0;
 };
 
-/// Nodes under the simulator. Shard S lives on nodes S, S + 1 and so on, counted round.
+/// Nodes under the simulator. `create_shards` puts shard S on nodes S, S + 1 and so on,
+/// counted round.
 class SimulatedSite {
  public:
   struct Shape {
     std::size_t nodes = 4;
     std::size_t shards = 1;
     std::uint64_t log_file_bytes = 16 << 10;
+    Duration log_scrub_every = 10s;
   };
 
   /// Starts the nodes.
@@ -89,14 +97,17 @@ class SimulatedSite {
 
   /// The running node that believes it owns the shard, or of several the first.
   [[nodiscard]] std::optional<std::size_t> owner_of(ShardId shard);
-  /// Whether the node runs, and has a proven replica of each of its shards.
+  /// What the running nodes would tell a coordinator.
+  [[nodiscard]] coordinator::Survey survey();
+  /// Whether the node runs, and has a proven replica of each of its shards and no other.
   [[nodiscard]] bool is_proven(std::size_t node);
   /// Whether every node is proven, and every shard has an owner with nothing uncommitted.
   [[nodiscard]] bool is_settled();
 
   void run_for(Duration duration) { world.clock.run_for(duration); }
-  /// Looks at `done` every simulated millisecond.
-  [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration limit = 20s);
+  /// Looks at `done` after each `step` of simulated time.
+  [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration limit = 20s,
+                               Duration step = 1ms);
 
   sim::World world;
   std::vector<std::string> violations;
@@ -109,6 +120,8 @@ class SimulatedSite {
     std::unique_ptr<io::Link> link;
     std::optional<AdminReply> reply;
   };
+
+  [[nodiscard]] bool is_proven(std::size_t node, const coordinator::Survey& survey);
 
   Shape shape_;
   std::map<ShardId, History> histories_;

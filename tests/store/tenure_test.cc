@@ -15,11 +15,35 @@ constexpr Ballot later{400'001};
 /// The owner of a shard of four that has adopted two records, so its opening entry is the third.
 class Counting : public ::testing::Test, Owner {
  protected:
-  Counting() { roster[0] = roster[1] = roster[2] = acknowledgement; }
+  Counting() {
+    roster.configure(log.config());
+    for (const int node : {0, 1, 2}) roster.put(acknowledgement(node));
+  }
+
+  static Report acknowledgement(std::uint64_t node) {
+    Report report{.node = NodeId{node}, .promise = ours, .head = {ours, 3}, .proven = true};
+    for (const std::uint64_t each : {0, 1, 2, 3, 4}) report.boots.set(NodeId{each}, each + 1);
+    return report;
+  }
+
+  void amend(std::uint64_t node, auto change) {
+    Report report = acknowledgement(node);
+    change(report);
+    roster.put(report);
+  }
+
+  /// Node 4 is to take the place of node 2.
+  void make_joint() {
+    ShardConfig config = log.config();
+    for (const int node : {0, 1, 3, 4}) config.add_next(node);
+    config.set_joint(true);
+    roster.configure(config);
+  }
 
   static SavedLog adopted_log() {
     SavedLog saved{.promise = ours, .whole = true};
     saved.entries = {{{earlier, ""}}, {{earlier, "route"}}};
+    for (const int node : {0, 1, 2, 3}) saved.config.add_members(node);
     return saved;
   }
 
@@ -32,6 +56,8 @@ class Counting : public ::testing::Test, Owner {
   void on_committed(ShardId, LogIndex) override {}
   void on_lost(ShardId) override {}
   void on_quiesce(Task) override {}
+  void on_hand_over(ShardId, Task) override {}
+  [[nodiscard]] bool is_recovering() const override { return false; }
 
   sim::Chance chance{1};
   sim::Clock clock;
@@ -42,34 +68,52 @@ class Counting : public ::testing::Test, Owner {
   Log log{adopted_log(), shelf};
   std::uint64_t probe = 0;
   Tenure tenure{log, *this, probe};
-  Roster roster{4};
-  const Report acknowledgement{
-      .promise = ours, .head = {ours, 3}, .proven = true, .boots = {1, 2, 3, 4}};
+  Roster roster;
 };
 
 TEST_F(Counting, ThreeOfFourCommit) { EXPECT_EQ(committed(), 3); }
 
 TEST_F(Counting, ALongerLogOfAnEarlierBallotDoesNotCount) {
-  roster[2]->head = {earlier, 9};
+  amend(2, [](Report& report) { report.head = {earlier, 9}; });
   EXPECT_EQ(committed(), 0);
 }
 
 TEST_F(Counting, AReplicaThatHasPromisedALaterBallotDoesNotCount) {
-  roster[2]->promise = later;
+  amend(2, [](Report& report) { report.promise = later; });
   EXPECT_EQ(committed(), 0);
 }
 
 TEST_F(Counting, AnUnprovenReplicaDoesNotCount) {
-  roster[2]->proven = false;
+  amend(2, [](Report& report) { report.proven = false; });
   EXPECT_EQ(committed(), 0);
 }
 
 TEST_F(Counting, MembersMustAgreeOnTheirOwnBootsAndOnNoOthers) {
-  roster[2]->boots[1] = 22;
+  amend(2, [](Report& report) { report.boots.set(NodeId{1}, 22); });
   EXPECT_EQ(committed(), 0);
-  roster[3] = acknowledgement;
-  roster[3]->boots[2] = 33;
+  amend(3, [](Report& report) { report.boots.set(NodeId{2}, 33); });
   EXPECT_EQ(committed(), 3);
+}
+
+TEST_F(Counting, DuringAChangeTheOldSetAloneCommitsNothing) {
+  make_joint();
+  EXPECT_EQ(committed(), 0);
+  roster.put(acknowledgement(4));
+  EXPECT_EQ(committed(), 3);
+}
+
+TEST_F(Counting, DuringAChangeTheNewSetAloneCommitsNothing) {
+  make_joint();
+  roster.erase(NodeId{2});
+  roster.put(acknowledgement(4));
+  EXPECT_EQ(committed(), 0);
+}
+
+TEST_F(Counting, DuringAChangeTheBootsMustAgreeAcrossTheSets) {
+  make_joint();
+  amend(2, [](Report& report) { report.boots.set(NodeId{4}, 44); });
+  roster.put(acknowledgement(4));
+  EXPECT_EQ(committed(), 0);
 }
 
 TEST_F(Counting, ATrimNeverEndsOnAnEntryOfAnEarlierBallot) {

@@ -26,6 +26,12 @@ bool is_well_formed(const Entry& entry) {
 }
 
 std::string wrong_volume(const Entry& announced, const Entry& known) {
+  if (known.volume().empty()) {
+    return fmt::format(
+        "{0} has been retired. Take it out of site.toml, or let it serve afresh with `perdure "
+        "server rebind {0}`",
+        known.name());
+  }
   return fmt::format(
       "{0} is bound to volume {1}, but its folder holds volume {2}: the folder is new, emptied, or "
       "another's. Put the right one back, or accept the loss with `perdure server rebind {0}`",
@@ -43,10 +49,12 @@ std::string superseded(const Entry& announced, const Entry& known) {
 }  // namespace
 
 Registry::Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
+                   std::function<bool(const std::string&)> may_judge,
                    std::function<void(const std::string&)> on_change)
     : loop_(loop),
       control_(control),
       table_(table),
+      may_judge_(std::move(may_judge)),
       on_change_(std::move(on_change)),
       serving_(
           port.serve(std::string(register_service), std::bind_front(&Registry::accept, this))) {}
@@ -87,6 +95,9 @@ void Registry::on_message(Place server, std::string_view bytes) {
 
 void Registry::judge(Place server) {
   const Entry& announced = server->announced;
+  if (!may_judge_(announced.name())) {
+    return judge_later(server, "this replica has yet to hear from the others");
+  }
   const Entry* known = table_.find(announced.name());
   if (known == nullptr || known->volume() != announced.volume()) {
     // The cache may have missed a rebind, so only the control store's word refuses a volume.
@@ -109,6 +120,13 @@ void Registry::judge(Place server) {
   server->link->send(challenge.SerializeAsString());
 }
 
+void Registry::judge_later(Place server, std::string_view reason) {
+  if (!std::exchange(server->warned, true)) {
+    spdlog::info("{} waits: {}", server->announced.name(), reason);
+  }
+  server->retry = loop_.after(control_retry_pause, [this, server] { judge(server); });
+}
+
 void Registry::fetch_binding(Place server) {
   Entry proposal = server->announced;
   proposal.set_binding(1);
@@ -117,13 +135,7 @@ void Registry::fetch_binding(Place server) {
   if (const Entry* cached = table_.find(proposal.name())) proposal = *cached;
 
   names::bind(control_, proposal, server->lifetime.guard([this, server](Result<Entry> binding) {
-    if (!binding) {
-      if (!std::exchange(server->warned, true)) {
-        spdlog::info("{} waits: {}", server->announced.name(), binding.error().message);
-      }
-      server->retry = loop_.after(control_retry_pause, [this, server] { judge(server); });
-      return;
-    }
+    if (!binding) return judge_later(server, binding.error().message);
     table_.learn(*binding);
     on_change_(binding->name());
     server->binding_is_fresh = true;

@@ -19,8 +19,10 @@ class Registry {
   /// What the Registry writes to the table as.
   static constexpr Table::Source source = 0;
 
-  /// `on_change` is told the name of each entry that it touches.
+  /// `on_change` is told the name of each entry that it touches. A server waits while
+  /// `may_judge` says no for its name.
   Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
+           std::function<bool(const std::string&)> may_judge,
            std::function<void(const std::string&)> on_change);
 
   /// The name's entry has changed: dismisses its server if that has been replaced.
@@ -44,6 +46,7 @@ class Registry {
   void on_message(Place server, std::string_view bytes);
   /// Takes the next step towards admitting or refusing it.
   void judge(Place server);
+  void judge_later(Place server, std::string_view reason);
   void fetch_binding(Place server);
   void admit(Place server);
   void enter(const Server& server, bool running);
@@ -54,6 +57,7 @@ class Registry {
   io::Loop& loop_;
   control::Store& control_;
   Table& table_;
+  std::function<bool(const std::string&)> may_judge_;
   std::function<void(const std::string&)> on_change_;
   std::list<Server> servers_;
   std::map<std::string, Place> admitted_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/back_off.h"
 #include "base/invariant.h"
 #include "names/bindings.h"
 #include "names/protocol.h"
@@ -13,8 +14,10 @@ namespace {
 constexpr Duration batch_gap = 10ms;
 constexpr Duration save_delay = 20ms;
 constexpr Duration first_read_pause = 100ms;
-/// Picks up a rebind whose server has not started, and saves the servers' progress.
+/// Picks up a rebind that it was not told of, mends a wiped control store, and saves the servers'
+/// progress.
 constexpr Duration reread_pause = 30s;
+constexpr Duration peer_patience = 2s;
 
 }  // namespace
 
@@ -23,9 +26,14 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
     : loop_(loop),
       control_(control),
       save_(std::move(options.save)),
-      registry_(loop, port, control, table_, std::bind_front(&Replica::on_local_change, this)),
+      registry_(loop, port, control, table_, std::bind_front(&Replica::may_judge, this),
+                std::bind_front(&Replica::on_local_change, this)),
       subscribers_(port, table_service, table_, ~0U),
       peers_(port, peer_service, table_, 1U << Registry::source),
+      started_at_(loop.now()),
+      had_cache_(!options.cached.empty()),
+      reread_serving_(
+          port.serve(std::string(reread_service), std::bind_front(&Replica::reread_for, this))),
       saver_(loop.make_worker("names-cache", 1)) {
   INVARIANT(options.peers.size() < replicas_max);
   for (const Entry& entry : options.cached) table_.learn(entry);
@@ -59,6 +67,7 @@ void Replica::on_peer_batch(Table::Source source, std::string_view message) {
   Batch batch;
   if (!batch.ParseFromArray(message.data(), message.size())) return;
   for (const Entry& entry : batch.entries()) table_.merge(entry, source);
+  peers_heard_.insert(source);
   if (batch.complete()) set_complete();
   publish_soon();
 }
@@ -68,16 +77,58 @@ void Replica::on_local_change(const std::string& name) {
   publish_soon();
 }
 
+/// The control store may have been wiped or rolled back, and then only the other replicas know what
+/// our cache does not. With no word from anywhere, a new site cannot be told from such a one.
+bool Replica::may_judge(const std::string& name) const {
+  if (peers_heard_.size() == uplinks_.size()) return true;
+  if (had_cache_ && table_.find(name) != nullptr) return true;
+  return !table_.rows().empty() && loop_.now() - started_at_ >= peer_patience;
+}
+
 void Replica::read_bindings() {
   list_bindings(control_, lifetime_.guard([this](const Result<std::vector<Entry>>& bindings) {
-    bindings_timer_ = loop_.after(bindings || complete_ ? reread_pause : first_read_pause,
-                                  [this] { read_bindings(); });
+    const Duration retry_pause =
+        back_off(loop_.now() - started_at_, first_read_pause, reread_pause);
+    bindings_timer_ =
+        loop_.after(bindings ? reread_pause : retry_pause, [this] { read_bindings(); });
     if (complete_) save_soon();
-    if (!bindings) return;
-    for (const Entry& binding : *bindings) table_.learn(binding);
-    set_complete();
-    publish_soon();
+    if (bindings) on_bindings(*bindings);
   }));
+}
+
+void Replica::reread_for(std::unique_ptr<io::Link> link) {
+  link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
+  list_bindings(control_, lifetime_.guard([this, link = std::move(link)](const auto& bindings) {
+    if (bindings) on_bindings(*bindings);
+  }));
+}
+
+void Replica::on_bindings(const std::vector<Entry>& bindings) {
+  std::map<std::string, std::uint64_t> stored;
+  for (const Entry& binding : bindings) {
+    table_.learn(binding);
+    stored[binding.name()] = binding.binding();
+  }
+  set_complete();
+  publish_soon();
+
+  if (!to_restore_.empty()) return;
+  for (const auto& [name, row] : table_.rows()) {
+    if (stored[name] < row.entry.binding()) to_restore_.push_back(name);
+  }
+  restore_next_binding();
+}
+
+void Replica::restore_next_binding() {
+  if (to_restore_.empty()) return;
+  names::bind(control_, *table_.find(to_restore_.back()),
+              lifetime_.guard([this](const Result<Entry>& binding) {
+                // After a failure, the next reading finds them again.
+                if (!binding) return to_restore_.clear();
+                to_restore_.pop_back();
+                if (to_restore_.empty()) spdlog::info("all bindings are back in the control store");
+                restore_next_binding();
+              }));
 }
 
 void Replica::set_complete() {

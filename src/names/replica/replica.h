@@ -33,7 +33,11 @@ class Replica {
   void follow(io::Network& network, const io::Address& peer);
   void on_peer_batch(Table::Source source, std::string_view message);
   void on_local_change(const std::string& name);
+  [[nodiscard]] bool may_judge(const std::string& name) const;
   void read_bindings();
+  void reread_for(std::unique_ptr<io::Link> link);
+  void on_bindings(const std::vector<Entry>& bindings);
+  void restore_next_binding();
   void set_complete();
   void publish_soon();
   void publish();
@@ -50,6 +54,12 @@ class Replica {
   std::vector<std::unique_ptr<Uplinks>> uplinks_;
   /// Peers are told of these even if the table's verdict is the same.
   std::set<std::string> local_changes_;
+  Instant started_at_;
+  bool had_cache_;
+  std::set<Table::Source> peers_heard_;
+  /// Names whose bindings the control store has lost, the last of which is being put back.
+  std::vector<std::string> to_restore_;
+  Hold reread_serving_;
   bool complete_ = false;
   bool unsaved_ = false;
   Instant published_at_;

@@ -11,6 +11,7 @@ BlobLane::BlobLane(io::Loop& loop, io::Network& network, io::Port& port, io::Dis
               .on_missing =
                   [this](BlobId id) {
                     fetcher_.want(id);
+                    spreader_.on_missing_here(id);
                     events_.wake();
                   }}),
       supplier_(port, shelf_),

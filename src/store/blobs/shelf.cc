@@ -13,7 +13,9 @@ namespace {
 
 /// A released blob is often retained again at once, by a record that is still on its way.
 constexpr Ticks linger_ticks = ticks(2s);
+/// The scrub reads a blob at least this often, and every blob within `scrub_pass_ticks`.
 constexpr Ticks scrub_ticks = ticks(2s);
+constexpr Ticks scrub_pass_ticks = ticks(4h);
 /// Damage seldom comes alone. This hurries the scrub for as long as it keeps finding more.
 constexpr int scrubs_after_damage = 16;
 constexpr Ticks trouble_ticks = ticks(3s);
@@ -48,10 +50,15 @@ void Shelf::remove_strays() {
 void Shelf::retain(BlobId id, std::span<const NodeId> sources) {
   Item& item = items_[id];
   if (loading_ && strays_.erase(id) > 0) item.state = State::stored;
+  ++item.retainers;
+  add_sources(id, sources);
+}
+
+void Shelf::add_sources(BlobId id, std::span<const NodeId> sources) {
+  Item& item = items_.at(id);
   for (const NodeId node : sources) {
     if (std::ranges::count(item.sources, node) == 0) item.sources.push_back(node);
   }
-  ++item.retainers;
   if (item.state == State::absent && !sources.empty()) events_.on_missing(id);
 }
 
@@ -66,6 +73,11 @@ void Shelf::release(BlobId id) {
 bool Shelf::has(BlobId id) const {
   const auto found = items_.find(id);
   return found != items_.end() && found->second.state == State::stored;
+}
+
+bool Shelf::retains(BlobId id) const {
+  const auto found = items_.find(id);
+  return found != items_.end() && found->second.retainers > 0;
 }
 
 bool Shelf::misses(BlobId id) const {
@@ -86,6 +98,7 @@ void Shelf::store(BlobId id, const Bytes& bytes) {
   Item& item = items_.at(id);
   item.state = State::writing;
   item.bytes = bytes;
+  item.size = bytes->size();
   unwritten_bytes_ += bytes->size();
   queued_.push_back({id, bytes});
   start_writing();
@@ -163,7 +176,8 @@ void Shelf::tick() {
   ++now_;
   if (now_ - failed_ >= trouble_ticks) trouble_.clear();
   sweep();
-  if (now_ % scrub_ticks == 0) scrub();
+  scrub_due_ += std::max<Ticks>(items_.size(), scrub_pass_ticks / scrub_ticks);
+  for (; scrub_due_ >= scrub_pass_ticks; scrub_due_ -= scrub_pass_ticks) scrub();
   std::unique_lock lock(suspects_mutex_);
   const std::set<BlobId> suspects = std::exchange(suspects_, {});
   lock.unlock();
@@ -201,6 +215,7 @@ void Shelf::verify(BlobId id) {
   if (!has(id)) return;
   writer_->compute(
       [&disk = disk_, id] {
+        if (const auto file = disk.open(blob_file_name(id))) (*file)->forget_cache();
         const auto bytes = read_blob_file(disk, id);
         return !bytes && shows_damage(bytes.error());
       },

@@ -39,12 +39,17 @@ class Shelf {
 
   /// `sources` may have the blob, the first most likely.
   void retain(BlobId id, std::span<const NodeId> sources);
+  /// Of a retained blob. It is not sought until it has a source.
+  void add_sources(BlobId id, std::span<const NodeId> sources);
   void release(BlobId id);
 
   /// Writes a retained blob, unless it is here or on its way to the disk.
   void store(BlobId id, const Bytes& bytes);
 
   [[nodiscard]] bool has(BlobId id) const;
+  /// Of a blob that it has, or 0 if that was found at the start.
+  [[nodiscard]] std::size_t size_of(BlobId id) const { return items_.at(id).size; }
+  [[nodiscard]] bool retains(BlobId id) const;
   [[nodiscard]] bool misses(BlobId id) const;
   [[nodiscard]] std::vector<NodeId> sources(BlobId id) const;
 
@@ -66,6 +71,7 @@ class Shelf {
   struct Item {
     State state = State::absent;
     std::size_t retainers = 0;
+    std::size_t size = 0;
     Ticks released = 0;
     std::vector<NodeId> sources;
     /// Spares a read while someone still has the bytes.
@@ -101,6 +107,8 @@ class Shelf {
   Ticks failed_ = 0;
 
   BlobId scrubbed_;
+  /// In blobs, times the ticks of a pass.
+  Ticks scrub_due_ = 0;
   std::mutex suspects_mutex_;
   std::set<BlobId> suspects_;
 

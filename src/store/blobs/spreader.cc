@@ -13,9 +13,7 @@ Hold Spreader::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_n
   shelf_.store(id, bytes);
   if (!shelf_.has(id)) unwritten_.insert(id);
   Spread& spread = spreads_[id];
-  for (const NodeId peer : peers) {
-    if (spread.offers[peer].puts++ == 0) mesh_.send(peer, wire::BlobNotice::OFFER, id);
-  }
+  offer(id, peers);
   const std::uint64_t number = ++puts_made_;
   spread.puts[number] = {shard, std::move(peers), peers_needed, bytes, std::move(done)};
   changed_.push_back(id);
@@ -23,15 +21,40 @@ Hold Spreader::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_n
   return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
 }
 
+void Spreader::offer(BlobId id, const std::vector<NodeId>& peers) {
+  auto& offers = spreads_.at(id).offers;
+  for (const NodeId peer : peers) {
+    if (offers[peer].puts++ == 0) mesh_.send(peer, wire::BlobNotice::OFFER, id);
+  }
+}
+
+void Spreader::withdraw(BlobId id, const std::vector<NodeId>& peers) {
+  auto& offers = spreads_.at(id).offers;
+  for (const NodeId peer : peers) {
+    if (--offers.at(peer).puts > 0) continue;
+    offers.erase(peer);
+    mesh_.send(peer, wire::BlobNotice::WITHDRAW, id);
+  }
+}
+
+void Spreader::redirect(ShardId shard, const std::vector<NodeId>& peers, std::size_t peers_needed) {
+  for (auto& [id, spread] : spreads_) {
+    for (auto& [number, put] : spread.puts) {
+      if (put.shard != shard) continue;
+      offer(id, peers);
+      withdraw(id, std::exchange(put.peers, peers));
+      put.peers_needed = peers_needed;
+      changed_.push_back(id);
+    }
+  }
+  wake_();
+}
+
 void Spreader::release(BlobId id, std::uint64_t number) {
   Spread& spread = spreads_.at(id);
   // Destroyed last, since its callback may own other Holds.
   const Put put = std::move(spread.puts.extract(number).mapped());
-  for (const NodeId peer : put.peers) {
-    if (--spread.offers.at(peer).puts > 0) continue;
-    spread.offers.erase(peer);
-    mesh_.send(peer, wire::BlobNotice::WITHDRAW, id);
-  }
+  withdraw(id, put.peers);
   if (spread.puts.empty()) {
     spreads_.erase(id);
     unwritten_.erase(id);
@@ -53,6 +76,10 @@ void Spreader::abandon(ShardId shard) {
 void Spreader::on_stored_here(BlobId id) {
   unwritten_.erase(id);
   if (spreads_.contains(id)) changed_.push_back(id);
+}
+
+void Spreader::on_missing_here(BlobId id) {
+  if (spreads_.contains(id)) unwritten_.insert(id);
 }
 
 void Spreader::on_stored_there(NodeId peer, BlobId id) {

@@ -21,10 +21,14 @@ class Spreader {
   /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, BlobId id,
            const Bytes& bytes, Task done);
+  /// Gives the shard's puts other peers.
+  void redirect(ShardId shard, const std::vector<NodeId>& peers, std::size_t peers_needed);
   /// Drops the callbacks of the shard's puts. Their Holds stay in force.
   void abandon(ShardId shard);
 
   void on_stored_here(BlobId id);
+  /// A copy that the shelf believed in may turn out to be rotten, while a put still has the bytes.
+  void on_missing_here(BlobId id);
   void on_stored_there(NodeId peer, BlobId id);
   void on_session(NodeId peer);
 
@@ -52,6 +56,8 @@ class Spreader {
     std::map<NodeId, Offer> offers;
   };
 
+  void offer(BlobId id, const std::vector<NodeId>& peers);
+  void withdraw(BlobId id, const std::vector<NodeId>& peers);
   void release(BlobId id, std::uint64_t number);
   Task take_due_callback(BlobId id);
 

@@ -1,40 +1,118 @@
 #include "store/log/config.h"
 
+#include <algorithm>
 #include <set>
 
-#include "store/log/roster.h"
+#include "store/log/position.h"
 
 namespace perdure::store {
+namespace {
 
-bool same_config(const ShardConfig& a, const ShardConfig& b) {
-  return a.shard() == b.shard() && a.shard_count() == b.shard_count() &&
-         a.version() == b.version() && std::ranges::equal(a.members(), b.members());
+using Numbers = google::protobuf::RepeatedField<std::uint64_t>;
+
+Nodes nodes_in(const Numbers& numbers) { return Nodes(numbers.begin(), numbers.end()); }
+
+bool lists(const Numbers& numbers, std::uint64_t node) {
+  return std::ranges::find(numbers, node) != numbers.end();
 }
 
-Result<> check_config(const ShardConfig& config, const Options& options) {
-  const std::set<NodeId> members(config.members().begin(), config.members().end());
+std::ptrdiff_t count_missing(const Numbers& these, const Numbers& from) {
+  return std::ranges::count_if(these, [&](std::uint64_t node) { return !lists(from, node); });
+}
+
+Result<> check_set(const Numbers& numbers, std::uint64_t shard) {
+  const std::set<std::uint64_t> nodes(numbers.begin(), numbers.end());
+  if (nodes.empty() || nodes.size() > members_max || std::ssize(nodes) != numbers.size()) {
+    return fail(EINVAL, "shard {} must list 1 to {} members, each once", shard, members_max);
+  }
+  if (*nodes.rbegin() >= node_id_limit) {
+    return fail(EINVAL, "node-{} has too high a number; use one below {}", *nodes.rbegin(),
+                node_id_limit);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool same_config(const ShardConfig& a, const ShardConfig& b) {
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
+Nodes participants(const ShardConfig& config) {
+  Nodes nodes = nodes_in(config.members());
+  for (const std::uint64_t node : config.next()) {
+    if (!lists(config.members(), node)) nodes.emplace_back(node);
+  }
+  return nodes;
+}
+
+bool takes_part(const ShardConfig& config, NodeId node) {
+  return lists(config.members(), node.value()) || lists(config.next(), node.value());
+}
+
+std::vector<Nodes> deciding_sets(const ShardConfig& config) {
+  std::vector<Nodes> sets{nodes_in(config.members())};
+  if (config.joint()) sets.push_back(nodes_in(config.next()));
+  return sets;
+}
+
+Nodes voters(const ShardConfig& config) {
+  return config.joint() ? participants(config) : nodes_in(config.members());
+}
+
+bool is_voter(const ShardConfig& config, NodeId node) {
+  return config.joint() ? takes_part(config, node) : lists(config.members(), node.value());
+}
+
+Result<> check_shape(const ShardConfig& config) {
   if (config.shard() >= config.shard_count()) {
     return fail(EINVAL, "shard {} is not among the site's {}", config.shard(),
                 config.shard_count());
   }
-  if (members.size() > members_max || std::ssize(members) != config.members_size()) {
-    return fail(EINVAL, "shard {} must list at most {} members, each once", config.shard(),
-                members_max);
+  TRY(check_set(config.members(), config.shard()));
+  if (config.next().empty() && !config.joint()) return {};
+  TRY(check_set(config.next(), config.shard()));
+  if (count_missing(config.next(), config.members()) > 1 ||
+      count_missing(config.members(), config.next()) > 1) {
+    return fail(EINVAL, "shard {} can gain and lose only one member at a time", config.shard());
   }
-  if (!members.contains(options.self)) {
-    return fail(EINVAL, "node-{} is no member of shard {}", options.self.value(), config.shard());
-  }
-  for (const NodeId member : members) {
-    if (member.value() >= node_id_limit) {
-      return fail(EINVAL, "node-{} has too high a number; use one below {}", member.value(),
-                  node_id_limit);
-    }
-    if (member != options.self && !options.nodes.contains(member)) {
+  return {};
+}
+
+Result<> check_config(const ShardConfig& config, const Options& options) {
+  TRY(check_shape(config));
+  for (const NodeId node : participants(config)) {
+    if (node != options.self && !options.nodes.contains(node)) {
       return fail(EINVAL, "shard {} has node-{} as a member, which the site does not list",
-                  config.shard(), member.value());
+                  config.shard(), node.value());
     }
   }
   return {};
+}
+
+Result<ShardConfig> begin_change(const ShardConfig& present, const ShardConfig& wanted) {
+  const bool only_reorders = std::ranges::is_permutation(present.members(), wanted.members());
+  if (wanted.version() != present.version() || present.joint() ||
+      (!present.next().empty() && !only_reorders)) {
+    return fail(EAGAIN, "the members of shard {} have changed, or are changing", present.shard());
+  }
+  ShardConfig step = present;
+  step.set_version(present.version() + 1);
+  step.clear_next();
+  *(only_reorders ? step.mutable_members() : step.mutable_next()) = wanted.members();
+  TRY(check_set(wanted.members(), present.shard()));
+  TRY(check_shape(step));
+  return step;
+}
+
+ShardConfig advance_change(ShardConfig present) {
+  present.set_version(present.version() + 1);
+  present.set_joint(!present.joint());
+  if (!present.joint()) {
+    present.mutable_members()->Swap(present.mutable_next());
+    present.clear_next();
+  }
+  return present;
 }
 
 }  // namespace perdure::store

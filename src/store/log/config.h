@@ -1,14 +1,44 @@
 #pragma once
 
+#include <vector>
+
 #include "base/result.h"
 #include "store/admin.pb.h"
 #include "store/open.h"
 
+// A change of members is three entries of the log, each written once the one before is committed:
+//  1. `next` names the new set, whose newcomer catches up and counts for nothing.
+//  2. `joint`: commits, elections and proofs need both sets.
+//  3. `members` is the new set.
+// Raft's shortcut, which skips the second for a change of one member, is unsafe with old disks.
 namespace perdure::store {
+
+inline constexpr std::size_t members_max = 4;
+
+using Nodes = std::vector<NodeId>;
+
+constexpr std::size_t quorum_of(std::size_t members) { return members / 2 + 1; }
 
 [[nodiscard]] bool same_config(const ShardConfig& a, const ShardConfig& b);
 
-/// Whether this node can hold a replica of such a shard.
+/// The members, and then the newcomer if there is one.
+[[nodiscard]] Nodes participants(const ShardConfig& config);
+[[nodiscard]] bool takes_part(const ShardConfig& config, NodeId node);
+
+/// The sets, one or two, of which a quorum is needed.
+[[nodiscard]] std::vector<Nodes> deciding_sets(const ShardConfig& config);
+/// All that are in those.
+[[nodiscard]] Nodes voters(const ShardConfig& config);
+[[nodiscard]] bool is_voter(const ShardConfig& config, NodeId node);
+
+[[nodiscard]] Result<> check_shape(const ShardConfig& config);
+/// The same, and that this node knows where each member is.
 [[nodiscard]] Result<> check_config(const ShardConfig& config, const Options& options);
+
+/// The first step from `present` towards the members of `wanted`.
+[[nodiscard]] Result<ShardConfig> begin_change(const ShardConfig& present,
+                                               const ShardConfig& wanted);
+/// The step after `present`, in which a change is under way.
+[[nodiscard]] ShardConfig advance_change(ShardConfig present);
 
 }  // namespace perdure::store

@@ -2,9 +2,20 @@
 
 #include <numeric>
 
+#include "store/log/config.h"
+
 namespace perdure::store {
 
+Result<ShardConfig> Entry::config() const {
+  ShardConfig config;
+  if (!config.ParseFromString(payload) || !check_shape(config)) {
+    return fail(EIO, "a log entry names members that make no sense");
+  }
+  return config;
+}
+
 void pack(const Entry& entry, wire::Entries& entries) {
+  if (entry.is_config) entries.add_configs(entries.ballots_size());
   entries.add_ballots(entry.ballot.value());
   entries.add_payload_sizes(entry.payload.size());
   entries.add_blob_counts(entry.blobs.size());
@@ -34,6 +45,11 @@ Result<std::vector<Entry>> unpack(const wire::Entries& entries) {
       id = *BlobId::parse(ids.substr(0, sizeof id));
       ids.remove_prefix(sizeof id);
     }
+  }
+  for (const std::uint32_t at : entries.configs()) {
+    if (at >= unpacked.size()) return fail(EIO, "a change of members lies outside its log entries");
+    TRY(unpacked[at].config());
+    unpacked[at].is_config = true;
   }
   return unpacked;
 }

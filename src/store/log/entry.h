@@ -9,11 +9,19 @@
 
 namespace perdure::store {
 
-/// A record of the Owner's, unless it is the first of its ballot, which is the store's own.
+/// A record of the Owner's. The first of each ballot, and each step of a change of members, are
+/// the store's own.
 struct Entry {
   Ballot ballot;
   std::string payload;
   std::vector<BlobId> blobs;
+  bool is_config = false;
+
+  [[nodiscard]] static Entry of_config(Ballot ballot, const ShardConfig& config) {
+    return {.ballot = ballot, .payload = config.SerializeAsString(), .is_config = true};
+  }
+  /// Fails unless the payload is a sound configuration.
+  [[nodiscard]] Result<ShardConfig> config() const;
 
   /// About what it takes in a message, for budgets.
   [[nodiscard]] std::size_t weight() const {

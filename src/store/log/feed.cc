@@ -32,8 +32,11 @@ std::optional<wire::Slice> Feed::next(Ballot leading, std::uint64_t committed) {
   slice.set_ticket(ticket_);
   slice.set_ballot(leading.value());
   slice.set_committed(committed);
-  sent_base_ = log_.base();
-  sent_base_.copy_to(slice.mutable_base());
+  // An empty log's members may be only hearsay.
+  if (head.index > 0 && std::exchange(sent_base_, log_.base()) != log_.base()) {
+    *slice.mutable_base_config() = log_.config_at(log_.base().index);
+  }
+  log_.base().copy_to(slice.mutable_base());
   head.copy_to(slice.mutable_head());
   sent_.copy_to(slice.mutable_previous());
   for (std::size_t bytes = 0; can_send() && bytes < slice_bytes;) {

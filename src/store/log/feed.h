@@ -23,7 +23,7 @@ class Feed {
   std::int64_t credit_bytes_;
   /// The receiver's log is this far, or will be.
   Position sent_;
-  Position sent_base_;
+  std::optional<Position> sent_base_;
   bool ended_ = false;
 };
 

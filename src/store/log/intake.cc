@@ -23,6 +23,7 @@ void Intake::stop() {
     for (const BlobId id : arrival.entry.blobs) shelf_.release(id);
   }
   queue_.clear();
+  unsought_.clear();
   feed_ended_ = false;
   waited_ = 0;
   source_.reset();
@@ -41,18 +42,35 @@ void Intake::send_fetch(std::size_t credit_bytes, std::optional<Position> head) 
 void Intake::on_slice(NodeId from, const wire::Slice& slice) {
   if (from != source_ || slice.ticket() != ticket_) return;
   auto entries = unpack(slice.entries());
-  if (!entries) return stop();
-  log_.rebase(Position::from(slice.base()));
+  if (!entries || (slice.has_base_config() && !check_shape(slice.base_config()))) return stop();
+  if (slice.has_base_config()) log_.rebase(Position::from(slice.base()), slice.base_config());
   feed_ended_ = slice.last();
 
-  std::vector<NodeId> sources = log_.members();
-  sources.insert(sources.begin(), from);
   Position previous = Position::from(slice.previous());
   for (Entry& entry : *entries) {
-    for (const BlobId id : entry.blobs) shelf_.retain(id, sources);
+    for (const BlobId id : entry.blobs) {
+      // One that is here, or on its way to the disk, may yet turn out to need a source.
+      shelf_.retain(id, {});
+      if (shelf_.misses(id)) {
+        unsought_.push_back(id);
+      } else {
+        shelf_.add_sources(id, {&from, 1});
+      }
+    }
     const Position position{entry.ballot, previous.index + 1};
     queue_.push_back({std::move(entry), std::exchange(previous, position), Ballot{slice.ballot()},
                       Position::from(slice.head())});
+  }
+}
+
+void Intake::seek_blobs(bool urgent) {
+  if (unsought_.empty()) return;
+  Nodes sources = log_.participants();
+  sources.insert(sources.begin(), *source_);
+  for (; !unsought_.empty(); unsought_.pop_front()) {
+    const BlobId id = unsought_.front();
+    if (!urgent && shelf_.misses(id) && !pace_.admit(id)) return;
+    if (shelf_.retains(id)) shelf_.add_sources(id, sources);
   }
 }
 
@@ -74,7 +92,7 @@ Intake::Outcome Intake::take(Arrival& arrival) {
   return Outcome::taken;
 }
 
-bool Intake::step() {
+bool Intake::step(bool urgent) {
   bool took = false;
   Outcome outcome = Outcome::taken;
   for (; !queue_.empty(); queue_.pop_front()) {
@@ -84,6 +102,8 @@ bool Intake::step() {
     waited_ = 0;
   }
   if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
+  seek_blobs(urgent);
+  if (urgent && outcome == Outcome::waiting) pace_.give_way();
   // A slow disk holds the credit back, so memory stays bounded here too.
   if (taken_bytes_ >= window_bytes / 4 && log_.unwritten_bytes() < window_bytes) {
     send_fetch(std::exchange(taken_bytes_, 0), std::nullopt);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "store/log/log.h"
+#include "store/log/refill_pace.h"
 #include "store/peers/mesh.h"
 
 namespace perdure::store {
@@ -15,7 +16,8 @@ namespace perdure::store {
 /// only once its blobs are stored.
 class Intake {
  public:
-  Intake(Log& log, Shelf& shelf, Mesh& mesh) : log_(log), shelf_(shelf), mesh_(mesh) {}
+  Intake(Log& log, Shelf& shelf, Mesh& mesh, RefillPace& pace)
+      : log_(log), shelf_(shelf), mesh_(mesh), pace_(pace) {}
 
   [[nodiscard]] std::optional<NodeId> source() const { return source_; }
 
@@ -26,8 +28,8 @@ class Intake {
   /// Our promise must already be as high as any ballot in the slice.
   void on_slice(NodeId from, const wire::Slice& slice);
   /// Takes what it can, and returns whether it took anything. It stops at the end of the feed, and
-  /// at an entry that it may not take.
-  bool step();
+  /// at an entry that it may not take. Unless it is `urgent`, it fetches blobs at the node's pace.
+  bool step(bool urgent);
   void tick();
 
  private:
@@ -42,16 +44,20 @@ class Intake {
     Position head;
   };
 
+  void seek_blobs(bool urgent);
   Outcome take(Arrival& arrival);
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 
   Log& log_;
   Shelf& shelf_;
   Mesh& mesh_;
+  RefillPace& pace_;
   std::optional<NodeId> source_;
   std::uint64_t ticket_ = 0;
   std::size_t taken_bytes_ = 0;
   std::deque<Arrival> queue_;
+  /// The blobs of those that were not here, and have not been asked for.
+  std::deque<BlobId> unsought_;
   bool feed_ended_ = false;
   Ticks waited_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "store/log/log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/invariant.h"
@@ -9,12 +11,22 @@ namespace perdure::store {
 Log::Log(SavedLog saved, Shelf& shelf)
     : state_(std::move(saved)),
       shelf_(shelf),
-      members_(config().members().begin(), config().members().end()),
       changed_(state_.batch == 0),
       first_unwritten_(head().index + 1) {
+  for (std::uint64_t index = base().index + 1; index < first_unwritten_; ++index) {
+    if (at(index).is_config) configs_[index] = at(index).config().value();
+  }
+  participants_ = store::participants(config());
   for (const SavedEntry& each : state_.entries) count_in(each.entry);
-  if (!changed_) syncing_ = {promise(), whole(), head()};
+  if (!changed_) syncing_ = {promise(), whole(), head(), config_changes_};
 }
+
+const ShardConfig& Log::config_at(std::uint64_t index) const {
+  const auto later = configs_.upper_bound(index);
+  return later == configs_.begin() ? state_.config : std::prev(later)->second;
+}
+
+std::uint64_t Log::config_index() const { return configs_.empty() ? 0 : configs_.rbegin()->first; }
 
 Position Log::position_at(std::uint64_t index) const {
   return index == base().index ? base() : Position{at(index).ballot, index};
@@ -64,18 +76,47 @@ void Log::put(std::uint64_t index, Entry entry) {
   count_in(entry);
   unwritten_bytes_ += entry.weight();
   state_.entries.push_back({std::move(entry)});
+  if (!at(index).is_config) return;
+  configs_[index] = at(index).config().value();
+  on_config_changed();
 }
 
-void Log::rebase(Position base) {
-  if (base.index <= state_.base.index) return;
+void Log::rebase(Position base, ShardConfig config_at_base) {
+  if (base.index <= state_.base.index && head().index > 0) return;
+  const ShardConfig before = config();
   if (!holds(base)) cut_from(state_.base.index + 1);
   for (auto index = state_.base.index; index < base.index && !state_.entries.empty(); ++index) {
     count_out(state_.entries.front().entry);
     state_.entries.pop_front();
   }
   state_.base = base;
+  state_.config = std::move(config_at_base);
+  configs_.erase(configs_.begin(), configs_.upper_bound(base.index));
   first_unwritten_ = std::max(first_unwritten_, base.index + 1);
   changed_ = true;
+  if (!same_config(before, config())) on_config_changed();
+}
+
+void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
+  configs_.clear();
+  cut_from(base().index + 1);
+  state_ = {.config = std::move(config),
+            .era = era,
+            .removed = removed,
+            .promise = promise(),
+            .batch = state_.batch};
+  first_unwritten_ = 1;
+  // What is on the disk is about to go, so it is claimed no more.
+  for (std::optional<Durable>* claimed : {&durable_, &syncing_}) {
+    if (*claimed) *claimed = Durable{.promise = (*claimed)->promise};
+  }
+  on_config_changed();
+}
+
+void Log::begin_era(std::uint64_t era, Entry config) {
+  state_.era = era;
+  state_.removed = false;
+  put(head().index + 1, std::move(config));
 }
 
 void Log::cut_from(std::uint64_t index) {
@@ -85,11 +126,23 @@ void Log::cut_from(std::uint64_t index) {
   }
   first_unwritten_ = std::min(first_unwritten_, index);
   changed_ = true;
+  if (config_index() < index) return;
+  spdlog::debug("a change of members is undone");
+  configs_.erase(configs_.lower_bound(index), configs_.end());
+  on_config_changed();
+}
+
+void Log::on_config_changed() {
+  ++config_changes_;
+  participants_ = store::participants(config());
+  for (const SavedEntry& each : state_.entries) {
+    for (const BlobId id : each.entry.blobs) shelf_.add_sources(id, participants_);
+  }
 }
 
 void Log::count_in(const Entry& entry) {
   bytes_ += entry.weight();
-  for (const BlobId id : entry.blobs) shelf_.retain(id, members_);
+  for (const BlobId id : entry.blobs) shelf_.retain(id, participants_);
 }
 
 void Log::count_out(const Entry& entry) {
@@ -109,7 +162,9 @@ void Log::rewrite() {
 disk::Change Log::take_change(std::uint64_t batch) {
   INVARIANT(!syncing_);
   disk::Change change;
-  *change.mutable_config() = config();
+  *change.mutable_config() = state_.config;
+  change.set_era(era());
+  change.set_removed(removed());
   change.set_promise(promise().value());
   change.set_whole(whole());
   base().copy_to(change.mutable_base());
@@ -122,7 +177,7 @@ disk::Change Log::take_change(std::uint64_t batch) {
   state_.batch = batch;
   changed_ = false;
   unwritten_bytes_ = 0;
-  syncing_ = {promise(), whole(), head()};
+  syncing_ = {promise(), whole(), head(), config_changes_};
   syncing_dropped_blobs_ = std::exchange(dropped_blobs_, {});
   return change;
 }

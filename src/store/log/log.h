@@ -1,11 +1,13 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "store/blobs/shelf.h"
 #include "store/log/change.pb.h"
+#include "store/log/config.h"
 #include "store/log/entry.h"
 #include "store/log/position.h"
 
@@ -19,7 +21,11 @@ struct SavedEntry {
 
 /// All that a replica keeps on disk.
 struct SavedLog {
+  /// The members as of `base`. While the log is empty, it may be only a peer's word.
   ShardConfig config;
+  /// As in ShardStatus.
+  std::uint64_t era = 0;
+  bool removed = false;
   Ballot promise;
   /// The replica was created here or has been proven since. One that was only learned of from a
   /// peer is known to have lost its disk, so its word helps nobody's proof.
@@ -39,14 +45,23 @@ class Log {
     Ballot promise;
     bool whole = false;
     Position head;
+    std::uint64_t config_changes = 0;
   };
 
   /// `saved` counts as durable after the next `on_synced`.
   Log(SavedLog saved, Shelf& shelf);
 
-  [[nodiscard]] const ShardConfig& config() const { return state_.config; }
-  [[nodiscard]] ShardId shard() const { return ShardId{config().shard()}; }
-  [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
+  /// The members in force are the latest in the log, committed or not.
+  [[nodiscard]] const ShardConfig& config() const { return config_at(UINT64_MAX); }
+  [[nodiscard]] const ShardConfig& config_at(std::uint64_t index) const;
+  /// The entry that holds `config`, or 0 if it has been dropped.
+  [[nodiscard]] std::uint64_t config_index() const;
+  /// Rises whenever `config`, `era` or `removed` may have changed.
+  [[nodiscard]] std::uint64_t config_changes() const { return config_changes_; }
+  [[nodiscard]] const Nodes& participants() const { return participants_; }
+  [[nodiscard]] ShardId shard() const { return ShardId{state_.config.shard()}; }
+  [[nodiscard]] std::uint64_t era() const { return state_.era; }
+  [[nodiscard]] bool removed() const { return state_.removed; }
   [[nodiscard]] Ballot promise() const { return state_.promise; }
   [[nodiscard]] bool whole() const { return state_.whole; }
   [[nodiscard]] Position base() const { return state_.base; }
@@ -65,7 +80,11 @@ class Log {
   /// Replaces the entries from `index` on, which is at most one past the head.
   void put(std::uint64_t index, Entry entry);
   /// Drops the entries through `base`, and all of them if the log does not hold it.
-  void rebase(Position base);
+  void rebase(Position base, ShardConfig config_at_base);
+  /// Empties it, but for its promise. It is then no longer whole.
+  void reset(ShardConfig config, std::uint64_t era, bool removed);
+  /// Keeps the entries, and adds one that names the members of the new era.
+  void begin_era(std::uint64_t era, Entry config);
 
   /// Empty until the first sync.
   [[nodiscard]] const std::optional<Durable>& durable() const { return durable_; }
@@ -86,10 +105,14 @@ class Log {
   void count_in(const Entry& entry);
   void count_out(const Entry& entry);
   void cut_from(std::uint64_t index);
+  void on_config_changed();
 
   SavedLog state_;
   Shelf& shelf_;
-  std::vector<NodeId> members_;
+  /// Those in the entries, by index.
+  std::map<std::uint64_t, ShardConfig> configs_;
+  std::uint64_t config_changes_ = 1;
+  Nodes participants_;
   std::size_t bytes_ = 0;
 
   bool changed_;

@@ -12,6 +12,9 @@ namespace perdure::store {
 /// take the same one.
 inline constexpr std::uint64_t node_id_limit = 100'000;
 
+/// More elections than a shard can have had without one of its replicas hearing of them.
+inline constexpr std::uint64_t unseen_rounds = 1'000'000'000;
+
 constexpr NodeId node_of(Ballot ballot) { return NodeId{ballot.value() % node_id_limit}; }
 
 constexpr Ballot ballot_after(Ballot ballot, NodeId node) {

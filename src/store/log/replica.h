@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "store/log/feed.h"
+#include "store/log/circle.h"
 #include "store/log/intake.h"
 #include "store/log/log.h"
 #include "store/log/proof.h"
@@ -17,8 +17,12 @@ struct ReplicaContext {
   Mesh& mesh;
   Shelf& shelf;
   Owner& owner;
+  RefillPace pace{shelf};
+  /// Asks for a `step` soon.
+  std::function<void(ShardId)> stir;
   /// Runs before Owner::on_lost.
   std::function<void(ShardId)> on_resigned;
+  std::function<void(ShardId)> on_members_changed;
   /// Why the disk takes no writes, or empty.
   std::string disk_trouble;
   Ticks elections_held = 0;
@@ -28,40 +32,45 @@ struct ReplicaContext {
 /// call for and reports what has changed. So a lost message needs no retry beyond a new session.
 ///
 /// It goes from unproven to proven, and then may stand for a ballot, adopt the best log among its
-/// voters, and lead.
+/// voters, and lead. Once it is removed it is a tombstone, until it is invited again.
 class Replica {
  public:
   Replica(ReplicaContext& context, SavedLog saved);
 
   [[nodiscard]] Log& log() { return log_; }
+  [[nodiscard]] bool owned() const { return tenure_ && tenure_->owned(); }
   /// Only while the shard is owned.
   [[nodiscard]] Tenure& tenure();
   [[nodiscard]] ShardStatus status() const;
 
+  void on_new_addresses() { circle_.meet_members(); }
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer);
   void on_report(NodeId peer, const wire::Report& message);
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
   void on_slice(NodeId peer, const wire::Slice& slice);
 
+  /// admin.proto describes these three. They return once they have begun.
+  [[nodiscard]] Result<> propose(const ShardConfig& wanted);
+  [[nodiscard]] Result<> hand_over(NodeId heir);
+  [[nodiscard]] Result<> accept_loss(Duration wall_time);
+
   void tick();
   /// Call it after any event, and after the log or the shelf has changed.
   void step();
 
  private:
-  /// Our dealings with another member in the present session.
-  struct Contact {
-    /// It has shown the same configuration as ours.
-    bool introduced = false;
-    std::optional<Report> told;
-    std::optional<Feed> feed;
+  /// A hand-over that waits for the Owner to bring the shard to rest.
+  struct Parting {
+    NodeId heir;
+    Ticks deadline;
+    Lifetime lifetime;
   };
 
-  [[nodiscard]] std::optional<Rank> rank_of(NodeId node) const;
-  [[nodiscard]] std::optional<Rank> introduced_rank_of(NodeId node) const;
   [[nodiscard]] bool standing() const { return claim_ != Ballot{}; }
   [[nodiscard]] bool fit() const;
   [[nodiscard]] bool vacancy_agreed() const;
+  [[nodiscard]] bool lacks_quorum() const;
   [[nodiscard]] std::string trouble() const;
 
   void raise_promise(Ballot ballot);
@@ -70,22 +79,35 @@ class Replica {
   void prove();
   void stand_if_due();
   void lead_if_elected();
+  void lead();
   void choose_source();
-  void send_to(Rank rank);
+
+  // In replica_members.cc.
+  [[nodiscard]] Result<> check_is_steady_owner() const;
+  void follow_config();
+  void leave_or_return();
+  void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
+  void forget_peers();
+  void begin_parting(NodeId heir);
+  void part_if_due();
 
   ReplicaContext& context_;
   Log log_;
-  Rank self_;
   Roster roster_;
-  std::array<Contact, members_max> contacts_;
+  Circle circle_;
+  /// What Log::config_changes was when the others last heard of it.
+  std::uint64_t config_followed_ = 0;
   Proof proof_;
   bool proven_ = false;
   Intake intake_;
   /// The source that was last asked, and when.
-  std::optional<std::pair<Rank, Ticks>> asked_;
+  std::optional<std::pair<NodeId, Ticks>> asked_;
 
   Ballot claim_;
   std::optional<Tenure> tenure_;
+  std::optional<Parting> parting_;
+  /// Whom the holder of our promise has handed the shard to.
+  std::optional<NodeId> heir_;
   std::uint64_t probe_ = 0;
   /// The highest commit that we have heard of. It is only shown.
   std::uint64_t committed_ = 0;

@@ -2,23 +2,34 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <optional>
+#include <span>
+#include <vector>
 
+#include "store/log/config.h"
 #include "store/log/position.h"
 
 namespace perdure::store {
 
-inline constexpr std::size_t members_max = 4;
+/// A crash vector: the latest boot that a replica knows of each node that it deals with.
+class Boots {
+ public:
+  /// 0 if it is not known.
+  [[nodiscard]] std::uint64_t of(NodeId node) const;
+  /// Past its capacity it notes no more, which can only keep a quorum from counting.
+  void set(NodeId node, std::uint64_t boot);
+  void copy_to(wire::Report& message) const;
+  friend bool operator==(const Boots&, const Boots&) = default;
 
-/// A member's place in its shard's list.
-using Rank = std::size_t;
-
-constexpr std::size_t quorum_of(std::size_t members) { return members / 2 + 1; }
+ private:
+  std::size_t size_ = 0;
+  std::array<std::pair<NodeId, std::uint64_t>, 2 * members_max> boots_{};
+};
 
 /// What a replica says of itself. The one message serves as the answer to a boot nonce, as a
 /// pre-vote, a request for votes, a vote and an acknowledgement, so none of them can be missed.
 struct Report {
+  NodeId node;
   /// These three are synced.
   Ballot promise;
   Position head;
@@ -32,41 +43,49 @@ struct Report {
   /// The ballot that it stands for or leads, or 0.
   Ballot claim;
   bool leading = false;
-  /// Its crash vector: the latest boot that it knows of each member.
-  std::array<std::uint64_t, members_max> boots{};
+  /// Whom the holder of `promise` has handed the shard to.
+  std::optional<NodeId> heir;
+  Boots boots;
   /// An owner raises `probe` to ask whether it is still followed. `echo` returns the receiver's.
   std::uint64_t probe = 0;
   std::uint64_t echo = 0;
 
-  static Report from(const wire::Report& message);
-  [[nodiscard]] wire::Report to_wire(ShardId shard) const;
+  static Report from(NodeId node, const wire::Report& message);
+  [[nodiscard]] wire::Report to_wire() const;
   friend bool operator==(const Report&, const Report&) = default;
 };
 
-/// The latest report of each member that is in touch, this one included.
+/// The latest report of each replica that is in touch, this one included, members or not.
 class Roster {
  public:
-  explicit Roster(std::size_t size) : size_(size) {}
+  /// Says whose reports make a quorum.
+  void configure(const ShardConfig& config);
+  [[nodiscard]] const Nodes& voters() const { return voters_; }
 
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] std::optional<Report>& operator[](Rank rank) { return reports_.at(rank); }
-  [[nodiscard]] const std::optional<Report>& operator[](Rank rank) const {
-    return reports_.at(rank);
-  }
+  /// References to reports last until the next `put` or `erase`.
+  const Report& put(const Report& report);
+  void erase(NodeId node);
+  void clear() { reports_.clear(); }
+  /// Null if it is not in touch.
+  [[nodiscard]] const Report* find(NodeId node) const;
+  [[nodiscard]] std::span<const Report> reports() const { return reports_; }
 
   /// The greatest `score` that every member of some quorum reaches, or 0.
   ///
   /// A quorum is of proven members that agree on each other's boots. If one of them has since lost
   /// its disk, its proof asked another of them, and the agreement shows that it asked only after
   /// that other had made this report. So the proof recovers whatever the quorum is counted for.
+  /// During a change it holds a majority of both sets, and the agreement spans them.
   template <typename Score>
   [[nodiscard]] std::uint64_t quorum_reaches(Score score) const {
+    const Seats seats = seat_voters();
     std::uint64_t best = 0;
-    for (unsigned set = 1; set < 1U << size_; ++set) {
-      if (!is_quorum(set)) continue;
+    for (const unsigned set : quorums_) {
       std::uint64_t least = UINT64_MAX;
-      for (Rank rank = 0; rank < size_; ++rank) {
-        if (includes(set, rank)) least = std::min<std::uint64_t>(least, score(*reports_[rank]));
+      for (std::size_t seat = 0; seat < voters_.size() && least > best; ++seat) {
+        if (!includes(set, seat)) continue;
+        const bool counts = (set & ~seats.agrees_with[seat]) == 0;
+        least = counts ? std::min<std::uint64_t>(least, score(*seats.reports[seat])) : 0;
       }
       best = std::max(best, least);
     }
@@ -77,18 +96,30 @@ class Roster {
   [[nodiscard]] bool quorum_agrees(Test test) const {
     return quorum_reaches(test) > 0;
   }
+  [[nodiscard]] bool quorum_is_in_touch() const {
+    return quorum_agrees([](const Report&) { return true; });
+  }
 
-  /// The member that stands for or leads `ballot`.
-  [[nodiscard]] std::optional<Rank> claimant(Ballot ballot) const;
-  /// The member other than `self` with the best log.
-  [[nodiscard]] std::optional<Rank> best_log(Rank self) const;
+  /// The replica that stands for or leads `ballot`, or null.
+  [[nodiscard]] const Report* claimant(Ballot ballot) const;
+  /// The replica other than `self` with the best log, or null.
+  [[nodiscard]] const Report* best_log(NodeId self) const;
 
  private:
-  static bool includes(unsigned set, Rank rank) { return (set >> rank & 1U) != 0; }
-  [[nodiscard]] bool is_quorum(unsigned set) const;
+  /// By place in `voters_`, which is also a bit of each mask.
+  struct Seats {
+    std::array<const Report*, members_max + 1> reports{};
+    /// Empty for a voter that is out of touch or unproven.
+    std::array<unsigned, members_max + 1> agrees_with{};
+  };
 
-  std::size_t size_;
-  std::array<std::optional<Report>, members_max> reports_;
+  static bool includes(unsigned set, std::size_t seat) { return (set >> seat & 1U) != 0; }
+  [[nodiscard]] Seats seat_voters() const;
+
+  Nodes voters_;
+  /// Each quorum that holds no smaller one.
+  std::vector<unsigned> quorums_;
+  std::vector<Report> reports_;
 };
 
 }  // namespace perdure::store

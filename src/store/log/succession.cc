@@ -3,29 +3,28 @@
 namespace perdure::store {
 namespace {
 
-constexpr std::array<Rank, members_max> planned_order = {1, 0, 2, 3};
-
-Rank last_owner(const Log& log, const Roster& roster, Rank self) {
+NodeId first_in_line(const Log& log, const Roster& roster, NodeId self) {
   Ballot last = log.head().ballot;
-  if (const auto best = roster.best_log(self)) last = std::max(last, roster[*best]->head.ballot);
-  const auto found = std::ranges::find(log.members(), node_of(last));
-  return last == Ballot{} || found == log.members().end() ? 0 : found - log.members().begin();
+  if (const Report* best = roster.best_log(self)) last = std::max(last, best->head.ballot);
+  const NodeId first = roster.find(self)->heir.value_or(node_of(last));
+  return last != Ballot{} && is_voter(log.config(), first) ? first : roster.voters().front();
 }
 
 }  // namespace
 
-Ticks wait_before_standing(const Log& log, const Roster& roster, const Mesh& mesh, Rank self) {
-  const auto allowance = [&](Rank rank) -> Ticks {
-    const Presence presence = mesh.presence(log.members()[rank]);
-    if (presence == Presence::silent || (roster[rank] && !roster[rank]->fit)) return 0;
-    return presence == Presence::unheard ? latecomer_ticks : turn_ticks;
-  };
-  const Rank first = last_owner(log, roster, self);
-  if (first == self) return 0;
-  Ticks wait = allowance(first);
-  for (const Rank rank : planned_order) {
-    if (rank == self) break;
-    if (rank != first && rank < roster.size()) wait += allowance(rank);
+Ticks wait_before_standing(const Log& log, const Roster& roster, const Mesh& mesh, NodeId self) {
+  Nodes line = roster.voters();
+  if (line.size() > 1) std::swap(line[0], line[1]);
+  const auto first = std::ranges::find(line, first_in_line(log, roster, self));
+  std::rotate(line.begin(), first, first + 1);
+
+  Ticks wait = 0;
+  for (const NodeId node : line) {
+    if (node == self) break;
+    const Presence presence = mesh.presence(node);
+    const Report* report = roster.find(node);
+    if (presence == Presence::silent || (report != nullptr && !report->fit)) continue;
+    wait += presence == Presence::unheard ? latecomer_ticks : turn_ticks;
   }
   return wait;
 }

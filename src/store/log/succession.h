@@ -6,10 +6,11 @@
 
 namespace perdure::store {
 
-/// How long `self` leaves a vacant shard to the members that come before it: the last owner (at
-/// first, the home), then the planned successor, then the rest in order. Those known to be down or
-/// unfit take no time, so the first that is left stands at once.
+/// How long `self`, a voter, leaves a vacant shard to those that come before it: the heir, if it
+/// was handed over, or else the last owner (at first, the home); then the planned successor; then
+/// the rest in order. Those known to be down or unfit take no time, so the first that is left
+/// stands at once.
 [[nodiscard]] Ticks wait_before_standing(const Log& log, const Roster& roster, const Mesh& mesh,
-                                         Rank self);
+                                         NodeId self);
 
 }  // namespace perdure::store

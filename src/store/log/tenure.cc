@@ -1,5 +1,6 @@
 #include "store/log/tenure.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "base/invariant.h"
@@ -32,6 +33,48 @@ void Tenure::trim(LogIndex keep_from) {
 
 void Tenure::confirm(Task done) { confirmations_.push_back({++probe_, std::move(done)}); }
 
+bool Tenure::config_is_committed() const {
+  return tail_committed() && committed_ >= log_.config_index();
+}
+
+void Tenure::append_config(const ShardConfig& config) {
+  INVARIANT(config_is_committed());
+  spdlog::info("shard {}: members {}{}{}", config.shard(), fmt::join(config.members(), ","),
+               config.next().empty() ? ""
+               : config.joint()      ? " and "
+                                     : ", soon ",
+               fmt::join(config.next(), ","));
+  log_.put(log_.head().index + 1, Entry::of_config(ballot_, config));
+}
+
+bool Tenure::keeps_up(const Report* report) const {
+  return report != nullptr && report->proven && report->fit && report->promise == ballot_ &&
+         report->head >= Position{ballot_, lately_committed_[0]};
+}
+
+void Tenure::advance_change(const Roster& roster) {
+  const ShardConfig& config = log_.config();
+  if (config.next().empty() || !owned_ || !config_is_committed()) return;
+  if (!config.joint()) {
+    // The joint step must not stall the log, so the new set's quorum has to be there already.
+    std::size_t ready = 0;
+    for (const std::uint64_t number : config.next()) {
+      const Report* report = roster.find(NodeId{number});
+      if (keeps_up(report) && report->head.index >= log_.config_index()) {
+        ++ready;
+      } else if (!is_voter(config, NodeId{number})) {
+        return;
+      }
+    }
+    if (ready < quorum_of(config.next_size())) return;
+  }
+  append_config(store::advance_change(config));
+}
+
+void Tenure::tick() {
+  if (++now_ % lag_ticks == 0) lately_committed_ = {lately_committed_[1], committed_};
+}
+
 void Tenure::step(const Roster& roster) {
   const std::uint64_t reached = roster.quorum_reaches([&](const Report& report) {
     return report.promise == ballot_ && report.head.ballot == ballot_ ? report.head.index : 0;
@@ -41,7 +84,8 @@ void Tenure::step(const Roster& roster) {
     if (owned_) owner_.on_committed(log_.shard(), LogIndex{committed_});
   }
   // A lone replica has nowhere to fetch a lost blob from. The loss shows when it is read.
-  if (!owned_ && tail_committed() && (roster.size() == 1 || log_.has_every_blob())) hand_over_log();
+  const bool is_alone = roster.voters().size() == 1;
+  if (!owned_ && tail_committed() && (is_alone || log_.has_every_blob())) hand_over_log();
   apply_trims();
   run_confirmations(roster);
 }
@@ -52,7 +96,7 @@ void Tenure::hand_over_log() {
   for (std::uint64_t index = log_.base().index + 1; index < opening_; ++index) {
     const Entry& entry = log_.at(index);
     const bool opens_ballot = entry.ballot != log_.position_at(index - 1).ballot;
-    if (!opens_ballot) records.push_back({LogIndex{index}, entry.payload});
+    if (!opens_ballot && !entry.is_config) records.push_back({LogIndex{index}, entry.payload});
   }
   owned_ = true;
   spdlog::info("shard {}: owned at ballot {}", log_.shard().value(), ballot_.value());
@@ -61,7 +105,8 @@ void Tenure::hand_over_log() {
 
 void Tenure::apply_trims() {
   for (; !trims_.empty() && trims_.front().after_commit_of <= committed_; trims_.pop_front()) {
-    log_.rebase({ballot_, trims_.front().base});
+    const std::uint64_t base = trims_.front().base;
+    log_.rebase({ballot_, base}, log_.config_at(base));
   }
 }
 

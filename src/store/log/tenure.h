@@ -23,8 +23,17 @@ class Tenure {
   void trim(LogIndex keep_from);
   void confirm(Task done);
 
+  /// Whether the members in force were committed under this ballot, so that they may change again.
+  [[nodiscard]] bool config_is_committed() const;
+  void append_config(const ShardConfig& config);
+  /// Takes the next step of a change of members, if it is due.
+  void advance_change(const Roster& roster);
+  /// Whether that replica is in touch, proven, able to write and close behind.
+  [[nodiscard]] bool keeps_up(const Report* report) const;
+
   /// Counts the reports, and makes the calls that are due.
   void step(const Roster& roster);
+  void tick();
 
  private:
   struct Trim {
@@ -48,6 +57,9 @@ class Tenure {
   std::uint64_t opening_;
   std::uint64_t committed_ = 0;
   bool owned_ = false;
+  Ticks now_ = 0;
+  /// What was committed at the last two multiples of `lag_ticks`, the earlier first.
+  std::array<std::uint64_t, 2> lately_committed_{};
   std::deque<Trim> trims_;
   std::deque<Confirmation> confirmations_;
 };

@@ -5,7 +5,7 @@
 namespace perdure::store {
 namespace {
 
-constexpr std::string_view service_name = "store.log/1";
+constexpr std::string_view service_name = "store.log/2";
 /// A node dials as it starts, so these matter only to a wiped node and after a partition.
 constexpr Ticks redial_ticks = ticks(400ms);
 constexpr Ticks handshake_ticks = ticks(4s);

@@ -28,6 +28,10 @@ WalWriter::WalWriter(io::Disk& disk, NodeId node, std::uint64_t file_bytes, WalL
     : disk_(disk), node_(node), file_bytes_(file_bytes), layout_(std::move(layout)) {}
 
 Result<WalWriter::Usage> WalWriter::write(disk::Batch& batch, std::uint64_t salt) {
+  std::erase_if(layout_.spare, [&](const WalFile& file) {
+    if (file.rotten) std::ignore = disk_.remove(file.name.text());
+    return file.rotten;
+  });
   const auto& live = layout_.live;
   batch.set_oldest_generation(live.empty() ? 0 : live.front().header.generation());
   const std::string payload = batch.SerializeAsString();
@@ -43,6 +47,18 @@ Result<WalWriter::Usage> WalWriter::write(disk::Batch& batch, std::uint64_t salt
   for (const WalFile& file : live) usage.bytes += file.bytes;
   if (live.size() > 1) usage.oldest_file_end = live[1].header.first_batch();
   return usage;
+}
+
+bool WalWriter::condemn(std::uint64_t generation) {
+  const auto mark = [&](auto& files) {
+    const auto found = std::ranges::find(files, generation,
+                                         [](const auto& file) { return file.header.generation(); });
+    if (found != files.end()) found->rotten = true;
+    return found != files.end();
+  };
+  if (!mark(layout_.live) && !mark(layout_.spare)) return false;
+  open_.reset();
+  return true;
 }
 
 Result<> WalWriter::append(std::string_view payload) {
@@ -92,7 +108,8 @@ Result<> WalWriter::fill(WalFile& file, bool is_new, std::string_view payload) {
 void WalWriter::retire_files(std::uint64_t oldest_needed) {
   auto& live = layout_.live;
   for (; live.size() > 1 && live[1].header.first_batch() <= oldest_needed; live.pop_front()) {
-    if (layout_.spare.size() < spare_files_max && live.front().bytes <= file_bytes_) {
+    if (layout_.spare.size() < spare_files_max && live.front().bytes <= file_bytes_ &&
+        !live.front().rotten) {
       layout_.spare.push_back(live.front());
     } else {
       std::ignore = disk_.remove(live.front().name.text());

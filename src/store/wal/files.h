@@ -10,7 +10,7 @@
 
 namespace perdure::store {
 
-inline constexpr std::uint32_t wal_format = 1;
+inline constexpr std::uint32_t wal_format = 2;
 
 /// "log-SERIES-NUMBER". Only the highest series is in use; earlier ones were found damaged.
 struct WalFileName {
@@ -25,6 +25,8 @@ struct WalFile {
   WalFileName name;
   disk::FileHeader header;
   std::uint64_t bytes = 0;
+  /// It is removed as soon as it is not needed.
+  bool rotten = false;
 };
 
 struct WalLayout {
@@ -54,6 +56,10 @@ class WalWriter {
   /// Returns once the batch is durable. After a failure, pass the same batch again: it goes to
   /// another file, as the failed one can no longer be trusted with writes. `salt` is random.
   [[nodiscard]] Result<Usage> write(disk::Batch& batch, std::uint64_t salt);
+
+  [[nodiscard]] const WalLayout& layout() const { return layout_; }
+  /// Gives up the file of that generation, and says whether there still is one.
+  bool condemn(std::uint64_t generation);
 
  private:
   Result<> append(std::string_view payload);

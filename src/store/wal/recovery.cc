@@ -66,6 +66,8 @@ class Replay {
     log_.promise = Ballot{change.promise()};
     log_.whole = change.whole();
     log_.base = Position::from(change.base());
+    log_.era = change.era();
+    log_.removed = change.removed();
     log_.batch = batch;
     auto& entries = log_.entries;
     if (change.first_index() < first_ || change.first_index() > first_ + entries.size()) {
@@ -146,6 +148,15 @@ Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFil
 }
 
 }  // namespace
+
+Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end, NodeId self) {
+  TRY(disk.open(file.name.text()))->forget_cache();
+  WalFile found{.name = file.name};
+  TRY(read_header(disk, found, self));
+  if (found.header.salt() != file.header.salt()) return damage(file, "has lost its header");
+  if (end > found.header.first_batch()) TRY(read_batches(disk, found, end));
+  return {};
+}
 
 Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                           const Options& options) {

@@ -26,4 +26,8 @@ struct Recovered {
 [[nodiscard]] Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                                         const Options& options);
 
+/// Fails with EIO unless the disk has this file's header, and its batches before `end`.
+[[nodiscard]] Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end,
+                                  NodeId self);
+
 }  // namespace perdure::store

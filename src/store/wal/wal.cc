@@ -12,6 +12,7 @@ Wal::Wal(io::Loop& loop, io::Disk& disk, const Options& options, WalLayout layou
       file_bytes_(options.log_file_bytes),
       on_synced_(std::move(on_synced)),
       last_number_(first_batch.number()),
+      scrub_(loop, disk, options),
       batch_(std::move(first_batch)),
       writer_(disk, options.self, file_bytes_, std::move(layout)),
       worker_(loop.make_worker("log-sync", 1)) {
@@ -19,7 +20,9 @@ Wal::Wal(io::Loop& loop, io::Disk& disk, const Options& options, WalLayout layou
 }
 
 void Wal::flush() {
-  if (batch_ || std::ranges::none_of(logs_, &Log::changed)) return;
+  if (batch_) return;
+  scrub();
+  if (std::ranges::none_of(logs_, &Log::changed)) return;
   free_oldest_file();
   disk::Batch& batch = batch_.emplace();
   batch.set_number(++last_number_);
@@ -30,6 +33,15 @@ void Wal::flush() {
   }
   batch.set_oldest_needed(oldest);
   write();
+}
+
+void Wal::scrub() {
+  if (const auto rotten = scrub_.take_finding(); rotten && writer_.condemn(*rotten)) {
+    spdlog::error("a file of the log is damaged; writing the log afresh from memory");
+    for (Log* log : logs_) log->rewrite();
+  } else {
+    scrub_.step(writer_.layout(), last_number_);
+  }
 }
 
 /// Busy logs leave old files by trimming. The others are written again: small ones readily, and big
@@ -65,6 +77,7 @@ void Wal::on_written(const Result<WalWriter::Usage>& usage) {
 }
 
 void Wal::tick() {
+  scrub_.tick();
   if (rewrite_in_ == 0) return;
   if (--rewrite_in_ == 0) write();
 }

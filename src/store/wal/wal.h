@@ -6,6 +6,7 @@
 #include "store/log/log.h"
 #include "store/open.h"
 #include "store/wal/files.h"
+#include "store/wal/scrub.h"
 
 namespace perdure::store {
 
@@ -28,6 +29,7 @@ class Wal {
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:
+  void scrub();
   void free_oldest_file();
   void write();
   void on_written(const Result<WalWriter::Usage>& usage);
@@ -40,6 +42,7 @@ class Wal {
   WalWriter::Usage usage_;
   std::string trouble_;
   Ticks rewrite_in_ = 0;
+  WalScrub scrub_;
 
   /// These two belong to the worker while it writes.
   std::optional<disk::Batch> batch_;

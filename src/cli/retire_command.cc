@@ -1,0 +1,150 @@
+// node retire.
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/shards.h"
+#include "coordinator/plan.h"
+#include "coordinator/terrain.h"
+#include "site/shard_health.h"
+
+namespace perdure::cli {
+namespace {
+
+using coordinator::Nodes;
+using coordinator::ShardView;
+using coordinator::StoredPlan;
+using coordinator::Survey;
+using coordinator::Terrain;
+
+struct Options {
+  site::Location location;
+  std::string name;
+  bool yes = false;
+  bool undo = false;
+  int timeout_s = 600;
+};
+
+/// Whether the shard would be left with one member fewer. Fails if it would be left without a
+/// quorum.
+Result<bool> check_move(const ShardView& shard, NodeId leaver, const Survey& survey,
+                        const Terrain& terrain) {
+  const std::uint64_t number = shard.config().shard();
+  if (!shard.owner) {
+    return fail(EAGAIN, "shard {} has no owner, so its members cannot change ({})", number,
+                site::why_waiting(shard, survey));
+  }
+  const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
+  const Nodes others = coordinator::without(coordinator::members_of(shard.config()), leaver);
+  const Nodes spares = terrain.spares(others);
+  if (!spares.empty() && std::ranges::none_of(spares, runs)) {
+    return fail(EAGAIN, "shard {} could move only to {}; start that first", number,
+                site::list_nodes(spares));
+  }
+  const std::size_t added = spares.empty() ? 0 : 1;
+  const std::size_t running = std::ranges::count_if(others, runs) + added;
+  if (running < store::quorum_of(others.size() + added)) {
+    return fail(EBUSY, "that would leave shard {} without a quorum: only {} of {} would be running",
+                number, running, others.size() + added);
+  }
+  return spares.empty();
+}
+
+Result<> check_retirement(const Options& options, NodeId leaver, const Survey& survey,
+                          const Terrain& terrain) {
+  if (terrain.members_possible() == 0) return fail(EBUSY, "{} is the last node", options.name);
+  std::size_t shrinking = 0;
+  for (std::size_t number = 0; number < survey.shards.size(); ++number) {
+    const ShardView& shard = survey.shards[number];
+    if (!shard.status.has_config()) {
+      return fail(EAGAIN, "no running node holds shard {}, so it may be on {}", number,
+                  options.name);
+    }
+    if (!store::takes_part(shard.config(), leaver)) continue;
+    if (TRY(check_move(shard, leaver, survey, terrain))) ++shrinking;
+  }
+  if (shrinking == 0 || options.yes) return {};
+  return fail(ECANCELED,
+              "there is no spare {}, so {} shards would have one replica fewer, and survive less. "
+              "Add a node to site.toml first, or --yes to go ahead.",
+              terrain.domain_name(), shrinking);
+}
+
+Result<> await_departure(const Options& options, const site::Context& context, Shards& shards,
+                         NodeId leaver) {
+  const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
+  const auto needs_leaver = [&](const ShardView& shard) {
+    return !shard.owner || shard.owner == leaver || store::takes_part(shard.config(), leaver) ||
+           shard.replicas.contains(leaver);
+  };
+  for (Progress progress;; context.run_for(200ms)) {
+    const auto left = std::ranges::count_if(TRY(shards.survey()).shards, needs_leaver);
+    if (left == 0) return {};
+    if (context.loop->now() > deadline) {
+      return fail(ETIMEDOUT,
+                  "{} shards have yet to leave {}. They go on moving while a coordinator runs; see "
+                  "`perdure shard list`",
+                  left, options.name);
+    }
+    progress.show(fmt::format("{} shards have yet to leave {}", left, options.name));
+  }
+}
+
+Result<int> retire(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  const site::Part* part = context.site.find(options.name);
+  if (part == nullptr || part->kind != site::Kind::node) {
+    return fail(ENOENT, "the site has no node '{}'; `perdure status` lists them", options.name);
+  }
+  const NodeId leaver{part->number};
+  const auto control = context.control_store();
+  StoredPlan stored = TRY(ask_control_store<StoredPlan>(
+      context, [&](auto done) { coordinator::read_plan(*control, std::move(done)); }));
+  if (!stored.exists())
+    return fail(EAGAIN, "no coordinator has run yet; start one with `perdure up`");
+
+  Shards shards(context);
+  std::set<NodeId> retired = stored.retired();
+  if (options.undo) {
+    retired.erase(leaver);
+  } else if (retired.insert(leaver).second) {
+    TRY(check_retirement(options, leaver, TRY(shards.survey()),
+                         Terrain(context.site.node_places(), retired)));
+  }
+  stored.set_retired(retired);
+  if (!TRY(ask_control_store<bool>(context, [&](auto done) {
+        coordinator::write_plan(*control, stored, std::move(done));
+      }))) {
+    return fail(EAGAIN, "the plan of the shards has just changed; repeat this command");
+  }
+
+  if (options.undo) {
+    fmt::print("{} may hold replicas again.\n", options.name);
+    return 0;
+  }
+  TRY(await_departure(options, context, shards, leaver));
+  fmt::print(
+      "{0} holds nothing now. Stop it with `perdure down --only {0}`, and take it out of "
+      "site.toml.\n",
+      options.name);
+  return 0;
+}
+
+}  // namespace
+
+void add_retire_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(
+      *app.get_subcommand("node"),
+      {"retire", "Move a node's processes and replicas to the others, so that it can be removed",
+       "perdure node retire node-3"},
+      [options] { return retire(*options); });
+  command.add_option("node", options->name, "Its name")->required();
+  command.add_flag("--yes", options->yes, "Go ahead even if shards are left with fewer replicas");
+  command.add_flag("--undo", options->undo, "Let the node hold replicas again");
+  command.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
+      ->type_name("SECONDS");
+  add_site_options(command, options->location);
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,191 @@
+// shard list and shard accept-loss.
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/shards.h"
+#include "coordinator/terrain.h"
+#include "site/shard_health.h"
+
+namespace perdure::cli {
+namespace {
+
+using coordinator::ShardView;
+using coordinator::Survey;
+
+/// Nodes that have only just started take less than this to find each other.
+constexpr Duration second_look = 2s;
+constexpr Duration owner_patience = 60s;
+
+struct Options {
+  site::Location location;
+  std::vector<std::uint64_t> shards;
+  bool json = false;
+  bool yes = false;
+};
+
+std::string name_of(NodeId node) { return site::list_nodes({node}); }
+
+std::string state_of(const ShardView& shard, const Survey& survey) {
+  const store::ShardStatus& status = shard.status;
+  if (!shard.owner) return "waiting: " + site::why_waiting(shard, survey);
+  if (status.changing()) return "changing";
+  if (status.ailing().empty()) return "ok";
+  return "away or behind: " +
+         site::list_nodes(coordinator::Nodes(status.ailing().begin(), status.ailing().end()));
+}
+
+Result<int> list(const Options& options) {
+  using Json = nlohmann::ordered_json;
+  const site::Context context = TRY(open_site(options.location));
+  const Survey survey = TRY(Shards(context).survey());
+  Json entries = Json::array();
+  std::vector<Row> rows{{"SHARD", "OWNER", "MEMBERS", "STATE"}};
+  for (std::size_t number = 0; number < survey.shards.size(); ++number) {
+    const ShardView& shard = survey.shards[number];
+    const coordinator::Nodes members = coordinator::members_of(shard.config());
+    std::vector<std::string> names;
+    std::ranges::transform(members, std::back_inserter(names), name_of);
+    entries.push_back({{"shard", number},
+                       {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
+                       {"members", names},
+                       {"state", state_of(shard, survey)}});
+    rows.push_back({std::to_string(number), shard.owner ? name_of(*shard.owner) : "-",
+                    members.empty() ? "-" : site::list_nodes(members), state_of(shard, survey)});
+  }
+  options.json ? print_json({{"shards", entries}}) : print_table(rows);
+  return 0;
+}
+
+/// The node with the best log. If none has the shard, the running nodes take turns.
+NodeId best_survivor(const Survey& survey, std::uint64_t number) {
+  const auto& replicas = survey.shards[number].replicas;
+  if (replicas.empty()) {
+    return *std::next(survey.answered.begin(), static_cast<int>(number % survey.answered.size()));
+  }
+  return std::ranges::max_element(replicas, {},
+                                  [](const auto& replica) {
+                                    return std::pair(replica.second.head_ballot(),
+                                                     replica.second.head_index());
+                                  })
+      ->first;
+}
+
+void print_loss(const Survey& survey, const std::vector<std::uint64_t>& shards) {
+  std::vector<Row> rows{{"SHARD", "GOES ON FROM", "COPIES GIVEN UP"}};
+  for (const std::uint64_t number : shards) {
+    const ShardView& shard = survey.shards[number];
+    const NodeId best = best_survivor(survey, number);
+    const std::uint64_t head = shard.replicas.empty() ? 0 : shard.replicas.at(best).head_index();
+    const auto others = coordinator::without(store::participants(shard.config()), best);
+    rows.push_back({std::to_string(number),
+                    head == 0 ? "nothing: its processes and journals are lost"
+                              : fmt::format("{}, at entry {}", name_of(best), head),
+                    others.empty() ? "any" : site::list_nodes(others)});
+  }
+  print_table(rows);
+}
+
+/// Those that were named, which must all lack a quorum, or else all that do.
+Result<std::vector<std::uint64_t>> choose_shards(const Options& options, const Survey& earlier,
+                                                 const Survey& survey) {
+  const auto is_stuck = [&](std::uint64_t number) {
+    return site::lacks_quorum(earlier.shards[number]) && site::lacks_quorum(survey.shards[number]);
+  };
+  for (const std::uint64_t number : options.shards) {
+    if (number >= survey.shards.size()) {
+      return fail(EINVAL, "the site's shards are 0 to {}", survey.shards.size() - 1);
+    }
+    if (!is_stuck(number)) return fail(EBUSY, "shard {} has a quorum, so nothing is lost", number);
+  }
+  std::vector<std::uint64_t> shards;
+  for (std::uint64_t number = 0; number < survey.shards.size(); ++number) {
+    const bool is_meant = options.shards.empty() || std::ranges::count(options.shards, number) > 0;
+    if (is_meant && is_stuck(number)) shards.push_back(number);
+  }
+  if (shards.empty()) return fail(EBUSY, "every shard has a quorum, so nothing is lost");
+  return shards;
+}
+
+Result<> carry_on(Shards& nodes, const Survey& survey, const std::vector<std::uint64_t>& shards) {
+  coordinator::NodeAdmin::Requests requests;
+  for (const std::uint64_t number : shards) {
+    const NodeId best = best_survivor(survey, number);
+    store::ShardConfig& config = *requests[best].add_accept_loss();
+    config.set_shard(number);
+    config.set_shard_count(survey.shards.size());
+    config.set_version(1);
+    config.add_members(best.value());
+  }
+  for (const auto& [node, reply] : nodes.ask(requests)) {
+    if (reply && reply->refusals().empty()) continue;
+    return fail(EAGAIN, "{}: {}; see `perdure shard list` for what is left", name_of(node),
+                reply ? reply->refusals(0) : reply.error().message);
+  }
+  return {};
+}
+
+Result<int> accept_loss(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  Shards nodes(context);
+  const Survey earlier = TRY(nodes.survey());
+  TRY(choose_shards(options, earlier, earlier));
+  context.run_for(second_look);
+  const Survey survey = TRY(nodes.survey());
+  const std::vector<std::uint64_t> shards = TRY(choose_shards(options, earlier, survey));
+  print_loss(survey, shards);
+  if (!options.yes) {
+    std::fflush(stdout);
+    return fail(
+        ECANCELED,
+        "the processes and journals of these {} shards may lose their latest steps, and the "
+        "copies that are given up are erased if they return. Starting the missing nodes "
+        "loses nothing.\nAdd --yes to go ahead.",
+        shards.size());
+  }
+
+  TRY(carry_on(nodes, survey, shards));
+  for (const Instant deadline = context.loop->now() + owner_patience;; context.run_for(50ms)) {
+    const Survey now = TRY(nodes.survey());
+    const auto waits = std::ranges::find_if(shards, [&](auto n) { return !now.shards[n].owner; });
+    if (waits == shards.end()) break;
+    if (context.loop->now() < deadline) continue;
+    return fail(ETIMEDOUT, "shard {} still has no owner ({})", *waits,
+                site::why_waiting(now.shards[*waits], now));
+  }
+  fmt::print("\nThese {} shards run again, and the coordinator is giving them new replicas.\n",
+             shards.size());
+  return 0;
+}
+
+}  // namespace
+
+void add_shard_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& group = add_group(
+      app, {"shard", "Look after the shards that hold the processes", "perdure shard list"});
+
+  CLI::App& lister =
+      add_command(group,
+                  {"list", "List each shard's owner and members, and what it waits for",
+                   "perdure shard list --json"},
+                  [options] { return list(*options); });
+  lister.add_flag("--json", options->json, "Print one JSON object");
+  add_site_options(lister, options->location);
+
+  CLI::App& accepter =
+      add_command(group,
+                  {"accept-loss",
+                   "Give up on the missing replicas of shards that have no quorum, and go on from "
+                   "the best that "
+                   "is left. Without --yes it only lists what that would affect",
+                   "perdure shard accept-loss\nperdure shard accept-loss 3 17 --yes"},
+                  [options] { return accept_loss(*options); });
+  accepter.add_option("shards", options->shards, "Default: all that have no quorum");
+  accepter.add_flag("--yes", options->yes, "Go ahead");
+  add_site_options(accepter, options->location);
+}
+
+}  // namespace perdure::cli

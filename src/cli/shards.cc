@@ -1,0 +1,29 @@
+#include "cli/shards.h"
+
+namespace perdure::cli {
+namespace {
+
+using Replies = coordinator::NodeAdmin::Replies;
+
+constexpr Duration patience = 3s;
+
+}  // namespace
+
+Result<coordinator::Survey> Shards::survey() {
+  const std::size_t count = context_.site.shard_count;
+  coordinator::Survey survey(
+      *context_.wait_for<Replies>([&](auto done) { nodes_.ask_all({}, patience, done); }), count);
+  if (survey.answered.empty())
+    return fail(ENOTCONN, "no node answers; start them with `perdure up`");
+  if (survey.recorded_count != count) {
+    return std::unexpected(coordinator::wrong_shard_count(survey.recorded_count, count));
+  }
+  return survey;
+}
+
+Replies Shards::ask(const coordinator::NodeAdmin::Requests& requests) {
+  return *context_.wait_for<Replies>(
+      [&](auto done) { nodes_.ask_again(requests, patience, done); });
+}
+
+}  // namespace perdure::cli

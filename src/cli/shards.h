@@ -1,0 +1,24 @@
+#pragma once
+
+#include "coordinator/survey.h"
+#include "site/context.h"
+
+namespace perdure::cli {
+
+/// A site's shards, as a command sees them: blocking calls to the stores of its nodes.
+class Shards {
+ public:
+  explicit Shards(const site::Context& context)
+      : context_(context), nodes_(*context.loop, *context.network, context.site.node_addresses()) {}
+
+  /// Fails if no node answers, or if site.toml has another count of shards than the nodes.
+  Result<coordinator::Survey> survey();
+  /// Reaches only nodes that answered the last survey, and have not restarted since.
+  coordinator::NodeAdmin::Replies ask(const coordinator::NodeAdmin::Requests& requests);
+
+ private:
+  const site::Context& context_;
+  coordinator::NodeAdmin nodes_;
+};
+
+}  // namespace perdure::cli

@@ -1,0 +1,44 @@
+#include "coordinator/plan.h"
+
+namespace perdure::coordinator {
+namespace {
+
+constexpr std::uint32_t plan_version = 2;
+constexpr const char* plan_key = "shards";
+
+Result<StoredPlan> decode(Result<std::optional<control::Item>> read) {
+  const std::optional<control::Item> item = TRY(std::move(read));
+  if (!item) return StoredPlan{};
+  StoredPlan stored{.revision = item->revision};
+  ShardPlan& plan = stored.plan;
+  if (!plan.ParseFromString(item->value) || plan.version() == 0 || plan.version() > plan_version) {
+    return fail(EPROTO, "the plan of the shards is damaged, or from a newer Perdure");
+  }
+  if (plan.version() == 1) plan.set_shard_count(plan.shards_size());
+  return stored;
+}
+
+}  // namespace
+
+std::set<NodeId> StoredPlan::retired() const {
+  return std::set<NodeId>(plan.retired().begin(), plan.retired().end());
+}
+
+void StoredPlan::set_retired(const std::set<NodeId>& nodes) {
+  plan.clear_retired();
+  for (const NodeId node : nodes) plan.add_retired(node.value());
+}
+
+void read_plan(control::Store& control, control::Done<StoredPlan> done) {
+  control.get(plan_key,
+              [done = std::move(done)](auto item) mutable { done(decode(std::move(item))); });
+}
+
+void write_plan(control::Store& control, StoredPlan stored, control::Done<bool> done) {
+  stored.plan.set_version(plan_version);
+  if (stored.plan.uncreated().empty()) stored.plan.clear_shards();
+  control.compare_and_put(plan_key, stored.revision, stored.plan.SerializeAsString(),
+                          std::move(done));
+}
+
+}  // namespace perdure::coordinator

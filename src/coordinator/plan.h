@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "control/store.h"
+#include "coordinator/plan.pb.h"
+
+namespace perdure::coordinator {
+
+struct StoredPlan {
+  ShardPlan plan;
+  /// 0 if the control store has none.
+  control::Revision revision;
+
+  [[nodiscard]] bool exists() const { return revision != control::Revision{}; }
+  [[nodiscard]] std::set<NodeId> retired() const;
+  void set_retired(const std::set<NodeId>& nodes);
+};
+
+void read_plan(control::Store& control, control::Done<StoredPlan> done);
+/// Says false if the plan has changed since it was read.
+void write_plan(control::Store& control, StoredPlan stored, control::Done<bool> done);
+
+}  // namespace perdure::coordinator

@@ -1,0 +1,40 @@
+#include "coordinator/survey.h"
+
+#include <tuple>
+
+namespace perdure::coordinator {
+namespace {
+
+auto authority_of(const store::ShardStatus& status) {
+  return std::tuple(status.era(), status.owned() ? status.ballot() : 0, status.config().version());
+}
+
+void add_replica(ShardView& view, NodeId node, const store::ShardStatus& status) {
+  view.used = view.used || status.ballot() > 0;
+  if (!status.removed()) view.replicas[node] = status;
+  if (view.status.has_config() && authority_of(status) <= authority_of(view.status)) return;
+  view.status = status;
+  view.owner = status.owned() ? std::optional(node) : std::nullopt;
+}
+
+}  // namespace
+
+Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
+    : shards(shard_count), recorded_count(shard_count) {
+  for (const auto& [node, reply] : replies) {
+    (reply ? answered : silent).insert(node);
+    if (!reply) continue;
+    recovering = recovering || reply->recovering();
+    for (const store::ShardStatus& status : reply->shards()) {
+      const store::ShardConfig& config = status.config();
+      if (config.shard_count() != shard_count) recorded_count = config.shard_count();
+      if (config.shard() < shard_count) add_replica(shards[config.shard()], node, status);
+    }
+  }
+  for (ShardView& view : shards) {
+    std::erase_if(view.replicas,
+                  [&](const auto& entry) { return entry.second.era() < view.status.era(); });
+  }
+}
+
+}  // namespace perdure::coordinator

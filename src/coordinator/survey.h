@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "coordinator/node_admin.h"
+
+namespace perdure::coordinator {
+
+/// What the nodes say of one shard.
+struct ShardView {
+  /// Of several that think so, the one with the highest ballot.
+  std::optional<NodeId> owner;
+  /// The owner's, or else the one that names the latest members. Blank if no node knows the shard.
+  store::ShardStatus status;
+  /// Tombstones and replicas of an earlier era are left out.
+  std::map<NodeId, store::ShardStatus> replicas;
+  /// It has had a ballot, so it may hold data.
+  bool used = false;
+
+  [[nodiscard]] const store::ShardConfig& config() const { return status.config(); }
+};
+
+/// One round of answers from the nodes, sorted by shard.
+struct Survey {
+  Survey(const NodeAdmin::Replies& replies, std::size_t shard_count);
+
+  std::vector<ShardView> shards;
+  std::set<NodeId> answered;
+  std::set<NodeId> silent;
+  /// What the nodes say the count is. site.toml may have been edited since.
+  std::size_t recorded_count;
+  /// Some process has yet to resume.
+  bool recovering = false;
+};
+
+}  // namespace perdure::coordinator

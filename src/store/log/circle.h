@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "store/log/feed.h"
+#include "store/log/log.h"
+#include "store/log/roster.h"
+#include "store/peers/mesh.h"
+
+namespace perdure::store {
+
+/// The nodes that a replica deals with, and what each has been told.
+///
+/// They are those that its log names, and *guests*: any others that report to it. Either side's
+/// log may be out of date, so a guest may be the owner, or a member that has yet to hear of its
+/// removal.
+class Circle {
+ public:
+  Circle(const Log& log, Mesh& mesh, NodeId self) : log_(log), mesh_(mesh), self_(self) {}
+
+  /// Call it whenever the log's members may have changed, or more nodes have addresses.
+  void meet_members();
+  void on_session(NodeId peer);
+
+  /// Notes the members that the report names. Returns false if the rest of it is to be ignored.
+  [[nodiscard]] bool on_report(NodeId peer, const wire::Report& message);
+  void on_fetch(NodeId peer, const wire::Fetch& fetch);
+  /// Whether its last report counted, and it has had ours.
+  [[nodiscard]] bool is_in_touch(NodeId peer) const;
+  /// What its log says the members are. It must have reported.
+  [[nodiscard]] const ShardConfig& config_of(NodeId peer) const;
+
+  /// The latest members that are known to be committed, in this era.
+  [[nodiscard]] const std::optional<ShardConfig>& settled() const { return settled_; }
+  void settle(const ShardConfig& config);
+  /// Forgets what was heard in the era that has ended.
+  void begin_era();
+  /// A peer's members, if they include us and are newer than the settled ones. Or null.
+  [[nodiscard]] const ShardConfig* invitation() const;
+
+  [[nodiscard]] Boots boots() const;
+  /// Sends each peer what is news to it, and the slices that are due.
+  void send(const Roster& roster, Ballot leading, std::uint64_t committed);
+
+ private:
+  /// Our dealings with one peer in the present session.
+  struct Contact {
+    std::optional<ShardConfig> config;
+    bool heeded = false;
+    std::optional<Report> told;
+    /// What `config_news` was when it was last sent our members.
+    std::uint64_t told_config = 0;
+    std::optional<Feed> feed;
+  };
+
+  [[nodiscard]] bool seeks(NodeId node) const;
+  [[nodiscard]] bool is_rival(const ShardConfig& config) const;
+  [[nodiscard]] std::uint64_t config_news() const { return log_.config_changes() + settlings_; }
+  void send_report(NodeId peer, Contact& contact, const Roster& roster);
+
+  const Log& log_;
+  Mesh& mesh_;
+  NodeId self_;
+  std::map<NodeId, Contact> contacts_;
+  std::optional<ShardConfig> settled_;
+  std::uint64_t settlings_ = 0;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,44 @@
+#include "store/log/proof.h"
+
+namespace perdure::store {
+
+void Proof::on_report(const Report& report) {
+  if (!report.whole) return;
+  Answer& answer = answers_.try_emplace(report.node, report.promise, report.head).first->second;
+  // Each report is a valid answer. The lowest head is a target that neither runs away from us
+  // nor outlasts the sender's own log.
+  answer.head = std::min(answer.head, report.head);
+}
+
+std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config, auto counts) const {
+  for (const Nodes& set : deciding_sets(config)) {
+    // A lone member has nobody to ask, so its disk is believed.
+    Tally tally{.needed = set == Nodes{self_} ? 0 : set.size() - quorum_of(set.size()) + 1};
+    for (const NodeId node : set) {
+      if (answers_.contains(node) && counts(answers_.at(node))) ++tally.answers;
+    }
+    if (tally.answers < tally.needed) return tally;
+  }
+  return std::nullopt;
+}
+
+std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config) const {
+  return shortfall(config, [](const Answer&) { return true; });
+}
+
+bool Proof::holds(const Log& log) const {
+  const Log::Durable& ours = *log.durable();
+  if (removed_at_ > 0 && (ours.head.index == 0 || log.config().version() < removed_at_)) {
+    return false;
+  }
+  return ours.config_changes == log.config_changes() &&
+         !shortfall(log.config(), [&](const Answer& answer) { return answer.covered_by(ours); });
+}
+
+bool Proof::more_on_offer(const Log::Durable& ours, const Roster& roster) const {
+  return std::ranges::any_of(answers_, [&](const auto& entry) {
+    return roster.find(entry.first) != nullptr && !entry.second.covered_by(ours);
+  });
+}
+
+}  // namespace perdure::store

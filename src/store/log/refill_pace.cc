@@ -1,0 +1,45 @@
+#include "store/log/refill_pace.h"
+
+#include <algorithm>
+
+namespace perdure::store {
+namespace {
+
+constexpr std::int64_t bytes_per_tick = (32 << 20) / ticks(1s);
+/// Lets a node that was away only briefly catch up at once.
+constexpr std::int64_t credit_bytes_max = 8 << 20;
+/// A small blob costs a sync too.
+constexpr std::size_t charge_bytes_min = 64 << 10;
+constexpr std::size_t awaited_max = 16;
+/// A blob that has been trimmed never comes, and must not keep its place.
+constexpr Ticks patience_ticks = ticks(2s);
+constexpr Ticks pause_ticks = ticks(100ms);
+
+}  // namespace
+
+RefillPace::RefillPace(const Shelf& shelf) : shelf_(shelf), credit_bytes_(credit_bytes_max) {}
+
+bool RefillPace::admit(BlobId id) {
+  settle();
+  // The pause slows the others without stopping them, since that replica may wait for ever.
+  const bool is_giving_way = gave_way_ && now_ - *gave_way_ <= pause_ticks;
+  if (credit_bytes_ <= 0 || awaited_.size() >= (is_giving_way ? 1 : awaited_max)) return false;
+  awaited_.push_back({id, now_});
+  return true;
+}
+
+void RefillPace::settle() {
+  std::erase_if(awaited_, [&](const Admitted& blob) {
+    if (!shelf_.has(blob.id)) return now_ - blob.at >= patience_ticks;
+    credit_bytes_ -= static_cast<std::int64_t>(std::max(shelf_.size_of(blob.id), charge_bytes_min));
+    return true;
+  });
+}
+
+void RefillPace::tick() {
+  ++now_;
+  settle();
+  credit_bytes_ = std::min(credit_bytes_ + bytes_per_tick, credit_bytes_max);
+}
+
+}  // namespace perdure::store

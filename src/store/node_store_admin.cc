@@ -1,0 +1,116 @@
+// What a NodeStore does for "store.admin/1".
+
+#include <set>
+
+#include "store/node_store.h"
+
+namespace perdure::store {
+
+void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond respond) {
+  PendingReply pending{.respond = std::move(respond)};
+  if (const Result<> done = carry_out(request, pending); !done) {
+    pending.reply.set_error(done.error().message);
+  }
+  if (request.hold_elections()) {
+    context_.elections_held = election_hold_ticks;
+    stir_all();
+  }
+  auto queue_reply = lifetime_.guard([this, pending = std::move(pending)]() mutable {
+    replies_.push_back(std::move(pending));
+    wake();
+  });
+  if (request.quiesce()) return context_.owner.on_quiesce(std::move(queue_reply));
+  queue_reply();
+}
+
+Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending) {
+  TRY(learn_addresses(request));
+  for (const ShardConfig& config : request.create()) {
+    TRY(create(config));
+    pending.created.emplace_back(config.shard());
+  }
+  const auto note = [&](const Result<>& outcome) {
+    if (!outcome) pending.reply.add_refusals(outcome.error().message);
+  };
+  const auto hand_over = [&](const HandOver& wish) -> Result<> {
+    return TRY(find_replica(wish.shard()))->hand_over(NodeId{wish.heir()});
+  };
+  for (const ShardConfig& config : request.propose()) note(propose(config));
+  for (const HandOver& wish : request.hand_over()) note(hand_over(wish));
+  for (const ShardConfig& config : request.accept_loss()) note(accept_loss(config));
+  return {};
+}
+
+Result<> NodeStore::learn_addresses(const AdminRequest& request) {
+  if (request.addresses().empty()) return {};
+  for (const auto& [node, text] : request.addresses()) {
+    options_.nodes.emplace(node, TRY(io::Address::parse(text)));
+  }
+  for (auto& [shard, slot] : slots_) slot.replica->on_new_addresses();
+  return {};
+}
+
+Result<> NodeStore::create(const ShardConfig& config) {
+  TRY(check_config(config, options_));
+  if (!takes_part(config, options_.self)) {
+    return fail(EINVAL, "node-{} is no member of shard {}", options_.self.value(), config.shard());
+  }
+  Replica* replica = stir(ShardId{config.shard()});
+  Log& log = (replica != nullptr ? *replica : add_replica({.config = config})).log();
+  if (!same_config(config, log.config())) {
+    return fail(EEXIST, "shard {} exists on node-{} with another configuration", config.shard(),
+                options_.self.value());
+  }
+  // A shard that has had a ballot is not new, whoever says so. This replica must be proven.
+  if (log.promise() == Ballot{}) log.make_whole();
+  return {};
+}
+
+Result<> NodeStore::accept_loss(const ShardConfig& config) {
+  TRY(check_shape(config));
+  Replica* replica = stir(ShardId{config.shard()});
+  if (replica == nullptr) replica = &add_replica({.config = config, .removed = true});
+  return replica->accept_loss(loop_.wall_time());
+}
+
+Result<> NodeStore::propose(const ShardConfig& config) {
+  return TRY(find_replica(config.shard()))->propose(config);
+}
+
+Result<Replica*> NodeStore::find_replica(std::uint64_t shard) {
+  if (Replica* replica = stir(ShardId{shard})) return replica;
+  return fail(ENOENT, "node-{} has no replica of shard {}", options_.self.value(), shard);
+}
+
+void NodeStore::send_replies() {
+  const auto is_durable = [&](ShardId shard) {
+    const Log& log = slots_.at(shard).replica->log();
+    return log.durable() && log.durable()->whole == log.whole();
+  };
+  for (PendingReply& pending : std::exchange(replies_, {})) {
+    if (!std::ranges::all_of(pending.created, is_durable)) {
+      if (wal_.trouble().empty()) {
+        replies_.push_back(std::move(pending));
+        continue;
+      }
+      pending.reply.set_error(wal_.trouble());
+    }
+    describe_node(pending.reply);
+    pending.respond(pending.reply);
+  }
+}
+
+void NodeStore::describe_node(AdminReply& reply) const {
+  reply.set_node(options_.self.value());
+  reply.set_recovering(context_.owner.is_recovering());
+  std::set<std::uint64_t> unknown;
+  for (ShardStatus& shard : status()) {
+    for (const NodeId node : participants(shard.config())) {
+      if (!options_.nodes.contains(node)) unknown.insert(node.value());
+    }
+    *reply.add_shards() = std::move(shard);
+  }
+  reply.mutable_unknown_nodes()->Add(unknown.begin(), unknown.end());
+}
+
+}  // namespace perdure::store

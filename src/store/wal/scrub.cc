@@ -1,0 +1,40 @@
+#include "store/wal/scrub.h"
+
+#include "store/wal/recovery.h"
+
+namespace perdure::store {
+
+void WalScrub::step(const WalLayout& layout, std::uint64_t last_batch) {
+  if (reading_ || idle_ticks_ < ticks(options_.log_scrub_every)) return;
+  idle_ticks_ = 0;
+
+  // By the number in its name: each file, and the first batch that it need not hold.
+  std::map<std::uint64_t, std::pair<const WalFile*, std::uint64_t>> files;
+  std::uint64_t end = last_batch + 1;
+  for (auto file = layout.live.rbegin(); file != layout.live.rend(); ++file) {
+    files[file->name.number] = {&*file, end};
+    end = std::min(end, file->header.first_batch());
+  }
+  for (const WalFile& file : layout.spare) files[file.name.number] = {&file, 0};
+  std::erase_if(files,
+                [](const auto& entry) { return entry.second.first->header.generation() == 0; });
+  if (files.empty()) return;
+  const auto next = files.upper_bound(last_number_);
+  const auto& [number, chosen] = *(next == files.end() ? files.begin() : next);
+  last_number_ = number;
+
+  reading_ = true;
+  if (!worker_) worker_ = loop_.make_worker("log-scrub", 1);
+  worker_->compute(
+      [this, file = *chosen.first, end = chosen.second] {
+        return check_file(disk_, file, end, options_.self);
+      },
+      [this, generation = chosen.first->header.generation()](const Result<>& checked) {
+        reading_ = false;
+        if (!checked && (checked.error().code == EIO || checked.error().code == ENOENT)) {
+          found_ = generation;
+        }
+      });
+}
+
+}  // namespace perdure::store

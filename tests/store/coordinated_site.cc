@@ -1,0 +1,70 @@
+#include "tests/store/coordinated_site.h"
+
+namespace perdure::store::testing {
+namespace {
+
+struct CoordinatorProgram {
+  CoordinatorProgram(sim::Machine& machine, perdure::testing::ControlData& data,
+                     const coordinator::Coordinator::Options& options)
+      : control(machine.loop(), data),
+        coordinator(machine.loop(), machine.network(), control, options) {}
+
+  perdure::testing::MemoryStore control;
+  coordinator::Coordinator coordinator;
+};
+
+}  // namespace
+
+CoordinatedSite::CoordinatedSite(std::uint64_t seed, Shape shape, std::size_t racks,
+                                 coordinator::Patience patience, Duration survey_every)
+    : SimulatedSite(seed, shape),
+      options_{.roll = {.addresses = options_of(0).nodes},
+               .shard_count = shape.shards,
+               .patience = patience,
+               .survey_every = survey_every} {
+  for (std::size_t node = 0; node < shape.nodes; ++node) {
+    options_.roll.places.push_back(
+        {NodeId{node}, machine(node).host(), std::to_string(node % racks)});
+  }
+  hosts_.emplace_back(world, "coordinator-0");
+  hosts_.emplace_back(world, "coordinator-1");
+  start_stopped_coordinators();
+}
+
+void CoordinatedSite::start_stopped_coordinators() {
+  for (sim::Machine& host : hosts_) {
+    if (!host.running()) host.start<CoordinatorProgram>(control, options_);
+  }
+}
+
+coordinator::ShardPlan CoordinatedSite::plan() {
+  coordinator::ShardPlan plan;
+  if (control.items.contains("shards")) plan.ParseFromString(control.items["shards"].value);
+  return plan;
+}
+
+std::set<NodeId> CoordinatedSite::retired() { return coordinator::StoredPlan{plan()}.retired(); }
+
+coordinator::Terrain CoordinatedSite::terrain() { return {options_.roll.places, retired()}; }
+
+void CoordinatedSite::set_retired(const std::set<NodeId>& nodes) {
+  if (!control.items.contains("shards")) return;
+  coordinator::StoredPlan stored{plan()};
+  stored.set_retired(nodes);
+  control::Item& item = control.items["shards"];
+  item.value = stored.plan.SerializeAsString();
+  item.revision = item.revision.next();
+}
+
+bool CoordinatedSite::is_in_order() {
+  if (!is_settled()) return false;
+  const coordinator::Terrain ground = terrain();
+  return std::ranges::all_of(survey().shards, [&](const coordinator::ShardView& shard) {
+    const Nodes members = coordinator::members_of(shard.config());
+    return !shard.status.changing() && shard.owner == members.front() &&
+           members.size() >= ground.members_possible() &&
+           std::ranges::all_of(members, [&](NodeId node) { return ground.may_hold(node); });
+  });
+}
+
+}  // namespace perdure::store::testing

@@ -1,0 +1,288 @@
+#include "store/blobs/blob_file.h"
+#include "store/log/config.h"
+#include "tests/store/scenario.h"
+
+namespace perdure::store::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+/// The shard starts on nodes 0 to 3. Nodes 4 to 6 are spare.
+class Members : public Scenario {
+ protected:
+  Members() : Scenario({.nodes = 7}) {}
+
+  ShardConfig config() { return site.survey().shards.at(0).config(); }
+
+  /// Returns the refusal, if any.
+  std::string ask(std::size_t node, const AdminRequest& request) {
+    const auto& reply = site.ask(node, request);
+    EXPECT_TRUE(site.run_until([&] { return reply.has_value(); }));
+    return reply->refusals().empty() ? "" : reply->refusals(0);
+  }
+
+  std::string propose(std::initializer_list<std::uint64_t> members) {
+    AdminRequest request;
+    ShardConfig& wanted = *request.add_propose() = config();
+    wanted.mutable_members()->Assign(members.begin(), members.end());
+    return ask(site.owner_of(shard).value(), request);
+  }
+
+  [[nodiscard]] bool changes_to(std::initializer_list<std::uint64_t> members) {
+    return propose(members).empty() && site.run_until([&] {
+      const auto view = site.survey().shards.at(0);
+      return view.owner && !view.status.changing() &&
+             std::ranges::equal(view.config().members(), members);
+    });
+  }
+
+  std::string hand_over(std::size_t heir) {
+    AdminRequest request;
+    request.add_hand_over()->set_heir(heir);
+    return ask(site.owner_of(shard).value(), request);
+  }
+
+  std::string accept_loss(std::size_t node) {
+    AdminRequest request;
+    ShardConfig& alone = *request.add_accept_loss() = site.config_of(shard);
+    alone.clear_members();
+    alone.add_members(node);
+    return ask(node, request);
+  }
+
+  std::size_t blobs_on(std::size_t node) {
+    return std::ranges::count_if(disk(node).list().value(),
+                                 [](const auto& name) { return blob_of_file(name).has_value(); });
+  }
+
+  void write_blobs(std::size_t count, std::size_t bytes) {
+    for (std::size_t blob = 0; blob < count; ++blob) owner().append_blob(shard, {blob + 1, bytes});
+    ASSERT_TRUE(all_commits(10s));
+  }
+};
+
+TEST_F(Members, EveryMemberCanBeReplacedAndNothingIsLost) {
+  ASSERT_TRUE(commits());
+  ASSERT_TRUE(changes_to({0, 1, 2, 4}));
+  ASSERT_TRUE(changes_to({0, 1, 5, 4}));
+  ASSERT_TRUE(changes_to({0, 6, 5, 4}));
+  ASSERT_TRUE(changes_to({3, 6, 5, 4}));
+  EXPECT_EQ(site.owner_of(shard), 3);
+
+  cut_power({0, 1, 2, 3});
+
+  ASSERT_TRUE(is_owned_within(5s));
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Members, ARemovedReplicaKeepsATombstoneAndNoData) {
+  ASSERT_TRUE(commits());
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  site.run_for(5s);
+  cut_power({3});
+  start({3});
+  site.run_for(1s);
+
+  EXPECT_TRUE(status(3).removed());
+  EXPECT_THAT(status(3).config().members(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(blobs_on(3), 0);
+}
+
+TEST_F(Members, AMemberThatWasRemovedWhileAwayLearnsItFromTombstones) {
+  cut_power({3});
+  ASSERT_TRUE(changes_to({0, 1, 2, 4}));
+  ASSERT_TRUE(changes_to({0, 1, 5, 4}));
+  ASSERT_TRUE(changes_to({0, 6, 5, 4}));
+  ASSERT_TRUE(changes_to({6, 5, 4}));
+  ASSERT_TRUE(site.run_until([&] { return status(0).removed(); }));
+
+  start({3});
+
+  EXPECT_TRUE(site.run_until([&] { return status(3).removed(); }));
+  EXPECT_EQ(owner().losses, 0);
+}
+
+TEST_F(Members, ANewcomerThatCannotCatchUpDelaysNothingAndCanBeCalledOff) {
+  ASSERT_TRUE(commits());
+  cut_power({3});
+  disk(4).set_full(true);
+  ASSERT_EQ(propose({0, 1, 2, 4}), "");
+
+  site.run_for(10s);
+  EXPECT_FALSE(config().joint());
+  EXPECT_TRUE(commits());
+  EXPECT_THAT(propose({0, 1, 2, 5}), HasSubstr("are changing"));
+
+  EXPECT_TRUE(changes_to({0, 1, 2, 3}));
+  EXPECT_TRUE(changes_to({0, 1, 2, 5}));
+}
+
+TEST_F(Members, ANewcomerWhoseInvitationIsUndoneLeavesAgain) {
+  for (const int member : {1, 2, 3}) {
+    cut(0, member);
+    cut(4, member);
+  }
+  ASSERT_EQ(propose({0, 1, 2, 4}), "");
+  ASSERT_TRUE(site.run_until([&] { return !site.node(4).store().status().empty(); }));
+  ASSERT_TRUE(site.run_until([&] { return site.owner_of(shard) == 1; }));
+
+  site.world.fabric.heal();
+
+  EXPECT_TRUE(site.run_until([&] { return status(4).removed(); }));
+  EXPECT_EQ(config().version(), 1);
+}
+
+TEST_F(Members, AChangeThatWouldLeaveNoQuorumRunningWaits) {
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  cut_power({2});
+  site.run_for(1s);
+
+  ASSERT_EQ(propose({0, 2}), "");
+  site.run_for(10s);
+
+  EXPECT_THAT(config().members(), ElementsAre(0, 1, 2));
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Members, OnlyOneMemberChangesAtATime) {
+  EXPECT_THAT(propose({0, 1, 4, 5}), HasSubstr("one member at a time"));
+  EXPECT_THAT(propose({0, 1, 2, 3, 4}), HasSubstr("1 to 4 members"));
+  EXPECT_THAT(propose({}), HasSubstr("1 to 4 members"));
+}
+
+TEST_F(Members, ADiskFromBeforeAChangeCannotReviveTheOldSet) {
+  const sim::Disk::Image before = disk(0).image();
+  cut_power({3});
+  ASSERT_TRUE(changes_to({0, 1, 2, 4}));
+  cut_power({2});
+  ASSERT_TRUE(commits());
+
+  cut_power({0, 1, 4});
+  disk(0).restore(before);
+  start({0, 2, 3});
+  EXPECT_FALSE(is_owned_within(20s));
+
+  start({1, 4});
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Members, AHandOverWaitsForNoTimer) {
+  ASSERT_TRUE(commits());
+
+  ASSERT_EQ(hand_over(3), "");
+
+  EXPECT_TRUE(site.run_until([&] { return site.owner_of(shard) == 3; }, 30ms));
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Members, AShardIsNotHandedToANodeThatIsAwayOrNoMember) {
+  cut_power({3});
+  site.run_for(1s);
+
+  EXPECT_THAT(hand_over(3), HasSubstr("cannot take over"));
+  EXPECT_THAT(hand_over(4), HasSubstr("cannot take over"));
+  EXPECT_EQ(owner().losses, 0);
+}
+
+TEST_F(Members, AnHeirThatDiesIsPassedOver) {
+  cut_power({3});
+
+  ASSERT_EQ(hand_over(3), "");
+  ASSERT_TRUE(site.run_until([&] { return site.node(0).losses == 1; }));
+
+  EXPECT_TRUE(is_owned_within(3s));
+}
+
+TEST_F(Members, ARefillIsPacedUntilAQuorumWaitsForIt) {
+  write_blobs(4000, 100);
+  cut_power({3});
+  disk(3).restore({});
+  start({3});
+
+  site.run_for(500ms);
+  EXPECT_GT(blobs_on(3), 100);
+  EXPECT_LT(blobs_on(3), 500);
+
+  cut_power({2});
+  EXPECT_TRUE(site.run_until([&] { return status(3).proven(); }, 6s))
+      << "at the pace, it takes 7.7 s";
+}
+
+TEST_F(Members, ALossIsNotAcceptedWhileThereIsAQuorum) {
+  EXPECT_THAT(accept_loss(1), HasSubstr("nothing is lost"));
+}
+
+TEST_F(Members, AfterALossIsAcceptedTheOldMembersCannotTakeTheShardBack) {
+  ASSERT_TRUE(commits());
+  cut_power({3});
+  // Ballots that node 3 never hears of.
+  for (const int heir : {1, 2, 0}) {
+    ASSERT_EQ(hand_over(heir), "");
+    ASSERT_TRUE(site.run_until([&] { return site.owner_of(shard) == heir; }));
+    site.run_for(1s);
+  }
+  const Ballot last = site.history(shard).latest_ballot();
+  cut_power({0, 1, 2});
+  start({3});
+  site.run_for(1s);
+  // The records that node 3 missed are lost, as is meant.
+  const auto owns_afresh = [&] { return is_owned_within(1s) && (site.violations.clear(), true); };
+
+  ASSERT_EQ(accept_loss(3), "");
+  ASSERT_TRUE(owns_afresh());
+  EXPECT_GT(status(3).ballot(), last.value());
+  site.world.fabric.isolate(site.machine(3).host());
+  start({0, 1, 2});
+  ASSERT_TRUE(site.run_until([&] { return site.owner_of(shard) == 0; }));
+  site.world.fabric.heal();
+
+  EXPECT_TRUE(site.run_until([&] { return status(0).removed() && status(2).removed(); }));
+  EXPECT_EQ(site.owner_of(shard), 3);
+  EXPECT_EQ(site.node(3).losses, 0);
+  EXPECT_TRUE(changes_to({3, 0}));
+  site.violations.clear();
+}
+
+TEST_F(Members, ALossCanBeAcceptedWhereNothingIsLeft) {
+  cut_power({0, 1, 2, 3});
+
+  ASSERT_EQ(accept_loss(5), "");
+
+  ASSERT_TRUE(is_owned_within(1s));
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Members, APutMendsARottenCopyOfItsBlob) {
+  const BlobId id{1, 100};
+  write_blobs(1, 100);
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(changes_to({0, 1}));
+  for (const int node : {0, 1}) {
+    disk(node).flip_bit(blob_file_name(id), 0);
+    site.rotten.emplace(node, id);
+  }
+  EXPECT_FALSE(site.node(1).store().read_blob(id));
+  site.run_for(100ms);
+
+  owner().append_blob(shard, id);
+
+  EXPECT_TRUE(all_commits(5s));
+}
+
+TEST_F(Members, TheScrubReplacesARottenLogFileBeforeARestartNeedsIt) {
+  for (int record = 0; record < 10; ++record) ASSERT_TRUE(commits());
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(changes_to({0, 1}));
+  ASSERT_TRUE(changes_to({0}));
+  disk(0).flip_bit("log-0-0", 1024 + 16);
+
+  site.run_for(1min);
+  cut_power({0});
+  start({0});
+
+  EXPECT_TRUE(is_owned_within(1s));
+}
+
+}  // namespace
+}  // namespace perdure::store::testing

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <span>
+
+#include "tests/store/coordinated_site.h"
+
+namespace perdure::store::testing {
+
+/// One seed's run: a site of its own shape, under load, and any fault at any time. There is one
+/// limit, which is the store's: only one disk at a time may have lost synced data and not yet been
+/// repaired.
+class Ordeal {
+ public:
+  explicit Ordeal(std::uint64_t seed);
+
+  /// Returns the violations.
+  std::vector<std::string> run();
+  /// Differs between runs that differ.
+  std::uint64_t digest();
+
+ private:
+  struct Fault {
+    const char* name;
+    /// Returns false if the fault could not strike.
+    bool (Ordeal::*strike)(std::size_t node);
+  };
+
+  Ordeal(std::uint64_t seed, sim::Chance shaper);
+
+  [[nodiscard]] std::size_t nodes() const { return site_.shape().nodes; }
+  const std::string& any_host() { return site_.machine(chance_.below(nodes())).host(); }
+  void wait_up_to(Duration most);
+  void wait_for_a_turning_point();
+  void offer_load();
+  void use(TestNode& node, ShardId shard);
+  void inject();
+  void expect_progress();
+
+  // In ordeal_faults.cc.
+  static std::span<const Fault> faults();
+  void back_up(std::size_t node);
+  void maybe_start_soon(std::size_t node);
+  [[nodiscard]] bool is_repaired(std::size_t node);
+  [[nodiscard]] bool may_damage(std::size_t node);
+  [[nodiscard]] std::optional<coordinator::ShardView> any_owned_shard();
+  bool start(std::size_t node);
+  bool heal(std::size_t node);
+  bool kill(std::size_t node);
+  bool cut_power(std::size_t node);
+  bool lose_machine(std::size_t node);
+  bool crash_during_io(std::size_t node);
+  bool cut_all_power(std::size_t node);
+  bool pause(std::size_t node);
+  bool step_clock(std::size_t node);
+  bool isolate(std::size_t node);
+  bool cut_one_way(std::size_t node);
+  bool delay_one_way(std::size_t node);
+  bool slow_disk(std::size_t node);
+  bool fill_disk(std::size_t node);
+  bool fail_syncs(std::size_t node);
+  bool wipe_disk(std::size_t node);
+  bool roll_back_disk(std::size_t node);
+  bool rot_log_while_off(std::size_t node);
+  bool rot_log(std::size_t node);
+  bool rot_blob(std::size_t node);
+  bool change_members(std::size_t node);
+  bool hand_over(std::size_t node);
+  bool retire(std::size_t node);
+  bool upset_coordinator(std::size_t node);
+  bool upset_control_store(std::size_t node);
+  bool mend(std::size_t node);
+
+  CoordinatedSite site_;
+  sim::Chance& chance_;
+  /// Each seed leaves some faults out, and so goes deeper into the rest.
+  std::vector<std::uint64_t> weights_;
+  std::vector<sim::Disk::Image> backups_;
+  std::map<std::string, control::Item> control_snapshot_;
+  std::optional<std::size_t> damaged_;
+  /// Files of its log that have rotted since it last started.
+  std::set<std::string> rotten_logs_;
+  bool loaded_ = true;
+};
+
+}  // namespace perdure::store::testing

@@ -1,0 +1,287 @@
+// What an Ordeal can do to its site.
+
+#include "store/blobs/blob_file.h"
+#include "tests/store/ordeal.h"
+
+namespace perdure::store::testing {
+
+std::span<const Ordeal::Fault> Ordeal::faults() {
+  static constexpr auto all = std::to_array<Fault>({
+      {"start a stopped node", &Ordeal::start},
+      {"heal the network", &Ordeal::heal},
+      {"kill", &Ordeal::kill},
+      {"cut power", &Ordeal::cut_power},
+      {"lose a machine", &Ordeal::lose_machine},
+      {"crash in mid-write", &Ordeal::crash_during_io},
+      {"cut the site's power", &Ordeal::cut_all_power},
+      {"pause", &Ordeal::pause},
+      {"step the clock", &Ordeal::step_clock},
+      {"isolate", &Ordeal::isolate},
+      {"cut one way", &Ordeal::cut_one_way},
+      {"delay one way", &Ordeal::delay_one_way},
+      {"slow the disk", &Ordeal::slow_disk},
+      {"fill or free the disk", &Ordeal::fill_disk},
+      {"fail syncs", &Ordeal::fail_syncs},
+      {"wipe the disk", &Ordeal::wipe_disk},
+      {"roll the disk back", &Ordeal::roll_back_disk},
+      {"rot the log of a stopped node", &Ordeal::rot_log_while_off},
+      {"rot the log of a running node", &Ordeal::rot_log},
+      {"rot a blob", &Ordeal::rot_blob},
+      {"change members", &Ordeal::change_members},
+      {"change members", &Ordeal::change_members},
+      {"hand over", &Ordeal::hand_over},
+      {"retire or reinstate a node", &Ordeal::retire},
+      {"kill or stall a coordinator", &Ordeal::upset_coordinator},
+      {"stop, wipe or roll back the control store", &Ordeal::upset_control_store},
+      {"mend everything", &Ordeal::mend},
+  });
+  return all;
+}
+
+bool Ordeal::start(std::size_t node) {
+  if (site_.machine(node).running()) return false;
+  site_.start(node);
+  if (node == damaged_) rotten_logs_.clear();
+  if (const auto& refusal = site_.node(node).refusal())
+    site_.violations.push_back(refusal->message);
+  return true;
+}
+
+void Ordeal::maybe_start_soon(std::size_t node) {
+  if (chance_.percent(20)) return;
+  const Duration delay = chance_.between({}, chance_.percent(50) ? 10ms : 1500ms);
+  site_.world.clock.after(delay, [this, node] { start(node); });
+}
+
+bool Ordeal::heal(std::size_t /*node*/) {
+  site_.world.fabric.heal();
+  return true;
+}
+
+bool Ordeal::kill(std::size_t node) {
+  const bool ran = site_.machine(node).running();
+  site_.machine(node).kill();
+  maybe_start_soon(node);
+  return ran;
+}
+
+bool Ordeal::lose_machine(std::size_t node) {
+  const bool ran = site_.machine(node).running();
+  site_.machine(node).cut_power();
+  return ran;
+}
+
+bool Ordeal::cut_power(std::size_t node) {
+  maybe_start_soon(node);
+  return lose_machine(node);
+}
+
+bool Ordeal::crash_during_io(std::size_t node) {
+  if (!site_.machine(node).running()) return false;
+  site_.machine(node).crash_during_io(chance_.below(12), chance_.percent(60));
+  maybe_start_soon(node);
+  return true;
+}
+
+bool Ordeal::cut_all_power(std::size_t /*node*/) {
+  for (std::size_t node = 0; node < nodes(); ++node) cut_power(node);
+  return true;
+}
+
+bool Ordeal::pause(std::size_t node) {
+  if (!site_.machine(node).running()) return false;
+  site_.machine(node).loop().pause(chance_.between({}, 2s));
+  return true;
+}
+
+bool Ordeal::step_clock(std::size_t node) {
+  if (!site_.machine(node).running()) return false;
+  site_.machine(node).loop().step_wall_time(chance_.between({}, 2h) - 1h);
+  return true;
+}
+
+bool Ordeal::isolate(std::size_t node) {
+  site_.world.fabric.isolate(site_.machine(node).host());
+  return true;
+}
+
+bool Ordeal::cut_one_way(std::size_t node) {
+  site_.world.fabric.cut(site_.machine(node).host(), any_host());
+  return true;
+}
+
+bool Ordeal::delay_one_way(std::size_t node) {
+  const std::string& to = any_host();
+  site_.world.fabric.delay(site_.machine(node).host(), to, chance_.between({}, 550ms));
+  return true;
+}
+
+bool Ordeal::slow_disk(std::size_t node) {
+  site_.machine(node).set_job_latency({100us, chance_.between(1ms, 200ms)});
+  return true;
+}
+
+bool Ordeal::fill_disk(std::size_t node) {
+  site_.machine(node).disk().set_full(chance_.percent(60));
+  return true;
+}
+
+bool Ordeal::fail_syncs(std::size_t node) {
+  site_.machine(node).disk().fail_syncs(1 + chance_.below(2));
+  return true;
+}
+
+void Ordeal::back_up(std::size_t node) { backups_[node] = site_.machine(node).disk().image(); }
+
+bool Ordeal::is_repaired(std::size_t node) {
+  sim::Disk& disk = site_.machine(node).disk();
+  const auto is_still_rotten = [&](const auto& blob) {
+    return blob.first == node && disk.open(blob_file_name(blob.second)) &&
+           !read_blob_file(disk, blob.second);
+  };
+  // Only an owner is sure to know which shards the node belongs to.
+  const auto has_owner = [](const auto& shard) {
+    return shard.owner && shard.status.ailing().empty();
+  };
+  const auto is_whole = [&](const auto& shard) {
+    return shard.replicas.contains(NodeId{node}) ? shard.replicas.at(NodeId{node}).proven()
+                                                 : has_owner(shard);
+  };
+  return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_whole) &&
+         std::ranges::none_of(site_.rotten, is_still_rotten) &&
+         std::ranges::none_of(rotten_logs_,
+                              [&](auto& name) { return disk.open(name).has_value(); });
+}
+
+bool Ordeal::may_damage(std::size_t node) {
+  if (nodes() == 1 || (damaged_ && damaged_ != node && !is_repaired(*damaged_))) return false;
+  if (damaged_ != node) rotten_logs_.clear();
+  damaged_ = node;
+  return true;
+}
+
+bool Ordeal::wipe_disk(std::size_t node) {
+  if (!may_damage(node)) return false;
+  cut_power(node);
+  site_.machine(node).disk().restore({});
+  return true;
+}
+
+bool Ordeal::roll_back_disk(std::size_t node) {
+  if (backups_[node].empty() || !may_damage(node)) return false;
+  cut_power(node);
+  site_.machine(node).disk().restore(backups_[node]);
+  return true;
+}
+
+bool Ordeal::rot_log_while_off(std::size_t node) {
+  if (!may_damage(node)) return false;
+  cut_power(node);
+  return rot_log(node);
+}
+
+bool Ordeal::rot_log(std::size_t node) {
+  if (!may_damage(node)) return false;
+  sim::Disk& disk = site_.machine(node).disk();
+  bool struck = false;
+  for (const auto& [name, bytes] : disk.image()) {
+    if (blob_of_file(name) || bytes.empty() || !disk.open(name) || !chance_.percent(40)) continue;
+    disk.flip_bit(name, chance_.below(bytes.size() / 512 + 1) * 512 + chance_.below(24));
+    rotten_logs_.insert(name);
+    struck = true;
+  }
+  return struck;
+}
+
+bool Ordeal::rot_blob(std::size_t node) {
+  sim::Disk& disk = site_.machine(node).disk();
+  std::vector<std::string> names = disk.list().value();
+  std::erase_if(names, [](const std::string& name) { return !blob_of_file(name); });
+  if (names.empty() || !may_damage(node)) return false;
+  const std::string& name = names[chance_.below(names.size())];
+  site_.rotten.emplace(node, *blob_of_file(name));
+  disk.flip_bit(name, chance_.below(16));
+  return true;
+}
+
+std::optional<coordinator::ShardView> Ordeal::any_owned_shard() {
+  coordinator::ShardView shard = site_.survey().shards.at(chance_.below(site_.shape().shards));
+  return shard.owner ? std::optional(shard) : std::nullopt;
+}
+
+/// Asks for changes that the coordinator would not, and at moments that it would not choose. It
+/// leaves two members at least, as the disk of a lone one is believed.
+bool Ordeal::change_members(std::size_t node) {
+  const auto shard = any_owned_shard();
+  if (!shard) return false;
+  Nodes members = coordinator::members_of(shard->config());
+  NodeId& chosen = members[chance_.below(members.size())];
+  const auto found = std::ranges::find(members, NodeId{node});
+  if (found == members.end() && members.size() < members_max && chance_.percent(50)) {
+    members.emplace_back(node);
+  } else if (found == members.end()) {
+    chosen = NodeId{node};
+  } else if (members.size() > 2 && chance_.percent(60)) {
+    members.erase(found);
+  } else {
+    std::swap(chosen, *found);
+  }
+  AdminRequest request;
+  ShardConfig& wanted = *request.add_propose() = shard->config();
+  wanted.clear_members();
+  for (const NodeId member : members) wanted.add_members(member.value());
+  site_.ask(shard->owner->value(), request);
+  return true;
+}
+
+bool Ordeal::hand_over(std::size_t node) {
+  const auto shard = any_owned_shard();
+  if (!shard) return false;
+  AdminRequest request;
+  HandOver& wish = *request.add_hand_over();
+  wish.set_shard(shard->config().shard());
+  wish.set_heir(node);
+  site_.ask(shard->owner->value(), request);
+  return true;
+}
+
+bool Ordeal::retire(std::size_t node) {
+  std::set<NodeId> retired = site_.retired();
+  if (retired.erase(NodeId{node}) == 0) {
+    if (retired.size() + 3 > nodes()) return false;
+    retired.emplace(node);
+  }
+  site_.set_retired(retired);
+  return true;
+}
+
+bool Ordeal::upset_coordinator(std::size_t node) {
+  site_.start_stopped_coordinators();
+  sim::Machine& host = site_.coordinator_host(node % 2);
+  chance_.percent(50) ? host.kill() : host.loop().pause(chance_.between({}, 8s));
+  return true;
+}
+
+bool Ordeal::upset_control_store(std::size_t /*node*/) {
+  const std::uint64_t choice = chance_.below(3);
+  site_.control.available = choice != 0;
+  if (choice == 1) site_.control.items.clear();
+  if (choice == 2) site_.control.items = control_snapshot_;
+  return true;
+}
+
+bool Ordeal::mend(std::size_t /*node*/) {
+  site_.world.fabric.heal();
+  site_.control.available = true;
+  site_.start_stopped_coordinators();
+  for (std::size_t node = 0; node < nodes(); ++node) {
+    sim::Machine& machine = site_.machine(node);
+    machine.set_job_latency({100us, 1ms});
+    machine.disk().set_full(false);
+    machine.disk().fail_syncs(0);
+    start(node);
+  }
+  return true;
+}
+
+}  // namespace perdure::store::testing

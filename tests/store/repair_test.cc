@@ -1,0 +1,136 @@
+// The production coordinator, looking after real stores.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/store/coordinated_site.h"
+
+namespace perdure::store::testing {
+namespace {
+
+using ::testing::Each;
+using ::testing::IsEmpty;
+
+class Repair : public ::testing::Test {
+ protected:
+  void make_site(std::size_t nodes, std::size_t racks) {
+    racks_ = racks;
+    site.emplace(1, SimulatedSite::Shape{.nodes = nodes, .shards = 4 * nodes}, racks);
+    ASSERT_TRUE(is_in_order_within(5s));
+    for (std::size_t number = 0; number < 4 * nodes; ++number) {
+      const ShardId shard{number};
+      site->node(site->owner_of(shard).value()).append_blob(shard, {number, 500});
+    }
+    site->run_for(1s);
+  }
+
+  void TearDown() override { EXPECT_THAT(site->violations, IsEmpty()); }
+
+  bool is_in_order_within(Duration limit) {
+    return site->run_until([&] { return site->is_in_order(); }, limit, 500ms);
+  }
+
+  /// By node. It also checks that no shard has two members in a rack.
+  std::vector<int> replicas() {
+    std::vector<int> counts(site->shape().nodes);
+    for (const auto& shard : site->survey().shards) {
+      std::set<std::size_t> racks;
+      for (const std::uint64_t node : shard.config().members()) {
+        ++counts[node];
+        EXPECT_TRUE(racks.insert(node % racks_).second);
+      }
+    }
+    return counts;
+  }
+
+  std::vector<int> owned() {
+    std::vector<int> counts(site->shape().nodes);
+    for (const auto& shard : site->survey().shards) {
+      if (shard.owner) ++counts[shard.owner->value()];
+    }
+    return counts;
+  }
+
+  void cut_power(std::size_t node) { site->machine(node).cut_power(); }
+
+  std::optional<CoordinatedSite> site;
+
+ private:
+  std::size_t racks_ = 0;
+};
+
+TEST_F(Repair, AHealthySiteIsLeftAlone) {
+  for (const auto& [nodes, racks] : {std::pair(5, 5), std::pair(7, 3), std::pair(9, 4)}) {
+    make_site(nodes, racks);
+
+    site->run_for(40s);
+
+    for (const auto& shard : site->survey().shards) {
+      EXPECT_EQ(shard.config().version(), 1) << nodes;
+      EXPECT_EQ(site->history(ShardId{shard.config().shard()}).owners(), 1) << nodes;
+    }
+  }
+}
+
+TEST_F(Repair, ALostMachineIsReplacedAfterAMinuteAndGetsItsShareWhenItReturns) {
+  make_site(6, 6);
+  cut_power(2);
+
+  site->run_for(55s);
+  EXPECT_EQ(replicas()[2], 16);
+  site->run_for(25s);
+  std::vector<int> counts = replicas();
+  EXPECT_EQ(counts[2], 0);
+  counts.erase(counts.begin() + 2);
+  EXPECT_LE(std::ranges::max(counts) - std::ranges::min(counts), 2);
+
+  site->start(2);
+  site->run_for(70s);
+  EXPECT_TRUE(site->is_in_order());
+  EXPECT_GE(replicas()[2], 14);
+  EXPECT_GE(owned()[2], 3);
+}
+
+TEST_F(Repair, WithNoSpareRackTheReplicasWait) {
+  make_site(8, 4);
+  cut_power(1);
+  cut_power(5);
+
+  site->run_for(90s);
+
+  EXPECT_THAT(replicas(), Each(16));
+}
+
+TEST_F(Repair, AReturnedNodeGetsItsShardsBackOneByOneOnceTheSiteIsCalm) {
+  make_site(4, 4);
+  cut_power(1);
+  site->run_for(5s);
+  site->start(1);
+
+  site->run_for(18s);
+  EXPECT_EQ(owned()[1], 0);
+  site->node(0).recovering = true;
+  site->run_for(20s);
+  EXPECT_EQ(owned()[1], 0);
+  site->node(0).recovering = false;
+  site->run_for(2s);
+  EXPECT_LE(owned()[1], 2);
+  site->run_for(4s);
+
+  EXPECT_THAT(owned(), Each(4));
+}
+
+TEST_F(Repair, ARetiredNodeIsEmptiedEvenIfTheControlStoreIsWipedMeanwhile) {
+  make_site(5, 5);
+
+  site->set_retired({NodeId{0}});
+  site->run_for(1500ms);
+  site->control.items.clear();
+
+  EXPECT_TRUE(is_in_order_within(1min));
+  site->run_for(30s);
+  EXPECT_EQ(replicas()[0], 0);
+  EXPECT_EQ(owned()[0], 0);
+}
+
+}  // namespace
+}  // namespace perdure::store::testing
