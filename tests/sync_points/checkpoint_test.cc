@@ -100,6 +100,8 @@ class Node final : public store::Owner, image::Source {
     log_.reset();
   }
   void on_quiesce(Task done) override { done(); }
+  void on_hand_over(ShardId, Task) override {}
+  [[nodiscard]] bool is_recovering() const override { return false; }
 
   /// An owner has restored and checked the last checkpoint, or has made it.
   [[nodiscard]] bool is_done() const {
