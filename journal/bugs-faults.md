@@ -1,0 +1,8 @@
+# Bugs that the lab's faults found
+
+| Symptom | Cause | Test |
+|---|---|---|
+| After bits flipped in a node's blobs, a process is parked: "lost 20 times", though three other nodes hold its checkpoint. With fewer blobs it takes up to 16 tries to resume. | A restore stopped at the first damaged blob, and only that one was repaired before the next try. | `test_a_process_resumes_though_every_blob_on_its_node_has_rotted` |
+| Blobs that a node holds for other owners stay damaged long after it has found dozens of its own so. | The scrub kept its pace of one blob in 2 s, whatever it found. | `ADiskWhoseBlobsHaveAllRottedIsRepairedInSeconds` |
+| After a machine comes back with an old disk, its etcd panics ("tocommit is out of range"), and again at each `perdure up`. No call fails, so only its log shows it. | Raft takes a follower's acknowledgements as permanent. Only an empty folder led to a fresh admission. | `test_a_member_of_etcd_with_an_old_disk_rejoins_and_counts_again` |
+| A server cannot be started on a port that another has just left. | A listener on a fresh port lacked `SO_REUSEADDR`, so its closing connections held the port. | `AFreshPortCanBeTakenWhileItsLastConnectionsLinger` |
