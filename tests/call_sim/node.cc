@@ -197,6 +197,7 @@ class SimulatedLife {
     }
     const Recorder::Cut cut = recorder_.cut();
     draft.checkpoint.set_next_batch(cut.next_batch);
+    draft.checkpoint.set_count(dossier_.checkpoint().count() + 1);
     const auto on_appended = [this, cut, is_last = program_.has_exited()](LogIndex index) {
       writer_.reset();
       if (is_last) return stop();

@@ -131,8 +131,8 @@ void Program::act() {
 void Program::issue(Role role, calls::Operation operation, std::optional<Role> opens) {
   const Slot& slot = slots_[role];
   if (!slot.handle) return;
-  const Issued& call =
-      history_.emplace_back(next_tag(), *slot.handle, slot.volume, operation.code(), now_);
+  const Issued& call = history_.emplace_back(next_tag(), *slot.handle, slot.volume,
+                                             operation.code(), now_, operation.lease_token());
   operation.set_tag(call.tag);
   const CallId id = outside_->call(*slot.handle, std::move(operation)).value();
   outside_->set_timeout(id, call_timeout);

@@ -292,6 +292,7 @@ class Ordeal {
   void finish() {
     mend();
     start_stopped(100);
+    if (!record_.violations.empty()) return;
     std::array<std::size_t, process_count> issued{};
     for (const Shard& shard : shards_) issued[shard.number] = program_of(shard)->history().size();
     const auto uses_both_servers = [&](const Shard& shard, const Program& program) {
@@ -303,7 +304,9 @@ class Ordeal {
       }
       return volumes.size() >= server_names.size();
     };
-    if (!comes_to(uses_both_servers)) return record_.violation("P10: a server stays out of reach");
+    if (!comes_to(uses_both_servers) && record_.violations.empty()) {
+      return record_.violation("P10: a server stays out of reach");
+    }
     for (const Shard& shard : shards_) signal(shard, SIGTERM);
     comes_to([](const Shard&, const Program& program) { return program.is_idle(); });
     if (!record_.violations.empty()) return;
@@ -331,6 +334,15 @@ class Ordeal {
   std::vector<const Fault*> menu_;
 };
 
+/// How to repeat the seed under way, which a broken invariant must print too.
+std::string repeat_command;
+
+void print_seed_and_die(int number) {
+  std::ignore = ::write(STDERR_FILENO, repeat_command.data(), repeat_command.size());
+  std::ignore = std::signal(number, SIG_DFL);
+  std::ignore = std::raise(number);
+}
+
 TEST(CallsUnderRandomFaults, KeepEveryPromiseAndEndInProgress) {
   std::uint64_t first = 1;
   std::uint64_t count = 200;
@@ -338,11 +350,13 @@ TEST(CallsUnderRandomFaults, KeepEveryPromiseAndEndInProgress) {
   if (char colon = 0; seeds != nullptr) {
     ASSERT_TRUE(std::istringstream(seeds) >> first >> colon >> count) << "write FIRST:COUNT";
   }
+  for (const int number : {SIGABRT, SIGSEGV}) std::ignore = std::signal(number, print_seed_and_die);
   Counts totals;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    repeat_command = fmt::format("PERDURE_SIM_SEEDS={}:1\n", seed);
     Ordeal ordeal(seed);
     const Record& record = ordeal.run();
-    EXPECT_THAT(record.violations, ::testing::IsEmpty()) << "PERDURE_SIM_SEEDS=" << seed << ":1";
+    EXPECT_THAT(record.violations, ::testing::IsEmpty()) << repeat_command;
     for (const auto& [what, times] : record.counts) totals[what] += times;
   }
   for (const auto& [what, times] : totals) fmt::print("{:>12}  {}\n", times, what);

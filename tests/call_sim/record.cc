@@ -134,6 +134,9 @@ class HandleBook {
       if (!same(effect->volume->id, kit::digest_of(call.volume))) {
         record.violation("P7: {} reached another volume", call.tag);
       }
+      if (effect->row->lease_token != call.lease_token) {
+        record.violation("P13: {} was not checked against its lease", call.tag);
+      }
       if (effect->row->position < std::exchange(position_, effect->row->position)) {
         record.violation("P8: {} overtook an earlier call", call.tag);
       }

@@ -31,6 +31,7 @@ struct Issued {
   std::string volume;
   std::uint32_t code = 0;
   Duration at{};
+  std::uint64_t lease_token = 0;
   std::optional<calls::Outcome> outcome;
   /// Its process ended without the outcome.
   bool is_abandoned = false;

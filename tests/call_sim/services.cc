@@ -76,12 +76,12 @@ bool NamesHost::remembers_beyond(const std::vector<kit::AuditRow>& rows) const {
   const auto start = std::find_if(rows.rbegin(), rows.rend(), [](const kit::AuditRow& row) {
     return row.kind == kit::audit_kind::start;
   });
-  return std::ranges::any_of(cache_, [&](const names::Entry& entry) {
-    const names::Position& at = entry.position();
-    return same(kit::digest_of(entry.volume()), start->results.strings(0)) &&
-           std::pair(at.incarnation(), at.commit()) >
-               std::pair(rows.back().incarnation, rows.back().position);
-  });
+  return start != rows.rend() && std::ranges::any_of(cache_, [&](const names::Entry& entry) {
+           const names::Position& at = entry.position();
+           return same(kit::digest_of(entry.volume()), start->results.strings(0)) &&
+                  std::pair(at.incarnation(), at.commit()) >
+                      std::pair(rows.back().incarnation, rows.back().position);
+         });
 }
 
 ServerHost::ServerHost(sim::World& world, std::size_t number, std::string name, Record& record)
