@@ -3,6 +3,7 @@
 tests/kernel restores each of them at every step, but fakes what lies outside the kernel.
 """
 
+import os
 import shutil
 import subprocess
 import tempfile
@@ -41,7 +42,9 @@ def test_no_small_program_diverges_in_replay(empty_site, checkpoint_every, gap_s
 @pytest.fixture
 def host_folder():
     """Anyone may read it, and it is not under /tmp, which a durable process has to itself."""
-    with tempfile.TemporaryDirectory(dir=BUILD) as name:
+    # Root's processes run as nobody, who may not be able to reach root's home.
+    parent = "/var/lib" if os.geteuid() == 0 else Path.home()
+    with tempfile.TemporaryDirectory(dir=parent) as name:
         Path(name).chmod(0o755)
         yield Path(name)
 

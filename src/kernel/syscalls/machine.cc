@@ -50,20 +50,41 @@ Reply sys_getrandom(Syscall& call, Address buffer, std::size_t size, unsigned fl
   return size;
 }
 
-Reply sys_sched_getaffinity(Syscall& call, int /*thread*/, std::uint32_t size, Address cores) {
+/// 0 is the caller.
+Result<> check_thread(const Syscall& call, int id) {
+  if (id != 0 && call.system().find_thread(id) == nullptr) return fail(ESRCH);
+  return {};
+}
+
+Reply sys_sched_getaffinity(Syscall& call, int thread, std::uint32_t size, Address cores) {
+  TRY(check_thread(call, thread));
   if (size == 0 || size % sizeof only_core != 0) return fail(EINVAL);
   TRY(call.write(cores, only_core));
   return sizeof only_core;
 }
 
-Reply sys_sched_setaffinity(Syscall& call, int /*thread*/, std::uint32_t size, Address cores) {
+Reply sys_sched_setaffinity(Syscall& call, int thread, std::uint32_t size, Address cores) {
+  TRY(check_thread(call, thread));
   if (size == 0 || (TRY(call.read<std::uint8_t>(cores)) & only_core) == 0) return fail(EINVAL);
   return 0;
 }
 
-Reply sys_sched_getparam(Syscall& call, int /*thread*/, Address parameters) {
+Reply sys_sched_getparam(Syscall& call, int thread, Address parameters) {
+  TRY(check_thread(call, thread));
   TRY(call.write(parameters, sched_param{}));
   return 0;
+}
+
+/// Turns are equal, so the only policy is the one that every thread has.
+Reply sys_sched_setscheduler(Syscall& call, int thread, int policy, Address parameters) {
+  TRY(check_thread(call, thread));
+  if (policy != SCHED_OTHER) return fail(EPERM);
+  if (TRY(call.read<sched_param>(parameters)).sched_priority != 0) return fail(EINVAL);
+  return 0;
+}
+
+Reply sys_sched_setparam(Syscall& call, int thread, Address parameters) {
+  return sys_sched_setscheduler(call, thread, SCHED_OTHER, parameters);
 }
 
 Reply sys_getcpu(Syscall& call, Address core, Address node) {
@@ -81,9 +102,10 @@ void add_machine_calls(Table& table) {
   table.add(SYS_sched_getaffinity, "sched_getaffinity", sys_sched_getaffinity);
   table.add(SYS_sched_setaffinity, "sched_setaffinity", sys_sched_setaffinity);
   table.add(SYS_sched_getparam, "sched_getparam", sys_sched_getparam);
+  table.add(SYS_sched_setparam, "sched_setparam", sys_sched_setparam);
+  table.add(SYS_sched_setscheduler, "sched_setscheduler", sys_sched_setscheduler);
   table.add(SYS_getcpu, "getcpu", sys_getcpu);
   table.add_constant(SYS_sched_getscheduler, "sched_getscheduler", SCHED_OTHER);
-  table.add_constant(SYS_sched_setscheduler, "sched_setscheduler", -EPERM);
   table.add_constant(SYS_sched_get_priority_min, "sched_get_priority_min", 0);
   table.add_constant(SYS_sched_get_priority_max, "sched_get_priority_max", 0);
 }

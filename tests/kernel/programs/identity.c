@@ -36,4 +36,6 @@ int main(void) {
   SHOW(dup2(1, 10));
   SHOW(getrlimit(RLIMIT_NOFILE, &limit) + limit.rlim_max);
   SHOW(setrlimit(RLIMIT_NOFILE, &(struct rlimit){30, 20}));
+  SHOW(sched_setparam(0, &(struct sched_param){1}));
+  SHOW(sched_getparam(1 << 30, &(struct sched_param){}));
 }
