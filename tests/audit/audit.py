@@ -1,0 +1,73 @@
+#!/usr/bin/python3
+"""Runs workers on a small site through seeded faults, and checks the record against each promise.
+
+    tests/audit/audit.py --seed 1 --seconds 120 --out /tmp/audit-1
+
+The last line is a JSON object with the counts. It exits 0 only if every promise held. The folder
+keeps record.json, which --recheck judges again, and the site if a promise was broken.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import time
+from pathlib import Path
+
+import judge
+from bench import Bench, Stuck
+from faults import WEIGHTS, Faults
+
+
+def make_record(folder, seed, seconds, workers, weights=WEIGHTS):
+    """Goes on for `seconds`, and until each kind of fault has had its turn."""
+    folder.mkdir(parents=True)
+    bench, chance = Bench(folder), random.Random(seed)
+    try:
+        bench.set_up()
+        for number in range(workers):
+            bench.launch(f"w{number}")
+        bench.await_progress()
+        faults, end = Faults(bench, chance, weights), time.monotonic() + seconds
+        while time.monotonic() < end or len(bench.record["faults"]) < len(weights):
+            faults.inject_one()
+            bench.record["samples"] += bench.read_streams(faults.a_worker()).items()
+            # Half of the faults strike while the last recovery may still be going on.
+            if chance.random() < 0.5:
+                bench.await_progress()
+                faults.linger(1)
+        bench.await_progress()
+        bench.drain()
+    except Stuck as trouble:
+        bench.record["troubles"].append(str(trouble))
+    finally:
+        bench.tear_down()
+    (folder / "record.json").write_text(json.dumps(bench.record))
+    return json.loads((folder / "record.json").read_text())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--out", type=Path, required=True, help="a new folder")
+    parser.add_argument("--recheck", action="store_true", help="only judge the folder's record")
+    options = parser.parse_args()
+    if options.recheck:
+        record = json.loads((options.out / "record.json").read_text())
+    else:
+        record = make_record(options.out.resolve(), options.seed, options.seconds, options.workers)
+    violations = judge.violations(record)
+    for promise, what in violations[:50]:
+        print(f"{promise}: {what}")
+    if not violations:
+        shutil.rmtree(options.out / "site", ignore_errors=True)
+    print(json.dumps({**judge.counts(record), "violations": len(violations)}))
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,182 @@
+"""A site of five nodes with workers on it, driven only through the `perdure` command."""
+
+import contextlib
+import json
+import os
+import re
+import select
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from recorder import Recorder
+
+HERE = Path(__file__).resolve().parent
+BUILD = Path(os.environ.get("PERDURE_BUILD", HERE.parents[1] / "build")).resolve()
+NODES = [f"node-{number}" for number in range(5)]
+SERVERS = ["storage-0", "storage-1", "queue-0", "ledger-0"]
+MONEY = 10**12
+# The deadline of P9, for each recovery.
+DEADLINE_S = 90
+
+
+class Stuck(Exception):
+    """The site did not do in time what it promises to."""
+
+
+def until(condition, what):
+    deadline = time.monotonic() + DEADLINE_S
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise Stuck(f"gave up waiting for {what}")
+        time.sleep(0.05)
+    return value
+
+
+def send_signal(pids, *numbers):
+    """After SIGKILL, returns once they are gone."""
+    processes = []
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            processes.append(os.pidfd_open(pid))
+    for number in numbers:
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process, number)
+    for process in processes:
+        if signal.SIGKILL in numbers:
+            select.select([process], [], [], DEADLINE_S)
+        os.close(process)
+
+
+class Bench:
+    def __init__(self, folder):
+        self.folder = folder
+        self.dir = folder / "site"
+        self.recorder = Recorder(folder / "trace")
+        # The name of each process, and of its present run.
+        self.runs = {}
+        self.record = {"faults": [], "commands": [], "samples": [], "final": {}, "exits": {},
+                       "troubles": [], "money": MONEY}
+
+    def attempt(self, *arguments):
+        command = [BUILD / "bin" / "perdure", *map(str, arguments)]
+        try:
+            return subprocess.run(command, env={**os.environ, "PERDURE_DIR": str(self.dir)},
+                                  stdin=subprocess.DEVNULL, capture_output=True, text=True,
+                                  errors="replace", timeout=DEADLINE_S)
+        except subprocess.TimeoutExpired as error:
+            raise Stuck(f"`perdure {arguments}` hung") from error
+
+    def perdure(self, *arguments):
+        result = self.attempt(*arguments)
+        if result.returncode != 0:
+            raise Stuck(f"`perdure {arguments}` gave {result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def json(self, *arguments):
+        return json.loads(self.perdure(*arguments, "--json"))
+
+    def set_up(self):
+        self.perdure("up", "--nodes", len(NODES), "--racks", len(NODES), "--storage", 2,
+                     "--only", "names-0")
+        site = self.dir / "site.toml"
+        traced = f'[[machine]]\ntrace_socket = "{self.folder / "trace"}"'
+        # Repairs and hand-backs begin at once, so that the next fault can catch them.
+        text = re.sub(r"shards = \d+", "shards = 10\nrepair_after_s = 2\nbalance_after_s = 1",
+                      site.read_text())
+        site.write_text(text.replace("[[machine]]", traced))
+        self.perdure("up")
+        self.parts = list(self.pids())
+        self.perdure("ledger", "open", "bank", MONEY)
+        self.perdure("ledger", "open", "shop", 0)
+        for name in ("/drafts", "/made"):
+            self.perdure("storage", "mkdir", "--server", "storage-0", name)
+        shutil.copytree(BUILD / "python" / "perdure", self.folder / "code" / "perdure")
+        shutil.copy(HERE / "worker.py", self.folder / "code")
+
+    def launch(self, name, *options):
+        run = f"{name}.{len(self.record['faults'])}"
+        code = self.folder / "code"
+        self.perdure("run", "--detach", "--name", name, *options, "--bundle", code,
+                     "--mount", "/data=storage-0", "--mount", "/locked=storage-1",
+                     "--grant", "queue-0", "--grant", "ledger-0", "--lock-term", 1,
+                     "--checkpoint-every", 1 + len(self.runs) % 3 * 2, "--env", f"AUDIT_RUN={run}",
+                     "--env", f"AUDIT_PORT={self.recorder.port}",
+                     "--", "/usr/bin/python3", "-B", code / "worker.py")
+        self.runs[name] = run
+
+    def pids(self):
+        return {part["name"]: part["pid"] for part in self.json("status")["parts"]}
+
+    def signal_parts(self, names, *numbers):
+        send_signal([pid for name, pid in self.pids().items() if pid and name in names], *numbers)
+
+    def kill(self, names):
+        self.signal_parts(names, signal.SIGSTOP, signal.SIGKILL)
+
+    def processes(self):
+        result = self.attempt("ps", "--json")
+        listed = json.loads(result.stdout)["processes"] if result.stdout else []
+        for process in listed:
+            if process["state"] == "parked":
+                raise Stuck(f"{process['name']} is parked: {process['reason']}")
+        return {process["name"]: process for process in listed}
+
+    def await_progress(self):
+        """Until every worker has had an answer to a new request for its journal."""
+        since = time.time()
+
+        def all_moved():
+            self.processes()
+            moved = {event["run"] for life in list(self.recorder.lives) for event in life[-300:]
+                     if event["at"] > since and event.get("op") == "journal"}
+            return moved >= set(self.runs.values()) and all(
+                process["state"] == "running" for process in self.processes().values())
+        until(all_moved, "every worker to run")
+
+    def await_whole_shards(self):
+        until(lambda: all(shard["state"] == "ok" for shard in self.json("shard", "list")["shards"]),
+              "every replica to catch up")
+
+    def read_streams(self, name):
+        """Whichever of a process's output and journals can be read now."""
+        run, streams = self.runs[name], {}
+        if (logs := self.attempt("logs", name)).returncode == 0:
+            streams = {f"print/{run}": logs.stdout, f"print_error/{run}": logs.stderr}
+        for op, stream in (("journal", "calls"), ("journal_file", "file")):
+            if (journal := self.attempt("journal", name, stream)).returncode == 0:
+                streams[f"{op}/{name}"] = journal.stdout
+        return streams
+
+    def drain(self):
+        """Ends the workers, crashes the site once more, and reads what is left."""
+        self.perdure("kill", "--signal", "TERM", "--yes", *self.runs)
+        for name, run in self.runs.items():
+            self.record["exits"][run] = self.attempt("wait", name).returncode
+        self.kill(self.parts)
+        self.perdure("up")
+        final = self.record["final"]
+        for name in self.runs:
+            final.update(self.read_streams(name))
+        data, locked = (self.dir / server / "files" for server in SERVERS[:2])
+        for op, path in (("append", data / "shared"), ("child", data / "children"),
+                         ("flock", locked / "flock"), ("lockf", locked / "lockf")):
+            final[op] = path.read_text()
+        final["create"] = "".join(path.read_text() for path in (data / "made").iterdir())
+        final["send"] = "".join(self.recorder.received)
+        self.record["drafts"] = os.listdir(data / "drafts")
+        self.record["entries"] = self.json("ledger", "entries")["entries"]
+        self.record["balances"] = [int(self.perdure("ledger", "balance", account))
+                                   for account in ("bank", "shop")]
+        until(lambda: self.json("queue", "length", "jobs")["taken"] == 0, "taken jobs to return")
+        self.record["queued"] = [self.json("queue", "dequeue", "jobs")["body"]
+                                 for _ in range(self.json("queue", "length", "jobs")["waiting"])]
+
+    def tear_down(self):
+        if (self.dir / "site.toml").exists():
+            self.kill(list(self.pids()))
+        self.recorder.stop()
+        self.record["lives"] = [life for life in self.recorder.lives if life]

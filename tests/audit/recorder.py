@@ -1,0 +1,69 @@
+"""What the workers trace and send, kept where no fault reaches it."""
+
+import hashlib
+import json
+import selectors
+import socket
+import struct
+import threading
+
+SO_TIMESTAMPNS = 35
+
+
+class Recorder:
+    """`lives` holds, for each life, its events with the time at which the kernel took them."""
+
+    def __init__(self, path):
+        self.lives = []
+        self.received = []
+        self.selector = selectors.DefaultSelector()
+        traces = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        traces.bind(str(path))
+        traces.listen(256)
+        self.selector.register(traces, selectors.EVENT_READ, self.accept_life)
+        plain = socket.create_server(("127.0.0.1", 0), backlog=256)
+        self.port = plain.getsockname()[1]
+        self.selector.register(plain, selectors.EVENT_READ, self.accept_peer)
+        self.stopping = False
+        self.thread = threading.Thread(target=self.serve, daemon=True)
+        self.thread.start()
+
+    def serve(self):
+        while (ready := self.selector.select(0.1)) or not self.stopping:
+            for key, _ in ready:
+                key.data(key.fileobj)
+
+    def stop(self):
+        self.stopping = True
+        self.thread.join()
+        for key in list(self.selector.get_map().values()):
+            self.drop(key.fileobj)
+
+    def drop(self, connection):
+        self.selector.unregister(connection)
+        connection.close()
+
+    def accept_life(self, listener):
+        connection, _ = listener.accept()
+        connection.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        life = []
+        self.lives.append(life)
+
+        def read(_):
+            text, extras, _, _ = connection.recvmsg(65536, 64)
+            if not text:
+                return self.drop(connection)
+            seconds, nanoseconds = struct.unpack("qq", extras[0][2])
+            life.append({**json.loads(text), "stamp": hashlib.sha256(text).hexdigest()[:16],
+                         "at": seconds + nanoseconds / 1e9})
+        self.selector.register(connection, selectors.EVENT_READ, read)
+
+    def accept_peer(self, listener):
+        def read(connection):
+            try:
+                if text := connection.recv(4096):
+                    self.received.append(text.decode())
+            except ConnectionResetError:
+                pass
+            self.drop(connection)
+        self.selector.register(listener.accept()[0], selectors.EVENT_READ, read)

@@ -1,0 +1,162 @@
+"""The audit's short form, and the proof that its judge can fail."""
+
+import json
+import shutil
+
+import audit
+import judge
+
+
+def events(record):
+    return [event for life in record["lives"] for event in life]
+
+
+def change(record, stamp, **fields):
+    for event in events(record):
+        if event["stamp"] == stamp:
+            event.update(fields)
+
+
+def answered(record, op):
+    """The successful (ask, answer) pairs of the runs that finished."""
+    return [(ask, answer) for ask, answer in judge.Judge(record).asks(op)
+            if ask["run"] in record["exits"] and "value" in answer]
+
+
+def edit_lines(record, prefix, edit):
+    place = max((place for place in record["final"] if place.startswith(prefix)),
+                key=lambda place: len(record["final"][place]))
+    record["final"][place] = "".join(edit(record["final"][place].splitlines(keepends=True)))
+
+
+def lose_a_journal_write(record):
+    edit_lines(record, "journal/", lambda lines: lines[1:])
+
+
+def tear_a_journal_write(record):
+    edit_lines(record, "journal_file/", lambda lines: lines[:-1] + [lines[-1][:-1]])
+
+
+def mix_in_an_old_page(record):
+    change(record, answered(record, "memory")[0][1]["stamp"], value=["", "0123456789abcdef"])
+
+
+def restore_an_older_checkpoint(record):
+    command = next(entry for entry in record["commands"] if entry["command"] == "checkpoint")
+    first = next(event for event in events(record) if event["run"] == command["runs"][0])
+    record["lives"].append([{**first, "at": command["end"] + 1}])
+    command["start"] = command["end"]
+
+
+def let_a_zombie_write(record):
+    ask = {**answered(record, "child")[0][0], "stamp": "f" * 16}
+    record["lives"].append([ask])
+    record["final"]["child"] += ask["stamp"] + "\n"
+
+
+def transfer_twice(record):
+    record["entries"].append(record["entries"][0])
+
+
+def apply_a_cancelled_transfer(record):
+    stamp = answered(record, "transfer")[0][1]["stamp"]
+    change(record, stamp, error="ECANCELED")
+
+
+def give_another_result(record):
+    change(record, answered(record, "transfer")[0][1]["stamp"], value=[0, 0, 0])
+
+
+def reach_the_new_file(record):
+    change(record, answered(record, "held")[0][1]["stamp"], value="another file")
+
+
+def reverse_the_appends(record):
+    edit_lines(record, "append", reversed)
+
+
+def drop_a_call(record):
+    other = answered(record, "hold")[0][0]["stamp"]
+    change(record, answered(record, "sleep")[0][1]["stamp"], answers=other)
+
+
+def end_a_sleep_early(record):
+    change(record, answered(record, "sleep")[0][0]["stamp"], seconds=1000)
+
+
+def charge_an_outage(record):
+    end = next(fault["dark"][1] for fault in record["faults"] if "dark" in fault)
+    for event in events(record):
+        event["clock"] += 10**12 * (event["at"] > end)
+
+
+def accept_an_expired_lease(record):
+    change(record, record["entries"][0]["memo"], token=10**9)
+    change(record, record["entries"][-1]["memo"], token=1)
+
+
+def share_a_lock(record):
+    edit_lines(record, "flock", lambda lines: lines[:-1] + [lines[-1][:16] + " -1\n"])
+
+
+def print_twice(record):
+    edit_lines(record, "print/", lambda lines: lines + lines[-1:])
+
+
+def take_back_output(record):
+    place = next(place for place in record["final"] if place.startswith("print/"))
+    record["samples"].append([place, record["final"][place] + "more"])
+
+
+def deliver_twice(record):
+    record["queued"] += [answered(record, "enqueue")[0][0]["stamp"]] * 2
+
+
+def lose_the_messages(record):
+    record["queued"] = []
+    for event in events(record):
+        if event.get("op") == "ack":
+            event["job"] = event["stamp"]
+
+
+def send_twice(record):
+    edit_lines(record, "send", lambda lines: lines + lines[:1])
+
+
+def run_while_paused(record):
+    record["commands"] = [dict(command="pause", runs=list(record["exits"]), start=0, end=0)]
+
+
+SPOILERS = {
+    "journals": [lose_a_journal_write, tear_a_journal_write],
+    "instant": [mix_in_an_old_page],
+    "checkpoints": [restore_an_older_checkpoint],
+    "history": [let_a_zombie_write],
+    "once": [transfer_twice, apply_a_cancelled_transfer],
+    "results": [give_another_result],
+    "handles": [reach_the_new_file],
+    "order": [reverse_the_appends],
+    "progress": [drop_a_call],
+    "time": [end_a_sleep_early, charge_an_outage],
+    "leases": [accept_an_expired_lease],
+    "locks": [share_a_lock],
+    "output": [print_twice, take_back_output],
+    "queues": [deliver_twice, lose_the_messages],
+    "sockets": [send_twice],
+    "commands": [run_while_paused],
+}
+
+
+def test_each_promise_holds_through_faults_and_fails_on_a_spoiled_record(tmp_path):
+    """One test, so that a parallel pytest makes only one record."""
+    kinds = ["kill_site", "kill_during_recovery", "freeze_node", "kill_program", "wipe_node",
+             "checkpoint", "pause", "replace"]
+    record = audit.make_record(tmp_path / "run", seed=1, seconds=0, workers=3,
+                               weights=dict.fromkeys(kinds, 1))
+    assert judge.violations(record) == []
+    shutil.rmtree(tmp_path / "run")
+    for promise, spoilers in SPOILERS.items():
+        for spoil in spoilers:
+            spoiled = json.loads(json.dumps(record))
+            spoil(spoiled)
+            assert promise in dict(judge.violations(spoiled)), spoil.__name__
