@@ -95,6 +95,7 @@ class Ordeal {
         {"process lost on its node", 4, [](Ordeal& it) { it.lose_process(); }},
         {"process ended", 1, [](Ordeal& it) { it.signal(it.shards_.back(), SIGKILL); }},
         {"name replica wiped", 1, [](Ordeal& it) { it.wipe_replica(); }},
+        {"etcd wiped or old", 2, [](Ordeal& it) { it.roll_back_etcd(); }},
         {"etcd down", 1, [](Ordeal& it) { it.control_.available = false; }},
     };
     return all;
@@ -196,7 +197,13 @@ class Ordeal {
 
   void rebind(ServerHost& server) {
     mend_disk(server);
-    server.rebind(world_, control_);
+    names::Entry known;
+    for (const NamesHost& replica : replicas_) {
+      if (replica.saved(server.name).binding() > known.binding())
+        known = replica.saved(server.name);
+    }
+    server.rebind(world_, control_, known);
+    ++rebinds_[server.name];
     disks_[server.name].is_wrong = false;
   }
 
@@ -218,8 +225,26 @@ class Ordeal {
     }
   }
 
-  /// Not while it is a witness against a wrong disk.
+  /// Whether the loss of any one copy of the bindings would leave several.
+  [[nodiscard]] bool replicas_know_bindings() {
+    return std::ranges::all_of(replicas_, [&](const NamesHost& replica) {
+      return std::ranges::all_of(server_names, [&](const char* name) {
+        return replica.saved(name).binding() > rebinds_[name];
+      });
+    });
+  }
+
+  void roll_back_etcd() {
+    if (!replicas_know_bindings()) return;
+    ++record_.counts["etcd lost its bindings, or their latest changes"];
+    etcd_was_lost_ = true;
+    std::swap(control_.items, etcd_snapshot_);
+    if (chance_.percent(50)) control_.items.clear();
+  }
+
+  /// Not while it is a witness against a wrong disk, or may be the last to know a binding.
   void wipe_replica() {
+    if (etcd_was_lost_ && !replicas_know_bindings()) return;
     const auto is_wrong = [](const auto& disk) { return disk.second.is_wrong; };
     if (std::ranges::none_of(disks_, is_wrong)) replicas_[chance_.below(replica_count)].wipe();
   }
@@ -331,6 +356,9 @@ class Ordeal {
   std::array<Node*, node_count> nodes_{};
   std::vector<sim::Machine*> machines_;
   std::map<std::string, DiskState> disks_;
+  std::map<std::string, std::uint64_t> rebinds_;
+  std::map<std::string, control::Item> etcd_snapshot_;
+  bool etcd_was_lost_ = false;
   std::vector<const Fault*> menu_;
 };
 

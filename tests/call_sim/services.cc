@@ -72,6 +72,11 @@ void NamesHost::start() {
   machine.start<ReplicaProgram>(control_, std::move(options));
 }
 
+names::Entry NamesHost::saved(const std::string& name) const {
+  const auto found = std::ranges::find(cache_, name, &names::Entry::name);
+  return found == cache_.end() ? names::Entry() : *found;
+}
+
 bool NamesHost::remembers_beyond(const std::vector<kit::AuditRow>& rows) const {
   const auto start = std::find_if(rows.rbegin(), rows.rend(), [](const kit::AuditRow& row) {
     return row.kind == kit::audit_kind::start;
@@ -120,13 +125,12 @@ void ServerHost::save_volumes(bool destroyed) {
   }
 }
 
-void ServerHost::rebind(sim::World& world, testing::ControlData& control) {
+void ServerHost::rebind(sim::World& world, testing::ControlData& control, names::Entry known) {
   const sim::Latency none;
   sim::Loop loop(world.clock, world.chance, none);
   testing::MemoryStore store(loop, control);
   bool is_done = false;
   control.available = true;
-  names::Entry known;
   known.set_name(name);
   known.set_kind(kind_of(name));
   names::rebind(store, known, kit::sqlite::renew_volume(folder_).value(),

@@ -25,6 +25,8 @@ class NamesHost {
     machine.cut_power();
     cache_.clear();
   }
+  /// What it has saved of a name, which may be nothing.
+  [[nodiscard]] names::Entry saved(const std::string& name) const;
   /// Whether it would still know, after a crash, that a volume has got beyond these rows.
   [[nodiscard]] bool remembers_beyond(const std::vector<kit::AuditRow>& rows) const;
 
@@ -52,7 +54,8 @@ class ServerHost {
   [[nodiscard]] std::vector<kit::AuditRow> audit();
   /// Copies the rows of each volume that the record lacks.
   void save_volumes(bool destroyed);
-  void rebind(sim::World& world, testing::ControlData& control);
+  /// `known` is the name service's entry.
+  void rebind(sim::World& world, testing::ControlData& control, names::Entry known);
 
   sim::Machine machine;
   /// Two hosts may swap these, along with their disks.
