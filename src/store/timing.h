@@ -27,6 +27,8 @@ inline constexpr Ticks turn_ticks = ticks(1200ms);
 inline constexpr Ticks isolation_ticks = ticks(1s);
 /// An election or a proof that has made no progress for this long tries another way.
 inline constexpr Ticks stuck_ticks = ticks(5s);
+/// With every member in touch and no owner for this long, a blob that is missing will not come.
+inline constexpr Ticks unreadable_ticks = ticks(4s);
 /// A candidate that was stuck leaves the next election to the others.
 inline constexpr Ticks rest_ticks = ticks(2s);
 inline constexpr Ticks election_hold_ticks = ticks(10s);

@@ -270,6 +270,24 @@ TEST_F(Members, APutMendsARottenCopyOfItsBlob) {
   EXPECT_TRUE(all_commits(5s));
 }
 
+TEST_F(Members, ARottenBlobInOneReplicasUncommittedTailDoesNotStopARestart) {
+  const BlobId id{1, 100};
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(commits());
+  const std::uint64_t head = status(0).head_index();
+  owner().append_blob(shard, id);
+  ASSERT_TRUE(site.world.clock.run_until([&] { return status(0).head_index() > head; }, 1s));
+  cut_power({1, 2});
+  site.run_for(100ms);
+  cut_power({0});
+  disk(0).flip_bit(blob_file_name(id), 0);
+
+  start({0, 1, 2});
+
+  EXPECT_TRUE(settles());
+  EXPECT_FALSE(site.history(shard).committed().contains(LogIndex{head + 1}));
+}
+
 TEST_F(Members, TheScrubReplacesARottenLogFileBeforeARestartNeedsIt) {
   for (int record = 0; record < 10; ++record) ASSERT_TRUE(commits());
   ASSERT_TRUE(changes_to({0, 1, 2}));

@@ -52,10 +52,12 @@ Position Log::shared_with(Position other_head) const {
   return last.ballot == other_head.ballot && last.index < other_head.index ? last : base();
 }
 
-bool Log::has_every_blob() const {
-  return std::ranges::all_of(state_.entries, [&](const SavedEntry& each) {
+std::optional<std::uint64_t> Log::first_lacking_blob() const {
+  const auto found = std::ranges::find_if_not(state_.entries, [&](const SavedEntry& each) {
     return std::ranges::all_of(each.entry.blobs, [&](BlobId id) { return shelf_.has(id); });
   });
+  if (found == state_.entries.end()) return std::nullopt;
+  return base().index + 1 + (found - state_.entries.begin());
 }
 
 void Log::raise_promise(Ballot ballot) {
@@ -106,11 +108,21 @@ void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
             .promise = promise(),
             .batch = state_.batch};
   first_unwritten_ = 1;
-  // What is on the disk is about to go, so it is claimed no more.
+  disclaim();
+  on_config_changed();
+}
+
+void Log::give_up_from(std::uint64_t index) {
+  cut_from(index);
+  state_.whole = false;
+  disclaim();
+}
+
+/// What is on the disk is about to go, so it is claimed no more.
+void Log::disclaim() {
   for (std::optional<Durable>* claimed : {&durable_, &syncing_}) {
     if (*claimed) *claimed = Durable{.promise = (*claimed)->promise};
   }
-  on_config_changed();
 }
 
 void Log::begin_era(std::uint64_t era, Entry config) {

@@ -73,7 +73,8 @@ class Log {
   [[nodiscard]] bool holds(Position position) const;
   /// A position that a log with this head shares with ours, or else our base.
   [[nodiscard]] Position shared_with(Position other_head) const;
-  [[nodiscard]] bool has_every_blob() const;
+  /// The first entry that names a blob which is not here.
+  [[nodiscard]] std::optional<std::uint64_t> first_lacking_blob() const;
 
   void raise_promise(Ballot ballot);
   void make_whole();
@@ -83,6 +84,8 @@ class Log {
   void rebase(Position base, ShardConfig config_at_base);
   /// Empties it, but for its promise. It is then no longer whole.
   void reset(ShardConfig config, std::uint64_t era, bool removed);
+  /// Drops the entries from `index` on. It is then no longer whole.
+  void give_up_from(std::uint64_t index);
   /// Keeps the entries, and adds one that names the members of the new era.
   void begin_era(std::uint64_t era, Entry config);
 
@@ -106,6 +109,7 @@ class Log {
   void count_out(const Entry& entry);
   void cut_from(std::uint64_t index);
   void on_config_changed();
+  void disclaim();
 
   SavedLog state_;
   Shelf& shelf_;

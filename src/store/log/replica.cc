@@ -96,6 +96,7 @@ void Replica::tick() {
   if (tenure_) tenure_->tick();
   vacant_ticks_ = vacancy_agreed() ? vacant_ticks_ + 1 : 0;
   isolated_ticks_ = standing() && !roster_.quorum_is_in_touch() ? isolated_ticks_ + 1 : 0;
+  shed_unreadable_tail();
   if (!standing()) return;
 
   const bool others_suffice = std::ranges::size(log_.config().members()) > 2;

@@ -88,6 +88,7 @@ class Replica {
   void leave_or_return();
   void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
   void forget_peers();
+  void shed_unreadable_tail();
   void begin_parting(NodeId heir);
   void part_if_due();
 
@@ -115,6 +116,8 @@ class Replica {
   Ticks now_ = 0;
   Ticks vacant_ticks_ = 0;
   Ticks isolated_ticks_ = 0;
+  /// When the shard last had an owner or lacked a member, or the tail was last looked at.
+  Ticks tail_trusted_ = 0;
   Ticks progressed_ = 0;
   Ticks rest_until_ = 0;
 };

@@ -131,6 +131,34 @@ void Replica::start_afresh(const ShardConfig& config, std::uint64_t era, bool re
   follow_config();
 }
 
+/// If a blob of an entry that only we have has rotted, nobody can copy our log, and yet their proofs
+/// and elections may need to. So we give the entry up, and start again as if this disk were lost.
+void Replica::shed_unreadable_tail() {
+  const auto is_in_touch = [&](NodeId node) { return roster_.find(node) != nullptr; };
+  const Report* claimant = roster_.claimant(log_.promise());
+  if (owned() || (claimant != nullptr && claimant->leading && !standing()) ||
+      roster_.voters().size() == 1 ||
+      !context_.disk_trouble.empty() || !std::ranges::all_of(roster_.voters(), is_in_touch)) {
+    tail_trusted_ = now_;
+  }
+  if (now_ - tail_trusted_ < unreadable_ticks) return;
+  tail_trusted_ = now_;
+  const std::optional<std::uint64_t> index = log_.first_lacking_blob();
+  const auto has_entry = [&](const Report& report) {
+    return report.node != context_.self && log_.shared_with(report.head).index >= *index;
+  };
+  if (!index || std::ranges::any_of(roster_.reports(), has_entry)) return;
+
+  spdlog::error("shard {}: giving up entries that only this replica has, as one has lost its blob",
+                log_.shard().value());
+  if (standing()) resign("its tail cannot be read");
+  forget_peers();
+  log_.give_up_from(*index);
+  proven_ = false;
+  proof_ = Proof(context_.self);
+  context_.mesh.renew_boot();
+}
+
 void Replica::forget_peers() {
   intake_.stop();
   roster_.clear();

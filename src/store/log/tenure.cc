@@ -85,7 +85,7 @@ void Tenure::step(const Roster& roster) {
   }
   // A lone replica has nowhere to fetch a lost blob from. The loss shows when it is read.
   const bool is_alone = roster.voters().size() == 1;
-  if (!owned_ && tail_committed() && (is_alone || log_.has_every_blob())) hand_over_log();
+  if (!owned_ && tail_committed() && (is_alone || !log_.first_lacking_blob())) hand_over_log();
   apply_trims();
   run_confirmations(roster);
 }

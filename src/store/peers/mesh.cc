@@ -18,7 +18,8 @@ constexpr std::size_t backlog_bytes_max = 256 << 20;
 
 Mesh::Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options,
            Events events)
-    : network_(network),
+    : loop_(loop),
+      network_(network),
       options_(options),
       events_(std::move(events)),
       boot_(loop.random() | 1),
@@ -29,6 +30,15 @@ Mesh::Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& 
 void Mesh::meet(NodeId node) {
   if (node == options_.self || !options_.nodes.contains(node) || peers_.contains(node)) return;
   dial(node, peers_[node]);
+}
+
+void Mesh::renew_boot() {
+  boot_ = loop_.random() | 1;
+  handshakes_.clear();
+  for (auto& [node, peer] : peers_) {
+    hang_up(peer);
+    dial(node, peer);
+  }
 }
 
 Presence Mesh::presence(NodeId node) const {

@@ -37,6 +37,9 @@ class Mesh {
   /// Keeps in touch with `node` from now on.
   void meet(NodeId node);
 
+  /// To its peers, this node has restarted: nothing that it has said so far counts any more.
+  void renew_boot();
+
   [[nodiscard]] Presence presence(NodeId node) const;
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
@@ -90,6 +93,7 @@ class Mesh {
   void watch(NodeId node, Peer& peer);
   wire::Packet* outbox(NodeId node);
 
+  io::Loop& loop_;
   io::Network& network_;
   const Options& options_;
   Events events_;
