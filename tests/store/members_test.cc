@@ -133,6 +133,22 @@ TEST_F(Members, ANewcomerWhoseInvitationIsUndoneLeavesAgain) {
   EXPECT_EQ(config().version(), 1);
 }
 
+TEST_F(Members, ALaggardThatSkipsToATrimKnowsTheMembersThere) {
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(changes_to({0, 1, 2, 4}));
+  cut_power({1});
+  ASSERT_TRUE(commits());
+  owner().trim(shard, 0);
+  ASSERT_TRUE(all_commits());
+  start({1});
+  ASSERT_TRUE(settles());
+
+  cut_power({0});
+  ASSERT_TRUE(site.run_until([&] { return site.owner_of(shard) == 1; }));
+
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(Members, AChangeThatWouldLeaveNoQuorumRunningWaits) {
   ASSERT_TRUE(changes_to({0, 1, 2}));
   cut_power({2});

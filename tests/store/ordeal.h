@@ -40,6 +40,7 @@ class Ordeal {
   static std::span<const Fault> faults();
   void back_up(std::size_t node);
   void maybe_start_soon(std::size_t node);
+  [[nodiscard]] bool has_rot(std::size_t node);
   [[nodiscard]] bool is_repaired(std::size_t node);
   [[nodiscard]] bool may_damage(std::size_t node);
   [[nodiscard]] std::optional<coordinator::ShardView> any_owned_shard();

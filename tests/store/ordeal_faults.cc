@@ -1,5 +1,7 @@
 // What an Ordeal can do to its site.
 
+#include <ranges>
+
 #include "store/blobs/blob_file.h"
 #include "tests/store/ordeal.h"
 
@@ -133,24 +135,28 @@ bool Ordeal::fail_syncs(std::size_t node) {
 
 void Ordeal::back_up(std::size_t node) { backups_[node] = site_.machine(node).disk().image(); }
 
+/// Only what is synced counts, as a power cut may bring the rest back.
+bool Ordeal::has_rot(std::size_t node) {
+  sim::Disk synced(chance_);
+  synced.restore(site_.machine(node).disk().image());
+  const auto is_anywhere = [&](BlobId id) {
+    return std::ranges::any_of(std::views::iota(0UZ, nodes()), [&](std::size_t other) {
+      return site_.machine(other).disk().open(blob_file_name(id)).has_value();
+    });
+  };
+  const auto is_unmended = [&](const auto& blob) {
+    return blob.first == node && !read_blob_file(synced, blob.second) && is_anywhere(blob.second);
+  };
+  const auto is_left = [&](const std::string& name) { return synced.open(name).has_value(); };
+  return std::ranges::any_of(site_.rotten, is_unmended) || std::ranges::any_of(rotten_logs_, is_left);
+}
+
 bool Ordeal::is_repaired(std::size_t node) {
-  sim::Disk& disk = site_.machine(node).disk();
-  const auto is_still_rotten = [&](const auto& blob) {
-    return blob.first == node && disk.open(blob_file_name(blob.second)) &&
-           !read_blob_file(disk, blob.second);
-  };
   // Only an owner is sure to know which shards the node belongs to.
-  const auto has_owner = [](const auto& shard) {
-    return shard.owner && shard.status.ailing().empty();
+  const auto is_sure = [&](const coordinator::ShardView& shard) {
+    return shard.replicas.contains(NodeId{node}) || (shard.owner && shard.status.ailing().empty());
   };
-  const auto is_whole = [&](const auto& shard) {
-    return shard.replicas.contains(NodeId{node}) ? shard.replicas.at(NodeId{node}).proven()
-                                                 : has_owner(shard);
-  };
-  return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_whole) &&
-         std::ranges::none_of(site_.rotten, is_still_rotten) &&
-         std::ranges::none_of(rotten_logs_,
-                              [&](auto& name) { return disk.open(name).has_value(); });
+  return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_sure) && !has_rot(node);
 }
 
 bool Ordeal::may_damage(std::size_t node) {

@@ -85,8 +85,8 @@ void Log::put(std::uint64_t index, Entry entry) {
 
 void Log::rebase(Position base, ShardConfig config_at_base) {
   if (base.index <= state_.base.index && head().index > 0) return;
-  const ShardConfig before = config();
   if (!holds(base)) cut_from(state_.base.index + 1);
+  const ShardConfig before = config();
   for (auto index = state_.base.index; index < base.index && !state_.entries.empty(); ++index) {
     count_out(state_.entries.front().entry);
     state_.entries.pop_front();

@@ -29,7 +29,7 @@ WalWriter::WalWriter(io::Disk& disk, NodeId node, std::uint64_t file_bytes, WalL
 
 Result<WalWriter::Usage> WalWriter::write(disk::Batch& batch, std::uint64_t salt) {
   std::erase_if(layout_.spare, [&](const WalFile& file) {
-    if (file.rotten) std::ignore = disk_.remove(file.name.text());
+    if (file.rotten) remove(file);
     return file.rotten;
   });
   const auto& live = layout_.live;
@@ -105,6 +105,12 @@ Result<> WalWriter::fill(WalFile& file, bool is_new, std::string_view payload) {
   return disk_.sync();
 }
 
+void WalWriter::remove(const WalFile& file) {
+  std::ignore = disk_.remove(file.name.text());
+  // If a power cut brought it back, the next start would take the whole log for damaged.
+  if (file.rotten) std::ignore = disk_.sync();
+}
+
 void WalWriter::retire_files(std::uint64_t oldest_needed) {
   auto& live = layout_.live;
   for (; live.size() > 1 && live[1].header.first_batch() <= oldest_needed; live.pop_front()) {
@@ -112,7 +118,7 @@ void WalWriter::retire_files(std::uint64_t oldest_needed) {
         !live.front().rotten) {
       layout_.spare.push_back(live.front());
     } else {
-      std::ignore = disk_.remove(live.front().name.text());
+      remove(live.front());
     }
   }
 }

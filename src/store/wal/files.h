@@ -65,6 +65,7 @@ class WalWriter {
   Result<> append(std::string_view payload);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
   Result<> fill(WalFile& file, bool is_new, std::string_view payload);
+  void remove(const WalFile& file);
   void retire_files(std::uint64_t oldest_needed);
 
   io::Disk& disk_;
