@@ -304,6 +304,26 @@ TEST_F(Members, ARottenBlobInOneReplicasUncommittedTailDoesNotStopARestart) {
   EXPECT_FALSE(site.history(shard).committed().contains(LogIndex{head + 1}));
 }
 
+TEST_F(Members, ALossCanBeAcceptedWhereTheLastCopyOfABlobHasRotted) {
+  const BlobId id{1, 100};
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(changes_to({0, 1}));
+  write_blobs(1, 100);
+  ASSERT_TRUE(commits());
+  cut_power({0, 1});
+  disk(1).restore({});
+  disk(0).flip_bit(blob_file_name(id), 0);
+  site.rotten.emplace(0, id);
+  start({0, 1});
+
+  site.run_for(20s);
+  EXPECT_THAT(status(1).trouble(), HasSubstr("stalled on a blob"));
+  EXPECT_TRUE(status(1).lacks_quorum());
+
+  ASSERT_EQ(accept_loss(0), "");
+  EXPECT_TRUE(is_owned_within(1s));
+}
+
 TEST_F(Members, TheScrubReplacesARottenLogFileBeforeARestartNeedsIt) {
   for (int record = 0; record < 10; ++record) ASSERT_TRUE(commits());
   ASSERT_TRUE(changes_to({0, 1, 2}));

@@ -148,7 +148,8 @@ bool Ordeal::has_rot(std::size_t node) {
     return blob.first == node && !read_blob_file(synced, blob.second) && is_anywhere(blob.second);
   };
   const auto is_left = [&](const std::string& name) { return synced.open(name).has_value(); };
-  return std::ranges::any_of(site_.rotten, is_unmended) || std::ranges::any_of(rotten_logs_, is_left);
+  return std::ranges::any_of(site_.rotten, is_unmended) ||
+         std::ranges::any_of(rotten_logs_, is_left);
 }
 
 bool Ordeal::is_repaired(std::size_t node) {
@@ -156,7 +157,8 @@ bool Ordeal::is_repaired(std::size_t node) {
   const auto is_sure = [&](const coordinator::ShardView& shard) {
     return shard.replicas.contains(NodeId{node}) || (shard.owner && shard.status.ailing().empty());
   };
-  return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_sure) && !has_rot(node);
+  return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_sure) &&
+         !has_rot(node);
 }
 
 bool Ordeal::may_damage(std::size_t node) {

@@ -92,6 +92,9 @@ bool Replica::vacancy_agreed() const {
 
 void Replica::tick() {
   ++now_;
+  if (proven_ || std::exchange(last_head_, log_.head()) != log_.head() ||
+      proof_.shortfall(log_.config()).has_value())
+    head_moved_ = now_;
   intake_.tick();
   if (tenure_) tenure_->tick();
   vacant_ticks_ = vacancy_agreed() ? vacant_ticks_ + 1 : 0;
@@ -203,10 +206,12 @@ void Replica::choose_source() {
   intake_.start(source->node);
 }
 
+bool Replica::is_starved() const { return now_ - head_moved_ >= 2 * stuck_ticks; }
+
 bool Replica::lacks_quorum() const {
   if (standing() || roster_.claimant(log_.promise()) != nullptr) return false;
   if (log_.removed()) return true;
-  return proven_ ? !roster_.quorum_is_in_touch() : proof_.shortfall(log_.config()).has_value();
+  return proven_ ? !roster_.quorum_is_in_touch() : proof_.shortfall(log_.config()) || is_starved();
 }
 
 std::string Replica::trouble() const {
@@ -214,7 +219,9 @@ std::string Replica::trouble() const {
   if (!context_.disk_trouble.empty()) return context_.disk_trouble;
   if (!proven_) {
     const auto tally = proof_.shortfall(log_.config());
-    if (!tally) return "unproven: catching up";
+    if (!tally)
+      return is_starved() ? "unproven: stalled on a blob that no running replica supplies"
+                          : "unproven: catching up";
     return fmt::format("unproven: {} of the {} other replicas needed have answered with their data",
                        tally->answers, tally->needed);
   }

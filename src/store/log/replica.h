@@ -70,6 +70,8 @@ class Replica {
   [[nodiscard]] bool standing() const { return claim_ != Ballot{}; }
   [[nodiscard]] bool fit() const;
   [[nodiscard]] bool vacancy_agreed() const;
+  /// It has had the answers that a proof needs for a good while, and cannot copy their logs.
+  [[nodiscard]] bool is_starved() const;
   [[nodiscard]] bool lacks_quorum() const;
   [[nodiscard]] std::string trouble() const;
 
@@ -119,6 +121,8 @@ class Replica {
   /// When the shard last had an owner or lacked a member, or the tail was last looked at.
   Ticks tail_trusted_ = 0;
   Ticks progressed_ = 0;
+  Position last_head_;
+  Ticks head_moved_ = 0;
   Ticks rest_until_ = 0;
 };
 

@@ -131,14 +131,18 @@ void Replica::start_afresh(const ShardConfig& config, std::uint64_t era, bool re
   follow_config();
 }
 
-/// If a blob of an entry that only we have has rotted, nobody can copy our log, and yet their proofs
-/// and elections may need to. So we give the entry up, and start again as if this disk were lost.
+/// If a blob of an entry that only we have has rotted, nobody can copy our log, and yet their
+/// proofs and elections may need to. So we give the entry up, and start again as if this disk were
+/// lost.
 void Replica::shed_unreadable_tail() {
-  const auto is_in_touch = [&](NodeId node) { return roster_.find(node) != nullptr; };
+  // If another has lost its disk, the entry may be committed, and only an operator may decide.
+  const auto vouches = [&](NodeId node) {
+    return roster_.find(node) != nullptr && roster_.find(node)->whole;
+  };
   const Report* claimant = roster_.claimant(log_.promise());
   if (owned() || (claimant != nullptr && claimant->leading && !standing()) ||
-      roster_.voters().size() == 1 ||
-      !context_.disk_trouble.empty() || !std::ranges::all_of(roster_.voters(), is_in_touch)) {
+      roster_.voters().size() == 1 || !context_.disk_trouble.empty() ||
+      !std::ranges::all_of(roster_.voters(), vouches)) {
     tail_trusted_ = now_;
   }
   if (now_ - tail_trusted_ < unreadable_ticks) return;
