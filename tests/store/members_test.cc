@@ -338,5 +338,13 @@ TEST_F(Members, TheScrubReplacesARottenLogFileBeforeARestartNeedsIt) {
   EXPECT_TRUE(is_owned_within(1s));
 }
 
+TEST_F(Members, AFileThatTheScrubHasReplacedStaysGone) {
+  disk(0).flip_bit("log-0-0", 16);
+
+  ASSERT_TRUE(site.run_until([&] { return !disk(0).open("log-0-0"); }, 1min));
+
+  EXPECT_FALSE(disk(0).image().contains("log-0-0"));
+}
+
 }  // namespace
 }  // namespace perdure::store::testing
