@@ -152,6 +152,8 @@ void Desk::command(JobPtr job, Process& process) {
       process.resume();
       break;
     case Request::CHECKPOINT:
+      // One that is resuming gets its checkpoint once it has caught up.
+      is_done = process.state() != Standing::RUNNING;
       if (process.live() == nullptr) break;
       job->request.set_command(Request::DESCRIBE);
       return process.live()->checkpoint(

@@ -168,6 +168,7 @@ void Process::end_without_life() {
 
 void Process::pause() {
   if (state() != Standing::RUNNING) return;
+  if (!live() && !dossier_->batches().empty()) return;
   stop_at_checkpoint([this] { stand(Standing::PAUSED, {}); });
 }
 

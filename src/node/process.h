@@ -34,7 +34,8 @@ class Process {
 
   /// Ends it soon, whatever its state.
   void kill();
-  /// Stops it at a fresh checkpoint, until `resume`.
+  /// Stops it at a fresh checkpoint, until `resume`. One that has yet to replay its log cannot take
+  /// one, so ask again after each change.
   void pause();
   /// Also retries a parked one.
   void resume();

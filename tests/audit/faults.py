@@ -166,7 +166,6 @@ class Faults:
         return [name]
 
     def checkpoint(self):
-        self.bench.await_progress()
         self.steer("checkpoint", self.bench.runs, *self.bench.runs)
         self.kill_site()
 

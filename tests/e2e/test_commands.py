@@ -107,6 +107,22 @@ def test_checkpoint_completes_one_now(site):
     assert site.processes()["nap"]["checkpoints"] == 1
 
 
+@pytest.mark.parametrize("command", ["checkpoint", "pause"])
+def test_a_process_that_is_resuming_still_gets_the_checkpoint_that_was_asked_for(site, command):
+    site.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600, "--",
+             "sh", "-c", "echo born; sleep 1000")
+    site.wait_for_lines("nap", 1)
+    # Each loss doubles the delay before the next life, so that the command falls into it.
+    for _ in range(10):
+        nap = site.wait_for_state("nap", "running")
+        kill_and_wait([nap["pid"]])
+        site.wait_for("nap", lambda now: now["pid"] != nap["pid"])
+
+    site.run(command, "nap")
+
+    assert site.processes()["nap"]["checkpoints"] > nap["checkpoints"]
+
+
 def test_a_process_that_the_host_keeps_killing_is_parked_with_its_state_kept(site):
     site.run("run", "--detach", "--name", "victim", "--", "sh", "-c", "echo born; sleep 1000")
     site.run("run", "--detach", "--name", "neighbour", "--", "sleep", 1000)
