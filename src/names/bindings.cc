@@ -43,7 +43,8 @@ Result<std::vector<Entry>> decode_all(Result<std::vector<control::Item>> items) 
 /// Reads the name's binding, blank if it has none, and writes what `revise` makes of it, if
 /// anything. Gives the binding that then stands.
 void update(control::Store& store, const std::string& name,
-            std::function<std::optional<Entry>(const Entry&)> revise, control::Done<Entry> done) {
+            const std::function<std::optional<Entry>(const Entry&)>& revise,
+            control::Done<Entry> done) {
   store.get(key_of(name), [=, &store, done = std::move(done)](auto item) mutable {
     if (!item) return done(std::unexpected(item.error()));
     const Result<Entry> stored = *item ? decode(**item) : Entry{};

@@ -46,7 +46,8 @@ def assert_nothing_lost(site):
     site.run("pause", "pay-*")
     for name in PAYERS:
         site.wait_for_state(name, "paused")
-        paid, journalled = paid_by(site, name), site.run("journal", name, "paid").stdout.splitlines()
+        paid = paid_by(site, name)
+        journalled = site.run("journal", name, "paid").stdout.splitlines()
         assert [line.split()[0] for line in paid] == [str(i) for i in range(len(paid))]
         assert journalled == paid[:len(journalled)] and len(paid) - len(journalled) <= 1
 

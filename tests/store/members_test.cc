@@ -216,13 +216,25 @@ TEST_F(Members, ARefillIsPacedUntilAQuorumWaitsForIt) {
   disk(3).restore({});
   start({3});
 
-  site.run_for(500ms);
-  EXPECT_GT(blobs_on(3), 100);
-  EXPECT_LT(blobs_on(3), 500);
+  site.run_for(2s);
+  EXPECT_GT(blobs_on(3), 500);
+  EXPECT_LT(blobs_on(3), 1200);
 
   cut_power({2});
-  EXPECT_TRUE(site.run_until([&] { return status(3).proven(); }, 6s))
-      << "at the pace, it takes 7.7 s";
+  EXPECT_TRUE(site.run_until([&] { return status(3).proven(); }, 4500ms))
+      << "at the pace, it takes 5.5 s";
+}
+
+TEST_F(Members, ARefillIsPacedByItsBytesToo) {
+  write_blobs(80, 512 << 10);
+  cut_power({3});
+  disk(3).restore({});
+  start({3});
+
+  site.run_for(400ms);
+
+  EXPECT_LT(blobs_on(3), 64);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(Members, ALossIsNotAcceptedWhileThereIsAQuorum) {
@@ -274,14 +286,18 @@ TEST_F(Members, APutMendsARottenCopyOfItsBlob) {
   write_blobs(1, 100);
   ASSERT_TRUE(changes_to({0, 1, 2}));
   ASSERT_TRUE(changes_to({0, 1}));
+  site.run_for(3s);
   for (const int node : {0, 1}) {
     disk(node).flip_bit(blob_file_name(id), 0);
     site.rotten.emplace(node, id);
   }
+  // Node 1 finds out, and the owner does not before its put.
+  cut(1, 0);
   EXPECT_FALSE(site.node(1).store().read_blob(id));
   site.run_for(100ms);
 
   owner().append_blob(shard, id);
+  site.world.fabric.heal();
 
   EXPECT_TRUE(all_commits(5s));
 }
