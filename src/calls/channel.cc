@@ -53,6 +53,35 @@ void Channel::prepare() {
   flush_soon();
 }
 
+Sighting Channel::last_seen() const {
+  Sighting sighting;
+  if (seen_.incarnation() == 0) return sighting;
+  sighting.set_volume(entry_.volume());
+  sighting.set_incarnation(seen_.incarnation());
+  sighting.set_nonce(seen_.nonce());
+  sighting.set_commit(seen_.commit());
+  return sighting;
+}
+
+void Channel::recall(const Sighting& sighting) {
+  const auto [known, is_new] =
+      recalled_.try_emplace({sighting.volume(), sighting.incarnation(), sighting.nonce()});
+  has_recalled_more_ |= is_new || sighting.commit() > known->second;
+  known->second = std::max(known->second, sighting.commit());
+}
+
+void Channel::add_recalled(ToServer& message) {
+  has_recalled_more_ = false;
+  for (const auto& [key, commit] : recalled_) {
+    const auto& [volume, incarnation, nonce] = key;
+    if (volume != entry_.volume()) continue;
+    names::Position& position = *message.add_recalled();
+    position.set_incarnation(incarnation);
+    position.set_nonce(nonce);
+    position.set_commit(commit);
+  }
+}
+
 Outbox& Channel::outbox() {
   flush_soon();
   return outbox_;
@@ -67,8 +96,10 @@ void Channel::flush() {
   answer_stale_calls();
   const bool force_settles = settle_ticks_ >= settle_after_ticks;
   if (link_) {
-    const ToServer message = outbox_.compose(force_settles);
-    if (!is_ping(message)) link_->send(message.SerializeAsString());
+    if (ToServer message = outbox_.compose(force_settles); !is_ping(message)) {
+      if (has_recalled_more_) add_recalled(message);
+      link_->send(message.SerializeAsString());
+    }
   } else if ((outbox_.has_calls() || prepared_ || force_settles) && may_dial()) {
     dial(force_settles);
   }
@@ -119,6 +150,7 @@ void Channel::dial(bool force_settles) {
   *hello.mutable_announced() = entry_.position();
   *hello.mutable_seen() = seen_;
   hello.set_connection(++connections_);
+  add_recalled(message);
   link_->send(message.SerializeAsString());
 }
 

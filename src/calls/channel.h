@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "calls/outbox.h"
 #include "io/loop.h"
@@ -22,6 +24,8 @@ class Channel {
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);
   void prepare();
+  [[nodiscard]] Sighting last_seen() const;
+  void recall(const Sighting& sighting);
 
   /// For making changes, which leave together at the end of this turn of the loop.
   Outbox& outbox();
@@ -41,6 +45,7 @@ class Channel {
   [[nodiscard]] bool is_retired() const;
   [[nodiscard]] bool may_dial() const;
   void dial(bool force_settles);
+  void add_recalled(ToServer& message);
   void on_message(std::string_view bytes);
   void deliver(Ticket ticket, Answer answer);
   void disconnect();
@@ -51,6 +56,10 @@ class Channel {
   names::Entry entry_;
   /// The latest position that a reply from the entry's volume carried.
   names::Position seen_;
+  /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
+  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
+  /// This link has not carried all of those yet.
+  bool has_recalled_more_ = false;
   Outbox outbox_;
 
   std::unique_ptr<io::Link> link_;

@@ -68,6 +68,10 @@ class Client {
   /// Starts connecting now, because calls are about to follow.
   virtual void prepare(const std::string& server) = 0;
   [[nodiscard]] virtual ServerState state_of(const std::string& server) const = 0;
+  /// No earlier than any outcome that the server has given. Empty before its first reply.
+  [[nodiscard]] virtual Sighting last_seen(const std::string& server) const = 0;
+  /// From now on, no call runs on a copy of that volume that lacks this point.
+  virtual void recall(const std::string& server, const Sighting& sighting) = 0;
 };
 
 }  // namespace perdure::calls

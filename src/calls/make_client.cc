@@ -30,6 +30,15 @@ class ChannelClient final : public Client {
     return {known, found->second.rebuilt_at(), found->second.trouble()};
   }
 
+  Sighting last_seen(const std::string& server) const override {
+    const auto found = channels_.find(server);
+    return found == channels_.end() ? Sighting{} : found->second.last_seen();
+  }
+
+  void recall(const std::string& server, const Sighting& sighting) override {
+    channel_to(server).recall(sighting);
+  }
+
  private:
   Channel& channel_to(const std::string& server) {
     const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server);

@@ -90,6 +90,18 @@ Result<> await_departure(const Options& options, const site::Context& context, S
   }
 }
 
+/// A coordinator takes a moment to write the plan, on a new site and after etcd was wiped.
+Result<StoredPlan> await_plan(const site::Context& context, control::Store& control) {
+  for (const Instant deadline = context.loop->now() + 30s;; context.run_for(200ms)) {
+    StoredPlan stored = TRY(ask_control_store<StoredPlan>(
+        context, [&](auto done) { coordinator::read_plan(control, std::move(done)); }));
+    if (stored.exists()) return stored;
+    if (context.loop->now() > deadline) {
+      return fail(EAGAIN, "no coordinator has written a plan yet; see `perdure status`");
+    }
+  }
+}
+
 Result<int> retire(const Options& options) {
   const site::Context context = TRY(open_site(options.location));
   const site::Part* part = context.site.find(options.name);
@@ -98,10 +110,7 @@ Result<int> retire(const Options& options) {
   }
   const NodeId leaver{part->number};
   const auto control = context.control_store();
-  StoredPlan stored = TRY(ask_control_store<StoredPlan>(
-      context, [&](auto done) { coordinator::read_plan(*control, std::move(done)); }));
-  if (!stored.exists())
-    return fail(EAGAIN, "no coordinator has run yet; start one with `perdure up`");
+  StoredPlan stored = TRY(await_plan(context, *control));
 
   Shards shards(context);
   std::set<NodeId> retired = stored.retired();

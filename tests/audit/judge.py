@@ -24,15 +24,23 @@ def is_confirmed(ask, answer):
     return "error" not in answer and ask.get("synced", True) and ask["op"] in PROMISES
 
 
+def first_sightings(lives):
+    """Each event as it was first traced, after the one that it follows."""
+    events = {}
+    for life in lives:
+        for event, following in zip(life[-2::-1], life[::-1]):
+            event["at"] = min(event["at"], following["at"])
+    for event in sorted((event for life in lives for event in life), key=lambda event: event["at"]):
+        events.setdefault(event["stamp"], event)
+    return events
+
+
 class Judge:
     """Each `check_` method yields a (promise, what happened) for each violation."""
 
     def __init__(self, record):
         self.record = record
-        self.events = {}
-        for event in sorted((event for life in record["lives"] for event in life),
-                            key=lambda event: event["at"]):
-            self.events.setdefault(event["stamp"], event)
+        self.events = first_sightings(record["lives"])
         self.answers = defaultdict(list)
         self.depth = {}
         for stamp, event in self.events.items():
@@ -234,7 +242,8 @@ class Judge:
         for ask, answer in self.asks("sleep", "take", "dequeue"):
             if answer and (ask["op"] == "sleep" or answer.get("error") == "ETIMEDOUT"):
                 lengths = (answer["clock"] - ask["clock"]) / 1e9, answer["at"] - ask["at"]
-                if lengths[0] < ask["seconds"] or lengths[1] < ask["seconds"] - CLOCK_ERROR_S:
+                is_short = lengths[1] < ask["seconds"] - CLOCK_ERROR_S and not ask.get("late")
+                if lengths[0] < ask["seconds"] or is_short:
                     yield "time", f"it ended after only {lengths}: {ask}"
         for fault in self.record["faults"]:
             yield from self.charged_outages(*fault["dark"]) if "dark" in fault else ()
@@ -242,7 +251,8 @@ class Judge:
     def charged_outages(self, start, end):
         """Across a time with no node up, the clock gains no more than the rest of the real time."""
         for history in self.histories.values():
-            before = [event for event in history if event["at"] < start][-2:]
+            before = [event for event in history if event["at"] < start
+                      and not event.get("late")][-2:]
             after = [event for event in history if event["at"] > end][:1]
             if len(before) == 2 and after:
                 # The second's clock was read after the first was traced.

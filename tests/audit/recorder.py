@@ -6,6 +6,7 @@ import selectors
 import socket
 import struct
 import threading
+import time
 
 SO_TIMESTAMPNS = 35
 
@@ -50,12 +51,15 @@ class Recorder:
         self.lives.append(life)
 
         def read(_):
+            now = time.time()
             text, extras, _, _ = connection.recvmsg(65536, 64)
             if not text:
                 return self.drop(connection)
             seconds, nanoseconds = struct.unpack("qq", extras[0][2])
+            at = seconds + nanoseconds / 1e9
+            # What was sent before the option was set is stamped only now, as it is read.
             life.append({**json.loads(text), "stamp": hashlib.sha256(text).hexdigest()[:16],
-                         "at": seconds + nanoseconds / 1e9})
+                         "at": at, "late": at >= now})
         self.selector.register(connection, selectors.EVENT_READ, read)
 
     def accept_peer(self, listener):

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -189,6 +190,32 @@ def test_a_handle_keeps_to_its_own_file_or_goes_stale_and_a_new_one_works(lone):
         keeper.must(keeper.must(root, *create).opened, "append", "again")
         assert keeper.call(old, "append", "lost").error == errno.ESTALE
         assert lone.run("storage", "cat", "plan").stdout == "again"
+
+
+@pytest.mark.parametrize("checkpointed", [False, True])
+def test_a_resumed_process_is_not_served_from_a_backup_that_lacks_its_payment(lone, checkpointed):
+    lone.run("ledger", "open", "customer", 1000)
+    lone.run("ledger", "open", "carrier")
+    folder = lone.dir / "ledger-0"
+    with Caller(lone, "payer", "--grant", "ledger-0", "--checkpoint-every", 3600) as payer:
+        first = payer.ask("attach", "ledger-0")
+        send(lone, signal.SIGSTOP, "ledger-0", "names-0")
+        shutil.copytree(folder, lone.work / "backup")
+        send(lone, signal.SIGCONT, "ledger-0")  # The name service hears of nothing later.
+        payer.must(first, "transfer", 100, "customer", "carrier", "memo")
+        if checkpointed:
+            lone.run("checkpoint", "payer")
+        lone.kill()
+        shutil.rmtree(folder)
+        (lone.work / "backup").rename(folder)
+        lone.run("up", "--no-wait")
+
+        payer.tell("attach", "ledger-0")
+
+        def is_refused():
+            assert not select.select([payer.front.stdout], [], [], 0)[0], "the backup answered"
+            return "is an old copy" in (folder / "log").read_text()
+        eventually(is_refused)
 
 
 def test_a_frozen_node_that_wakes_after_its_replacement_changes_nothing(site):

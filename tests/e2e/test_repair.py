@@ -4,9 +4,10 @@ import collections
 import re
 import shutil
 import socket
+import time
 
 import pytest
-from conftest import PROGRAMS, eventually
+from conftest import PATIENCE_S, PROGRAMS, eventually
 from test_exactly_once import paid_by
 
 PAYERS = [f"pay-{index}" for index in range(6)]
@@ -200,6 +201,16 @@ def test_a_wiped_etcd_is_rebuilt_and_nothing_starts_afresh(bank):
         shutil.rmtree(bank.dir / name)
 
     assert_control_store_is_rebuilt(bank, "queue-0")
+
+
+def test_a_node_can_retire_straight_after_etcd_was_wiped(bank):
+    wipe(bank, *ETCD, *(f"coordinator-{index}" for index in range(3)))
+    bank.run("up", "--except", "coordinator-*")
+
+    with bank.start("node", "retire", "node-3", "--yes") as retiring:
+        time.sleep(2)  # So that it looks for the plan before there is one.
+        bank.up()
+        assert retiring.wait(PATIENCE_S) == 0
 
 
 def test_with_etcd_wiped_a_shard_that_lost_its_disks_is_not_created_again(bank):

@@ -49,6 +49,9 @@ void Front::on_message(ConnectionId id, std::string_view bytes) {
     if (const auto fits = check(message.hello()); !fits) return refuse(id, fits.error().message);
     connection.number = message.hello().connection();
   }
+  for (const names::Position& known : message.recalled()) {
+    if (const auto fits = check(known); !fits) return refuse(id, fits.error().message);
+  }
   if (calls::is_ping(message)) return reply(connection, {});
   connection.inbox.push_back(std::move(message));
   with_work_.insert(id);
@@ -59,15 +62,18 @@ Result<> Front::check(const calls::Hello& hello) {
   if (hello.connection() == 0) return fail(EPROTO, "a connection must start with a hello");
   if (hello.name() != name_) return fail(ESTALE, "this address now belongs to {}", name_);
   if (hello.volume() != volume_) return fail(ESTALE, "this {} has another volume", name_);
-  for (const names::Position* known : {&hello.seen(), &hello.announced()}) {
-    if (lineage_.contains(*known)) continue;
-    events_.on_disproved(evidence_of("a client", *known));
-    return fail(ESTALE, "the folder of {} is an old copy or a clone", name_);
-  }
+  TRY(check(hello.seen()));
+  TRY(check(hello.announced()));
   if (hello.announced().incarnation() != lineage_.current().incarnation()) {
     return fail(ESTALE, "{} has restarted", name_);
   }
   return {};
+}
+
+Result<> Front::check(const names::Position& known) {
+  if (lineage_.contains(known)) return {};
+  events_.on_disproved(evidence_of("a client", known));
+  return fail(ESTALE, "the folder of {} is an old copy or a clone", name_);
 }
 
 std::vector<Engine::Delivery> Front::take() {

@@ -44,6 +44,7 @@ class Front {
   void accept(std::unique_ptr<io::Link> link);
   void on_message(ConnectionId id, std::string_view bytes);
   Result<> check(const calls::Hello& hello);
+  Result<> check(const names::Position& known);
   void reply(Connection& connection, calls::ToClient message);
   void refuse(ConnectionId id, const std::string& reason);
   void close(ConnectionId id);

@@ -33,6 +33,7 @@ Courier::Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& 
                                             "a server holds another request under its ID");
                                       },
                                   .on_fenced = events_.on_fenced})) {
+  view_.sightings.tell(facilities.client);
   for (const auto& [id, call] : view_.table.calls()) {
     if (call.answer || call.gathered) continue;
     if (call.target == SavedCall::NETWORK) {
@@ -148,9 +149,14 @@ void Courier::on_outcome(CallId id, calls::Outcome outcome) {
 }
 
 void Courier::answer(CallId id, calls::Outcome outcome, const Pin* pin) {
+  const Call& call = *view_.table.find(id);
   Entry event;
-  event.set_fingerprint(view_.table.find(id)->fingerprint);
+  event.set_fingerprint(call.fingerprint);
   event.mutable_answered()->set_call(id.value());
+  if (call.target == SavedCall::SERVER) {
+    *event.mutable_answered()->mutable_seen() =
+        view_.sightings.abridge(call.server, facilities_.client.last_seen(call.server));
+  }
   *event.mutable_answered()->mutable_outcome() = std::move(outcome);
   if (pin != nullptr) *event.mutable_answered()->mutable_pinned() = pin->ref();
   events_.on_event(std::move(event));

@@ -7,6 +7,7 @@
 #include "process/life/errands.h"
 #include "process/life/gate.h"
 #include "process/life/recorder.h"
+#include "process/life/sightings.h"
 #include "process/life/switchboard.h"
 #include "process/life/timeouts.h"
 
@@ -32,6 +33,7 @@ class Courier {
     const CallTable& table;
     const Streams& streams;
     PinnedFiles& files;
+    const Sightings& sightings;
   };
 
   Courier(Facilities& facilities, Uploads& uploads, View view, Recorder& recorder, Events events);

@@ -33,6 +33,7 @@ void World::restore(const Image& image, PinnedFiles files) {
                              .on_live = [this] { go_live(); }});
   table_.emplace(dossier_.id(), image.calls());
   files_ = std::move(files);
+  sightings_.restore(image);
   if (image.has_wake_at_ns()) wake_at_ = Duration(image.wake_at_ns());
   readings_.assign(image.readings().begin(), image.readings().end());
   lent_at_step_ = image.position().step();
@@ -45,6 +46,7 @@ void World::save(Image& image, CheckpointWriter::Draft& draft) {
   *image.mutable_position() = tape_->position();
   image.mutable_position()->set_cpu_ns(cpu_time_now().count());
   *image.mutable_calls() = table_->save();
+  sightings_.save(image);
   if (wake_at_) image.set_wake_at_ns(wake_at_->count());
   image.mutable_readings()->Assign(readings_.begin(), readings_.end());
   image.set_output_bytes(output_bytes_);
@@ -66,9 +68,9 @@ void World::save(Image& image, CheckpointWriter::Draft& draft) {
 
 void World::go_live() {
   cpu_offset_ = cpu_time_now() - events_.host_cpu_time();
-  courier_ = std::make_unique<Courier>(facilities_, uploads_,
-                                       Courier::View{dossier_, *table_, streams_, files_},
-                                       recorder_, events_.courier);
+  courier_ = std::make_unique<Courier>(
+      facilities_, uploads_, Courier::View{dossier_, *table_, streams_, files_, sightings_},
+      recorder_, events_.courier);
   for (const Closed& closed : std::exchange(closed_, {})) {
     courier_->settle(closed.server, *closed.request);
   }

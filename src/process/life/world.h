@@ -115,6 +115,7 @@ class World final : public outside::Outside {
   Streams streams_;
   PinnedFiles files_;
   std::set<std::string> servers_;
+  Sightings sightings_;
   std::optional<Duration> wake_at_;
   /// Logged clock readings that the program has yet to be given again.
   std::vector<std::int64_t> readings_;

@@ -128,6 +128,7 @@ void World::on_answered(CallId id, const Entry::Answered& answered) {
   } else if (call.is_write() && call.code() == PERDURE_OP_CLOSE) {
     closed_.push_back({call.server, call.request});
   }
+  if (answered.has_seen()) sightings_.note(call.server, answered.seen());
   const HandleId handle = call.handle();
   table_->answer(answered);
   release_held(handle);
