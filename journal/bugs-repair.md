@@ -8,3 +8,4 @@
 | A shard that waits for a blob's last, rotten copy cannot be given up. | A replica that was catching up never counted as lacking a quorum. | `ALossCanBeAcceptedWhereTheLastCopyOfABlobHasRotted` |
 | A log that the scrub had mended is found damaged at the next start. | The removal of the rotten file was not synced, so a power cut brought it back. | `AFileThatTheScrubHasReplacedStaysGone` |
 | By reading: a put never ends. | Its blob's file was rotten, and the put did not write its own bytes again. | `APutMendsARottenCopyOfItsBlob` |
+| A ballot is owned twice, and committed records change (one seed in 55,000). | A removed member was wiped and so lost its tombstone for good. Later an old disk enlisted it, and the two revived the old set. | `AWipedFormerMemberCannotBeEnlistedByAnOldDisk` |

@@ -149,16 +149,23 @@ void NodeStore::on_silence(NodeId peer) {
   stir_all();
 }
 
+/// This is how a node that lost its disk gets its shards and tombstones, and a newcomer its shards.
+Replica* NodeStore::learn_of_shard(const wire::Report& report) {
+  const bool removed = !takes_part(report.config(), options_.self);
+  const ShardConfig& config = removed ? report.settled() : report.config();
+  if (config.shard() != report.shard() || !check_shape(config) ||
+      (removed && !has_left(config, options_.self))) {
+    return nullptr;
+  }
+  return &add_replica({.config = config, .era = report.era(), .removed = removed});
+}
+
 void NodeStore::on_packet(NodeId peer, const wire::Packet& packet) {
   wake();
   for (const wire::BlobNotice& notice : packet.notices()) blobs_.on_notice(peer, notice);
   for (const wire::Report& report : packet.reports()) {
     Replica* replica = stir(ShardId{report.shard()});
-    // This is how a node that lost its disk learns its shards, and a newcomer its new ones.
-    if (replica == nullptr && report.has_config() && report.config().shard() == report.shard() &&
-        check_shape(report.config()) && takes_part(report.config(), options_.self)) {
-      replica = &add_replica({.config = report.config(), .era = report.era()});
-    }
+    if (replica == nullptr) replica = learn_of_shard(report);
     if (replica != nullptr) replica->on_report(peer, report);
   }
   for (const wire::Fetch& fetch : packet.fetches()) {

@@ -57,6 +57,8 @@ class NodeStore final : public Store {
 
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer);
+  /// Null unless the report gives this node a part in the shard.
+  Replica* learn_of_shard(const wire::Report& report);
   void on_packet(NodeId peer, const wire::Packet& packet);
   void on_synced();
 

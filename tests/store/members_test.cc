@@ -183,6 +183,27 @@ TEST_F(Members, ADiskFromBeforeAChangeCannotReviveTheOldSet) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(Members, AWipedFormerMemberCannotBeEnlistedByAnOldDisk) {
+  ASSERT_TRUE(changes_to({0, 1, 2}));
+  ASSERT_TRUE(changes_to({0, 1}));
+  site.run_for(1s);
+  const sim::Disk::Image before = disk(0).image();
+  ASSERT_TRUE(changes_to({0, 4}));
+  ASSERT_TRUE(commits());
+  cut_power({1});
+  disk(1).restore({});
+  start({1});
+  site.run_for(5s);
+
+  cut_power({0, 2, 3, 4});
+  disk(0).restore(before);
+  start({0});
+  EXPECT_FALSE(is_owned_within(20s));
+
+  start({2, 3, 4});
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(Members, AHandOverWaitsForNoTimer) {
   ASSERT_TRUE(commits());
 

@@ -154,8 +154,15 @@ bool Ordeal::has_rot(std::size_t node) {
 
 bool Ordeal::is_repaired(std::size_t node) {
   // Only an owner is sure to know which shards the node belongs to.
+  const auto has_tombstone = [&](const ShardConfig& config) {
+    return std::ranges::any_of(site_.node(node).store().status(), [&](const ShardStatus& status) {
+      return status.removed() && same_config(status.config(), config);
+    });
+  };
   const auto is_sure = [&](const coordinator::ShardView& shard) {
-    return shard.replicas.contains(NodeId{node}) || (shard.owner && shard.status.ailing().empty());
+    if (shard.replicas.contains(NodeId{node})) return true;
+    return shard.owner && !shard.status.changing() && shard.status.ailing().empty() &&
+           (!has_left(shard.config(), NodeId{node}) || has_tombstone(shard.config()));
   };
   return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_sure) &&
          !has_rot(node);

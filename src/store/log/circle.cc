@@ -8,9 +8,17 @@ bool Circle::seeks(NodeId node) const {
   return node != self_ && !log_.removed() && takes_part(log_.config(), node);
 }
 
+bool Circle::reminds(NodeId node) const {
+  return node != self_ && !log_.removed() && settled_ && has_left(*settled_, node);
+}
+
 void Circle::meet_members() {
-  for (const NodeId node : log_.participants()) {
-    if (!seeks(node)) continue;
+  Nodes nodes = log_.participants();
+  if (settled_) {
+    for (const std::uint64_t node : settled_->former()) nodes.emplace_back(node);
+  }
+  for (const NodeId node : nodes) {
+    if (!seeks(node) && !reminds(node)) continue;
     contacts_.try_emplace(node);
     mesh_.meet(node);
   }
@@ -18,7 +26,7 @@ void Circle::meet_members() {
 
 void Circle::on_session(NodeId peer) {
   contacts_.erase(peer);
-  if (seeks(peer)) contacts_.try_emplace(peer);
+  if (seeks(peer) || reminds(peer)) contacts_.try_emplace(peer);
 }
 
 /// It belongs to another site, or to another creation of this shard.
@@ -44,8 +52,9 @@ bool Circle::on_report(NodeId peer, const wire::Report& message) {
     settle(message.settled());
   }
   const bool counts = contact.config && message.era() >= log_.era();
-  // A tombstone is not answered, unless we have it for a member or it must hear of a new era.
-  if (contact.heeded && message.removed() && !seeks(peer)) contacts_.erase(peer);
+  // A tombstone is not answered, unless we have it for a member or have news for it.
+  const bool is_behind = reminds(peer) && message.config().version() < settled_->version();
+  if (contact.heeded && message.removed() && !seeks(peer) && !is_behind) contacts_.erase(peer);
   return counts;
 }
 
@@ -72,6 +81,7 @@ void Circle::settle(const ShardConfig& config) {
   if (settled_ && config.version() <= settled_->version()) return;
   settled_ = config;
   ++settlings_;
+  meet_members();
 }
 
 void Circle::begin_era() {
@@ -97,7 +107,7 @@ Boots Circle::boots() const {
   boots.set(self_, mesh_.boot_of(self_));
   for (const NodeId node : log_.participants()) boots.set(node, mesh_.boot_of(node));
   for (const auto& [peer, contact] : contacts_) {
-    if (!seeks(peer)) boots.set(peer, mesh_.boot_of(peer));
+    if (contact.heeded && !seeks(peer)) boots.set(peer, mesh_.boot_of(peer));
   }
   return boots;
 }

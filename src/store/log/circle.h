@@ -13,7 +13,8 @@ namespace perdure::store {
 ///
 /// They are those that its log names, and *guests*: any others that report to it. Either side's
 /// log may be out of date, so a guest may be the owner, or a member that has yet to hear of its
-/// removal.
+/// removal. A former member is a guest once in each session, in case it has lost its tombstone: an
+/// old disk could otherwise enlist it, and revive the old set.
 class Circle {
  public:
   Circle(const Log& log, Mesh& mesh, NodeId self) : log_(log), mesh_(mesh), self_(self) {}
@@ -54,6 +55,8 @@ class Circle {
   };
 
   [[nodiscard]] bool seeks(NodeId node) const;
+  /// It is told the settled members, until it answers as a tombstone.
+  [[nodiscard]] bool reminds(NodeId node) const;
   [[nodiscard]] bool is_rival(const ShardConfig& config) const;
   [[nodiscard]] std::uint64_t config_news() const { return log_.config_changes() + settlings_; }
   void send_report(NodeId peer, Contact& contact, const Roster& roster);

@@ -10,6 +10,8 @@ namespace {
 
 using Numbers = google::protobuf::RepeatedField<std::uint64_t>;
 
+constexpr int former_max = 8;
+
 Nodes nodes_in(const Numbers& numbers) { return Nodes(numbers.begin(), numbers.end()); }
 
 bool lists(const Numbers& numbers, std::uint64_t node) {
@@ -48,6 +50,10 @@ Nodes participants(const ShardConfig& config) {
 
 bool takes_part(const ShardConfig& config, NodeId node) {
   return lists(config.members(), node.value()) || lists(config.next(), node.value());
+}
+
+bool has_left(const ShardConfig& config, NodeId node) {
+  return lists(config.former(), node.value()) && !takes_part(config, node);
 }
 
 std::vector<Nodes> deciding_sets(const ShardConfig& config) {
@@ -108,10 +114,16 @@ Result<ShardConfig> begin_change(const ShardConfig& present, const ShardConfig& 
 ShardConfig advance_change(ShardConfig present) {
   present.set_version(present.version() + 1);
   present.set_joint(!present.joint());
-  if (!present.joint()) {
-    present.mutable_members()->Swap(present.mutable_next());
-    present.clear_next();
-  }
+  if (present.joint()) return present;
+
+  Numbers& former = *present.mutable_former();
+  former.MergeFrom(present.members());
+  const auto staying = std::ranges::remove_if(
+      former, [&](std::uint64_t node) { return lists(present.next(), node); });
+  former.erase(staying.begin(), staying.end());
+  if (former.size() > former_max) former.erase(former.begin());
+  present.mutable_members()->Swap(present.mutable_next());
+  present.clear_next();
   return present;
 }
 

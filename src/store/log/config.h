@@ -24,6 +24,8 @@ constexpr std::size_t quorum_of(std::size_t members) { return members / 2 + 1; }
 /// The members, and then the newcomer if there is one.
 [[nodiscard]] Nodes participants(const ShardConfig& config);
 [[nodiscard]] bool takes_part(const ShardConfig& config, NodeId node);
+/// Whether it was removed, and has not been invited again.
+[[nodiscard]] bool has_left(const ShardConfig& config, NodeId node);
 
 /// The sets, one or two, of which a quorum is needed.
 [[nodiscard]] std::vector<Nodes> deciding_sets(const ShardConfig& config);
