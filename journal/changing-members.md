@@ -29,6 +29,8 @@ entry too.
 - That any rotten blob can be fetched again. In an uncommitted tail it may be the only copy, and the
   others' proofs then wait for ever. Dropping the tail quietly would undo an acknowledgement, so the node
   drops it under a new boot nonce and counts as a lost disk.
+- That a removed node no longer matters. One seed in 55,000 wiped such a node, and much later rolled a
+  member's disk back to when the two were the whole set. The members now restore lost tombstones.
 
 ## Accepting a loss
 
