@@ -18,9 +18,10 @@ std::set<Path> entries_of(const Path& folder) {
   return {fs::directory_iterator(folder, absent), fs::directory_iterator()};
 }
 
+/// A server's folder links to its log, by a path on its own machine.
 void copy_tree(const Path& from, const Path& to) {
   fs::create_directories(to.parent_path());
-  fs::copy(from, to, fs::copy_options::recursive);
+  fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::skip_symlinks);
 }
 
 Result<> add_fault(const FaultRecord& fault, Run& run) {

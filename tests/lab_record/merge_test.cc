@@ -23,6 +23,7 @@ class Merge : public ::testing::Test {
       ASSERT_TRUE(make_folders(folder));
       ASSERT_TRUE(replace_file(folder / "0.bin", mark));
     }
+    std::filesystem::create_symlink("elsewhere", server_copy(member, "queue-0", 0) / "log");
     ASSERT_TRUE(save_run(sitting, {.faults = {fault}}));
   }
 
