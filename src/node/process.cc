@@ -130,7 +130,14 @@ void Process::on_life_ended(Life::End end, std::string reason) {
   }
   trouble_ = std::move(reason);
   retry_ = facilities_.loop.after(std::min<Duration>(1ms * (1 << losses_), retry_delay_max),
-                                  [this] { begin_life(); });
+                                  [this] { begin_life_if_still_owner(); });
+}
+
+/// A node that wakes from a pause may have been replaced. Its checkpoint is then stale.
+void Process::begin_life_if_still_owner() {
+  dossier_->log().when_confirmed(lifetime_.guard([this, lost = life_began_] {
+    if (retry_ && life_began_ == lost) begin_life();
+  }));
 }
 
 void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes) {

@@ -43,6 +43,17 @@ warm_s = 10
 [scenario.hiccup]
 warm_s = 10
 
+[scenario.frozen-racks]
+warm_s = 5
+steps = [
+  { at_s = 0, do = "pause", what = "rack", count = 1 },
+  { at_s = 7, do = "unpause" },
+  { at_s = 9, do = "pause", what = "rack", count = 1 },
+  { at_s = 16, do = "unpause" },
+  { at_s = 18, do = "pause", what = "rack", count = 1 },
+  { at_s = 25, do = "unpause" },
+]
+
 [scenario.other-steps]
 warm_s = 10
 steps = [
@@ -96,7 +107,7 @@ def lab(*args):
 
 
 @pytest.mark.parametrize("scenario", [
-    "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup",
+    "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup", "frozen-racks",
     pytest.param("other-steps", marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root")),
 ])
 def test_every_promise_holds(tmp_path, scenario):
