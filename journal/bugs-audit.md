@@ -5,6 +5,7 @@
 | `perdure pause` and `perdure checkpoint` succeed on a process that is resuming, but its next life starts from the checkpoint before. Nothing is lost, as the log holds the rest. | A process that was not live was taken to have nothing to save. Both now wait for its replay. | `test_a_process_that_is_resuming_still_gets_the_checkpoint_that_was_asked_for` |
 | A process pays, the whole site crashes, and the ledger comes back from a copy under 35 s old. Through a new handle the process reads the balance from before its own payment, with no error. | Only nodes' memory and the name service's cache, saved every 30 s, knew how far a server had got. Now each process logs it with every answer. | `test_a_resumed_process_is_not_served_from_a_backup_that_lacks_its_payment` |
 | Just after etcd was wiped and `up` said that the site was ready, `node retire` fails with "no coordinator has run yet; start one". | It looked once for a plan that a running coordinator was about to write. | `test_a_node_can_retire_straight_after_etcd_was_wiped` |
+| After a power cut in a site's first start, a member of etcd panics at every `perdure up`. | etcd makes its database before its log, and the cut tore it. A member with no log now starts from an empty folder. | `test_a_member_of_etcd_whose_first_start_left_a_torn_database_starts` |
 
 One alarm was the audit's own. The kernel stamps a trace only if the reader has asked for that already, so
 a life's first 46 events got the time at which they were read, 2 ms after their successor's. The judge

@@ -210,7 +210,7 @@ def test_a_node_can_retire_straight_after_etcd_was_wiped(bank):
     with bank.start("node", "retire", "node-3", "--yes") as retiring:
         time.sleep(2)  # So that it looks for the plan before there is one.
         bank.up()
-        assert retiring.wait(PATIENCE_S) == 0
+        assert retiring.wait(PATIENCE_S) == 0, retiring.stderr.read()
 
 
 def test_with_etcd_wiped_a_shard_that_lost_its_disks_is_not_created_again(bank):

@@ -140,6 +140,16 @@ def test_a_server_restored_from_a_backup_is_refused_until_its_folder_is_back(emp
     site.up()
 
 
+def test_a_member_of_etcd_whose_first_start_left_a_torn_database_starts(empty_site):
+    empty_site.run("up", "--nodes", 3, "--only", "names-0")
+    for name in ("etcd-0", "etcd-1", "etcd-2"):
+        torn = empty_site.dir / name / "data/member/snap/db"
+        torn.parent.mkdir(parents=True)
+        torn.write_bytes(bytes(16384))
+
+    empty_site.up()
+
+
 def test_a_wiped_machine_rejoins_and_its_etcd_counts_again(site):
     wiped = [f"{kind}-0" for kind in ("node", *CONTROL_KINDS)]
     # etcd outlives the loss of one member's disk only if the others have theirs.

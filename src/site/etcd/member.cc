@@ -58,6 +58,11 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   };
   for (std::string& option : TRY(set_up_tls(context))) words.push_back(std::move(option));
   if (::access((self.dir / "data/member/wal").c_str(), F_OK) != 0) {
+    // It has never taken part. etcd makes its database before its log, and panics at a torn one.
+    std::error_code error;
+    std::filesystem::remove_all(self.dir / "data", error);
+    if (error)
+      return fail(error.value(), "cannot clear {}: {}", self.dir.string(), error.message());
     words.push_back(fmt::format("--initial-cluster-state={}", TRY(await_admission(context))));
   }
   return words;
