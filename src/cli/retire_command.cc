@@ -102,17 +102,11 @@ Result<StoredPlan> await_plan(const site::Context& context, control::Store& cont
   }
 }
 
-Result<int> retire(const Options& options) {
-  const site::Context context = TRY(open_site(options.location));
-  const site::Part* part = context.site.find(options.name);
-  if (part == nullptr || part->kind != site::Kind::node) {
-    return fail(ENOENT, "the site has no node '{}'; `perdure status` lists them", options.name);
-  }
-  const NodeId leaver{part->number};
+/// False if the plan changed meanwhile.
+Result<bool> try_to_record(const Options& options, const site::Context& context, Shards& shards,
+                           NodeId leaver) {
   const auto control = context.control_store();
   StoredPlan stored = TRY(await_plan(context, *control));
-
-  Shards shards(context);
   std::set<NodeId> retired = stored.retired();
   if (options.undo) {
     retired.erase(leaver);
@@ -121,11 +115,19 @@ Result<int> retire(const Options& options) {
                          Terrain(context.site.node_places(), retired)));
   }
   stored.set_retired(retired);
-  if (!TRY(ask_control_store<bool>(context, [&](auto done) {
-        coordinator::write_plan(*control, stored, std::move(done));
-      }))) {
-    return fail(EAGAIN, "the plan of the shards has just changed; repeat this command");
+  return ask_control_store<bool>(
+      context, [&](auto done) { coordinator::write_plan(*control, stored, std::move(done)); });
+}
+
+Result<int> retire(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  const site::Part* part = context.site.find(options.name);
+  if (part == nullptr || part->kind != site::Kind::node) {
+    return fail(ENOENT, "the site has no node '{}'; `perdure status` lists them", options.name);
   }
+  const NodeId leaver{part->number};
+  Shards shards(context);
+  while (!TRY(try_to_record(options, context, shards, leaver))) context.run_for(200ms);
 
   if (options.undo) {
     fmt::print("{} may hold replicas again.\n", options.name);
