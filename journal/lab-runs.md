@@ -1,0 +1,55 @@
+# Faults on real processes, and on separate machines
+
+**Problem.** The lab had one host and a director that struck every machine. Real power cuts need
+separate machines, and a cut takes the recorder down with the site.
+
+## Choices
+
+**No director.** Each machine works out the same timeline from the seed. No channel for commands
+has to survive the partitions. The price is fixed times for each stage.
+
+**Stop first, cut afterwards.** A recorder that reads a socket loses its last milliseconds in a cut,
+and an effect whose call is missing reads as a phantom. Tracing to a synced file would have changed
+the stub and every call's timing. So a machine kills its parts with the network silenced, saves its
+record, and has its power cut 3 to 5 s later. The cut still drops what was not synced, but the
+kernel has had those seconds to write some of it back.
+
+**A mix is made of scenarios.** A generator of free combinations would need its own model of what
+the system survives. Dealing whole scenarios needs none. It never overlaps two of them, though.
+
+**A failed sync is a preload.** The test kernel has neither dm-flakey nor fault injection.
+
+## Runs
+
+All have 120 processes of the reference workload. On one host the scale is `tiny`, the disks were in
+memory, and the machine was heavily loaded. Each single scenario of `workloads/faults.toml` that was
+written for one host passed, but for `frozen-rack` and `partition`, which ran only in mixes.
+
+| Run | Faults for | Calls | Verdict | Memory (MiB), descriptors, disk (MiB), by thirds |
+|---|---|---|---|---|
+| `random` | 8 min | 389,086 | passed | 322 293 298; 2702 2708 2733; 2340 2416 2451 |
+| `random`, seed 2 | 32 min | 1,428,437 | **P3, and P12 once** | 304 309 312; 2716 2882 2938; 2543 2600 2618 |
+| `random`, seed 3 | 15 min | 669,391 | **P3** | 290 303 303; 2657 2859 2823; 2421 2572 2589 |
+| `soak` | 15 min | 666,578 | **P3** | 343 396 399; 2851 3030 3155; 2331 2408 2433 |
+| `overlap` | 2 min | 372,017 | passed, with every case of P11 | |
+| `apart`, 12 machines | 31 min | 1,181,552 | **P3** | 546 565 549; 3647 3846 3875; 2457 2509 2520 |
+| `apart`, seed 2, 12 machines | 9 min | 370,122 | passed | too few samples |
+
+Only the last run has the fix for P3 (`bugs-faults.md`). In the others, every violation of P3 goes
+if the lives that lasted under a second on a machine that had just woken are left out. That is a
+diagnosis and not a pass: **no run of 30 minutes has passed yet.**
+
+The 12 machines were virtual, with 2 cores each, and their host dropped unsynced writes at each cut.
+Their clocks were up to 72 ms apart, and the runs state 100. In the first of those runs a machine's
+disk was wiped. In the second the machine itself was replaced.
+
+## Open
+
+- **P12, once in 1.4 million calls.** A transfer waited 8 s for a server that was off, and did not
+  time out. Its process took no step meanwhile, and the step that then took in `ESTALE` read the
+  same running time as the one before. No other process of that run had such a gap. The cause is
+  not known; a lost alarm would explain the gap, but not the clock.
+- In `soak`, descriptors rose by 4% from the second third to the last. That counts as flat, but a
+  longer run should show that it stops.
+- A damaged log's files stay on disk until someone deletes them.
+- A node that restarts while every names replica is down finds no server until one returns.
