@@ -45,10 +45,10 @@ disk was wiped. In the second the machine itself was replaced.
 
 ## Open
 
-- **P12, once in 1.4 million calls.** A transfer waited 8 s for a server that was off, and did not
-  time out. Its process took no step meanwhile, and the step that then took in `ESTALE` read the
-  same running time as the one before. No other process of that run had such a gap. The cause is
-  not known; a lost alarm would explain the gap, but not the clock.
+- **The P12 report looks like the planner's fault.** A transfer seemed to wait 8 s for a server that
+  was off. By its process's clock it got `ESTALE` in 3.5 ms, from a rebind just before. The planner
+  then calls `perdure_attach`, which waits for the server, before it traces that step. It should
+  trace first. Until then, two disk losses in a row on one machine can give this false report.
 - In `soak`, descriptors rose by 4% from the second third to the last. That counts as flat, but a
   longer run should show that it stops.
 - A damaged log's files stay on disk until someone deletes them.
