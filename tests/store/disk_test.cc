@@ -196,6 +196,7 @@ TEST_F(Disks, TheScrubRepairsABlobThatNobodyReads) {
 
 TEST_F(Disks, ADiskWhoseBlobsHaveAllRottedIsRepairedInSeconds) {
   std::vector<BlobId> ids;
+  ids.reserve(100);
   for (std::uint64_t i = 0; i < 100; ++i) ids.push_back({i + 1, 1000});
   for (const BlobId id : ids) owner().append_blob(shard, id);
   site.run_for(5s);
