@@ -11,3 +11,7 @@ One alarm was the audit's own. The kernel stamps a trace only if the reader has 
 a life's first 46 events got the time at which they were read, 2 ms after their successor's. The judge
 sorted by time, and so miscounted the chain. It now orders a life's events as they arrived, and does not
 measure a sleep's real length from an event that was stamped late.
+- **An old server disk answered probes after a site restart** (P7, in one `dark-rack` run at `tiny`). The copy
+  was 5 s old, and names saved servers' progress only every 30 s, so it served a process that had seen nothing
+  later until another node got in touch. Names now lag by under 2 s. A fresher copy can still do this.
+  `test_lab.py`'s `dark-rack` meets the race only at times.

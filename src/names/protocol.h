@@ -18,6 +18,8 @@ inline constexpr std::size_t replicas_max = 15;
 
 inline constexpr Duration table_heartbeat = 1s;
 inline constexpr Duration server_heartbeat = 5s;
+/// A server that commits says so this often, so that only a very fresh copy of its disk can pass.
+inline constexpr Duration progress_period = 500ms;
 /// A link that misses this many heartbeats is given up.
 inline constexpr int missed_heartbeats_max = 4;
 

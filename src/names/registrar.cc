@@ -34,10 +34,14 @@ class ServerRegistrar final : public Registrar {
   }
 
   void schedule_progress() {
-    progress_timer_ = loop_.after(server_heartbeat, [this] {
-      FromServer message;
-      message.set_progress(events_.commit());
-      uplinks_.send_to_all(message.SerializeAsString());
+    progress_timer_ = loop_.after(progress_period, [this] {
+      const std::uint64_t commit = events_.commit();
+      if (std::exchange(reported_, commit) != commit || loop_.now() >= heartbeat_due_) {
+        heartbeat_due_ = loop_.now() + server_heartbeat;
+        FromServer message;
+        message.set_progress(commit);
+        uplinks_.send_to_all(message.SerializeAsString());
+      }
       schedule_progress();
     });
   }
@@ -76,6 +80,8 @@ class ServerRegistrar final : public Registrar {
   Events events_;
   bool refused_ = false;
   Uplinks uplinks_;
+  std::uint64_t reported_ = 0;
+  Instant heartbeat_due_;
   Hold progress_timer_;
   Lifetime lifetime_;
 };

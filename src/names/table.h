@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "names/names.pb.h"
@@ -40,6 +41,9 @@ class Table {
   [[nodiscard]] std::vector<std::string> take_changes();
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
 
+  /// True once after any server has reported a later commit.
+  bool take_progress() { return std::exchange(has_progress_, false); }
+
  private:
   /// Null if the entry is out of date.
   Row* absorb(const Entry& entry);
@@ -47,6 +51,7 @@ class Table {
 
   std::map<std::string, Row> rows_;
   std::set<std::string> changed_;
+  bool has_progress_ = false;
 };
 
 }  // namespace perdure::names

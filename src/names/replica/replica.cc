@@ -14,8 +14,7 @@ namespace {
 constexpr Duration batch_gap = 10ms;
 constexpr Duration save_delay = 20ms;
 constexpr Duration first_read_pause = 100ms;
-/// Picks up a rebind that it was not told of, mends a wiped control store, and saves the servers'
-/// progress.
+/// Picks up a rebind that it was not told of, and mends a wiped control store.
 constexpr Duration reread_pause = 30s;
 constexpr Duration peer_patience = 2s;
 
@@ -159,6 +158,7 @@ void Replica::publish() {
 void Replica::beat() {
   heartbeat_timer_ = loop_.after(table_heartbeat, [this] {
     publish();
+    if (complete_ && table_.take_progress()) save_soon();
     beat();
   });
 }
