@@ -14,4 +14,4 @@ measure a sleep's real length from an event that was stamped late.
 - **An old server disk answered probes after a site restart** (P7, in one `dark-rack` run at `tiny`). The copy
   was 5 s old, and names saved servers' progress only every 30 s, so it served a process that had seen nothing
   later until another node got in touch. Names now lag by under 2 s. A fresher copy can still do this.
-  `test_lab.py`'s `dark-rack` meets the race only at times.
+  Test: `Names.ACopyFromTwoSecondsBeforeAPowerCutIsRefused`.

@@ -233,6 +233,20 @@ TEST_P(Names, ABackupIsRefusedWhateverItsIncarnation) {
   }
 }
 
+TEST_P(Names, ACopyFromTwoSecondsBeforeAPowerCutIsRefused) {
+  ServerProgram& server = start_server(1);
+  world.clock.run_for(1s);
+  server.commit = 10;
+  world.clock.run_for(2s);
+  cut_all_power();
+  start_site();
+
+  const ServerProgram& restored = start_server(2, volume, 9);
+
+  EXPECT_FALSE(is_found(1s));
+  EXPECT_THAT(restored.refusal, HasSubstr("backup"));
+}
+
 TEST_P(Names, AServerThatHasBeenReplacedIsToldToStop) {
   const ServerProgram& zombie = start_server(1);
   ASSERT_TRUE(is_found());
