@@ -28,7 +28,7 @@ Table::Row* Table::absorb(const Entry& entry) {
   }
   if (entry.position().commit() > row.entry.position().commit()) {
     *row.entry.mutable_position() = entry.position();
-    has_progress_ = true;
+    progressed_.insert(entry.name());
   }
   return &row;
 }

@@ -41,8 +41,9 @@ class Table {
   [[nodiscard]] std::vector<std::string> take_changes();
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
 
-  /// True once after any server has reported a later commit.
-  bool take_progress() { return std::exchange(has_progress_, false); }
+  /// The servers that have reached a later commit since this was last taken.
+  std::set<std::string> take_progress() { return std::exchange(progressed_, {}); }
+  [[nodiscard]] bool has_progress() const { return !progressed_.empty(); }
 
  private:
   /// Null if the entry is out of date.
@@ -51,7 +52,7 @@ class Table {
 
   std::map<std::string, Row> rows_;
   std::set<std::string> changed_;
-  bool has_progress_ = false;
+  std::set<std::string> progressed_;
 };
 
 }  // namespace perdure::names

@@ -69,6 +69,7 @@ void Replica::on_peer_batch(Table::Source source, std::string_view message) {
   peers_heard_.insert(source);
   if (batch.complete()) set_complete();
   publish_soon();
+  if (complete_ && table_.has_progress()) save_soon();
 }
 
 void Replica::on_local_change(const std::string& name) {
@@ -157,8 +158,10 @@ void Replica::publish() {
 
 void Replica::beat() {
   heartbeat_timer_ = loop_.after(table_heartbeat, [this] {
+    // A server reports to only two replicas, and any other may be the one to judge its next start.
+    if (complete_ && table_.has_progress()) save_soon();
+    local_changes_.merge(table_.take_progress());
     publish();
-    if (complete_ && table_.take_progress()) save_soon();
     beat();
   });
 }
