@@ -13,6 +13,7 @@ find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
+find_library(ipsec_mb IPSec_MB REQUIRED)
 find_library(zydis Zydis REQUIRED)
 find_library(hiredis hiredis REQUIRED)
 # Only its header: the library is loaded by the servers that use it.
@@ -20,6 +21,8 @@ find_path(libpq_headers libpq-fe.h PATH_SUFFIXES postgresql REQUIRED)
 find_library(jemalloc jemalloc_pic REQUIRED)
 # Shared, so that the lab can make its writes fail.
 find_library(uring liburing.so REQUIRED)
+# Only the lab uses it.
+pkg_check_modules(fuse REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)

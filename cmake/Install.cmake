@@ -26,7 +26,10 @@ foreach(kind node names coordinator etcd storage queue ledger)
   set(stop "")
   if(kind STREQUAL node)
     set(stop "# Checkpoints its processes first.
-ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i")
+ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
+# Its loop comes before the machine's other work.
+LimitNICE=-15
+CPUWeight=1000")
   endif()
   configure_file(packaging/systemd/part.service.in systemd/perdure-${kind}@.service @ONLY)
   install(FILES ${PROJECT_BINARY_DIR}/systemd/perdure-${kind}@.service
@@ -59,7 +62,7 @@ install(FILES ${PROJECT_BINARY_DIR}/perdure.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 # The server kit: one archive of all the folders that a server is made of, and their headers.
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME kit)
-set(kit_folders base metrics io net web store control names coordinator calls kit conformance site serving)
+set(kit_folders base metrics io net web store control names coordinator calls kit conformance host site serving)
 add_library(perdure_server_kit STATIC)
 add_library(perdure::server_kit ALIAS perdure_server_kit)
 foreach(folder IN LISTS kit_folders)
@@ -83,7 +86,7 @@ Description: Servers whose calls take effect at most once, across any crash
 Version: ${PROJECT_VERSION}
 Requires: fmt spdlog protobuf-lite sqlite3 hiredis openssl libxxhash liburing
 Cflags: -I\${pcfiledir}/${to_headers} -I\${pcfiledir}/${to_headers}/perdure-kit
-Libs: -L\${pcfiledir}/.. -lperdure-kit
+Libs: -L\${pcfiledir}/.. -lperdure-kit -l:libIPSec_MB.a
 ")
 install(FILES ${PROJECT_BINARY_DIR}/perdure-kit.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(FILES cmake/PerdureKitConfig.cmake DESTINATION ${config_folder}Kit)

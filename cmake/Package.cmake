@@ -15,7 +15,7 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_NAME perdure)
 set(CPACK_DEBIAN_MAIN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_MAIN_DESCRIPTION
     "A process resumes from a checkpoint of its memory, and no request that it made
-takes effect twice. It needs x86-64-v3 and Linux 6.11 or later.")
+takes effect twice. It needs x86-64-v3, AES-NI and Linux 6.11 or later.")
 set(CPACK_DEBIAN_MAIN_PACKAGE_SHLIBDEPS ON)
 # A site of several nodes runs etcd. Only a ledger in PostgreSQL loads libpq.
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4), libpq5 (>= 14)")
@@ -29,7 +29,7 @@ set(CPACK_DEBIAN_KIT_DESCRIPTION
     "The library and headers for writing a new kind of server, and their
 conformance suite.")
 set(CPACK_DEBIAN_KIT_PACKAGE_DEPENDS
-    "perdure (= ${PROJECT_VERSION}), libfmt-dev, libhiredis-dev, libprotobuf-dev, libspdlog-dev, \
-libsqlite3-dev, libssl-dev, liburing-dev, libxxhash-dev, pkg-config")
+    "perdure (= ${PROJECT_VERSION}), libfmt-dev, libhiredis-dev, libipsec-mb-dev, libprotobuf-dev, \
+libspdlog-dev, libsqlite3-dev, libssl-dev, liburing-dev, libxxhash-dev, pkg-config")
 
 include(CPack)

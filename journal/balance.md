@@ -35,6 +35,10 @@ the giver's whichever node takes the shard, so a fuller member was chosen, and t
 **Found on separate hosts.** In one run of six at 120 nodes, two shards moved as the fleet was starting, and came back 15 s later. CPU
 time was averaged over 20 s, about as long as the start. It is now averaged over 100 s. A test has the case, but that run has not been repeated.
 
+**Found again at 60 nodes.** One host needed 1.7 times the CPU of the others, and 245 processes moved under a steady load, though no node's shards
+took half of its cores. Each move paused them for about 200 ms, and gained nothing. CPU time now counts only beyond that half. We rejected a switch
+that turns balancing on once some node is short: the moves would turn it off again, and the shards would come back.
+
 ## The pause
 
 A rack's shards came home only after 36 to 58 s, and we took that for a slow hand-over. It is 20 s of calm, and then one

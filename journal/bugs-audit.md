@@ -11,6 +11,7 @@
 | A node that restarts while every names replica is down reaches no server. | It kept the table only in memory. | `ANodeThatRestartsWhileEveryReplicaIsDown` |
 | `perdure upgrade` waits for ever, and the process is never asked, after a node was frozen. `perdure run` could too. | The shard changed hands while its node was storing the new program. The job owned its claim on the upload, which owned the job, so it was never dropped, and the node's heartbeats kept the command waiting. | `LosingTheShardDropsAWaiterThatOwnsItsClaim` |
 | `perdure events` shows each upgrade twice. | It was noted both at the point and at the end of the watch. | `test_the_new_program_goes_on_with_the_streams` |
+| A job is done three times. Its taker starts a child to do the work and crashes, or calls `exec`. | The queue's handle closed with the first process, before any change, so the job went back. Now a close counts as a change if the work may go on. Holding the message until the whole job ends would strand it under a shell loop that never does. | `test_a_job_is_set_aside_if_its_work_goes_on_after_its_queue_has_closed` |
 
 One alarm was the audit's own. The kernel stamps a trace only if the reader has asked for that already, so
 a life's first 46 events got the time at which they were read, 2 ms after their successor's. The judge
@@ -31,3 +32,36 @@ crash test kills nodes, which closes its connection, so only a node that lost a 
 A judge that knew each program's name in advance would not do for upgrades, since a failed release may start
 twice and a crash may undo a start. So each program names the last write of the one before it, and the judge walks
 back along those. Whatever the outside saw that is off that line is a violation.
+
+## Runs
+
+| Commit | Seeds | Kinds of fault | Calls | Faults | Violations |
+|---|---|--:|--:|--:|--:|
+| `225cd11` | 51 to 60 | 35 | 1,088,260 | 350 | 0 |
+| `5facfeb` | 61 to 66 | 35 | 745,686 | 232 | 0 |
+| `fd3d082` | 81 to 86 | 41 | 566,353 | 248 | 0 |
+| `c3d9341` | 90, crashes alone | 24 | 23,773 | 24 | 0 |
+| `fab8fdb` | 91 | 42 | 108,927 | 43 | 0 |
+| `39acdfe` | 93 | 0 | 538 | 0 | 1, of progress |
+| `39acdfe`, `be1dc10` | 94, 95 | 42 | 333,179 | 86 | 0 |
+| `2c8be31` | 92, power cuts alone | 1 | 80,156 | 25 | 0 |
+
+When the workers gained a thread that reads standard input, seeds 71 and 72 gave up "waiting for every worker to run", with a
+load of 150 on 32 cores. Every worker had made six or more journal calls in that wait. The bench looked for one
+among each life's last 300 events, for all workers at once, and the other threads pushed it out. It now keeps the time of
+each worker's last one, with the same deadline.
+
+Seed 71 then waited for ever for a relay, whose predecessor had failed after a payment with a parcel in hand. That parcel is now
+rightly set aside, and the audit was older than the rule. It now requires that, and requeues the parcel.
+
+Seeds 72 and 73 reported a child that had not outlived its first process. The bench had killed it. It took an empty queue to mean that
+the takers had ended, but since the fix above a job is set aside while the child still works. It now waits for their exits.
+
+Seed 93 gave up before its first fault. Python took over 90 s to start on all five nodes, with a load of 150 on 32 cores and the site at nice 5.
+Nodes missed heartbeats and the coordinator lost its lease. A few system calls took 10 s, until all nodes became quick within the
+same second. That points to a starved machine, but it was not reproduced, so it is not proved. The deadline is unchanged.
+
+Power cuts came with the new log and redo log, since `kill -9` loses no unsynced write. With `fsync` and `fdatasync` made to do nothing,
+the first cut fails the run. Seed 92 failed twice by the bench's own mistakes. A cut spared a part that `status` did not list yet, so
+the disk could not be unmounted. Then the feeders left while it was unmounted, as they do when a site is deleted, and three workers rightly waited for input.
+A cut now ends every part and feeder, and the input is given again.

@@ -1,5 +1,7 @@
 # What a server writes for each commit
 
+This is how release 0.1.0 committed. [The redo log](redo-log.md) has since taken over the usual batch.
+
 ## Problem
 
 At the reference load a server gets about 100 calls a second, so most batches hold one write, and

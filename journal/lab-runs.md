@@ -38,8 +38,10 @@ written for one host passed, but for `frozen-rack` and `partition`, which ran on
 | `random` at `small`, `e921d40` | 60 min | 15,120,971 | **P9 and P10** | 870 848 810; 13498 12937 8505; 18252 20958 19838 |
 | `random` at `small`, `2511962` | 60 min | 22,082,874 | **P3, P7, P8, P12 and P13** | 852 893 962; 14726 15643 15329; 22149 31457 32326 |
 | `random` at `small`, `60815cf` | 60 min | 21,636,997 | passed | 774 822 868; 14539 15615 15251; 22254 31009 31503 |
+| `random` at `small`, `6ae72c3`, with slow faults | 67 min | 22,868,480 | **P5, P8, P10, P11 and P12** | 877 939 920; 15384 16193 16117; 23820 25838 26104 |
+| The same, `af04a91` | 67 min | 22,969,563 | **P10** | 1040 1078 1060; 15507 15981 16055; 20910 20825 20637 |
 
-Only the last five runs have the fix for P3 (`bugs-faults.md`). In the others, every violation of P3 goes
+Only the last seven runs have the fix for P3 (`bugs-faults.md`). In the others, every violation of P3 goes
 if the lives that lasted under a second on a machine that had just woken are left out.
 
 The 12 machines were virtual, and their host dropped unsynced writes at each cut. In the first of those runs
@@ -63,9 +65,96 @@ The fourth found two bugs in the system: a redone create's inode (P7, `bugs-stor
 rest were the lab's: late stamps (P8), and disks that its own backups stalled (P3 and P13, `bugs-faults.md` and `checker.md`). The fifth
 has the same seed and the same recorded faults. It has no stalled disks, so only their regression tests show the fixes for P12 and P13.
 
+**The hour with slow faults** (seed 2027, disks in memory, beside compilers) failed. P5, P8 and P11 were lost writes: after a power
+cut, a storage server took its own for another program's and dropped them. That happened only on machines whose clock the lab had
+stepped, which leaves file times as they were. The server now measures the file system's clock, and `stepped-clocks` in
+`tests/e2e/test_lab.py` failed before that change.
+
+**P12** was a full server: it answers reads between its refusals, and each answer started the timeouts over. A refused call now counts from when it
+was sent (`full-disks` in `tests/e2e/test_lab.py`). Our first version also counted a refused hello, which the call simulator caught.
+
+**P10** came back in a mix of 15 minutes, all in one `slow-disk`. Five servers and a node shared 5 MiB/s, and the servers fell 30 to 50 s behind, since each
+write cost several of SQLite's pages and calls stopped for its checkpoints. The [redo log](redo-log.md) ended that for queues and ledgers, or nearly. Two shards also had no quorum for
+37 s: one replica was still refilling from the episode before, on a crowded host, when another lost its power.
+
+**The first hour on the rebuilt call path** was stopped after 11 minutes, with 234 divergences. A stub that is frozen during a timed wait goes on through
+`restart_syscall`, which its filter trapped, and the node served as a call of the program's. `frozen-racks` in CI had not been run on that code.
+
+## Before release 0.1.0
+
+The main job on one quiet host of 32 cores. `small` had its disks on the host's disk, and `box` in memory.
+
+### `small`, beside the baseline
+
+The tag `baseline` is commit `d357ead`. It and `4012462` ran in turn, each under its own lab.
+
+| Scenario | Seed | Commit | Back, s | Resumed, s | Return, s | p50, p99, ms | Survivors' p99, ms | CPU a call, µs | Added KiB | False timeouts |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `site-restart` | 901 | `baseline` | 1.98 | 1.98 |  | 5.46, 43.4 |  | 1,484 | 573 | 0 |
+| `site-restart` | 902 | `baseline` | 1.92 | 1.92 |  | 4.04, 79.5 |  | 1,495 | 590 | 361 |
+| `site-restart` | 903 | `baseline` | 1.97 | 1.97 |  | 5.77, 2,383 |  | 1,430 | 577 | 1,921 |
+| `site-restart` | 901 | `4012462` | 0.989 | 2.14 |  | 4.09, 12.4 |  | 843 | 539 | 0 |
+| `site-restart` | 902 | `4012462` | 1.07 | 2.06 |  | 7.39, 43.7 |  | 878 | 725 | 0 |
+| `site-restart` | 903 | `4012462` | 1.05 | 2.01 |  | 4.45, 13.4 |  | 912 | 562 | 0 |
+| `site-restart` | 904 | `4012462` | 0.966 | 2.11 |  | 5.97, 50.2 |  | 857 | 667 | 0 |
+| `site-restart` | 905 | `4012462` | 1.1 | 1.1 |  | 4.04, 12.7 |  | 848 | 529 | 0 |
+| `site-restart` | 901 | `1909f4c` | 1.34 | 1.34 |  | 6.78, 66.8 |  | 1,054 | 831 | 0 |
+| `site-restart` | 902 | `1909f4c` | 1.09 | 1.09 |  | 5.26, 48.8 |  | 909 | 627 | 0 |
+| `site-restart` | 903 | `1909f4c` | 1.04 | 1.04 |  | 4.66, 14.1 |  | 953 | 530 | 0 |
+| `site-restart` | 904 | `1909f4c` | 1.23 | 1.23 |  | 5.05, 15.5 |  | 951 | 537 | 0 |
+| `site-restart` | 905 | `1909f4c` | 1.18 | 1.18 |  | 4.18, 13.2 |  | 880 | 536 | 0 |
+| `rack-loss` | 901 | `baseline` | 1.08 | 1.08 | 4.54 | 5.67, 55.8 | 145 | 1,410 | 570 | 667 |
+| `rack-loss` | 902 | `baseline` | 1.06 | 1.06 | 4.53 | 3.88, 14.9 | 121 | 1,508 | 560 | 1,000 |
+| `rack-loss` | 903 | `baseline` | 1.06 | 44.4 | 3.86 | 7.75, 267 | 138 | 1,373 | 575 | 759 |
+| `rack-loss` | 901 | `4012462` | 0.802 | 0.802 | 0.911 | 4.98, 47.7 | 100 | 863 | 697 | 0 |
+| `rack-loss` | 902 | `4012462` | 0.805 | 0.805 | 1.44 | 4.09, 12.1 | 79.9 | 857 | 535 | 0 |
+| `rack-loss` | 903 | `4012462` | 0.794 | 0.794 | 1.03 | 4.13, 12.9 | 71.2 | 856 | 519 | 0 |
+| `rack-loss` | 904 | `4012462` | 0.807 | 0.807 | over 35 | 6.06, 63.2 | 90.4 | 831 | 636 | 0 |
+| `rack-loss` | 905 | `4012462` | 0.805 | 0.805 | 1.21 | 4.36, 19.5 | 88.5 | 894 | 881 | 0 |
+| `hiccup` | 906 | `1909f4c` | no failover |  |  | 6.09, 67.2 |  | 892 | 592 | 0 |
+
+- At `4012462` every server [stopped for a checkpoint](kit-commit-cost.md#servers-in-step) 2 s after its launch. The later commit
+  does not, and ran on its own, on another machine of the same kind.
+- The returned rack's shards move home 20 to 50 s after its power does, and pause each process for about 50 ms. A move that is not
+  back within 1 s counts as a time down. That is what "over 35" means: the load ended during the moves.
+  The baseline's lab counted every move so, but its loads ended before any.
+- The rack's waiting calls were answered within 1.5 s of its return.
+
+### `box`
+
+| Scenario | Seed | Commit | Back, s | Resumed, s | Return, s | p50, p99, ms | Survivors' p99, ms | CPU a call, µs | Added KiB | False timeouts |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `site-restart` | 911 | `4012462` | 2.69 | over 63 |  | 8.33, 43.9 |  | 894 | 542 | 0 |
+| `site-restart` | 912 | `4012462` | 2.47 | 2.47 |  | 5.92, 25.2 |  | 893 | 498 | 0 |
+| `site-restart` | 913 | `4012462` | 2.57 | 2.57 |  | 4.97, 20.1 |  | 927 | 502 | 0 |
+| `site-restart` | 914 | `4012462` | 2.73 | over 67 |  | 6.96, 31.4 |  | 910 | 508 | 0 |
+| `site-restart` | 915 | `4012462` | 2.46 | 2.46 |  | 6.09, 24 |  | 922 | 506 | 0 |
+| `rack-loss` | 911 | `4012462` | 1.07 | 1.07 | over 49 | 6.22, 25 | 166 | 888 | 495 | 0 |
+| `rack-loss` | 912 | `4012462` | 1.04 | 1.04 | over 35 | 5.22, 22.6 | 129 | 901 | 502 | 0 |
+| `rack-loss` | 913 | `4012462` | 1.12 | 1.12 | over 35 | 8.46, 36.9 | 138 | 890 | 500 | 0 |
+| `rack-loss` | 914 | `4012462` | 1.63 | over 85 | over 45 | 20.7, 86.8 | 169 | 895 | 504 | 0 |
+| `rack-loss` | 915 | `4012462` | 1.02 | 1.02 | 12.8 | 5.22, 19.9 | 110 | 930 | 500 | 0 |
+
+The load keeps about three quarters of the cores busy, so little is left when other tenants take some. They took most with seeds 911
+and 914. The baseline [never settled at this scale](baseline.md). Half of a resume's CPU is the programs' own work, done again.
+
+**The second** (seed 2027, disks in memory, beside compilers) kept every promise but P10, which broke 2,719 times.
+
+**A checkpoint seemed younger than it was** (P3, `stepped-clocks`), when the wall clock was set back while it was being stored. It is now dated by the steady clock.
+
 ## Open
 
-- The lab has no fault that slows a disk, though the one that it made by accident found a bug.
+- **P10 in that hour.** The late calls were in the `slow-disk` episodes that kept one rack at 5 MiB/s and 20 ms for 48 to 74 s. The longest took 78 s.
+  Of the 2,719, about 2,600 went to five storage servers on those disks, all among the busiest, and 99 to one queue server. In a shorter run, a storage server
+  there spent 80% of a thread in `fsync` of folders and files, and ext4's journal commits blocked its neighbours' writes for a third of the time. We have not shown
+  that this is the cause. That hour also had 74,334 false timeouts.
+  The redo log has since gone past the page cache (`032a527`). At `e82ecdf`, one rack as slow for 75 s passed twice at `small`, once with the busiest servers, with 2,717 and
+  12,772 false timeouts. Those runs had young servers and no power cut, and the hour has not been run again.
+- At a load of 250 to 360, with few cores to spare for the lab, runs at `tiny` never drained. One then also reported P1 and P4. Its final journals held the "lost"
+  bytes, so we infer that its last lives had not finished their replays. The checker does not tell those apart.
+- At a load of 200, `rack-loss` at `tiny` broke P12 once: six calls of a moved process timed out after 1.909 s of its 2 s. We guess that
+  the process waited for a CPU between going live and its first trace. In the same hour, a maintenance night had 7 `ENOLCK`.
+
 - In the last hour, memory rose by 6% in each third. That counts as flat, but a longer run should show that it stops.
 - In `soak`, descriptors rose by 4% from the second third to the last, and in the last `apart` by 2%. That
   counts as flat, but a longer run should show that it stops.

@@ -51,6 +51,8 @@ A least gap between batches has the same worst delay as a wait from the first re
 at all. One blocking transfer on a one-node site takes 673 µs at the median, on the real disk
 (`tools/benchmark/calls.py idle`). On crowded hosts the 2% and the 2 ms [later proved too little](growing-the-site.md#finding-the-tail).
 
+The limit [is now a fixed 3 ms](commit-path.md).
+
 ## The store's own code
 
 With caches cold after each sleep, the store's own code was about a quarter of a commit's CPU. A turn looked at all

@@ -21,6 +21,7 @@ to a quarter of it between saves, and saves 50 to 150 were counted.
 Reading is most of a cold restart, so it wins over writing. A fleet that is 30 s old read the same under
 0.75 and 0.5, as it has not yet reached either bound. So 0.5 is also about the value at which an old
 process reads no more than a young one. In the lab it stores 128 pages at each checkpoint, against 106.
+[Fewer bytes](fewer-bytes.md) later raised it for small, busy working sets.
 
 ## Other choices
 

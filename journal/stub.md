@@ -90,6 +90,7 @@ so a bad pointer still gives `EFAULT`. `process_vm` no longer shows among the pr
 The stub could answer `perdure_start` from credit, which saves one trip in three. At 110 µs a trip that was
 the plan. But a call cannot wait for the program's next stop, so each run would need a timer, and a timer costs
 about as much as the 9 µs trip that is left. Output can wait, and [is taken that way](clock-reads.md).
+It was [built later](dozing.md), with a cheaper timer.
 
 ## Other figures
 

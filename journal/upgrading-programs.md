@@ -67,3 +67,10 @@ Going through every reader found these:
 - An older ledger or queue server checked its own tables only after it had taken over the database. It refused
   to start, but had already fenced the newer server that was serving.
 - `perdure logs` would have retried a blob of another format for ever.
+
+## Skipping a process that has the program already
+
+At first a process was skipped if its executable, arguments, variables and bundles would stay the same. A script on a mount
+then kept running its old code while the command reported success. The next rule skipped none whose arguments looked like a
+file, and missed `python3 -c 'import app'` and any wrapper. To be exact, a node would have to keep a stamp of every file that a
+process has ever read. A restart at an upgrade point is harmless, so now none is skipped unless `--skip-same` asks for it.

@@ -1,4 +1,4 @@
-/* What both models share: removing a rule, and stating a property. */
+/* What the models share: removing a rule, and stating a property. */
 
 /* -DWITHOUT=RULE removes one of the rules in the model's mtype. */
 #ifndef WITHOUT

@@ -112,7 +112,7 @@ class Site:
         return list(self.json("ps")["processes"])
 
     def payments(self) -> list[dict[str, Any]]:
-        return list(self.json("ledger", "entries")["entries"])
+        return [entry for entry in self.json("ledger", "entries")["entries"] if entry["from"]]
 
     def journal(self, planner: int) -> str:
         return self.run("journal", f"plan-{planner}")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "vrp_file.h"
@@ -152,7 +153,47 @@ void read_limits(const VrpFile& file, Instance& instance) {
   }
 }
 
-/// Every customer must fit in a route of its own.
+/// For each node, the least time from the depot to it, or from it to the depot, with the service
+/// of those between. A way through other customers may be quicker than the direct one.
+std::vector<double> quickest_ways(const Instance& instance, bool outward) {
+  std::vector<double> times(instance.size(), INFINITY);
+  std::vector<Node> open(instance.size());
+  std::iota(open.begin(), open.end(), 0);
+  times[instance.depot] = 0;
+  while (!open.empty()) {
+    std::swap(*std::ranges::min_element(open, {}, [&](Node node) { return times[node]; }),
+              open.back());
+    const Node via = open.back();
+    open.pop_back();
+    const double leaves = via == instance.depot ? 0 : times[via] + instance.service_time;
+    for (const Node node : open) {
+      const double leg = outward ? instance.distance(via, node) : instance.distance(node, via);
+      times[node] = std::min(times[node], leaves + leg);
+    }
+  }
+  return times;
+}
+
+/// Refuses a customer that no route can reach. Whether all fit together is for the search to find.
+void check_reach(const Instance& instance, const std::vector<std::vector<Text>>& rows) {
+  std::vector<double> out;
+  std::vector<double> back;
+  for (Node node = 0; node < instance.size(); ++node) {
+    const double direct =
+        instance.distance(instance.depot, node) + instance.distance(node, instance.depot);
+    if (node == instance.depot || instance.can_drive(direct, 1)) continue;
+    if (out.empty() && !instance.weights.empty()) {
+      out = quickest_ways(instance, true);
+      back = quickest_ways(instance, false);
+    }
+    // Between points only rounding makes a detour shorter, by at most a half for each leg.
+    const double least = out.empty() ? direct - instance.size() : out[node] + back[node];
+    if (instance.can_drive(least, 1)) continue;
+    rows[node][0].reject("any round trip through node {} is over the DISTANCE of {}", node + 1,
+                         instance.duration_max);
+  }
+}
+
 void check_demand(const Instance& instance, Node node, const Text& demand) {
   const Node depot = instance.depot;
   if (node == depot) {
@@ -162,10 +203,6 @@ void check_demand(const Instance& instance, Node node, const Text& demand) {
   if (!instance.can_carry(instance.demands[node])) {
     demand.reject("node {} needs {}, more than the CAPACITY of {}", node + 1, demand.bytes,
                   instance.capacity);
-  }
-  if (!instance.can_drive(instance.distance(depot, node) + instance.distance(node, depot), 1)) {
-    demand.reject("a round trip to node {} alone is over the DISTANCE of {}", node + 1,
-                  instance.duration_max);
   }
 }
 
@@ -186,6 +223,7 @@ Instance read_instance(const std::filesystem::path& path, bool unrounded) {
   read_limits(file, instance);
   read_distances(file, unrounded, instance);
   for (Node node = 0; node < size; ++node) check_demand(instance, node, demands[node][0]);
+  check_reach(instance, demands);
   return instance;
 }
 

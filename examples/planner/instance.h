@@ -40,6 +40,10 @@ struct Instance {
   [[nodiscard]] bool can_drive(double length, std::size_t stops) const {
     return length + service_time * stops <= duration_max + slack;
   }
+  /// How far such a route is over the limit.
+  [[nodiscard]] double overtime(double length, std::size_t stops) const {
+    return can_drive(length, stops) ? 0 : length + service_time * stops - duration_max;
+  }
 
   /// Lets 0.1 + 0.2 fit in 0.3.
   static constexpr double slack = 1e-9;

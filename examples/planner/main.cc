@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <iostream>
 #include <perdure/perdure.hpp>
 
@@ -26,9 +27,13 @@ void describe(CLI::App& app, Options& options) {
   auto* file = app.add_option("file", options.input, "A CVRPLIB .vrp file to plan");
   app.add_option("-o,--output", options.output, "The .sol file. Default: standard output")
       ->needs(file);
-  auto* seconds = app.add_option("--seconds", settings.effort.seconds, "How long to search")
-                      ->check(CLI::Range(0.001, seconds_max))
-                      ->capture_default_str();
+  auto* seconds =
+      app.add_option("--seconds", settings.effort.seconds, "How long to search")
+          ->check(CLI::Range(0.001, seconds_max))
+          ->check([](const std::string& text) {
+            return std::isnan(std::strtod(text.c_str(), nullptr)) ? "it is not a number" : "";
+          })
+          ->capture_default_str();
   app.add_option("--iterations", settings.effort.iterations, "A repeatable amount of search")
       ->check(CLI::Range(1L, 1'000'000'000'000L))
       ->excludes(seconds);
@@ -46,6 +51,9 @@ void describe(CLI::App& app, Options& options) {
 }
 
 void plan_file(const Options& options) {
+  if (std::error_code absent; std::filesystem::equivalent(options.input, options.output, absent)) {
+    throw Rejection("--output would overwrite it");
+  }
   const Instance instance = read_instance(options.input, options.settings.unrounded);
   const bool on_terminal = ::isatty(STDERR_FILENO) == 1;
   const Plan plan = search(instance, options.settings.effort, [&](const Plan& better) {
@@ -75,6 +83,8 @@ int main(int argc, char** argv) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : usage_status;
   } catch (const Rejection& rejection) {
     return failure(fmt::format("{}: {}", options.input.string(), rejection.what()));
+  } catch (const Unsolved& unsolved) {
+    return failure(fmt::format("{}: {}", options.input.string(), unsolved.what()));
   } catch (const std::bad_expected_access<perdure::CallError>& refusal) {
     return failure(refusal.error().message);
   } catch (const std::exception& error) {

@@ -4,13 +4,16 @@
 
 #include "search.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <random>
 #include <utility>
 
-#include "vrp_file.h"
+#include "backtracker.h"
+#include "savings.h"
 
 namespace planner {
 namespace {
@@ -25,9 +28,35 @@ constexpr double blink_chance = 0.01;
 /// Temperatures, as shares of the usual distance from one stop to the next.
 constexpr double first_temperature = 1;
 constexpr double last_temperature = 0.02;
+/// A weight counts as a ban on its arc if it is this many times the usual shortest one from a stop.
+constexpr double forbidding_ratio = 1000;
+/// The temperature while a plan has such an arc, as a share of that arc.
+constexpr double banned_temperature = 0.15;
 /// Iterations times nodes between two looks at the clock, which Perdure has to log.
 constexpr int work_per_round = 500'000;
+/// Until a plan is found, the backtracker may look at this many arcs for each such unit of work.
+constexpr int backtracking_share = 20;
 constexpr Clock::duration report_interval = std::chrono::seconds(1);
+
+/// Of those above 0.
+double median_of(std::vector<double> lengths) {
+  std::erase(lengths, 0);
+  if (lengths.empty()) return 1;
+  std::ranges::sort(lengths);
+  return lengths[lengths.size() / 2];
+}
+
+double least_forbidding_weight(const Instance& instance) {
+  if (!instance.points.empty()) return INFINITY;
+  std::vector<double> shortest(instance.size(), INFINITY);
+  for (Node from = 0; from < instance.size(); ++from) {
+    for (Node to = 0; to < instance.size(); ++to) {
+      const double length = instance.distance(from, to);
+      if (length > 0) shortest[from] = std::min(shortest[from], length);
+    }
+  }
+  return forbidding_ratio * median_of(std::move(shortest));
+}
 
 class Annealer {
  public:
@@ -35,12 +64,18 @@ class Annealer {
       : instance_(instance),
         random_(seed),
         neighbours_(instance.size()),
+        forbidden_(least_forbidding_weight(instance)),
         route_of_(instance.size()) {
     for (Node node = 0; node < instance.size(); ++node) {
       if (node != instance.depot) customers_.push_back(node);
     }
     loose_ = customers_;
     recreate();
+    // Stop by stop, it is hard to build a chain of the few arcs that are allowed.
+    if (longest_leg(candidate_) >= forbidden_) {
+      Plan joined = join_by_savings(instance, forbidden_);
+      if (score(joined) < score(candidate_)) candidate_ = std::move(joined);
+    }
     best_ = current_ = candidate_;
     best_score_ = current_score_ = score(current_);
     index_routes();
@@ -52,11 +87,15 @@ class Annealer {
     candidate_ = current_;
     ruin();
     recreate();
-    const double temperature = usual_distance_ * first_temperature *
-                               std::pow(last_temperature / first_temperature, progress);
+    const double temperature = banned_leg_ > 0
+                                   ? banned_leg_ * banned_temperature
+                                   : usual_distance_ * first_temperature *
+                                         std::pow(last_temperature / first_temperature, progress);
     const Score found = score(candidate_);
     const double allowance = -temperature * std::log(1 - fraction());
-    if (found >= Score{current_score_.faults, current_score_.cost + allowance}) return;
+    Score worst = current_score_;
+    (worst.overtime > 0 ? worst.overtime : worst.cost) += allowance;
+    if (found >= worst) return;
     std::swap(current_, candidate_);
     current_score_ = found;
     index_routes();
@@ -65,24 +104,42 @@ class Annealer {
     best_score_ = found;
   }
 
+  /// Goes on from a plan that keeps every rule, if it is the best so far.
+  void offer(Plan plan) {
+    if (score(plan) >= best_score_) return;
+    best_ = current_ = std::move(plan);
+    best_score_ = current_score_ = score(current_);
+    index_routes();
+  }
+
+  [[nodiscard]] double forbidden() const { return forbidden_; }
+  [[nodiscard]] bool lacks_usable_plan() const {
+    return !best_score_.keeps_rules() || longest_leg(best_) >= forbidden_;
+  }
+
   /// Null until some plan keeps every rule.
-  [[nodiscard]] const Plan* best() const { return best_score_.faults == 0 ? &best_ : nullptr; }
+  [[nodiscard]] const Plan* best() const { return best_score_.keeps_rules() ? &best_ : nullptr; }
 
  private:
   struct Score {
-    /// Routes beyond the fleet, and routes that a removal made too long: rounded or explicit
-    /// distances can make a detour shorter than the direct way.
-    std::ptrdiff_t faults = 0;
+    /// Routes beyond the fleet.
+    std::ptrdiff_t extra_routes = 0;
+    /// Explicit or rounded distances can make a detour shorter than the direct way. So a route may
+    /// be too long until it has all of its stops, and the search has to pass through such plans.
+    double overtime = 0;
     double cost = 0;
     auto operator<=>(const Score&) const = default;
+
+    [[nodiscard]] bool keeps_rules() const { return extra_routes == 0 && overtime == 0; }
   };
 
   [[nodiscard]] Score score(const Plan& plan) const {
-    const auto too_long = std::ranges::count_if(plan.routes, [&](const Route& route) {
-      return !instance_.can_drive(route.length, route.stops.size());
-    });
-    return {too_long + std::max<std::ptrdiff_t>(std::ssize(plan.routes) - instance_.vehicles, 0),
-            plan.cost()};
+    Score score{std::max<std::ptrdiff_t>(std::ssize(plan.routes) - instance_.vehicles, 0), 0,
+                plan.cost()};
+    for (const Route& route : plan.routes) {
+      score.overtime += instance_.overtime(route.length, route.stops.size());
+    }
+    return score;
   }
 
   double fraction() { return std::uniform_real_distribution<>()(random_); }
@@ -92,20 +149,38 @@ class Annealer {
     for (std::size_t index = 0; index < current_.routes.size(); ++index) {
       for (const Node stop : current_.routes[index].stops) route_of_[stop] = index;
     }
+    if (current_score_.cost < forbidden_) {
+      banned_leg_ = 0;
+    } else {
+      const double longest = longest_leg(current_);
+      banned_leg_ = longest >= forbidden_ ? longest : 0;
+    }
   }
 
-  [[nodiscard]] double measure_usual_distance() const {
+  [[nodiscard]] std::vector<double> legs_of(const Plan& plan) const {
     std::vector<double> legs;
-    for (const Route& route : current_.routes) {
+    for (const Route& route : plan.routes) {
       Node last = instance_.depot;
       for (const Node stop : route.stops) {
         legs.push_back(instance_.distance(std::exchange(last, stop), stop));
       }
     }
-    std::erase(legs, 0);
-    if (legs.empty()) return 1;
-    std::ranges::sort(legs);
-    return legs[legs.size() / 2];
+    return legs;
+  }
+
+  [[nodiscard]] double longest_leg(const Plan& plan) const {
+    double longest = 0;
+    for (const double leg : legs_of(plan)) longest = std::max(longest, leg);
+    for (const Route& route : plan.routes) {
+      longest = std::max(longest, instance_.distance(route.stops.back(), instance_.depot));
+    }
+    return longest;
+  }
+
+  [[nodiscard]] double measure_usual_distance() const {
+    std::vector<double> legs = legs_of(current_);
+    std::erase_if(legs, [this](double leg) { return leg >= forbidden_; });
+    return median_of(std::move(legs));
   }
 
   /// Nearest first.
@@ -173,19 +248,24 @@ class Annealer {
     const bool has_spare_vehicle = std::ssize(candidate_.routes) < instance_.vehicles;
     Route* chosen = nullptr;
     std::size_t place = 0;
-    double least = has_spare_vehicle ? detour(depot, node, depot) : INFINITY;
+    // What a place adds: first to the overtime, and then to the length.
+    const double alone = detour(depot, node, depot);
+    std::pair<double, double> least(instance_.overtime(alone, 1), alone);
+    if (!has_spare_vehicle) least = {least.first == 0 ? 0 : INFINITY, INFINITY};
     for (Route& route : candidate_.routes) {
       if (!instance_.can_carry(route.load + instance_.demands[node])) continue;
       const std::size_t size = route.stops.size();
+      const double overtime = instance_.overtime(route.length, size);
       Node before = depot;
       for (std::size_t index = 0; index <= size; ++index) {
         const Node after = index < size ? route.stops[index] : depot;
         const double added = detour(std::exchange(before, after), node, after);
-        if (added >= least || !instance_.can_drive(route.length + added, size + 1)) continue;
-        if (fraction() < blink_chance) continue;
+        if (added >= least.second && least.first <= -overtime) continue;
+        const std::pair price(instance_.overtime(route.length + added, size + 1) - overtime, added);
+        if (price >= least || fraction() < blink_chance) continue;
         chosen = &route;
         place = index;
-        least = added;
+        least = price;
       }
     }
     if (chosen == nullptr) chosen = &candidate_.routes.emplace_back();
@@ -203,7 +283,10 @@ class Annealer {
   std::vector<Node> customers_;
   /// Each list is filled when it is first needed.
   std::vector<std::vector<Node>> neighbours_;
+  double forbidden_;
   double usual_distance_ = 0;
+  /// The current plan's longest forbidden arc, or 0.
+  double banned_leg_ = 0;
 
   Plan best_, current_, candidate_;
   Score best_score_, current_score_;
@@ -219,6 +302,8 @@ Plan search(const Instance& instance, const Effort& effort,
             const std::function<void(const Plan&)>& on_better) {
   const Clock::time_point start = Clock::now();
   Annealer annealer(instance, effort.seed);
+  Backtracker backtracker(instance, annealer.forbidden(), effort.seed);
+  bool is_backtracking = true;
   double reported_cost = INFINITY;
   const auto report = [&] {
     if (annealer.best() == nullptr || annealer.best()->cost() >= reported_cost) return;
@@ -239,11 +324,25 @@ Plan search(const Instance& instance, const Effort& effort,
                               : std::chrono::duration<double>(now - start).count() / effort.seconds;
     if (progress >= 1) break;
     annealer.iterate(progress);
+    if (!is_backtracking || backtracker.work() > iteration * instance.size() * backtracking_share) {
+      continue;
+    }
+    is_backtracking = backtracker.has_hope() && annealer.lacks_usable_plan();
+    if (!is_backtracking) continue;
+    if (std::optional<Plan> found = backtracker.attempt()) annealer.offer(*std::move(found));
   }
 
   if (annealer.best() == nullptr) {
-    throw Rejection(fmt::format("found no plan for {} VEHICLES; allow more, or search for longer",
-                                instance.vehicles));
+    std::vector<std::string> limits;
+    if (instance.vehicles < instance.size())
+      limits = {fmt::format("{} VEHICLES", instance.vehicles)};
+    if (std::isfinite(instance.duration_max)) {
+      limits.push_back(fmt::format("a DISTANCE of {}", instance.duration_max));
+    }
+    throw Unsolved(fmt::format(
+        "the search ended with no plan for {}, though one may exist; search for longer, or allow "
+        "more",
+        fmt::join(limits, " and ")));
   }
   report();
   return *annealer.best();

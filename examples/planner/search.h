@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <stdexcept>
 
 #include "instance.h"
 #include "plan.h"
@@ -15,7 +16,12 @@ struct Effort {
   std::uint64_t seed = 1;
 };
 
-/// Gives the best plan that it finds, or throws a Rejection if none fits the fleet.
+/// The search has found no plan. That says nothing against the job.
+struct Unsolved : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// Gives the best plan that it finds, or throws Unsolved.
 ///
 /// `on_better` gets the first plan, then better ones at most once a second, and the best of all.
 Plan search(const Instance& instance, const Effort& effort,

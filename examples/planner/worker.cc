@@ -43,6 +43,10 @@ void work(const Settings& settings) {
       plan_and_pay(path, ledger, settings);
     } catch (const Rejection& rejection) {
       std::cerr << fmt::format("{}: rejected: {}\n", path, rejection.what());
+    } catch (const Unsolved& unsolved) {
+      std::cerr << fmt::format("{}: set aside: {}\n", path, unsolved.what());
+      job->set_aside(unsolved.what()).value();
+      continue;
     }
     job->ack().value();
   }

@@ -7,6 +7,10 @@
 #ifndef PERDURE_ABI_H
 #define PERDURE_ABI_H
 
+/* Once one of them has succeeded, a program may make the others by a call to this address instead
+ * of the syscall instruction, with the same registers. It saves the cost of a signal. */
+#define PERDURE_ENTRY_ADDRESS 0x6efffffff705
+
 enum {
   PERDURE_SYS_TRACE = 0x504400,
   PERDURE_SYS_ATTACH = 0x504401,

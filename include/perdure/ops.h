@@ -49,12 +49,17 @@ enum {
  * object. The server follows no symbolic link: where it would have to, it answers ELOOP with
  * (length of the path up to and including the link, which path: 0 or 1; the link's target).
  *
+ * A path may instead start with "/@" and the number of an object that the caller has open, as its
+ * capability gives it. It is then relative to that object. The handle must be a folder's.
+ *
  * STAT stands for the numbers: inode, mode, links, size, and atime, mtime and ctime in ns.
  */
 enum {
   /* (open(2) flags, mode; path) -> (STAT), and opens a file or folder. */
   PERDURE_OP_OPEN = 0x100,
-  /* (1 to follow a last link; path) -> (STAT) */
+  /* (1 to follow a last link; path) -> (STAT). A caller owns the file, and has the owner's rights,
+   * unless five more numbers follow: the owner or -1 for the caller, the group, and the errno or 0
+   * of reading, of writing and of running or searching it. */
   PERDURE_OP_STAT = 0x101 | PERDURE_OP_READ_BIT,
   /* (offset, size) -> (size of the file; bytes) */
   PERDURE_OP_READ = 0x102 | PERDURE_OP_READ_BIT,
@@ -85,6 +90,11 @@ enum {
   PERDURE_OP_SET_TIMES = 0x10e,
   /* () -> (bytes in all, bytes free) */
   PERDURE_OP_SPACE = 0x10f | PERDURE_OP_READ_BIT,
+  /* (; path) -> (; where that is now, relative to the handle's folder). ENOENT if it has been
+   * removed, and EXDEV if it has been moved out of that folder. */
+  PERDURE_OP_LOCATE = 0x118 | PERDURE_OP_READ_BIT,
+  /* (offset, size) -> (). As fallocate(2) with no flags. */
+  PERDURE_OP_ALLOCATE = 0x119,
 
   /* File locks. LOCK stands for the numbers: an owner that the caller makes up, 1 for flock(2) or 0
    * for fcntl(2), F_RDLCK, F_WRLCK or F_UNLCK, the first byte, and the one after the last or -1.
@@ -107,13 +117,40 @@ enum {
   /* () -> (message ID; body). EAGAIN if the queue is empty. */
   PERDURE_OP_DEQUEUE = 0x202,
   PERDURE_OP_DEQUEUE_WAIT = 0x202 | PERDURE_OP_WAIT_BIT,
-  /* Like a dequeue, but the message returns to its place if the handle closes before an ack. */
+  /* () -> (message ID, deliveries; body). Like a dequeue, but the message is only lent. If the
+   * handle closes before an ack, the message returns to its place. It is set aside instead if the
+   * process has changed anything since, or if its deliveries have reached the queue's limit. */
   PERDURE_OP_TAKE = 0x203,
   PERDURE_OP_TAKE_WAIT = 0x203 | PERDURE_OP_WAIT_BIT,
   /* (message ID) -> (). ENOENT unless this process has taken it. */
   PERDURE_OP_ACK = 0x204,
   /* () -> (messages waiting, messages taken) */
-  PERDURE_OP_QUEUE_LENGTH = 0x205 | PERDURE_OP_READ_BIT
+  PERDURE_OP_QUEUE_LENGTH = 0x205 | PERDURE_OP_READ_BIT,
+  /* (term in ns) -> as a take. For a command, whose end no node reports: the message is also given
+   * up once the term runs out. */
+  PERDURE_OP_TAKE_FOR = 0x206,
+  /* (term in ns) -> (). Starts a new term. ENOLCK if the last has run out. */
+  PERDURE_OP_KEEP_TAKEN = 0x207,
+  /* (message ID) -> (). As an ack, but the message returns, whatever the process has changed. The
+   * limit of deliveries still holds. */
+  PERDURE_OP_RELEASE = 0x208,
+  /* (message ID; reason) -> (). As an ack, but the message is set aside. */
+  PERDURE_OP_SET_ASIDE = 0x209,
+  /* () -> (messages waiting, taken and set aside, and the limit of deliveries) */
+  PERDURE_OP_QUEUE_STATUS = 0x20a | PERDURE_OP_READ_BIT,
+  /* (message ID to start after, 1 for taken messages or 0 for those set aside) -> (message ID,
+   * deliveries, when it was set aside in ns since 1970; its last taker, the reason, its queue).
+   * ENOENT if no more follow. On the root, it looks in every queue. */
+  PERDURE_OP_NEXT_MESSAGE = 0x20b | PERDURE_OP_READ_BIT,
+  /* (message ID) -> (; body). ENOENT unless the queue has it. */
+  PERDURE_OP_PEEK = 0x20c | PERDURE_OP_READ_BIT,
+  /* (message ID, 1 if it may be a taken one) -> (). Returns a message that is set aside to its
+   * place, with its count of deliveries. ENOENT for any other. */
+  PERDURE_OP_REQUEUE = 0x20d,
+  /* (message ID) -> (). Removes a message that is set aside. ENOENT for any other. */
+  PERDURE_OP_DISCARD = 0x20e,
+  /* (deliveries, above 0) -> (). A new queue's limit is 3. */
+  PERDURE_OP_LIMIT_DELIVERIES = 0x20f
 };
 
 /* Ledgers, all on the root. Money is whole cents. */
@@ -126,7 +163,14 @@ enum {
   /* (; account) -> (cents) */
   PERDURE_OP_BALANCE = 0x302 | PERDURE_OP_READ_BIT,
   /* (entry ID to start after, most entries; account or "", process name or "") -> (; JSON array) */
-  PERDURE_OP_ENTRIES = 0x303 | PERDURE_OP_READ_BIT
+  PERDURE_OP_ENTRIES = 0x303 | PERDURE_OP_READ_BIT,
+  /* (cents; from, to, memo, key) -> (entry ID, balance of from, balance of to, 1 if repeated).
+   * A transfer, unless any caller has made one with this key. Then nothing moves, and the ID is
+   * that one's. EEXIST if that one had other accounts or another amount. */
+  PERDURE_OP_TRANSFER_ONCE = 0x304,
+  /* (; account to start after, account or "", process name or "") -> (; JSON array, its last
+   * account). The opening balances above 0, in the order of their accounts' names. */
+  PERDURE_OP_OPENINGS = 0x305 | PERDURE_OP_READ_BIT
 };
 
 #endif

@@ -75,7 +75,9 @@ int64_t perdure_attach_start(const char* server);
 
 /* Starts `count` calls without waiting, and gives each one's number in `calls`, or a negated errno
  * value if it was refused with no effect. Calls on one handle apply in the order started. Returns
- * 0. Once too much is in flight or uncollected, a call and all after it are refused with EAGAIN. */
+ * 0. Once too much is in flight or uncollected, a call and all after it are refused with EAGAIN.
+ * If the program computes afterwards, the calls may wait for a tick of the host before they leave.
+ */
 int perdure_start(const struct perdure_request* requests, size_t count, int64_t* calls);
 
 /* Waits for one call's result, for at most `timeout_ns` if that is above 0, else as its request

@@ -12,7 +12,9 @@ Result<> check_playable(const Agenda& agenda, const Cue& cue) {
   if (cue.action == Action::fill_disk) {
     return fail(ENOTSUP, "fill_disk could fill a real disk; run that scenario on one host");
   }
-  if (is_maintenance(cue.action)) {
+  const bool needs_one_host =
+      std::ranges::count(slowdowns, cue.action) > 0 && cue.action != Action::slow_cpu;
+  if (needs_one_host || is_maintenance(cue.action)) {
     return fail(ENOTSUP, "{} is not played on separate hosts; run that scenario on one",
                 name_of(cue.action));
   }
@@ -30,6 +32,10 @@ Result<> check_playable(const Agenda& agenda, const Cue& cue) {
 
 Result<Agenda> make_agenda(const Series& series, std::size_t number) {
   Agenda agenda{.plan = series.plans.at(number), .name = fmt::format("run-{}", number + 1)};
+  if (agenda.plan.scenario.noise_mib > 0) {
+    return fail(ENOTSUP,
+                "noisy neighbours are not run on separate hosts; run that scenario on one");
+  }
   agenda.script = write_script(agenda.plan);
   agenda.cues = agenda.script.cues;
   std::ranges::copy(agenda.script.finale, std::back_inserter(agenda.cues));

@@ -153,7 +153,6 @@ class Judge : Overseer {
     say("collecting the data");
     begin(stage::back);
     TRY(await_all(stage::serving));
-    tolerate(console_.await_servers(Duration(from_seconds(deadline_s))));
     begin(stage::serving);
     TRY(await_all(stage::copied));
     begin(stage::copied);

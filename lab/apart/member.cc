@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "lab/apart/stall_watch.h"
 #include "lab/apart/uplink.h"
 #include "lab/check/evidence/disk_file.h"
 #include "lab/record/merge.h"
@@ -53,7 +54,7 @@ class Member : Narrator {
 
   Result<> play() {
     sockets_ = TRY(TraceSockets::make(sitting_ / "sockets", layout_.size(), machines_));
-    TRY(site_.write_site_file(sockets_.paths, /*dedicated=*/true));
+    TRY(site_.write_site_file(sockets_.paths, /*is_apart=*/true));
     TRY(console_.use_key(series_.key));
     const std::optional<std::size_t> cut = last_cut();
     if (!cut && judge_.has_reached(agenda_.mark(stage::joined))) {
@@ -124,6 +125,10 @@ class Member : Narrator {
     recorder_ = TRY(Recorder::start(sitting_, sockets_.paths, run_.processes));
     judge_.report_progress_of([this] { return recorder_->progress(); });
     judge_.follow(trace_folder(sitting_));
+    std::vector<std::string> names;
+    for (const int machine : machines_) names.push_back(layout_[machine].name);
+    stall_watch_.emplace(std::move(names), series_.judge.host, console_.folder() / "stall-probe");
+    for (const std::string& shortcoming : stall_watch_->shortcomings()) say("{}", shortcoming);
     return {};
   }
 
@@ -205,6 +210,8 @@ class Member : Narrator {
   /// Nothing is running now, so the recorder has every message that was ever sent to it.
   Result<> stop_recorder() {
     judge_.report_progress_of({});
+    if (stall_watch_) run_.stalls = stall_watch_->stalls();
+    stall_watch_.reset();
     return recorder_ ? std::exchange(recorder_, nullptr)->stop() : Result<>();
   }
 
@@ -245,7 +252,7 @@ class Member : Narrator {
     say("collecting the data");
     TRY(site_.switch_on(machines_));
     TRY(meet(agenda_.mark(stage::back)));
-    tolerate(site_.start(those_of(parts_, std::not_fn(is_node))));
+    tolerate(site_.recover_servers(parts_));
     TRY(meet(agenda_.mark(stage::serving)));
     TRY(rig_.pause(machines_));
     TRY(in_parallel(machines_, [&](int machine) {
@@ -275,6 +282,7 @@ class Member : Narrator {
   TraceSockets sockets_;
   /// Null while the host is off after a real cut.
   std::unique_ptr<Recorder> recorder_;
+  std::optional<StallWatch> stall_watch_;
 };
 
 Result<> play_run(const Series& series, const Agenda& agenda, const MemberOptions& options,

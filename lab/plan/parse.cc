@@ -23,7 +23,8 @@ constexpr auto action_names = std::to_array<std::string_view>(
      "swap_addresses",  "back_up_disk",  "fill_disk",    "fail_syncs",
      "mend_disk",       "corrupt_blobs", "corrupt_logs", "restart_databases",
      "upgrade",         "drain",         "undrain",      "rotate_key",
-     "replace_binary"});
+     "replace_binary",  "slow_disk",     "stall_disk",   "slow_cpu",
+     "slow_link",       "lossy_link",    "restore_speed"});
 constexpr auto target_names = std::to_array<std::string_view>(
     {"site", "rack", "machine", "servers", "naming", "etcd", "nodes"});
 
@@ -122,6 +123,16 @@ void read_leases(Section& section, LeasePlan& leases) {
   section.number("renew_every_s", period, leases.renew_every_s);
 }
 
+void read_severity(Section& section, Action action, Severity& severity) {
+  if (action == Action::slow_disk) {
+    section.number("mib_per_s", {0.1, 1e5}, severity.mib_per_s);
+    section.number("delay_ms", {0, 10'000}, severity.delay_ms);
+  }
+  if (action == Action::slow_cpu) section.number("speed", {0.01, 1}, severity.speed);
+  if (action == Action::slow_link) section.number("mbit_per_s", {0.1, 1e4}, severity.mbit_per_s);
+  if (action == Action::lossy_link) section.number("loss", share, severity.loss);
+}
+
 Step read_step(Section& section) {
   Step step;
   section.number("at_s", seconds, step.at_s);
@@ -139,6 +150,7 @@ Step read_step(Section& section) {
   section.number("count", {0, 1e5}, count);
   if (section.has("share")) step.share = part;
   if (section.has("count")) step.count = count;
+  read_severity(section, step.action, step.severity);
   section.flag("same", step.same);
   section.flag("leaders", step.leaders);
   section.table("late_servers", [&](Section& late) {
@@ -169,6 +181,7 @@ Step read_step(Section& section) {
 void read_scenario(Section& section, Scenario& scenario) {
   section.number("warm_s", seconds, scenario.warm_s);
   section.number("measure_s", seconds, scenario.measure_s);
+  section.number("noise_mib", {0, 4096}, scenario.noise_mib);
   if (section.has("steps")) scenario.steps.clear();
   section.tables("steps", [&](Section& step) { scenario.steps.push_back(read_step(step)); });
   std::ranges::stable_sort(scenario.steps, {}, &Step::at_s);

@@ -3,6 +3,7 @@
 // A workload file as plain data. workloads/fenwick.toml documents each key, and the defaults here
 // are its values. This header needs no library, so that the workload's program can include it.
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -117,7 +118,17 @@ enum class Action : std::uint8_t {
   undrain,
   rotate_key,
   replace_binary,
+  slow_disk,
+  stall_disk,
+  slow_cpu,
+  slow_link,
+  lossy_link,
+  restore_speed,
 };
+
+/// The actions that leave a machine working, but below par, until restore_speed.
+inline constexpr std::array slowdowns{Action::slow_disk, Action::stall_disk, Action::slow_cpu,
+                                      Action::slow_link, Action::lossy_link};
 
 /// Whether the action is an operator's planned work on the site itself, and no fault.
 [[nodiscard]] constexpr bool is_maintenance(Action action) {
@@ -142,6 +153,16 @@ struct LateServers {
   bool operator==(const LateServers&) const = default;
 };
 
+/// How bad a slowdown is. Each reads only its own.
+struct Severity {
+  double mib_per_s = 10;
+  double delay_ms = 10;
+  double speed = 0.2;
+  double mbit_per_s = 20;
+  double loss = 0.05;
+  bool operator==(const Severity&) const = default;
+};
+
 struct Step {
   /// Seconds after the end of the warm-up.
   double at_s = 0;
@@ -155,6 +176,7 @@ struct Step {
   bool same = false;
   /// It picks the rack of the etcd leader, the elected coordinator and a names replica.
   bool leaders = false;
+  Severity severity;
   bool operator==(const Step&) const = default;
 };
 
@@ -170,6 +192,8 @@ struct Scenario {
   double warm_s = 30;
   /// The least time under load after the warm-up.
   double measure_s = 0;
+  /// Unless it is 0, noisy neighbours with heaps and files of this size run in the steady span.
+  int noise_mib = 0;
   /// In order of time.
   std::vector<Step> steps;
   /// Follows the steps. In a Plan it has been drawn, and added to them.

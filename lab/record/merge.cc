@@ -31,6 +31,10 @@ Run on_judges_clock(Run sitting) {
   for (LaunchRecord& launch : sitting.launches) shift(launch.time);
   for (UsageSample& sample : sitting.usage) shift(sample.time);
   for (ArrivalSample& sample : sitting.arrivals) shift(sample.time);
+  for (StallRecord& stall : sitting.stalls) {
+    shift(stall.span.from);
+    shift(stall.span.until);
+  }
   if (sitting.resume_from) shift(*sitting.resume_from);
   if (sitting.return_from) shift(*sitting.return_from);
   return sitting;
@@ -60,6 +64,10 @@ void add_usage(const UsageSample& sample, Time hosts, UsageSample& total) {
   total.servers_cpu_s += sample.servers_cpu_s;
   total.lab_cpu_s += sample.lab_cpu_s;
   total.hosts_cpu_s += sample.hosts_cpu_s;
+  total.sleeps += sample.sleeps;
+  total.packets += sample.packets;
+  total.nodes += sample.nodes;
+  total.nodes_written_bytes += sample.nodes_written_bytes;
 }
 
 void keep_earlier(std::optional<Time> time, std::optional<Time>& earliest) {
@@ -103,6 +111,7 @@ class Merger {
     std::ranges::copy(own.launches, std::back_inserter(run_.launches));
     std::ranges::copy(own.footprints, std::back_inserter(run_.footprints));
     std::ranges::copy(own.arrivals, std::back_inserter(run_.arrivals));
+    std::ranges::copy(own.stalls, std::back_inserter(run_.stalls));
     std::ranges::copy(own.caveats, std::back_inserter(run_.caveats));
     keep_earlier(own.resume_from, run_.resume_from);
     keep_earlier(own.return_from, run_.return_from);

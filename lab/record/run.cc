@@ -9,21 +9,22 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineRecord, name, rack, servers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes, servers_cpu_s, lab_cpu_s,
-                                   hosts_cpu_s)
+                                   hosts_cpu_s, sleeps, packets, nodes, nodes_written_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrivalSample, part, time, connections, segments, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, until)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallRecord, kind, span, machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MaintenanceRecord, kind, span, machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkpoint_interval_s,
                                    timeout_s, lease_term_s, cpu_burst_ms, deadline_s, caveats,
                                    machines, faults, launches, usage, checkpoints, load, steady,
                                    clock_error, trace_shifts, clock_shift, hosts, footprints,
-                                   arrivals, upgrades)
+                                   arrivals, stalls, upgrades)
 
 namespace {
 
-constexpr int run_version = 4;
+constexpr int run_version = 5;
 
 }  // namespace
 
@@ -41,7 +42,9 @@ Path next_server_copy(const Path& folder, const std::string& server) {
 Result<> save_run(const Path& folder, const Run& run) {
   nlohmann::json json = run;
   json["version"] = run_version;
+  json["names_replicas"] = run.names_replicas;
   if (!run.maintenance.empty()) json["maintenance"] = run.maintenance;
+  if (!run.stalls_ms.empty()) json["stalls_ms"] = run.stalls_ms;
   if (run.resume_from) json["resume_from"] = *run.resume_from;
   if (run.return_from) json["return_from"] = *run.return_from;
   return replace_file(run_file(folder), json.dump() + "\n", 0644);
@@ -61,7 +64,9 @@ Result<Run> load_run(const Path& folder) {
                   file.string(), json.at("version").dump());
     }
     auto run = json.get<Run>();
+    run.names_replicas = json.value("names_replicas", 0U);
     if (json.contains("maintenance")) json["maintenance"].get_to(run.maintenance);
+    if (json.contains("stalls_ms")) json["stalls_ms"].get_to(run.stalls_ms);
     if (json.contains("resume_from")) run.resume_from = json["resume_from"].get<Time>();
     if (json.contains("return_from")) run.return_from = json["return_from"].get<Time>();
     return run;

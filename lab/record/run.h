@@ -75,6 +75,12 @@ struct UsageSample {
   double lab_cpu_s = 0;
   /// All that the hosts' cores have done, for anyone.
   double hosts_cpu_s = 0;
+  /// Of nodes, their processes and servers.
+  std::uint64_t sleeps = 0;
+  /// Sent by the nodes' machines.
+  std::uint64_t packets = 0;
+  std::uint64_t nodes = 0;
+  std::uint64_t nodes_written_bytes = 0;
 };
 
 /// What has come in on the connections that a part has accepted and still holds.
@@ -113,6 +119,14 @@ struct Span {
   Time until = never;
 };
 
+/// A host stood still, by a probe that Perdure has no part in. It explains, and excuses nothing.
+struct StallRecord {
+  /// "cpu", "network" or "disk".
+  std::string kind;
+  Span span;
+  std::vector<std::string> machines;
+};
+
 /// One step of planned work. It is no fault, and excuses nothing.
 struct MaintenanceRecord {
   /// The step's word in a workload file, such as "drain".
@@ -126,6 +140,7 @@ struct Run {
   std::string scale;
   std::uint64_t seed = 0;
   std::uint32_t processes = 0;
+  std::size_t names_replicas = 0;
   double checkpoint_interval_s = 5;
   double timeout_s = 2;
   double lease_term_s = 12;
@@ -153,6 +168,11 @@ struct Run {
   std::vector<FootprintSample> footprints;
   /// Of names and servers, just after a restart of the whole site.
   std::vector<ArrivalSample> arrivals;
+  /// Only separate hosts watch for them.
+  std::vector<StallRecord> stalls;
+
+  /// If there were noisy neighbours: the longest system call of each quiet one.
+  std::vector<double> stalls_ms;
 
   /// Each `perdure upgrade` of all the processes. It is no fault, and excuses nothing.
   std::vector<Span> upgrades;

@@ -1,5 +1,6 @@
 #include "lab/rig/command.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
@@ -47,8 +48,14 @@ Result<pid_t> spawn(const Command& command, std::span<const int> descriptors) {
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  const int count = static_cast<int>(descriptors.size());
+  std::vector<Fd> raised;
   int number = 0;
-  for (const int fd : descriptors) posix_spawn_file_actions_adddup2(&actions, fd, number++);
+  for (int fd : descriptors) {
+    // One that is below its place would be overwritten before its turn.
+    if (fd < number) fd = raised.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, count)).get();
+    posix_spawn_file_actions_adddup2(&actions, fd, number++);
+  }
   posix_spawn_file_actions_addclosefrom_np(&actions, number);
   pid_t child = 0;
   errno = ::posix_spawnp(&child, words[0], &actions, nullptr, words.data(), environment.data());

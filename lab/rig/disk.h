@@ -22,6 +22,7 @@ class Disk {
   virtual Result<> keep_old() = 0;
   /// While attached. Makes a file that takes all the room that is left.
   virtual Result<> fill(const Path& file) = 0;
+  virtual Result<> set_speed(const DiskSpeed& speed) = 0;
 
   // While detached.
   virtual Result<> wipe() = 0;
@@ -31,7 +32,7 @@ class Disk {
 /// An ext4 image on a loop device. It keeps its files beside `folder`, and takes up any that it
 /// finds there.
 Result<std::unique_ptr<Disk>> make_image_disk(const Sandbox& sandbox, const Path& folder,
-                                              const MachineSpec& spec);
+                                              const MachineSpec& spec, const Path& programs);
 
 /// A plain folder, which needs no rights and loses nothing. Its users must stand still for
 /// `keep_old`.

@@ -15,6 +15,9 @@ class FolderDisk final : public Disk {
   Result<> fill(const Path& /*file*/) override {
     return fail(ENOTSUP, "fill_disk needs root and one host, where each disk is an image");
   }
+  Result<> set_speed(const DiskSpeed& /*speed*/) override {
+    return fail(ENOTSUP, "a slow disk needs root and one host, where each disk is an image");
+  }
   Result<> wipe() override { return remove(folder_); }
   Result<> restore_old() override { return copy(old(), folder_); }
 

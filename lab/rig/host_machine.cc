@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "lab/rig/arrivals.h"
+#include "lab/rig/cpu_brake.h"
 #include "lab/rig/processes.h"
 
 namespace perdure::lab {
@@ -14,7 +15,9 @@ namespace perdure::lab {
 Result<> HostMachine::switch_on() {
   TRY(show_dials());
   TRY(disk_->attach());
-  return wiring_.plug(setup_.index);
+  note_pause(false);
+  TRY(wiring_.plug(setup_.index));
+  return speed_.link == LinkQuality{} ? Result<>() : wiring_.degrade(setup_.index, speed_.link);
 }
 
 Result<std::shared_ptr<Job>> HostMachine::prepare(const Command& command, const Path& log) {
@@ -27,6 +30,7 @@ Result<std::shared_ptr<Job>> HostMachine::prepare(const Command& command, const 
     jobs_.push_back(TRY(KeptJob::prepare(setup_.programs / "perdure-lab-keeper", local, log)));
     return {};
   }));
+  apply_cpu_speed();
   return jobs_.back();
 }
 
@@ -57,6 +61,34 @@ Result<> HostMachine::mend_disk() {
   return show_dials();
 }
 
+Result<> HostMachine::set_speed(const Speed& speed) {
+  if (speed.disk != speed_.disk) TRY(disk_->set_speed(speed.disk));
+  if (speed.link != speed_.link) TRY(wiring_.degrade(setup_.index, speed.link));
+  speed_ = speed;
+  apply_cpu_speed();
+  return {};
+}
+
+Result<> HostMachine::end_stall() {
+  if (!std::exchange(speed_.disk.stalled, false)) return {};
+  return disk_->set_speed(speed_.disk);
+}
+
+void HostMachine::apply_cpu_speed() {
+  brake_ = {};
+  if (speed_.cpu < 1 && !is_paused_) brake_ = brake_descendants(keepers(), speed_.cpu);
+}
+
+void HostMachine::note_pause(bool paused) {
+  is_paused_ = paused;
+  apply_cpu_speed();
+}
+
+Result<> HostMachine::lose_power() {
+  TRY(end_stall());
+  return disk_->lose_power();
+}
+
 Result<> HostMachine::show_dials() const {
   if (!setup_.spec.has_dials) return {};
   const Fd file = TRY(open_file(dials_file(), O_WRONLY | O_CREAT));
@@ -65,9 +97,11 @@ Result<> HostMachine::show_dials() const {
 
 Result<> HostMachine::keep_old_disk() {
   if (!setup_.stops_for_copy) return disk_->keep_old();
+  note_pause(true);
   TRY(stop_descendants(keepers(), at_once));
   const Result<> kept = disk_->keep_old();
   continue_descendants(keepers());
+  note_pause(false);
   return kept;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "lab/rig/disk.h"
 #include "lab/rig/kept_job.h"
 #include "lab/rig/preload/dials.h"
@@ -21,6 +23,7 @@ class HostMachine final : public Machine {
 
   HostMachine(Setup setup, std::unique_ptr<Disk> disk, Wiring& wiring)
       : setup_(std::move(setup)), disk_(std::move(disk)), wiring_(wiring) {}
+  ~HostMachine() override { std::ignore = end_stall(); }
 
   [[nodiscard]] std::string host() const override { return wiring_.host(setup_.index); }
   [[nodiscard]] Path folder() const override { return setup_.folder; }
@@ -31,6 +34,8 @@ class HostMachine final : public Machine {
   Result<> fail_syncs() override;
   Result<> fill_disk() override { return disk_->fill(filler()); }
   Result<> mend_disk() override;
+  [[nodiscard]] Speed speed() const override { return speed_; }
+  Result<> set_speed(const Speed& speed) override;
   Result<> keep_old_disk() override;
   Result<std::map<int, Arrivals>> arrivals() override;
   Result<> read_disk(const std::function<Result<>(const Path&)>& read) override;
@@ -38,7 +43,10 @@ class HostMachine final : public Machine {
   Result<> restore_old_disk() override { return disk_->restore_old(); }
 
   [[nodiscard]] std::vector<pid_t> keepers() const;
-  [[nodiscard]] Disk& disk() { return *disk_; }
+  /// Called before a pause, and after its end, since a slow CPU would wake the processes.
+  void note_pause(bool paused);
+  /// From now on nothing more reaches the disk.
+  Result<> lose_power();
   /// The last part of a power cut: kills every process, and detaches the disk.
   Result<> switch_off();
 
@@ -46,12 +54,18 @@ class HostMachine final : public Machine {
   [[nodiscard]] Path dials_file() const { return setup_.folder.string() + ".dials"; }
   [[nodiscard]] Path filler() const { return setup_.folder / "filler"; }
   Result<> show_dials() const;
+  /// A process cannot die while it waits for its disk.
+  Result<> end_stall();
+  void apply_cpu_speed();
 
   Setup setup_;
   std::unique_ptr<Disk> disk_;
   Wiring& wiring_;
   Dials dials_;
   std::vector<std::shared_ptr<KeptJob>> jobs_;
+  Speed speed_;
+  bool is_paused_ = false;
+  std::jthread brake_;
 };
 
 }  // namespace perdure::lab

@@ -8,6 +8,7 @@
 
 #include "lab/rig/command.h"
 #include "lab/rig/disk.h"
+#include "lab/rig/slow_drive.h"
 
 namespace perdure::lab {
 namespace {
@@ -52,12 +53,12 @@ Result<std::pair<Path, Fd>> attach_loop_device(const Fd& image) {
 /// separate disks do not have. So each acts as a disk without a volatile cache.
 constexpr const char* without_flushes = "nobarrier";
 
-Result<> mount_image(const Path& image, const char* type, const Path& folder,
+Result<> mount_image(const Fd& image, const char* type, const Path& folder,
                      const std::string& options) {
   TRY(make_folders(folder));
-  const auto [path, device] = TRY(attach_loop_device(TRY(open_file(image, O_RDWR))));
+  const auto [path, device] = TRY(attach_loop_device(image));
   if (::mount(path.c_str(), folder.c_str(), type, MS_NOATIME, options.c_str()) != 0) {
-    return fail_errno("cannot mount {} as {}", image.string(), type);
+    return fail_errno("cannot mount {} as {}", folder.string(), type);
   }
   return {};
 }
@@ -74,10 +75,11 @@ Result<> clone_file(const Path& from, const Path& to) {
 
 class ImageDisk final : public Disk {
  public:
-  ImageDisk(const Path& folder, bool returns_space)
+  ImageDisk(const Path& folder, bool returns_space, std::unique_ptr<SlowDrive> drive)
       : folder_(folder),
         image_(folder.string() + ".img"),
-        discard_(returns_space ? "discard" : "nodiscard") {}
+        discard_(returns_space ? "discard" : "nodiscard"),
+        drive_(std::move(drive)) {}
 
   ~ImageDisk() override {
     ::umount2(folder_.c_str(), MNT_DETACH);
@@ -90,7 +92,7 @@ class ImageDisk final : public Disk {
       TRY(make_sparse_file(image_, 3 * disk_bytes));
       TRY(run_command({{"mkfs.xfs", "-q", "-K", "-s", "size=4096", "-l", "size=64m", image_}}));
     }
-    TRY(mount_image(image_, "xfs", pool(), discard_));
+    TRY(mount_image(TRY(open_file(image_, O_RDWR)), "xfs", pool(), discard_));
     image_ = pool() / "now.img";
     return {};
   }
@@ -98,7 +100,8 @@ class ImageDisk final : public Disk {
   [[nodiscard]] bool has_image() const { return std::filesystem::exists(image_); }
 
   Result<> attach() override {
-    TRY(mount_image(image_, "ext4", folder_, fmt::format("{},{}", without_flushes, discard_)));
+    const Fd image = TRY(drive_ ? drive_->open(image_) : open_file(image_, O_RDWR));
+    TRY(mount_image(image, "ext4", folder_, fmt::format("{},{}", without_flushes, discard_)));
     attached_ = true;
     return {};
   }
@@ -123,6 +126,7 @@ class ImageDisk final : public Disk {
       }
       std::this_thread::sleep_for(10ms);
     }
+    if (drive_) drive_->await_close();
     // The host's own power may be cut next.
     if (const auto mounted = open_file(pool(), O_RDONLY)) ::syncfs(mounted->get());
     return {};
@@ -142,6 +146,11 @@ class ImageDisk final : public Disk {
     return fail_errno("cannot fill {}", folder_.string());
   }
 
+  Result<> set_speed(const DiskSpeed& speed) override {
+    if (!drive_) return fail(ENOTSUP, "{} was not made to be slowed", folder_.string());
+    return drive_->set_speed(speed);
+  }
+
   Result<> keep_old() override { return clone_file(image_, pool() / "old.img"); }
   Result<> restore_old() override { return clone_file(pool() / "old.img", image_); }
 
@@ -151,14 +160,19 @@ class ImageDisk final : public Disk {
   Path folder_;
   Path image_;
   std::string discard_;
+  /// Null unless it may be slowed.
+  std::unique_ptr<SlowDrive> drive_;
   bool attached_ = false;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> make_image_disk(const Sandbox& /*sandbox*/, const Path& folder,
-                                              const MachineSpec& spec) {
-  auto disk = std::make_unique<ImageDisk>(folder, spec.returns_space);
+Result<std::unique_ptr<Disk>> make_image_disk(const Sandbox& sandbox, const Path& folder,
+                                              const MachineSpec& spec, const Path& programs) {
+  std::unique_ptr<SlowDrive> drive;
+  if (spec.has_slow_disk)
+    drive = TRY(SlowDrive::make(sandbox, programs, folder.string() + ".drive"));
+  auto disk = std::make_unique<ImageDisk>(folder, spec.returns_space, std::move(drive));
   if (spec.keeps_old_disk) TRY(disk->use_pool());
   if (!disk->has_image()) TRY(disk->wipe());
   return disk;

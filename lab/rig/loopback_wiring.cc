@@ -16,6 +16,9 @@ class LoopbackWiring final : public Wiring {
   Result<> isolate(const std::vector<Victims>& /*islands*/) override {
     return fail(EPERM, "cut_off needs network namespaces; run the lab as root");
   }
+  Result<> degrade(int /*machine*/, const LinkQuality& /*quality*/) override {
+    return fail(EPERM, "a slow or lossy link needs network namespaces; run the lab as root");
+  }
   Result<> inside(int /*machine*/, const std::function<Result<>()>& work) override {
     return work();
   }

@@ -25,6 +25,10 @@ class PeerWiring final : public Wiring {
     return reach_only(island_);
   }
 
+  Result<> degrade(int /*machine*/, const LinkQuality& /*quality*/) override {
+    return fail(ENOTSUP, "a slow or lossy link needs one host");
+  }
+
   Result<> inside(int /*machine*/, const std::function<Result<>()>& work) override {
     return work();
   }

@@ -53,6 +53,25 @@ void add_usage(pid_t pid, Usage& usage) {
   usage.cpu += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
   usage.memory_bytes += 1024 * (number_after(proc_file(pid, "smaps_rollup"), "\nPss:") +
                                 number_after(proc_file(pid, "status"), "\nVmPTE:"));
+  usage.written_bytes += number_after(proc_file(pid, "io"), "\nwrite_bytes:");
+  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
+    usage.sleeps += number_after(proc_file(pid, fmt::format("task/{}/status", thread)),
+                                 "\nvoluntary_ctxt_switches:");
+  }
+}
+
+std::uint64_t packets_sent(pid_t pid) {
+  // Each device's line has its name, eight figures of what came in, and then bytes and packets.
+  constexpr int words_before = 10;
+  std::uint64_t total = 0;
+  std::istringstream lines(proc_file(pid, "net/dev"));
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::string word;
+    for (int i = 0; i < words_before; ++i) words >> word;
+    if (std::uint64_t packets = 0; words >> packets) total += packets;
+  }
+  return total;
 }
 
 }  // namespace
@@ -77,6 +96,9 @@ FamilyUsage ProcessTree::usage(pid_t head) const {
   FamilyUsage usage;
   add_usage(head, usage.head);
   for (const pid_t pid : descendants({&head, 1})) add_usage(pid, usage.descendants);
+  std::error_code gone;
+  usage.network = std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", head), gone);
+  usage.packets = packets_sent(head);
   return usage;
 }
 

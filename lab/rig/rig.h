@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "lab/rig/command.h"
+#include "lab/rig/drive/speed.h"
 
 namespace perdure::lab {
 
@@ -36,12 +37,19 @@ struct Usage {
   /// Shared pages are split among their users. Page tables count.
   std::uint64_t memory_bytes = 0;
   std::uint64_t descriptors = 0;
+  /// How often its threads have given up the CPU to wait.
+  std::uint64_t sleeps = 0;
+  /// What it has sent to disks.
+  std::uint64_t written_bytes = 0;
 };
 
 /// The usage of one process, and of all that descend from it.
 struct FamilyUsage {
   Usage head;
   Usage descendants;
+  /// Names the head's network stack, which has sent `packets` for all its users.
+  std::string network;
+  std::uint64_t packets = 0;
 };
 
 /// What has come in on the open TCP connections to one port.
@@ -50,6 +58,24 @@ struct Arrivals {
   /// Those that carried data.
   std::uint64_t segments = 0;
   std::uint64_t bytes = 0;
+};
+
+/// How a machine's link carries packets, each way. The default has no limit, and loses none.
+struct LinkQuality {
+  /// What is over it queues, for up to a second. 0 is no limit.
+  double mbit_per_s = 0;
+  /// The share of packets that vanish.
+  double loss = 0;
+  bool operator==(const LinkQuality&) const = default;
+};
+
+/// How far below par a machine is. By default it is not.
+struct Speed {
+  /// Needs MachineSpec::has_slow_disk.
+  DiskSpeed disk;
+  /// The share of the time for which its programs run.
+  double cpu = 1;
+  LinkQuality link;
 };
 
 /// One machine, which starts out off and with an empty disk. Its folder can be read only while it
@@ -75,6 +101,9 @@ class Machine {
   /// Takes all the room that is left, until `mend_disk`.
   virtual Result<> fill_disk() = 0;
   virtual Result<> mend_disk() = 0;
+  [[nodiscard]] virtual Speed speed() const = 0;
+  /// It outlasts a power cut, except that one ends a stall of the disk.
+  virtual Result<> set_speed(const Speed& speed) = 0;
   /// Keeps the disk as a power cut now would leave it. Needs MachineSpec::keeps_old_disk.
   virtual Result<> keep_old_disk() = 0;
   /// By local port.
@@ -93,6 +122,7 @@ struct MachineSpec {
   bool keeps_old_disk = false;
   /// Space that its disk frees goes back to the host. Otherwise a long run touches all of it.
   bool returns_space = false;
+  bool has_slow_disk = false;
 };
 
 /// Called once a fault stands ready, to hold it back until its time. It is called off by a failure.

@@ -40,13 +40,14 @@ Result<> unshare_and_fork(Sandbox::Network network) {
 
 Result<Sandbox> Sandbox::enter(Network network) {
   TRY(open_file("/dev/loop-control", O_RDWR));
+  Fd host_mounts = TRY(open_file("/proc/self/ns/mnt", O_RDONLY));
   // A container may allow some of the steps and not others, so a child tries them all first.
   const pid_t trial = ::fork();
   if (trial < 0) return fail_errno("cannot fork");
   if (trial == 0) ::_exit(unshare_and_fork(network) ? 0 : 1);
   if (reap(trial) != 0) return fail(EPERM, "this user may not make namespaces");
   TRY(unshare_and_fork(network));
-  return Sandbox();
+  return Sandbox(std::move(host_mounts));
 }
 
 }  // namespace perdure::lab

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/fd.h"
 #include "base/result.h"
 
 namespace perdure::lab {
@@ -15,8 +16,13 @@ class Sandbox {
   /// Call before any thread starts. Without the rights, it fails and changes nothing.
   static Result<Sandbox> enter(Network network = Network::own);
 
+  /// A descriptor of the mount namespace that was left.
+  [[nodiscard]] int host_mounts() const { return host_mounts_.get(); }
+
  private:
-  Sandbox() = default;
+  explicit Sandbox(Fd host_mounts) : host_mounts_(std::move(host_mounts)) {}
+
+  Fd host_mounts_;
 };
 
 }  // namespace perdure::lab

@@ -21,6 +21,9 @@ class Wiring {
   virtual Result<> unplug(const Victims& victims) = 0;
   /// As Rig::isolate.
   virtual Result<> isolate(const std::vector<Victims>& islands) = 0;
+  /// Replaces the last call for that machine, and must be repeated after `plug`. Several threads
+  /// may call it at once, for different machines.
+  virtual Result<> degrade(int machine, const LinkQuality& quality) = 0;
   /// Runs `work` so that the children it starts belong to the machine's network.
   virtual Result<> inside(int machine, const std::function<Result<>()>& work) = 0;
 };
@@ -31,7 +34,7 @@ constexpr int host_machines_max = 1023;
 /// A network namespace for each machine, joined by a bridge inside the sandbox.
 Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& sandbox, int machines);
 
-/// A loopback address for each machine. It needs no rights, and cannot unplug or isolate.
+/// A loopback address for each machine. It needs no rights, and cannot unplug, isolate or degrade.
 std::unique_ptr<Wiring> make_loopback_wiring();
 
 /// A real network, with an IPv4 address for each machine. This host is that of machine `self`, and

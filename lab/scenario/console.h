@@ -16,7 +16,7 @@ class Console {
     std::string host;
     Path folder;
     Path trace_socket;
-    bool dedicated = false;
+    bool is_apart = false;
   };
 
   /// `folder` is the run's. `programs` holds perdure and the workload's program.

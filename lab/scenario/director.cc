@@ -5,6 +5,7 @@
 #include "lab/scenario/caretaker.h"
 #include "lab/scenario/injector.h"
 #include "lab/scenario/leaders.h"
+#include "lab/scenario/noise.h"
 #include "lab/scenario/overseer.h"
 #include "lab/workload/settings.h"
 
@@ -77,6 +78,7 @@ class Director : Overseer {
       wait_until(run_.load.from + from_seconds(seconds));
     };
     wait_for_age(times.steady_from_s);
+    if (plan_.scenario.noise_mib > 0) TRY(start_noise(console_, plan_));
     run_.steady.from = real_time();
     run_.usage.push_back(site_.sample_usage(parts_));
 
@@ -87,6 +89,7 @@ class Director : Overseer {
     wait_for_age(times.steady_until_s);
     run_.usage.push_back(site_.sample_usage(parts_));
     run_.steady.until = real_time();
+    if (plan_.scenario.noise_mib > 0) run_.stalls_ms = TRY(end_noise(console_, plan_));
     if (aims_at_leaders(plan_.scenario)) tolerate(site_.check_leaders(parts_));
     return {};
   }
@@ -148,7 +151,7 @@ class Director : Overseer {
     TRY(rig_.cut_power(machines_));
     TRY(recorder_->stop());
     TRY(site_.switch_on(machines_));
-    tolerate(site_.bring_up(those_of(parts_, std::not_fn(is_node))));
+    tolerate(site_.recover_servers(parts_));
     TRY(rig_.pause(machines_));
     TRY(in_parallel(machines_, [&](int machine) {
       return site_.save_servers(machine, rig_.machine(machine).folder());

@@ -19,6 +19,20 @@ Parts without_exceptions(const Cue& cue) {
                   [&](const std::string& part) { return !cue.exceptions.contains(part); });
 }
 
+Speed speed_after(const Cue& cue, Speed speed) {
+  const Severity& severity = cue.severity;
+  if (cue.action == Action::restore_speed) return {};
+  if (cue.action == Action::slow_disk) {
+    speed.disk.mib_per_s = severity.mib_per_s;
+    speed.disk.delay_ms = severity.delay_ms;
+  }
+  if (cue.action == Action::stall_disk) speed.disk.stalled = true;
+  if (cue.action == Action::slow_cpu) speed.cpu = severity.speed;
+  if (cue.action == Action::slow_link) speed.link.mbit_per_s = severity.mbit_per_s;
+  if (cue.action == Action::lossy_link) speed.link.loss = severity.loss;
+  return speed;
+}
+
 Time to_real_time(Instant instant) {
   return real_time() - (std::chrono::steady_clock::now() - instant).count();
 }
@@ -36,6 +50,7 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
     case Action::power_cut: {
       const Time struck = to_real_time(TRY(rig_.cut_power(machines, await_turn)));
       end_faults(Action::pause, machines, struck);
+      end_faults(Action::stall_disk, machines, struck);
       return begin_fault(cue.action, machines, struck);
     }
     case Action::power_on:
@@ -85,6 +100,19 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
     case Action::corrupt_logs:
       for (const int machine : machines) TRY(corrupt(cue, machine));
       return begin_fault(cue.action, machines, now, now);
+    case Action::slow_disk:
+    case Action::stall_disk:
+    case Action::slow_cpu:
+    case Action::slow_link:
+    case Action::lossy_link:
+      TRY(change_speed(cue, machines));
+      return begin_fault(cue.action, machines, now);
+    case Action::restore_speed: {
+      TRY(change_speed(cue, machines));
+      const Time restored = real_time();
+      for (const Action kind : slowdowns) end_faults(kind, machines, restored);
+      return restored;
+    }
     case Action::upgrade:
     case Action::drain:
     case Action::undrain:
@@ -159,6 +187,13 @@ Result<> Injector::corrupt(const Cue& cue, int machine) {
           fmt::format("{} had no {} to corrupt", node, in_blobs ? "blob" : "log"));
     }
     return {};
+  });
+}
+
+Result<> Injector::change_speed(const Cue& cue, const Victims& machines) {
+  return in_parallel(machines, [&](int index) {
+    Machine& machine = rig_.machine(index);
+    return machine.set_speed(speed_after(cue, machine.speed()));
   });
 }
 

@@ -22,6 +22,7 @@ class Injector {
   Result<Time> start_stopped(const Parts& parts);
   Result<Time> mend(const Cue& cue, const Victims& machines);
   Result<> corrupt(const Cue& cue, int machine);
+  Result<> change_speed(const Cue& cue, const Victims& machines);
   Result<> on_each(const Victims& machines, Result<> (Machine::*work)());
   Time start(const Operator::Launch& launch, const Parts& parts);
   Result<Instant> isolate(const Cue& cue);

@@ -25,6 +25,13 @@ constexpr const char* rebind_script = R"(
   done
   exec "$0" up --site "$1" --only "$2" --no-wait)";
 
+/// The arguments are servers' addresses. Each shows this metric once it has redone its work.
+constexpr const char* recovery_script = R"(
+  for address; do
+    until curl --silent --noproxy '*' "http://$address/metrics" | grep -q ^perdure_server_incarnation
+    do sleep 0.05; done
+  done)";
+
 /// What a part last said of itself, if anything.
 json published(const Path& folder) {
   const json record = json::parse(read_file(folder / "part.json").value_or(""), nullptr, false);
@@ -58,11 +65,11 @@ Operator::Operator(Rig& rig, const Layout& layout, const Console& console, bool 
   }
 }
 
-Result<> Operator::write_site_file(const std::vector<Path>& trace_sockets, bool dedicated) const {
+Result<> Operator::write_site_file(const std::vector<Path>& trace_sockets, bool is_apart) const {
   std::vector<Console::Place> places;
   for (int index = 0; index < std::ssize(layout_); ++index) {
     const Machine& machine = rig_.machine(index);
-    places.push_back({machine.host(), machine.folder(), trace_sockets[index], dedicated});
+    places.push_back({machine.host(), machine.folder(), trace_sockets[index], is_apart});
   }
   return console_.write_site_file(layout_, places, has_databases_);
 }
@@ -94,6 +101,19 @@ Result<> Operator::bring_up(const Parts& parts) {
   words.insert(words.end(), parts.begin(), parts.end());
   const auto vigil = TRY(prepare(0, console_.perdure(words)));
   return start_and_wait({vigil});
+}
+
+Result<> Operator::recover_servers(const Parts& parts) {
+  TRY(start(those_of(parts, std::not_fn(is_node))));
+  Launch vigils;
+  for (const int machine : machines_of(layout_, those_of(parts, is_server))) {
+    Command vigil{{"sh", "-c", recovery_script, "sh"}};
+    for (const std::string& server : those_of(layout_[machine].parts, is_server)) {
+      vigil.words.push_back(address_of(server));
+    }
+    vigils.push_back(TRY(prepare(machine, vigil)));
+  }
+  return start_and_wait(vigils);
 }
 
 Result<Operator::Launch> Operator::prepare_launch(const Parts& parts) {
@@ -203,15 +223,21 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   const Time began = real_time();
   UsageSample sample;
+  std::set<std::string> networks;
   for (const FamilyUsage& node : usage_of(those_of(parts, is_node))) {
     sample.cpu_s += seconds(node.head.cpu + node.descendants.cpu);
     sample.pss_bytes += node.head.memory_bytes + node.descendants.memory_bytes;
+    sample.sleeps += node.head.sleeps + node.descendants.sleeps;
+    if (networks.insert(node.network).second) sample.packets += node.packets;
+    sample.nodes += 1;
+    sample.nodes_written_bytes += node.head.written_bytes;
   }
   sample.time = std::midpoint(began, real_time());
   sample.lab_cpu_s = seconds(own_cpu());
   sample.hosts_cpu_s = seconds(host_cpu());
   for (const FamilyUsage& server : usage_of(those_of(parts, is_server))) {
     sample.servers_cpu_s += seconds(server.head.cpu);
+    sample.sleeps += server.head.sleeps;
   }
   return sample;
 }
@@ -230,6 +256,8 @@ std::vector<ArrivalSample> Operator::sample_arrivals(const Victims& machines) co
 }
 
 std::optional<FootprintSample> Operator::sample_footprint(int machine, Time due) const {
+  // To read a slow disk would hold up the step that mends it.
+  if (rig_.machine(machine).speed().disk != DiskSpeed{}) return std::nullopt;
   const Parts& parts = layout_[machine].parts;
   FootprintSample sample{.time = due};
   for (const FamilyUsage& part : usage_of(parts)) {

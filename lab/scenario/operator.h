@@ -18,10 +18,13 @@ class Operator {
   Operator(Rig& rig, const Layout& layout, const Console& console, bool databases = false);
 
   /// `trace_sockets` has one for each machine.
-  Result<> write_site_file(const std::vector<Path>& trace_sockets, bool dedicated = false) const;
+  Result<> write_site_file(const std::vector<Path>& trace_sockets, bool is_apart = false) const;
   Result<> switch_on(const Victims& machines);
   /// Starts the parts, and waits until they listen.
   Result<> start(const Parts& parts);
+  /// Starts all but the nodes of these machines' parts, and waits until the servers have opened
+  /// their data. Without nodes they cannot register.
+  Result<> recover_servers(const Parts& parts);
   /// Starts the parts, and waits until they serve.
   Result<> bring_up(const Parts& parts);
   /// The same, left for the caller to start. It also rebinds the servers whose disk was replaced.

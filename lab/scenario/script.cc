@@ -19,6 +19,11 @@ std::size_t share_of(double share, std::size_t count) {
 
 bool picks_parts(Target target) { return target > Target::machine; }
 
+bool needs_the_disk(Action action) {
+  return strikes_processes(action) || action == Action::replace_binary ||
+         action == Action::fill_disk || action == Action::mend_disk;
+}
+
 Parts merged(const std::vector<Parts>& units) {
   Parts all;
   for (const Parts& unit : units) all.insert(unit.begin(), unit.end());
@@ -54,6 +59,9 @@ class Author {
     bool drained = false;
     /// Its disk is full, or fails to sync.
     bool ailing = false;
+    bool slow = false;
+    /// Its disk is stalled, so its processes cannot even be killed, short of a power cut.
+    bool stalled = false;
     /// From 1, while it is cut off.
     int island = 0;
     /// When it is to be launched, while it is late.
@@ -64,6 +72,7 @@ class Author {
   [[nodiscard]] bool affects(const Step& step, const std::string& part) const {
     if (step.same && !last_victims_.contains(part)) return false;
     const State& state = states_.at(part);
+    if (state.stalled && needs_the_disk(step.action)) return false;
     switch (step.action) {
       case Action::power_on:
       case Action::wipe_disk:
@@ -78,7 +87,14 @@ class Author {
       case Action::power_cut:
       case Action::step_clock:
       case Action::back_up_disk:
+      case Action::slow_disk:
+      case Action::stall_disk:
+      case Action::slow_cpu:
+      case Action::slow_link:
+      case Action::lossy_link:
         return !state.off;
+      case Action::restore_speed:
+        return state.slow;
       case Action::pause:
         return !state.off && !state.paused;
       case Action::cut_off:
@@ -151,7 +167,10 @@ class Author {
 
   Cue cue_for(const Step& step) {
     const std::vector<Parts> units = pick(step);
-    Cue cue{.at_s = step.at_s, .action = step.action, .victims = merged(units)};
+    Cue cue{.at_s = step.at_s,
+            .action = step.action,
+            .victims = merged(units),
+            .severity = step.severity};
     if (step.action == Action::upgrade) cue.share = step.share.value_or(cue.share);
     last_victims_ = cue.victims;
     if (picks_parts(step.what) && !strikes_processes(step.action)) {
@@ -174,8 +193,11 @@ class Author {
     for (const std::string& part : unit) {
       State& state = states_.at(part);
       if (action == Action::power_cut)
-        state = {
-            .off = true, .drained = state.drained, .ailing = state.ailing, .island = state.island};
+        state = {.off = true,
+                 .drained = state.drained,
+                 .ailing = state.ailing,
+                 .slow = state.slow,
+                 .island = state.island};
       if (action == Action::power_on) state.off = false;
       if (action == Action::pause) state.paused = true;
       if (action == Action::unpause) state.paused = false;
@@ -187,6 +209,9 @@ class Author {
       if (action == Action::drain || action == Action::undrain)
         state.drained = action == Action::drain;
       if (action == Action::mend_disk) state.ailing = false;
+      if (std::ranges::count(slowdowns, action) > 0) state.slow = true;
+      if (action == Action::stall_disk) state.stalled = true;
+      if (action == Action::restore_speed) state.slow = state.stalled = false;
     }
   }
 
@@ -279,7 +304,8 @@ bool Script::restarts_the_site() const {
 Script write_script(const Plan& plan) {
   Author author(plan);
   Script script{.cues = author.write(plan.scenario.steps)};
-  script.finale = author.write({{.action = Action::unpause},
+  script.finale = author.write({{.action = Action::restore_speed},
+                                {.action = Action::unpause},
                                 {.action = Action::reconnect},
                                 {.action = Action::power_on},
                                 {.action = Action::mend_disk},

@@ -21,6 +21,7 @@ struct Cue {
   std::uint64_t seed = 0;
   /// For an upgrade: of the processes, how many are in a batch.
   double share = 0.1;
+  Severity severity;
 };
 
 /// All that a run will do to its machines, drawn from the seed before anything starts.
@@ -28,7 +29,8 @@ struct Script {
   Layout layout;
   /// In order of time.
   std::vector<Cue> cues;
-  /// Undoes what the cues leave off, paused, cut off, stopped or ailing. Its times mean nothing.
+  /// Undoes what the cues leave off, paused, cut off, stopped, ailing or slow. Its times mean
+  /// nothing.
   std::vector<Cue> finale;
 
   [[nodiscard]] Parts victims_of(Action action) const;

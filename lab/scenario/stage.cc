@@ -27,6 +27,8 @@ std::vector<MachineSpec> specs_for(const Script& script) {
     for (const int index : machines_of(script.layout, cue.victims)) {
       specs[index].has_dials |=
           cue.action == Action::step_clock || cue.action == Action::fail_syncs;
+      specs[index].has_slow_disk |=
+          cue.action == Action::slow_disk || cue.action == Action::stall_disk;
       specs[index].keeps_old_disk |=
           cue.action == Action::restore_old_disk || cue.action == Action::back_up_disk;
     }
@@ -39,6 +41,7 @@ Run blank_record(const Plan& plan, const Layout& layout) {
           .scale = plan.scale_name,
           .seed = plan.seed,
           .processes = static_cast<std::uint32_t>(plan.scale.processes),
+          .names_replicas = those_of(all_parts(layout), is_naming).size(),
           .checkpoint_interval_s = plan.process.checkpoint_interval_s,
           .timeout_s = plan.calls.timeout_s,
           .lease_term_s = plan.leases.term_s,

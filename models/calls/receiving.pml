@@ -1,4 +1,4 @@
-/* The way back: Channel, Courier::on_outcome */
+/* The way back: Channel, Dispatcher::on_answer */
 
 inline stop_zombie() {
   withdraw_calls();

@@ -1,4 +1,4 @@
-/* The way out: Gate, Courier, OrderedSession, Outbox */
+/* The way out: Dispatcher, Gate, Outbox */
 
 #define is_past(fact, rule) (fact == COMMITTED || (fact == MADE && !keeps(rule)))
 #define holds_writes_back(n) \
@@ -17,7 +17,7 @@
    (!any_before(n, is_unsent) || may_overtake(n)) && \
    (!any_before(n, is_waiter) || !keeps(hold_behind_waiter)))
 
-/* Courier::cancel_waits_on. Without it, a close cancels only once it has passed the gate. */
+/* Gate::admit. Without it, a close cancels only once it has passed the gate. */
 #define close_has_come(n) \
   (is_close(n) && me.call[n].started == COMMITTED && \
    (keeps(cancel_before_gate) || !any_before(n, holds_writes_back)))
@@ -104,7 +104,7 @@ inline stop_listening(to) {
   link[to].waiter.wanted = false
 }
 
-/* OrderedSession's destructor. */
+/* Gate's destructor. */
 inline withdraw_calls() {
   stop_listening(me.link);
   each_call (j) {

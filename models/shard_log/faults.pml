@@ -34,7 +34,7 @@ inline restart() {
 
 /*
  * An old disk goes back to its creation. Taking entries leads from there to any later copy, and
- * likewise to any log that Replica::shed_unreadable_tail may leave of a rotten one.
+ * likewise to any log that Replica::give_up_from may leave of a rotten one.
  */
 inline lose_disk_if_allowed(disk) {
   enough = true;
@@ -79,7 +79,7 @@ inline leave() {
   me.removed_by = settled
 }
 
-/* Circle::reminds. Nothing shows that the shard is not in order, so another disk may now be old. */
+/* Contacts::reminds. Nothing shows that the shard is not in order, so another disk may now be old. */
 #define may_be_reminded (me.wiped && is_former_member)
 
 inline be_reminded() {

@@ -6,6 +6,7 @@ import errno
 import functools
 import os
 import select
+import sys
 from collections.abc import Callable, Sequence
 from typing import Generic, NamedTuple, Self, TypeVar
 
@@ -71,7 +72,10 @@ class _Descriptor:
         if number >= 0:
             os.close(number)
 
-    __del__ = close
+    def __del__(self, is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        # Files may yet be flushed, and a queue should close only after the last change.
+        if not is_finalizing():
+            self.close()
 
 
 class Reply(NamedTuple):

@@ -26,9 +26,17 @@ class Op(IntEnum):
     TAKE_WAIT = 0x203 | WAIT_BIT
     ACK = 0x204
     QUEUE_LENGTH = 0x205 | READ_BIT
+    RELEASE = 0x208
+    SET_ASIDE = 0x209
+    NEXT_MESSAGE = 0x20b | READ_BIT
+    PEEK = 0x20c | READ_BIT
+    REQUEUE = 0x20d
+    DISCARD = 0x20e
+    LIMIT_DELIVERIES = 0x20f
     OPEN_ACCOUNT = 0x300
     TRANSFER = 0x301
     BALANCE = 0x302 | READ_BIT
+    TRANSFER_ONCE = 0x304
 
 
 class Bytes(ctypes.Structure):

@@ -1,9 +1,10 @@
 """Queues and ledgers."""
 
+import errno
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
-from ._calls import Call, Data, Handle, Reply, first_number
+from ._calls import Call, CallError, Data, Handle, Reply, first_number
 from ._lease import Lease
 from ._library import Op
 
@@ -16,12 +17,34 @@ class Message:
 
 @dataclass(frozen=True)
 class Job(Message):
-    """A taken message. It returns to its place if its queue closes before `ack`."""
+    """A taken message.
+
+    If its queue closes, or the process ends, before `ack`, it returns to its place. It is set aside
+    for an operator instead if the process has changed anything since it took it, or if it has been
+    taken as often as the queue allows. `deliveries` counts this time too.
+    """
 
     _queue: Handle = field(repr=False)
+    deliveries: int = 1
 
     def ack(self) -> None:
         self._queue.call(Op.ACK, [self.id])
+
+    def release(self) -> None:
+        """Gives it back for another try, whatever the process has changed."""
+        self._queue.call(Op.RELEASE, [self.id])
+
+    def set_aside(self, reason: Data) -> None:
+        self._queue.call(Op.SET_ASIDE, [self.id], [reason])
+
+
+@dataclass(frozen=True)
+class SetAside(Message):
+    """A message that waits for an operator. `taker` names the process that had it last."""
+
+    deliveries: int
+    taker: str
+    reason: str
 
 
 class Length(NamedTuple):
@@ -33,6 +56,20 @@ class Transfer(NamedTuple):
     entry: int
     from_balance: int
     to_balance: int
+
+
+class KeyedTransfer(NamedTuple):
+    """If it is `repeated`, nothing has moved, and the balances are the present ones."""
+
+    entry: int
+    from_balance: int
+    to_balance: int
+    repeated: bool
+
+
+def _keyed_transfer(reply: Reply) -> KeyedTransfer:
+    entry, from_balance, to_balance, repeated = reply.numbers[:4]
+    return KeyedTransfer(entry, from_balance, to_balance, bool(repeated))
 
 
 @dataclass(frozen=True)
@@ -96,11 +133,41 @@ class Queue(_Client):
     def length(self) -> Length:
         return Length(*self.handle.call(Op.QUEUE_LENGTH).numbers)
 
+    def list_set_aside(self, after: int = 0, most: int = 100) -> list[SetAside]:
+        """The messages that are set aside, oldest first: at most `most`, with IDs above `after`."""
+        found: list[SetAside] = []
+        while len(found) < most and (reply := self._find(Op.NEXT_MESSAGE, after)):
+            after, deliveries = reply.numbers[:2]
+            taker, reason = (text.decode(errors="replace") for text in reply.strings[:2])
+            if body := self._find(Op.PEEK, after):
+                found.append(SetAside(after, body.strings[0], deliveries, taker, reason))
+        return found
+
+    def requeue(self, message_id: int) -> None:
+        """ENOENT unless that message is set aside."""
+        self.handle.call(Op.REQUEUE, [message_id])
+
+    def discard(self, message_id: int) -> None:
+        """ENOENT unless that message is set aside."""
+        self.handle.call(Op.DISCARD, [message_id])
+
+    def limit_deliveries(self, most: int) -> None:
+        """How often a message may be taken before it is set aside."""
+        self.handle.call(Op.LIMIT_DELIVERIES, [most])
+
+    def _find(self, code: Op, message_id: int) -> Reply | None:
+        try:
+            return self.handle.call(code, [message_id])
+        except CallError as error:
+            if error.errno != errno.ENOENT:
+                raise
+        return None
+
     def _message(self, reply: Reply) -> Message:
         return Message(reply.numbers[0], reply.strings[0])
 
     def _job(self, reply: Reply) -> Job:
-        return Job(reply.numbers[0], reply.strings[0], self.handle)
+        return Job(reply.numbers[0], reply.strings[0], self.handle, *reply.numbers[1:2])
 
 
 class Ledger(_Client):
@@ -122,6 +189,21 @@ class Ledger(_Client):
                        memo: Data = "") -> Call[Transfer]:
         return self.handle.start(Op.TRANSFER, [cents], [source, target, memo],
                                  decode=lambda reply: Transfer(*reply.numbers))
+
+    def transfer_once(self, key: Data, source: str, target: str, cents: int,
+                      memo: Data = "") -> KeyedTransfer:
+        """A transfer that happens once for its key, whichever process or command sends it.
+
+        EEXIST if the key was used with other accounts or another amount. A refusal does not use it
+        up.
+        """
+        return _keyed_transfer(
+            self.handle.call(Op.TRANSFER_ONCE, [cents], [source, target, memo, key]))
+
+    def start_transfer_once(self, key: Data, source: str, target: str, cents: int,
+                            memo: Data = "") -> Call[KeyedTransfer]:
+        return self.handle.start(Op.TRANSFER_ONCE, [cents], [source, target, memo, key],
+                                 decode=_keyed_transfer)
 
     def balance(self, account: str) -> int:
         return first_number(self.handle.call(Op.BALANCE, [], [account]))

@@ -1,5 +1,7 @@
 #include "calls/blocking_client.h"
 
+#include <fcntl.h>
+
 #include <utility>
 
 #include "calls/protocol.h"
@@ -8,6 +10,8 @@ namespace perdure::calls {
 namespace {
 
 constexpr Duration watch_period = 50ms;
+/// By then the name service has heard of a running server's position, and has saved it.
+constexpr Duration names_lag_max = 2500ms;
 
 Result<Outcome> unless_refused(Outcome outcome) {
   if (outcome.error() == 0) return outcome;
@@ -16,6 +20,13 @@ Result<Outcome> unless_refused(Outcome outcome) {
                                  : outcome.message();
   return fail(outcome.error(), "{}{}", reason,
               outcome.effect_unknown() ? "; the change may or may not have been made" : "");
+}
+
+/// Whether all that the write leaves on its server is a handle, or a queue that any use would make.
+bool only_opens(const Operation& operation) {
+  if (operation.code() == PERDURE_OP_OPEN_QUEUE) return true;
+  return operation.code() == PERDURE_OP_OPEN && operation.numbers_size() > 0 &&
+         (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
 }
 
 }  // namespace
@@ -52,6 +63,9 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
     return fail(EMSGSIZE, "a call holds at most {} bytes", +PERDURE_BYTES_MAX);
   }
   const bool is_write = !is_read(operation);
+  const bool is_change = is_write && !only_opens(operation);
+  if (is_change && !has_changed_any_) TRY(find_saver(open.server));
+  has_changed_any_ |= is_change;
   if (is_write) {
     ++open.sequence;
     written_to_.insert(open.server);
@@ -63,7 +77,74 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
   *request.mutable_operation() = std::move(operation);
   Outcome outcome = TRY(exchange(open.server, std::move(request)));
   if (is_write) session_->settle(open.server, handle, open.sequence, false);
+  const bool has_succeeded = outcome.error() == 0;
+  if (is_write && (!is_change || !has_succeeded)) {
+    Sighting& saved = saved_[open.server];
+    saved.set_commit(saved.commit() + 1);
+  }
+  if (!is_write || is_change || !has_succeeded) {
+    TRY(save_position(open.server, is_change && has_succeeded));
+  }
   return outcome;
+}
+
+void BlockingClient::save_positions_on(io::Network& network, std::vector<io::Address> nodes) {
+  saver_.emplace(loop_, network, std::move(nodes));
+}
+
+Result<> BlockingClient::find_saver(const std::string& server) {
+  if (!saver_ || save(server, {}, patience_)) return {};
+  return fail(ETIMEDOUT,
+              "nothing was changed: a shard must record each change to {}, and no node that owns "
+              "one answers; see `perdure status`",
+              server);
+}
+
+Result<> BlockingClient::save_position(const std::string& server, bool is_change) {
+  const Sighting seen = client_.last_seen(server);
+  Sighting& saved = saved_[server];
+  const bool is_saved = seen.nonce() == saved.nonce() && seen.commit() <= saved.commit();
+  if (!saver_ || (is_saved && !is_change)) return {};
+  const auto unconfirmed = [&](std::string_view why) {
+    return fail(ETIMEDOUT, "{} has answered, but {} is not confirmed, and may or may not last: {}",
+                server, is_change ? "the change" : "what it showed", why);
+  };
+  // A copy that was checked before the position was saved has not been checked against it. So the
+  // server's latest incarnation must answer once more, which it does only if it has that position.
+  for (const Instant since = loop_.now(); loop_.now() - since < patience_;) {
+    const std::optional<std::uint64_t> latest =
+        save(server, seen, is_change ? patience_ : names_lag_max);
+    if (!latest && is_change) return unconfirmed("no shard has recorded it; see `perdure status`");
+    const auto answered = exchange_without_handle(server, make_operation(PERDURE_OP_ATTACH));
+    if (!answered) return unconfirmed(answered.error().message);
+    const Sighting now = client_.last_seen(server);
+    if (now.volume() != seen.volume()) return unconfirmed("the server has been rebound");
+    if (now.incarnation() >= latest.value_or(0)) {
+      saved = seen;
+      return {};
+    }
+    bool has_rested = false;
+    const Hold rest = loop_.after(watch_period, [&] {
+      has_rested = true;
+      loop_.stop();
+    });
+    while (!has_rested) loop_.run();
+  }
+  return unconfirmed("another copy of the server is starting");
+}
+
+std::optional<std::uint64_t> BlockingClient::save(const std::string& server, const Sighting& seen,
+                                                  Duration patience) {
+  std::optional<std::uint64_t> latest;
+  bool has_ended = false;
+  const auto end_with = [&](std::optional<std::uint64_t> incarnation) {
+    if (!std::exchange(has_ended, true)) latest = incarnation;
+    loop_.stop();
+  };
+  const Hold saving = saver_->save(server, seen, end_with);
+  const Hold giving_up = loop_.after(patience, [&] { end_with(std::nullopt); });
+  while (!has_ended) loop_.run();
+  return latest;
 }
 
 Result<Outcome> BlockingClient::call(HandleId handle, Operation operation) {

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "calls/client.h"
+#include "calls/position_saver.h"
 #include "net/loop.h"
 
 namespace perdure::calls {
@@ -24,6 +25,10 @@ class BlockingClient {
   /// Calls `end`.
   ~BlockingClient();
 
+  /// From now on a write succeeds only once the site would refuse any copy of the server's disk
+  /// that lacks it. That needs a node that owns a shard. The same goes for what any other call
+  /// shows, but with no such node it waits for the name service instead.
+  void save_positions_on(io::Network& network, std::vector<io::Address> nodes);
   void set_patience(Duration patience) { patience_ = patience; }
 
   /// Opens a server's root or a folder under it. A server of another `kind` is an error.
@@ -49,6 +54,11 @@ class BlockingClient {
 
   Result<Outcome> exchange(const std::string& server, Request request);
   Result<Outcome> exchange_without_handle(const std::string& server, Operation operation);
+  Result<> find_saver(const std::string& server);
+  Result<> save_position(const std::string& server, bool is_change);
+  /// Gives the latest incarnation that the node has heard of, or nothing if patience has run out.
+  std::optional<std::uint64_t> save(const std::string& server, const Sighting& seen,
+                                    Duration patience);
   void watch(const std::string& server, Instant since, bool is_write);
   void finish(Result<Outcome> result);
   HandleId adopt(std::string server, Capability capability);
@@ -66,6 +76,10 @@ class BlockingClient {
   /// Why a call was given up, after which sequence numbers cannot be trusted.
   std::optional<Error> broken_;
   Hold watch_;
+  std::optional<PositionSaver> saver_;
+  /// By server: no copy that lacks this is served, or it lacks only this client's own handles.
+  std::map<std::string, Sighting> saved_;
+  bool has_changed_any_ = false;
 };
 
 }  // namespace perdure::calls

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
 #include <tuple>
 
 #include "calls/outbox.h"
-#include "io/loop.h"
 #include "io/network.h"
+#include "io/timer.h"
 #include "names/names.pb.h"
 
 namespace perdure::calls {
@@ -16,30 +17,36 @@ namespace perdure::calls {
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
-  /// How often the owner calls `tick`.
-  static constexpr Duration tick_period = 1s;
+  /// `are_names_current` says whether the name service is in touch.
+  Channel(io::Loop& loop, io::Network& network, std::string server,
+          std::function<bool()> are_names_current);
 
-  Channel(io::Loop& loop, io::Network& network, std::string server);
+  /// Calls and cancels leave together at the end of this turn of the loop.
+  void send(Rpc& rpc) {
+    outbox_.add(rpc);
+    flush_.schedule();
+  }
+  /// Of a write that is marked as cancelled.
+  void cancel(const Rpc& rpc);
+  /// Forgets a call whose answer nobody wants.
+  void withdraw(Rpc& rpc);
+  /// It rides with the next message, or goes alone after a while: a short one if it is urgent.
+  void settle(const Outbox::Settlement& settlement, bool is_urgent);
 
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);
   void prepare();
-  [[nodiscard]] Sighting last_seen() const;
+  [[nodiscard]] const Sighting& last_seen() const { return seen_; }
   void recall(const Sighting& sighting);
-
-  /// For making changes, which leave together at the end of this turn of the loop.
-  Outbox& outbox();
-  /// It rides with the next message.
-  void settle(const Caller& caller, HandleId handle, std::uint64_t sequence, bool closed) {
-    outbox_.settle(caller, handle, sequence, closed);
-  }
-
-  /// Sends settles that found nothing to ride with, and tests a quiet link.
-  void tick();
+  /// Client explains these two.
+  void expect(const std::string& volume, std::uint64_t incarnation);
+  [[nodiscard]] std::uint64_t latest_incarnation(const std::string& volume) const;
 
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
+  [[nodiscard]] Instant refused_at() const { return refused_at_; }
   [[nodiscard]] bool is_down() const;
+  [[nodiscard]] bool is_in_touch() const { return ready_ && !is_silent_; }
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
   [[nodiscard]] const names::Entry& entry() const { return entry_; }
   [[nodiscard]] const std::string& volume() const { return entry_.volume(); }
@@ -47,51 +54,86 @@ class Channel {
   [[nodiscard]] std::string trouble() const;
 
  private:
-  void flush_soon();
+  /// An incarnation that the name service is checking.
+  struct Expected {
+    std::string volume;
+    std::uint64_t incarnation = 0;
+    int ticks_left = 0;
+  };
+
+  [[nodiscard]] bool awaits_successor() const;
+  void send_settles_by(Instant due);
+  void on_settle_timer();
+  void keep_ticking();
+  void tick();
+  void test_link();
   void flush();
   void answer_stale_calls();
-  [[nodiscard]] bool is_stale(const Request& request) const;
+  [[nodiscard]] bool is_stale(const Rpc& rpc) const;
   [[nodiscard]] bool is_retired() const;
   [[nodiscard]] bool may_dial() const;
-  void dial(bool force_settles);
+  void dial();
+  [[nodiscard]] Hello hello() const;
+  void send_scout();
   void add_recalled(ToServer& message);
   void on_message(std::string_view bytes);
-  void deliver(Ticket ticket, Answer answer);
+  void deliver(Rpc& rpc, Answer::Kind kind, std::string_view outcome);
   void disconnect();
   void on_failure(const Error& error);
 
+  // What every call touches comes first.
   io::Loop& loop_;
-  io::Network& network_;
-  names::Entry entry_;
-  /// The latest position that a reply from the entry's volume carried.
-  names::Position seen_;
-  /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
-  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
-  /// This link has not carried all of those yet.
-  bool has_recalled_more_ = false;
   Outbox outbox_;
-
+  io::Deferred flush_{loop_, [this] { flush(); }};
   std::unique_ptr<io::Link> link_;
-  std::uint64_t connections_ = 0;
+  /// The latest position that a reply from the entry's volume carried.
+  Sighting seen_;
   /// The server has accepted this link's hello.
   bool ready_ = false;
-  /// The last dial to the announced incarnation came to nothing.
-  bool unreachable_ = false;
   /// A ping has gone unanswered, and nothing has come since.
   bool is_silent_ = false;
+  /// This link has not carried all of `recalled_` yet.
+  bool has_recalled_more_ = false;
+  /// Settles have waited long enough for something to ride with.
+  bool are_settles_due_ = false;
+  /// How many ticks have found a reply due, since the last one came.
+  int quiet_ticks_ = 0;
+  /// When the unsent settles must leave. The timer is left running when they have.
+  Instant settles_due_ = Instant::max();
+  /// Client::ServerState explains this, and the three like it below.
+  Instant served_at_;
+  /// The server was seen to run, so until then a wait for it is not its fault.
+  Instant excused_until_;
+  /// Before the next dial, if this link fails.
+  Duration back_off_{};
+  /// Runs only while a reply or a new incarnation is awaited.
+  io::Timer tick_{loop_, [this] { tick(); }};
+  io::Timer settle_timer_{loop_, [this] { on_settle_timer(); }};
+
+  io::Network& network_;
+  std::function<bool()> are_names_current_;
+  names::Entry entry_;
+  /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
+  std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
+  Expected expected_;
+  /// A second link, which only says hello, while the first is silent. After an outage of the
+  /// network, TCP may wait for seconds before it tries an old link again.
+  std::unique_ptr<io::Link> scout_;
+  /// How many have been dialled.
+  std::uint64_t connections_ = 0;
+  /// The last dial to the announced incarnation came to nothing.
+  bool unreachable_ = false;
+  /// It was not refused, so the network may be at fault, whose return nobody announces.
+  bool is_cut_off_ = false;
   /// Connect even with nothing to send.
   bool prepared_ = false;
-  bool flush_posted_ = false;
-  int quiet_ticks_ = 0;
-  int settle_ticks_ = 0;
-  Duration back_off_{};
-  Hold retry_;
+  /// Set while it backs off.
+  io::Timer retry_{loop_, [this] { flush(); }};
   std::string last_failure_;
-  Instant rebuilt_at_;
   Instant dialled_at_;
-  Instant served_at_;
+  Instant rebuilt_at_;
+  Instant refused_at_;
   Instant lost_at_;
-  Lifetime lifetime_;
 };
 
 }  // namespace perdure::calls

@@ -10,6 +10,8 @@
 
 namespace perdure::calls {
 
+class Channel;
+
 struct Caller {
   ProcessId process;
   /// For audits.
@@ -19,11 +21,10 @@ struct Caller {
   Ballot ballot;
 };
 
-/// One life of one process, as the call client sees it. Destroying it forgets the calls in flight,
-/// whose successors in the next life carry the same IDs; a callback may do so.
+/// The calls of a caller that has no log, such as a command. Destroying it forgets the calls in
+/// flight; a callback may do so. A process's own calls go through a Gate instead.
 ///
-/// Whoever holds it has already applied the output gate: a request may leave at once. On each
-/// handle, requests are sent in the order given here.
+/// A request may leave at once. On each handle, requests are sent in the order given here.
 class Session {
  public:
   struct Events {
@@ -42,8 +43,8 @@ class Session {
                     std::shared_ptr<const Request> request) = 0;
   /// Overtakes the handle's queue. The call is answered with ECANCELED or its original outcome.
   virtual void cancel(CallId call) = 0;
-  /// The outcomes of this handle's writes up to `sequence` are committed in the log, so the server
-  /// may free their records; and the handle's high-water mark too if the last was its close.
+  /// The outcomes of this handle's writes up to `sequence` will not be asked for again, so the
+  /// server may free their records; and the handle's high-water mark too if the last was its close.
   virtual void settle(const std::string& server, HandleId handle, std::uint64_t sequence,
                       bool closed) = 0;
 };
@@ -54,17 +55,23 @@ class Client {
   struct ServerState {
     /// False if the name service has answered and has never heard of this name.
     bool known = true;
-    /// When it last announced a new incarnation or its connection became ready. Time before that
-    /// was the runtime's own delay, and no timeout counts it.
+    /// When it last announced a new incarnation or its connection became ready, or now while it
+    /// is known to run and is yet to be reached. Time before that was the runtime's own delay, and
+    /// no timeout counts it.
     Instant rebuilt_at;
     /// When it last got through some of this node's calls, which are all for `volume`. It takes
     /// them in turn, so until then the others were queueing.
     Instant served_at;
+    /// When this incarnation last turned the connection away, as it does with a full disk. A call
+    /// that was waiting then waits for the server, whatever else it gets through.
+    Instant refused_at;
     std::string volume;
     /// Empty when connected. Otherwise why calls wait, such as "not registered".
     std::string trouble;
     /// Calls are trying to reach it, and its last dial or ping came to nothing.
     bool is_down = false;
+    /// It does not answer, and the name service could not have said if it had started again.
+    bool may_have_restarted = false;
     /// When its last connection ended, if it has had one.
     Instant lost_at;
     /// As last announced, or 0 and empty.
@@ -76,6 +83,8 @@ class Client {
 
   [[nodiscard]] virtual std::unique_ptr<Session> open_session(Caller caller,
                                                               Session::Events events) = 0;
+  /// It lasts as long as the client.
+  virtual Channel& channel_to(const std::string& server) = 0;
   /// Starts connecting now, because calls are about to follow.
   virtual void prepare(const std::string& server) = 0;
   [[nodiscard]] virtual ServerState state_of(const std::string& server) const = 0;
@@ -83,6 +92,15 @@ class Client {
   [[nodiscard]] virtual Sighting last_seen(const std::string& server) const = 0;
   /// From now on, no call runs on a copy of that volume that lacks this point.
   virtual void recall(const std::string& server, const Sighting& sighting) = 0;
+  /// That incarnation wants the name. Replies of earlier ones that are on their way are dropped,
+  /// and calls wait until it is announced, or for a few seconds in which it could have been.
+  virtual void expect(const std::string& /*server*/, const std::string& /*volume*/,
+                      std::uint64_t /*incarnation*/) {}
+  /// The highest of that volume that is announced or expected, or 0.
+  [[nodiscard]] virtual std::uint64_t latest_incarnation(const std::string& /*server*/,
+                                                         const std::string& /*volume*/) const {
+    return 0;
+  }
 };
 
 }  // namespace perdure::calls

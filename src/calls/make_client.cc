@@ -3,7 +3,8 @@
 #include <map>
 #include <utility>
 
-#include "calls/ordered_session.h"
+#include "calls/channel.h"
+#include "calls/unlogged_session.h"
 
 namespace perdure::calls {
 namespace {
@@ -16,9 +17,14 @@ class ChannelClient final : public Client {
         table_(subscribe([this](const std::vector<std::string>& names) { on_change(names); })) {}
 
   std::unique_ptr<Session> open_session(Caller caller, Session::Events events) override {
-    return std::make_unique<OrderedSession>(
-        loop_, [this](const std::string& server) -> Channel& { return channel_to(server); },
-        std::move(caller), std::move(events));
+    return std::make_unique<UnloggedSession>(loop_, *this, std::move(caller), std::move(events));
+  }
+
+  Channel& channel_to(const std::string& server) override {
+    const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server,
+                                                       [this] { return table_->is_current(); });
+    if (is_new) on_change({server});
+    return found->second;
   }
 
   void prepare(const std::string& server) override { channel_to(server).prepare(); }
@@ -28,12 +34,15 @@ class ChannelClient final : public Client {
     const auto found = channels_.find(server);
     if (found == channels_.end()) return {.known = known, .trouble = "not called yet"};
     const Channel& channel = found->second;
+    const bool is_stranded = !channel.is_in_touch() && table_->is_stranded(server);
     return {.known = known,
-            .rebuilt_at = channel.rebuilt_at(),
+            .rebuilt_at = is_stranded ? loop_.now() : channel.rebuilt_at(),
             .served_at = channel.served_at(),
+            .refused_at = channel.refused_at(),
             .volume = channel.volume(),
-            .trouble = channel.trouble(),
-            .is_down = channel.is_down(),
+            .trouble = is_stranded ? "waiting for the name service" : channel.trouble(),
+            .is_down = !is_stranded && channel.is_down(),
+            .may_have_restarted = !channel.is_in_touch() && table_->may_be_behind(),
             .lost_at = channel.lost_at(),
             .incarnation = channel.entry().position().incarnation(),
             .address = channel.entry().address()};
@@ -48,16 +57,18 @@ class ChannelClient final : public Client {
     channel_to(server).recall(sighting);
   }
 
- private:
-  Channel& channel_to(const std::string& server) {
-    const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server);
-    if (is_new) {
-      on_change({server});
-      if (!ticker_) tick();
-    }
-    return found->second;
+  void expect(const std::string& server, const std::string& volume,
+              std::uint64_t incarnation) override {
+    channel_to(server).expect(volume, incarnation);
   }
 
+  std::uint64_t latest_incarnation(const std::string& server,
+                                   const std::string& volume) const override {
+    const auto found = channels_.find(server);
+    return found == channels_.end() ? 0 : found->second.latest_incarnation(volume);
+  }
+
+ private:
   void on_change(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       const auto found = channels_.find(name);
@@ -66,18 +77,11 @@ class ChannelClient final : public Client {
     }
   }
 
-  /// One timer serves every channel.
-  void tick() {
-    for (auto& [name, channel] : channels_) channel.tick();
-    ticker_ = loop_.after(Channel::tick_period, [this] { tick(); });
-  }
-
   io::Loop& loop_;
   io::Network& network_;
   /// Never erased, since a channel's connection numbers must go on rising.
   std::map<std::string, Channel> channels_;
   std::unique_ptr<names::Subscriber> table_;
-  Hold ticker_;
 };
 
 }  // namespace

@@ -1,100 +1,109 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
-#include <memory>
-#include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "calls/client.h"
-#include "calls/protocol.h"
+#include "calls/rpc.h"
 
 namespace perdure::calls {
 
-/// Issued by an Outbox for each call, in the order of sending.
-using Ticket = Id<struct TicketTag>;
-
-/// A life whose calls are in an Outbox. It withdraws them before it goes.
-class Sender {
- public:
-  [[nodiscard]] virtual const Caller& caller() const = 0;
-  virtual void on_answer(CallId call, Answer answer) = 0;
-
- protected:
-  ~Sender() = default;
-};
-
 /// What a node has still to say to one server, or to hear from it. It does no I/O.
 ///
-/// Calls leave in the order added, as far as credit allows, and in that order again on each new
-/// connection until they are answered.
+/// Each caller's calls leave in order, as far as credit allows, and in that order again on each new
+/// connection until they are answered. Callers take turns, a call at a time. Those with a backlog
+/// get every other turn, and never all the credit, so that a lone call does not wait for them.
 class Outbox {
  public:
-  struct Entry {
-    Sender* sender = nullptr;
-    CallId call;
-    std::shared_ptr<const Request> request;
-    bool cancelled = false;
+  /// As the message Settle.
+  struct Settlement {
+    ProcessId process;
+    ShardId shard;
+    Ballot ballot;
+    HandleId handle;
+    std::uint64_t sequence = 0;
+    bool closed = false;
   };
 
-  Ticket add(Entry entry);
-  void cancel(Ticket ticket);
-  /// Forgets a call whose answer nobody wants.
-  void withdraw(Ticket ticket);
-  void settle(const Caller& caller, HandleId handle, std::uint64_t sequence, bool closed);
+  void add(Rpc& rpc);
+  /// Ends a call that is waiting at the server. `abandon` is as in the message Cancel.
+  void recall(const Rpc& rpc, bool abandon);
+  /// Takes a call out, as answered.
+  void remove(Rpc& rpc);
+  void settle(Settlement settlement);
+  void drop_settles() { settles_.resize(settles_sent_); }
 
-  /// Starts over for a new connection, to `volume`. Calls for any other volume are set aside.
+  /// Null if it has been answered or withdrawn.
+  [[nodiscard]] Rpc* find(Ticket ticket) const;
+  /// The calls for other volumes than the present one, in order.
+  [[nodiscard]] std::vector<Ticket> set_aside() const;
+
+  /// Starts over for a new connection, to `volume`.
   void rewind(const std::string& volume);
-  [[nodiscard]] const std::set<Ticket>& set_aside() const { return aside_; }
-  [[nodiscard]] const Entry* find(Ticket ticket) const;
-  /// Removes a call that is about to be answered.
-  std::optional<Entry> take(Ticket ticket);
-  void drop_settles() { settles_.clear(); }
-
   /// Whether `compose` would add anything. Settles only ride along with other work, unless
   /// `force_settles`.
   [[nodiscard]] bool has_work(bool force_settles) const;
-  /// Adds what there is to send to `message`, and encodes that.
-  [[nodiscard]] std::string compose(ToServer message, bool force_settles);
+  /// Appends what there is to send, as fields of a ToServer.
+  void compose(std::string& out, bool force_settles);
   /// False if the server claims to have finished more than was sent.
   [[nodiscard]] bool on_receipt(std::uint32_t finished, std::uint32_t credit);
 
-  /// Calls for the current volume, sent or not.
-  [[nodiscard]] bool has_calls() const { return entries_.size() > aside_.size(); }
-  [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
-  [[nodiscard]] bool has_settles() const { return !settles_.empty(); }
+  /// Calls for the present volume, sent or not.
+  [[nodiscard]] bool has_calls() const { return !sent_.empty() || has_unsent(); }
+  [[nodiscard]] bool has_unsent() const { return !lone_.empty() || !backlogged_.empty(); }
+  [[nodiscard]] bool has_set_aside() const { return !aside_.empty(); }
+  [[nodiscard]] bool has_settles() const { return settles_.size() > settles_sent_; }
   [[nodiscard]] bool expects_reply() const { return has_calls() || !flights_.empty(); }
 
  private:
-  /// A message that the server has not yet worked through.
-  struct Flight {
+  using Calls = List<Rpc, &Rpc::in_outbox>;
+  using Routes = List<Route, &Route::turn>;
+
+  struct Load {
     std::uint32_t calls = 0;
-    std::size_t bytes = 0;
-    std::vector<Settle> settles;
+    std::uint32_t bytes = 0;
+
+    void operator+=(Load other) { *this = {calls + other.calls, bytes + other.bytes}; }
+    void operator-=(Load other) { *this = {calls - other.calls, bytes - other.bytes}; }
+  };
+  /// A message that the server has not yet worked through, or all of those together.
+  struct Flight {
+    Load all;
+    /// The part that came from `backlogged_`.
+    Load backlog;
+    std::uint32_t settles = 0;
   };
 
-  void line_up(Ticket ticket, const Request& request);
-  void recall(Ticket ticket, bool abandon);
-  void merge(Settle settle);
-  /// For one more call, beside those in `next`.
-  [[nodiscard]] bool has_credit(const Flight& next) const;
-  void add_calls(ToServer& message, Flight& flight);
-  void add_settles(ToServer& message, Flight& flight);
+  void line_up(Rpc& rpc);
+  [[nodiscard]] bool may_send_lone() const;
+  [[nodiscard]] bool may_send_backlog() const;
+  void send_next(std::string& out, bool is_backlog, Flight& flight);
 
-  std::string volume_;
   Ticket last_ticket_;
-  std::map<Ticket, Entry> entries_;
-  /// An entry that is in neither of these has been sent on this connection.
-  std::set<Ticket> unsent_;
-  std::set<Ticket> aside_;
-  std::vector<Cancel> cancels_;
-  std::map<std::pair<std::string, std::uint64_t>, Settle> settles_;
-  std::vector<Flight> flights_;
-  std::uint32_t credit_ = credit_min;
+  /// Every call. Each is also in `sent_`, in `aside_` or in its route's queue.
+  boost::unordered_flat_map<Ticket, Rpc*, std::hash<Ticket>> calls_;
+  /// In the order of sending.
+  Calls sent_;
+  Calls aside_;
+  /// Routes with calls queued: those that had no other call under way, and the rest.
+  Routes lone_;
+  Routes backlogged_;
+  bool is_backlogs_turn_ = false;
   /// A connection was given up with work on it, which the server may yet receive.
   bool left_stragglers_ = false;
+  std::uint32_t credit_ = credit_min;
+  /// Oldest first, and the sum of their loads.
+  boost::container::small_vector<Flight, 2> flights_;
+  Flight in_flight_;
+  /// The first `settles_sent_` are in flight. Each stands for at least one answered call.
+  boost::container::small_vector<Settlement, 2> settles_;
+  std::size_t settles_sent_ = 0;
+  /// Encoded, at most two for each waiting call.
+  std::string cancels_;
+  /// The present one, or empty if none is known.
+  std::string volume_;
 };
 
 }  // namespace perdure::calls

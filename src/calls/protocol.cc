@@ -28,6 +28,12 @@ std::string encode(const google::protobuf::MessageLite& message) {
   return bytes;
 }
 
+void decode_outcome(const std::string& bytes, Outcome& outcome) {
+  if (outcome.ParseFromString(bytes)) return;
+  outcome = refusal(EPROTO, "the server's answer is malformed");
+  outcome.set_effect_unknown(true);
+}
+
 Operation make_operation(std::uint32_t code, std::initializer_list<std::int64_t> numbers,
                          std::initializer_list<std::string_view> strings) {
   auto operation = with_values<Operation>(numbers, strings);
@@ -47,11 +53,11 @@ Outcome refusal(int error, std::string_view message) {
   return outcome;
 }
 
-Outcome stale(std::string_view server, const Operation& operation) {
+Outcome stale(std::string_view server, bool is_write) {
   Outcome outcome = refusal(
       ESTALE, fmt::format("{} has been rebound or retired, so its handles are void", server));
   // Even a write that this life has not sent may have been sent by an earlier one.
-  outcome.set_effect_unknown(!is_read(operation));
+  outcome.set_effect_unknown(is_write);
   return outcome;
 }
 

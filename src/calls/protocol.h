@@ -45,6 +45,9 @@ template <typename Message>
 /// SerializeAsString, without first filling the string with zeros.
 [[nodiscard]] std::string encode(const google::protobuf::MessageLite& message);
 
+/// Bytes that are no Outcome give EPROTO, with the effect unknown.
+void decode_outcome(const std::string& bytes, Outcome& outcome);
+
 [[nodiscard]] Operation make_operation(std::uint32_t code,
                                        std::initializer_list<std::int64_t> numbers = {},
                                        std::initializer_list<std::string_view> strings = {});
@@ -55,6 +58,6 @@ template <typename Message>
 [[nodiscard]] Outcome refusal(int error, std::string_view message = {});
 
 /// The outcome of an operation on a volume that is no longer the server's.
-[[nodiscard]] Outcome stale(std::string_view server, const Operation& operation);
+[[nodiscard]] Outcome stale(std::string_view server, bool is_write);
 
 }  // namespace perdure::calls

@@ -24,6 +24,7 @@ void add_core_command(CLI::App& app);
 void add_watching_commands(CLI::App& app);
 
 void add_journal_command(CLI::App& app);
+void add_leftovers_command(CLI::App& app);
 
 void add_steering_commands(CLI::App& app);
 

@@ -1,22 +1,75 @@
 #include "cli/databases.h"
 
 #include <fmt/ranges.h>
+#include <pwd.h>
 
-#include <cstring>
+#include <boost/url.hpp>
+#include <regex>
 
 #include "base/text.h"
+#include "cli/secrets.h"
+#include "host/private_links.h"
+#include "kit/postgres/url.h"
+#include "kit/redis/place.h"
+#include "names/subscriber.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 
 namespace perdure::cli {
 namespace {
 
-constexpr std::string_view file_prefix = "file:";
+using site::url_file_prefix;
+
+/// What each match of `pattern` captures.
+std::vector<std::string> captures(const std::string& text, const std::regex& pattern) {
+  std::vector<std::string> found;
+  for (std::sregex_iterator match(text.begin(), text.end(), pattern), end; match != end; ++match) {
+    found.push_back(match->str(1) + match->str(2));
+  }
+  return found;
+}
+
+/// Where the database's client library may find a password or a key.
+std::vector<Path> secret_files(site::Kind kind, const std::string& url) {
+  std::vector<Path> files;
+  const std::regex in_url(R"((?:passfile|sslkey|[?&]key|[?&]cert) *= *(?:'([^']*)'|([^&' ]+)))");
+  for (const std::string& name : captures(url, in_url)) {
+    const auto encoded = boost::urls::make_pct_string_view(name);
+    files.emplace_back(url.contains("://") && encoded ? encoded->decode() : name);
+  }
+  if (kind != site::Kind::ledger) return files;
+
+  const char* home = std::getenv("HOME");
+  const passwd* user = ::getpwuid(::geteuid());
+  if (home == nullptr && user != nullptr) home = user->pw_dir;
+  std::vector<Path> services;
+  if (const char* file = std::getenv("PGSERVICEFILE")) services.emplace_back(file);
+  if (const char* folder = std::getenv("PGSYSCONFDIR")) {
+    services.push_back(Path(folder) / "pg_service.conf");
+  }
+  for (const char* variable : {"PGPASSFILE", "PGSSLKEY"}) {
+    if (const char* file = std::getenv(variable)) files.emplace_back(file);
+  }
+  if (home != nullptr) {
+    services.push_back(Path(home) / ".pg_service.conf");
+    files.insert(files.end(), {Path(home) / ".pgpass", Path(home) / ".postgresql/postgresql.key"});
+  }
+  const std::regex in_service(R"((?:passfile|sslkey)=(.*\S))");
+  for (const Path& service : services) {
+    files.push_back(service);
+    std::ranges::copy(captures(read_file(service).value_or(""), in_service),
+                      std::back_inserter(files));
+  }
+  return files;
+}
+
+Result<> hide(const site::Part& part, const Path& file) {
+  const Result<> hidden = host::make_private(part.machine->dir, std::filesystem::absolute(file));
+  return hidden ? hidden : fail(kit::external::outage, "{}", hidden.error().message);
+}
 
 /// Whoever moves the database may be rewriting the file, so a missing one is an outage.
-Result<std::string> url_of(const std::string& database, const Path& folder) {
-  if (!database.starts_with(file_prefix)) return database;
-  const Path file = folder / database.substr(file_prefix.size());
+Result<std::string> read_url(const Path& file) {
   const Result<std::string> text = read_file(file);
   if (!text) return fail(kit::external::outage, "{}", text.error().message);
   // libpq's keywords may be on a line each.
@@ -25,21 +78,26 @@ Result<std::string> url_of(const std::string& database, const Path& folder) {
   return url;
 }
 
+Result<std::string> url_of(const site::Site& site, const site::Part& part) {
+  const std::optional<Path> file = site.url_file_of(part);
+  if (!file) return part.database;
+  TRY(hide(part, *file));
+  return read_url(*file);
+}
+
 }  // namespace
 
 CLI::Option& add_database_option(CLI::App& command, site::Kind kind, std::string& url,
                                  std::span<char*> typed) {
   const auto take = [&url, typed](const std::string& given) {
     if (given.empty()) throw CLI::ValidationError("the database's URL is empty");
-    if (given.starts_with(file_prefix)) {
-      url = fmt::format("{}{}", file_prefix,
-                        std::filesystem::absolute(given.substr(file_prefix.size())).string());
+    if (given.starts_with(url_file_prefix)) {
+      url = fmt::format("{}{}", url_file_prefix,
+                        std::filesystem::absolute(given.substr(url_file_prefix.size())).string());
       return;
     }
     url = given;
-    for (char* word : typed) {
-      if (char* found = std::strstr(word, url.c_str())) std::memset(found, '*', url.size());
-    }
+    blot_out(typed, url, 0);
   };
   return *command
               .add_option_function<std::string>(
@@ -50,9 +108,45 @@ CLI::Option& add_database_option(CLI::App& command, site::Kind kind, std::string
               ->type_name("URL");
 }
 
+Result<> check_url(site::Kind kind, const std::string& given) {
+  const std::string url = given.starts_with(url_file_prefix)
+                              ? TRY(read_url(given.substr(url_file_prefix.size())))
+                              : given;
+  if (kind == site::Kind::ledger) return kit::postgres::check_url(url);
+  TRY(kit::redis::Place::parse(url));
+  return {};
+}
+
+std::optional<names::Entry> look_up(const site::Context& context, const std::string& name) {
+  constexpr Duration patience = 1s;
+  const auto stop = [&](auto&&...) { context.loop->stop(); };
+  const auto table = names::subscribe(*context.loop, *context.network,
+                                      context.site.addresses_of(site::Kind::names), stop);
+  const Instant deadline = context.loop->now() + patience;
+  const Hold timer = context.loop->after(patience, stop);
+  while (table->find(name) == nullptr && !table->complete() && context.loop->now() < deadline) {
+    context.loop->run();
+  }
+  if (const names::Entry* entry = table->find(name)) return *entry;
+  return table->complete() ? std::optional(names::Entry{}) : std::nullopt;
+}
+
+kit::external::Claim make_claim(const site::Context& context, const site::Part& part) {
+  kit::external::Claim claim(part.name);
+  std::error_code ignored;
+  claim.token_file = std::filesystem::weakly_canonical(part.dir(), ignored) / "token";
+  claim.site_file = std::filesystem::weakly_canonical(context.site.file, ignored);
+  claim.look_up = [&context, server = part.name]() -> Result<names::Entry> {
+    if (auto known = look_up(context, server)) return *std::move(known);
+    return fail(kit::external::outage, "only the name service can say if its data is this site's");
+  };
+  return claim;
+}
+
 Result<kit::Program> open_in_database(const site::Site& site, const site::Part& part,
                                       kit::external::Claim& claim) {
-  const std::string url = TRY(url_of(part.database, site.file.parent_path()));
+  const std::string url = TRY(url_of(site, part));
+  for (const Path& file : secret_files(part.kind, url)) TRY(hide(part, file));
   return part.kind == site::Kind::ledger ? servers::open_postgres_ledger(url, claim)
                                          : servers::open_redis_queue(url, claim);
 }

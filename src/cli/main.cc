@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -6,6 +7,8 @@
 #include "base/version.h"
 #include "cli/commands.h"
 #include "cli/manual/outline.h"
+#include "cli/option_checks.h"
+#include "cli/secrets.h"
 
 /// For jemalloc: all threads share what is freed, and it goes back to the host within 3 s.
 extern "C" {
@@ -27,6 +30,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_watching_commands(app);
   add_dashboard_command(app);
   add_journal_command(app);
+  add_leftovers_command(app);
   add_steering_commands(app);
   add_upgrade_command(app, typed);
   add_retain_command(app);
@@ -47,11 +51,14 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_node_command(app);
   add_retire_command(app);
   add_part_commands(app);
+  add_option_checks(app, typed);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
+  // Or else the first file that is opened would pass for standard input.
+  if (::fcntl(STDIN_FILENO, F_GETFD) < 0) ::open("/dev/null", O_RDONLY);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("perdure"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::warn);
@@ -61,14 +68,18 @@ int main(int argc, char** argv) {
   app.footer("Example:\n  perdure run --name plan -- ./solver depot.vrp\n  perdure resume plan");
   app.formatter(perdure::cli::make_help_formatter());
   app.set_version_flag("--version", fmt::format("perdure {}", perdure::version()));
+  const std::span typed(argv, argc);
   app.failure_message([&](const CLI::App*, const CLI::Error& error) {
+    using perdure::cli::without_secrets;
     if (argc > 1 && argv[1][0] != '-' && app.get_subcommands().empty()) {
-      return fmt::format("perdure: '{}' is not a command; `perdure --help` lists them\n", argv[1]);
+      return fmt::format("perdure: '{}' is not a command; `perdure --help` lists them\n",
+                         without_secrets(argv[1], typed));
     }
-    return fmt::format("perdure: {}\nRun with --help to see what is accepted.\n", error.what());
+    return fmt::format("perdure: {}\nRun with --help to see what is accepted.\n",
+                       without_secrets(error.what(), typed));
   });
   app.require_subcommand(0, 1);
-  add_commands(app, std::span(argv, argc));
+  add_commands(app, typed);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& ending) {

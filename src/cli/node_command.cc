@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "guest/host_check.h"
+#include "node/allocator.h"
 #include "node/node.h"
 #include "site/monitoring/exporter.h"
 #include "site/node_size.h"
@@ -11,7 +12,10 @@
 namespace perdure::cli {
 namespace {
 
-node::Options options_of(const site::Site& site, const site::Part& part) {
+node::Options options_of(const site::PartContext& context) {
+  const site::Site& site = context.site;
+  const site::Part& part = context.part;
+  net::Loop& loop = *context.loop;
   std::set<std::string> servers;
   for (const site::Part& other : site.parts) {
     if (is_server(other.kind)) servers.insert(other.name);
@@ -24,20 +28,20 @@ node::Options options_of(const site::Site& site, const site::Part& part) {
           .hidden = site.private_paths(*part.machine),
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
-          .size = site::size_of_node(site, part, site::size_of_host())};
+          .size = site::size_of_node(site, part, site::size_of_host()),
+          .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
 }
 
 Result<int> run_node(const site::PartContext& context) {
   for (const guest::HostCheck& check : guest::check_host()) {
     if (!check.ok) return fail(ENOTSUP, "this machine lacks {}: {}", check.check, check.remedy);
   }
-  if (const auto taken = context.part.machine->dedicated ? site::take_precedence() : Result<>();
-      !taken) {
-    spdlog::warn("`dedicated` needs root or a limit of 35 from `ulimit -e`: {}",
-                 taken.error().message);
+  if (const Result<> taken = site::take_precedence(); !taken) {
+    spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
-  const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                                         options_of(context.site, context.part)));
+  node::purge_in_background();
+  const auto node =
+      TRY(node::Node::open(*context.loop, *context.network, *context.port, options_of(context)));
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   context.run();

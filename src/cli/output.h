@@ -1,9 +1,12 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/time.h"
 
 namespace perdure::cli {
 
@@ -12,11 +15,30 @@ using Row = std::vector<std::string>;
 /// Prints aligned columns to standard output. The first row is the heading.
 void print_table(const std::vector<Row>& rows);
 
-/// Prints one line to standard output. Bytes that are not UTF-8 become U+FFFD.
+/// The same for any number of rows, which it prints a page at a time. A later page may widen a
+/// column.
+class Table {
+ public:
+  void add(Row row);
+  /// Prints the rest.
+  void flush();
+
+ private:
+  std::vector<Row> rows_;
+  std::vector<std::size_t> widths_;
+};
+
+/// Bytes that are not UTF-8 become U+FFFD.
+std::string json_text(const nlohmann::ordered_json& value);
+
+/// Prints that as one line to standard output.
 void print_json(const nlohmann::ordered_json& value);
 
-/// One line on standard error that is rewritten as work goes on, and erased at the end. It shows
-/// only on a terminal.
+/// A command that has got no further for this long says what it waits for.
+inline constexpr Duration long_wait = 5s;
+
+/// One line on standard error that is rewritten as work goes on, and erased at the end. Without a
+/// terminal, a text is printed only if it is still being shown after a long wait.
 class Progress {
  public:
   Progress() = default;
@@ -28,6 +50,8 @@ class Progress {
 
  private:
   std::string shown_;
+  /// Empty once it has been printed.
+  std::optional<Instant> shown_since_;
 };
 
 }  // namespace perdure::cli

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "coordinator/coordinator.h"
+#include "health/alerting.h"
 #include "names/cache.h"
 #include "names/replica/replica.h"
 #include "site/etcd/member.h"
@@ -25,7 +26,9 @@ Result<int> run_names(const site::PartContext& context) {
       *context.loop, *context.network, *context.port, *control,
       names::Replica::Options{.peers = std::move(peers),
                               .nodes = context.site.addresses_of(Kind::node),
-                              .cached = cached});
+                              .cached = cached,
+                              .witnesses = {.nodes = context.site.node_addresses(),
+                                            .shard_count = context.site.shard_count}});
   const auto list_targets = [&] {
     return site::list_targets(site::read_site(context.site.file).value_or(context.site),
                               replica->entries());
@@ -70,8 +73,11 @@ Result<int> run_coordinator(const site::PartContext& context) {
                                         .shard_count = site.shard_count,
                                         .patience = site.patience});
   const RollWatch watch(context, coordinator);
-  const site::Exporter exporter(context, *context.port, context.part,
-                                {.report = [&](metrics::Page& page) { coordinator.report(page); }});
+  health::Alerting alerting(context);
+  const site::Exporter exporter(
+      context, *context.port, context.part,
+      {.report = [&](metrics::Page& page) { coordinator.report(page); },
+       .complete = std::bind_front(&health::Alerting::report, &alerting)});
   context.run();
   return 0;
 }

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/databases.h"
+#include "host/private_links.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
@@ -44,7 +45,8 @@ Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& pa
   if (part.kind == Kind::storage) {
     return servers::open_storage(
         part.dir(), part.root,
-        part.root.empty() ? std::vector<Path>{} : site.private_paths(*part.machine));
+        part.root.empty() ? std::vector<Path>{}
+                          : host::follow_private_links(site.private_paths(*part.machine)));
   }
   if (part.kind == Kind::queue) return servers::open_queue(part.dir());
   return servers::open_ledger(part.dir());
@@ -59,7 +61,7 @@ void look_for_new_url(const site::Site& site, site::Part& part) {
 
 Result<> serve_from_database(const site::Context& context, io::Port& port, site::Part part,
                              bool follows_site_file) {
-  kit::external::Claim claim(part.name);
+  kit::external::Claim claim = make_claim(context, part);
   bool is_first = true;
   Result<> ending = serving::serve(context, port, part, [&] {
     if (!std::exchange(is_first, false) && follows_site_file) look_for_new_url(context.site, part);

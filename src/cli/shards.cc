@@ -1,6 +1,7 @@
 #include "cli/shards.h"
 
 #include "cli/command.h"
+#include "cli/wait_notice.h"
 
 namespace perdure::cli {
 namespace {
@@ -29,6 +30,7 @@ Replies Shards::ask(const coordinator::NodeAdmin::Requests& requests) {
 }
 
 Result<coordinator::StoredPlan> await_plan(const site::Context& context, control::Store& control) {
+  const WaitNotice notice(context, "the control store's plan of the shards");
   for (const Instant deadline = context.loop->now() + 30s;; context.run_for(200ms)) {
     auto stored = ask_control_store<coordinator::StoredPlan>(
         context, [&](auto done) { coordinator::read_plan(control, std::move(done)); });

@@ -1,6 +1,7 @@
 // up, down and status.
 
 #include <fnmatch.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -10,6 +11,7 @@
 #include "cli/databases.h"
 #include "cli/output.h"
 #include "cli/watching/resume_progress.h"
+#include "health/examiner.h"
 #include "site/layout.h"
 #include "site/start.h"
 #include "site/status.h"
@@ -86,6 +88,12 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   if (options.racks > nodes) {
     return fail(EINVAL, "--racks {} needs at least as many --nodes", *options.racks);
   }
+  if ((options.ledger == 0 && !options.postgres.empty()) ||
+      (options.queue == 0 && !options.redis.empty())) {
+    return fail(EINVAL, "--postgres needs a ledger, and --redis a queue server");
+  }
+  if (!options.postgres.empty()) TRY(check_url(Kind::ledger, options.postgres));
+  if (!options.redis.empty()) TRY(check_url(Kind::queue, options.redis));
   return site::Shape{.nodes = nodes,
                      .racks = options.racks.value_or(std::min(nodes, usual_racks)),
                      .storage = options.storage.value_or(1),
@@ -130,6 +138,12 @@ Result<int> up(const UpOptions& options) {
   const Selection& selection = options.selection;
   const bool may_make = selection.location.file.empty() && selection.machine.empty();
   const site::Shape shape = TRY(shape_for(options));
+  if (may_make) {
+    const Path file = TRY(selection.location.site_file());
+    // A selection that would be refused must not leave a new site behind.
+    if (::access(file.c_str(), F_OK) != 0)
+      TRY(select_parts(site::lay_out(shape, file, 0), selection));
+  }
   const site::Site site =
       TRY(may_make ? site::read_or_make_site(TRY(selection.location.site_file()), shape)
                    : site::find_site(selection.location));
@@ -146,7 +160,8 @@ Result<int> up(const UpOptions& options) {
       TRY(site::start_parts(site, parts,
                             {.await = await,
                              .patience = std::chrono::seconds(options.timeout_s),
-                             .on_progress = std::bind_front(&Progress::show, &progress)}));
+                             .on_progress = std::bind_front(&Progress::show, &progress),
+                             .explain = health::ask_why_waiting}));
   progress.show("");
   const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();
   fmt::print("Started {} of the {} parts in {}.{}\n", launched, site.parts.size(),
@@ -171,7 +186,7 @@ bool is_drained(const site::Part& part, const site::Status& status) {
   return part.kind == Kind::node && status.shards.drained.contains(NodeId{part.number});
 }
 
-nlohmann::ordered_json to_json(const site::Status& status) {
+nlohmann::ordered_json to_json(const site::Status& status, const health::Problems& problems) {
   using Json = nlohmann::ordered_json;
   Json parts = Json::array();
   for (const auto& [part, pid, address, state, version] : status.parts) {
@@ -193,10 +208,11 @@ nlohmann::ordered_json to_json(const site::Status& status) {
             {"owned", shards.owned},
             {"trouble", shards.trouble},
             {"degraded", shards.degraded},
-            {"repair", shards.repair}}}};
+            {"repair", shards.repair}}},
+          {"problems", health::json_of(problems)}};
 }
 
-void print_status(const site::Status& status) {
+void print_status(const site::Status& status, const health::Problems& problems) {
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
   for (const auto& [part, pid, address, state, version] : status.parts) {
     rows.push_back({part.name,
@@ -206,21 +222,14 @@ void print_status(const site::Status& status) {
   }
   print_table(rows);
   const site::ShardHealth& shards = status.shards;
-  fmt::print("\n{} of {} shards are owned{}{}.\n", shards.owned, shards.count,
-             shards.trouble.empty() ? "" : "; ", shards.trouble);
+  fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
   if (std::ranges::count(status.parts, "locked-out", &site::PartStatus::state) > 0) {
     fmt::print(
         "Some parts and this machine do not accept each other's keys. A machine that was off while "
         "the site's key "
         "was rotated needs a copy of another's key file.\n");
   }
-  if (shards.degraded > 0) fmt::print("{} lack a replica: {}.\n", shards.degraded, shards.repair);
-  if (shards.without_quorum > 0) {
-    fmt::print(
-        "{} have no quorum. Start the missing nodes or, if their disks are lost for good, see "
-        "`perdure shard accept-loss`.\n",
-        shards.without_quorum);
-  }
+  fmt::print("{}", problems.empty() ? "The site is healthy.\n" : health::text_of(problems));
 }
 
 void add_up(CLI::App& app, std::span<char*> typed) {
@@ -264,15 +273,18 @@ void add_status(CLI::App& app) {
     bool json = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command = add_command(
-      app, {"status", "List a site's parts and their states", "perdure status --dir demo --json"},
-      [options]() -> Result<int> {
-        const site::Context context = TRY(open_site(options->location));
-        site::Status status = site::read_status(context);
-        site::ask_distant_parts(context, status);
-        options->json ? print_json(to_json(status)) : print_status(status);
-        return 0;
-      });
+  CLI::App& command = add_command(app,
+                                  {"status", "List a site's parts, and what is wrong with it",
+                                   "perdure status --dir demo --json"},
+                                  [options]() -> Result<int> {
+                                    const site::Context context = TRY(open_site(options->location));
+                                    site::Status status = site::read_status(context);
+                                    site::ask_distant_parts(context, status);
+                                    const health::Problems problems = health::examine(context);
+                                    options->json ? print_json(to_json(status, problems))
+                                                  : print_status(status, problems);
+                                    return 0;
+                                  });
   add_site_options(command, options->location);
   command.add_flag("--json", options->json, "Print one JSON object");
 }

@@ -1,16 +1,34 @@
-/* Each function is one system call, made directly: the library needs no libc and sets no errno. */
+/* Each function is one system call, made directly. The library needs no libc and sets no errno. */
 #include "perdure/abi.h"
 #include "perdure/perdure.h"
 
+#define TEXT_OF(value) #value
+#define TEXT(macro) TEXT_OF(macro)
+
+/* Both take the six arguments and then the number. */
+__attribute__((visibility("hidden"))) long perdure_by_syscall(long, long, long, long, long, long,
+                                                              long);
+__attribute__((visibility("hidden"))) long perdure_by_entry(long, long, long, long, long, long,
+                                                            long);
+__asm__(".pushsection .text\n"
+        ".type perdure_by_syscall, @function\n"
+        "perdure_by_syscall: .cfi_startproc\n"
+        "mov 8(%rsp), %rax; mov %rcx, %r10; syscall; ret\n"
+        ".cfi_endproc; .size perdure_by_syscall, . - perdure_by_syscall\n"
+        ".type perdure_by_entry, @function\n"
+        "perdure_by_entry: .cfi_startproc\n"
+        "mov 8(%rsp), %rax; mov %rcx, %r10\n"
+        "movabs $" TEXT(PERDURE_ENTRY_ADDRESS) ", %r11; jmp *%r11\n"
+        ".cfi_endproc; .size perdure_by_entry, . - perdure_by_entry\n"
+        ".popsection");
+
 static long trap(long number, long a, long b, long c, long d, long e, long f) {
-  register long r10 __asm__("r10") = d;
-  register long r8 __asm__("r8") = e;
-  register long r9 __asm__("r9") = f;
-  long result;
-  __asm__ volatile("syscall"
-                   : "=a"(result)
-                   : "a"(number), "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
-                   : "rcx", "r11", "memory");
+  static int is_under_perdure;
+  if (__atomic_load_n(&is_under_perdure, __ATOMIC_RELAXED)) {
+    return perdure_by_entry(a, b, c, d, e, f, number);
+  }
+  const long result = perdure_by_syscall(a, b, c, d, e, f, number);
+  if (result >= 0) __atomic_store_n(&is_under_perdure, 1, __ATOMIC_RELAXED);
   return result;
 }
 

@@ -1,6 +1,9 @@
 #include "conformance/driver.h"
 
+#include <thread>
 #include <utility>
+
+#include "base/invariant.h"
 
 namespace perdure::conformance {
 namespace {
@@ -63,25 +66,40 @@ Result<> Driver::rebind() {
 
 Result<std::vector<calls::Answer>> Driver::send(std::vector<calls::Call> calls,
                                                 const std::vector<calls::Settle>& settles) {
-  calls::ToServer message;
+  kit::Arrivals arrivals;
+  const auto add = [&](kit::Arrival::Kind kind, const google::protobuf::MessageLite& message) {
+    INVARIANT(arrivals.emplace_back().parse(kind, message.SerializeAsString()));
+    arrivals.back().header.connection_number = 1;
+  };
   for (calls::Call& call : calls) {
-    call.set_ticket(message.calls_size());
-    *message.add_calls() = std::move(call);
+    call.set_ticket(arrivals.size());
+    add(kit::Arrival::Kind::call, call);
   }
-  message.mutable_settles()->Add(settles.begin(), settles.end());
-  std::vector<kit::Engine::Delivery> deliveries{{kit::ConnectionId{1}, 1, std::move(message)}};
+  for (const calls::Settle& settle : settles) add(kit::Arrival::Kind::settle, settle);
+  engine_->accept(std::move(arrivals));
 
   std::vector<calls::Answer> answers(calls.size());
   std::size_t answered = 0;
+  const auto collect = [&](kit::Replies& replies) {
+    for (std::size_t item = 0; item < replies.items().size(); ++item) {
+      calls::ToClient reply;
+      reply.ParseFromString(std::string(replies.answer_of(item)));
+      for (const calls::Answer& answer : reply.answers()) answers.at(answer.ticket()) = answer;
+      answered += reply.answers_size();
+    }
+    replies.clear();
+  };
   // A server may put calls off to a later batch.
   for (bool has_more = true; has_more;) {
-    kit::Engine::Report report = TRY(engine_->run(std::exchange(deliveries, {}), clocks_));
+    engine_->execute(clocks_);
+    engine_->sync();
+    const kit::Engine::Report report = TRY(engine_->conclude());
     if (report.overflow) return std::unexpected(*report.overflow);
-    for (const calls::Answer& answer : report.replies[kit::ConnectionId{1}].answers()) {
-      answers.at(answer.ticket()) = answer;
-      ++answered;
-    }
-    has_more = report.due && *report.due <= clocks_.now;
+    collect(engine_->early_replies());
+    collect(engine_->replies());
+    engine_->spent().clear();
+    if (report.has_parked) std::this_thread::sleep_for(1ms);
+    has_more = report.has_parked || (report.due && *report.due <= clocks_.now);
   }
   if (answered != answers.size()) return fail(ETIMEDOUT, "a call was not answered");
   return answers;

@@ -13,6 +13,8 @@ namespace perdure::coordinator {
 struct Amount {
   double memory_bytes = 0;
   double cores = 0;
+  /// Of a use: the part of `cores` that was measured, and is no allowance.
+  double busy_cores = 0;
 };
 
 /// Each node's size and each shard's use, as the surveys have told them.
@@ -29,7 +31,8 @@ struct Census {
 ///
 /// A node's pressure is the share of its memory or of its cores that its shards take, whichever is
 /// more, over that of the whole site. Beside its use, each shard takes an equal part of a quarter
-/// of the site. So an idle site is spread by size, and small differences of use move nothing. If
+/// of the site. So an idle site is spread by size, and small differences of use move nothing. Nor
+/// does any use of cores that leaves half of a node's idle, since no process then waits for one. If
 /// any node's size is unknown, shards are only counted.
 class Balance {
  public:

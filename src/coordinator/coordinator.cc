@@ -45,6 +45,11 @@ void Coordinator::report(metrics::Page& page) const {
              control_answers_ ? 1 : 0);
   page.gauge("perdure_coordinator_obstructed", "1 if its last round was held up. Its log says why.",
              last_trouble_.empty() ? 0 : 1);
+  std::vector<std::pair<std::string, double>> retired;
+  for (const NodeId node : steward_ ? retired_ : std::set<NodeId>{}) {
+    retired.emplace_back(fmt::format("node-{}", node.value()), 1);
+  }
+  page.gauges("perdure_node_retired", "1 for each node that is to hold nothing.", "node", retired);
 }
 
 void Coordinator::begin_round() {

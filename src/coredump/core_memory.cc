@@ -26,12 +26,25 @@ struct Placement {
 };
 using Placements = std::map<std::string, std::vector<Placement>>;
 
+/// The parts of the range that may be in the core.
+std::vector<Range> shown_of(const SavedProcess& process, Range range) {
+  kernel::RangeSet rest;
+  rest.add(range);
+  for (const Range withheld : process.withheld.within(range)) rest.remove(withheld);
+  return rest.within(range);
+}
+
 /// By the blob's ID.
 Placements place_pages(const SavedProcess& process) {
   Placements placements;
+  const auto place = [&](const std::string& blob, Range range, std::uint64_t offset) {
+    for (const Range part : shown_of(process, range)) {
+      placements[blob].emplace_back(part, offset + (part.start - range.start));
+    }
+  };
   for (const image::SavedBlob& blob : process.pages.blobs()) {
     for (const image::Run& run : image::live_runs(blob.pages(), blob.dead())) {
-      placements[blob.id()].emplace_back(run.range, run.index * page_bytes);
+      place(blob.id(), run.range, run.index * page_bytes);
     }
   }
   std::vector<Region> shared;
@@ -44,8 +57,8 @@ Placements place_pages(const SavedProcess& process) {
             std::min(run.range.end, region.file->offset + region.range.size());
         if (first >= end) continue;
         const Address start = region.range.start + (first - region.file->offset);
-        placements[blob.id()].emplace_back(Range{start, start + (end - first)},
-                                           run.index * page_bytes + (first - run.range.start));
+        place(blob.id(), Range{start, start + (end - first)},
+              run.index * page_bytes + (first - run.range.start));
       }
     }
   }
@@ -59,15 +72,52 @@ Range backed_part(const Region& region) {
   return {region.range.start, is_backed ? region.end_of_backing() : region.range.start};
 }
 
+/// The pages of pinned files that the core holds: those of programs and libraries, and of mappings
+/// that have been written to. Like Linux's, it leaves out any other file.
+Result<std::vector<Region>> shown_files(const SavedProcess& process, const Placements& placements,
+                                        PinnedReader& files) {
+  kernel::RangeSet written;
+  for (const auto& [blob, of_blob] : placements) {
+    for (const Placement& placement : of_blob) written.add(placement.range);
+  }
+  guest::MemoryMap backed;
+  std::map<FileId, std::vector<Range>> objects;
+  for (const Region& region : process.regions) {
+    if (backed_part(region).size() == 0) continue;
+    backed.insert(region);
+    const std::uint64_t offset = region.file->offset;
+    objects[region.file->id].push_back({offset, offset + TRY(files.measure_elf(*region.file))});
+  }
+  std::vector<Region> shown;
+  for (const auto& [start, region] : backed.regions()) {
+    const auto holds_it = [&](Range object) {
+      return object.start <= region.file->offset && region.file->offset < object.end;
+    };
+    if (written.within(region.range).empty() &&
+        std::ranges::none_of(objects[region.file->id], holds_it))
+      continue;
+    for (const Range part : shown_of(process, backed_part(region)))
+      shown.push_back(backed.within(part).front());
+  }
+  return shown;
+}
+
 }  // namespace
 
 Result<CoreMemory> CoreMemory::write(int fd, const SavedProcess& process, const Fetch& fetch,
                                      PinnedReader& files) {
   CoreMemory memory(fd);
-  TRY(memory.lay_out(process));
+  const Placements placements = place_pages(process);
+  const std::vector<Region> backed = TRY(shown_files(process, placements, files));
+  image::Ranges filled{vdso_range};
+  for (const Region& region : backed) filled.push_back(region.range);
+  for (const auto& [blob, of_blob] : placements) {
+    for (const Placement& placement : of_blob) filled.push_back(placement.range);
+  }
+  TRY(memory.lay_out(process.regions, image::unite(std::move(filled))));
   TRY(memory.store(vdso_range.start, stub::vdso().substr(0, page_bytes)));
-  for (const Region& region : process.regions) {
-    const Range part = backed_part(region);
+  for (const Region& region : backed) {
+    const Range part = region.range;
     for (std::uint64_t done = 0; done < part.size(); done += process::file_chunk_bytes) {
       const std::uint64_t size = std::min(part.size() - done, process::file_chunk_bytes);
       TRY(memory.store(part.start + done,
@@ -75,7 +125,6 @@ Result<CoreMemory> CoreMemory::write(int fd, const SavedProcess& process, const 
     }
   }
 
-  const Placements placements = place_pages(process);
   for (auto next = placements.begin(); next != placements.end();) {
     std::vector<BlobId> ids;
     for (; next != placements.end() && ids.size() < blobs_at_once; ++next) {
@@ -94,18 +143,8 @@ Result<CoreMemory> CoreMemory::write(int fd, const SavedProcess& process, const 
   return memory;
 }
 
-Result<> CoreMemory::lay_out(const SavedProcess& process) {
-  std::vector<Region> regions = process.regions;
+Result<> CoreMemory::lay_out(std::vector<Region> regions, std::span<const Range> filled) {
   regions.push_back({vdso_range, PROT_READ | PROT_EXEC});
-  image::Ranges filled{vdso_range};
-  for (const Region& region : process.regions) {
-    if (backed_part(region).size() > 0) filled.push_back(backed_part(region));
-  }
-  for (const auto& [blob, placements] : place_pages(process)) {
-    for (const Placement& placement : placements) filled.push_back(placement.range);
-  }
-  filled = image::unite(std::move(filled));
-
   for (std::uint64_t gap_max = usual_gap_max;; gap_max *= 4) {
     if (gap_max > guest::user_range.end) {
       return fail(E2BIG, "the process has {} mappings, which is more than a core file can list",

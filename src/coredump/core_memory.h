@@ -35,7 +35,7 @@ class CoreMemory {
  private:
   explicit CoreMemory(int fd) : fd_(fd) {}
 
-  Result<> lay_out(const SavedProcess& process);
+  Result<> lay_out(std::vector<Region> regions, std::span<const Range> filled);
   void cut_segments(const std::vector<Region>& regions, std::span<const Range> filled,
                     std::uint64_t gap_max);
   /// Null unless the file has a place for the address.

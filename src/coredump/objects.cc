@@ -43,25 +43,6 @@ Address first_link(const CoreMemory& memory, std::span<const Elf64_auxv_t> auxil
   return 0;
 }
 
-/// How far an ELF file reaches, which a bundle's archive does not say. 0 if it is none.
-Result<std::uint64_t> measure(const guest::FileView& view, PinnedReader& files) {
-  const std::string page = TRY(files.read(view, view.offset, guest::page_bytes));
-  const auto header = kernel::leading<Elf64_Ehdr>(page);
-  if (!header || std::memcmp(header->e_ident, ELFMAG, SELFMAG) != 0) return 0;
-  const std::uint64_t room = view.file_size - view.offset;
-  if (header->e_shnum == 0 || header->e_shoff > room) return room;
-  const std::string table =
-      TRY(files.read(view, view.offset + header->e_shoff, header->e_shnum * sizeof(Elf64_Shdr)));
-  std::uint64_t size = header->e_shoff + table.size();
-  for (std::size_t place = 0; place < table.size(); place += sizeof(Elf64_Shdr)) {
-    const auto section = kernel::leading<Elf64_Shdr>(std::string_view(table).substr(place));
-    if (section && section->sh_type != SHT_NOBITS) {
-      size = std::max(size, section->sh_offset + section->sh_size);
-    }
-  }
-  return std::min(size, room);
-}
-
 /// The object whose first page is at `header`.
 Result<Object> object_at(const SavedProcess& process, Address header, std::string path,
                          PinnedReader& files) {
@@ -74,7 +55,7 @@ Result<Object> object_at(const SavedProcess& process, Address header, std::strin
   }
   guest::FileView view = *region->file;
   view.offset += header - region->range.start;
-  object.size = TRY(measure(view, files));
+  object.size = TRY(files.measure_elf(view));
   if (object.size > 0) object.file = view;
   return object;
 }

@@ -1,10 +1,14 @@
 #include "coredump/saved_process.h"
 
+#include <elf.h>
 #include <fmt/ranges.h>
+
+#include <cstring>
 
 #include "base/formats.h"
 #include "files/state.pb.h"
 #include "guest/saved.pb.h"
+#include "kernel/bytes.h"
 #include "kernel/system.h"
 #include "process/history/file_chunks.h"
 #include "process/life/emulation.h"
@@ -32,7 +36,7 @@ Result<kernel::SavedKernel> read_kernel(const process::Checkpoint& checkpoint, c
   kernel::SavedKernel saved;
   if (!saved.ParseFromString(image.kernel())) return unreadable();
   if (!image.has_ending()) {
-    TRY(check_format("its kernel", saved.version(), kernel::System::saved_version()));
+    TRY(kernel::System::check_saved_version(saved.version()));
     TRY(check_format("its table of files", saved.files().version(), files::Vfs::saved_version()));
   }
   if (image.has_ending() || saved.has_ending()) {
@@ -68,7 +72,7 @@ Result<std::vector<Region>> regions_of(const guest::SavedMemory& memory) {
 Result<SavedProcess> read_process(const process::Checkpoint& checkpoint, const Fetch& fetch,
                                   int pid) {
   const kernel::SavedKernel saved = TRY(read_kernel(checkpoint, fetch));
-  if (pid == 0) pid = kernel::first_process_id;
+  if (pid == 0) pid = kernel::identity_in(saved).first_process;
   SavedProcess found;
   std::vector<std::string> choices;
   for (const kernel::SavedProcess& process : saved.processes()) {
@@ -84,6 +88,9 @@ Result<SavedProcess> read_process(const process::Checkpoint& checkpoint, const F
   if (found.record.id() != pid) {
     return fail(ESRCH, "the last checkpoint has no process {}; it has {}", pid,
                 fmt::join(choices, ", "));
+  }
+  if (found.record.not_dumpable()) {
+    return fail(EPERM, "process {} has forbidden core files, with PR_SET_DUMPABLE", pid);
   }
   for (const kernel::SavedThread& thread : saved.threads()) {
     if (thread.process() != pid) continue;
@@ -103,6 +110,12 @@ Result<SavedProcess> read_process(const process::Checkpoint& checkpoint, const F
   TRY(check_format("its memory", memory.version(), guest::AddressSpace::saved_version()));
   found.regions = TRY(regions_of(memory.memory()));
   found.stack = {space.stack().start(), space.stack().end()};
+  for (const kernel::SavedSpace::Marked& marked : space.marked()) {
+    const auto mark = static_cast<kernel::Mark>(marked.mark());
+    if (mark == kernel::Mark::not_dumped || mark == kernel::Mark::file_bytes) {
+      found.withheld.add({marked.range().start(), marked.range().end()});
+    }
+  }
   found.pages = memory.memory().pages();
   found.shared_pages = files.private_files().shared_pages();
   return found;
@@ -128,6 +141,24 @@ Result<std::string> PinnedReader::read(const guest::FileView& view, std::uint64_
     offset += piece.size();
   }
   return bytes;
+}
+
+Result<std::uint64_t> PinnedReader::measure_elf(const guest::FileView& view) {
+  const std::string page = TRY(read(view, view.offset, guest::page_bytes));
+  const auto header = kernel::leading<Elf64_Ehdr>(page);
+  if (!header || std::memcmp(header->e_ident, ELFMAG, SELFMAG) != 0) return 0;
+  const std::uint64_t room = view.file_size - view.offset;
+  if (header->e_shnum == 0 || header->e_shoff > room) return room;
+  const std::string table =
+      TRY(read(view, view.offset + header->e_shoff, header->e_shnum * sizeof(Elf64_Shdr)));
+  std::uint64_t size = header->e_shoff + table.size();
+  for (std::size_t place = 0; place < table.size(); place += sizeof(Elf64_Shdr)) {
+    const auto section = kernel::leading<Elf64_Shdr>(std::string_view(table).substr(place));
+    if (section && section->sh_type != SHT_NOBITS) {
+      size = std::max(size, section->sh_offset + section->sh_size);
+    }
+  }
+  return std::min(size, room);
 }
 
 }  // namespace perdure::coredump

@@ -9,6 +9,7 @@
 
 #include "guest/memory_map.h"
 #include "image/pages.pb.h"
+#include "kernel/range_set.h"
 #include "kernel/saved.pb.h"
 #include "process/history/record.pb.h"
 
@@ -34,6 +35,8 @@ struct SavedProcess {
   std::vector<kernel::SavedThread> threads;
   std::vector<Region> regions;
   Range stack;
+  /// What the program has asked to be left out of cores, and what only shows a file.
+  kernel::RangeSet withheld;
   image::SavedPages pages;
   /// The image's, by their place in what its shared regions map.
   image::SavedPages shared_pages;
@@ -51,6 +54,9 @@ class PinnedReader {
 
   /// From `offset` in the view's file. Gives fewer bytes only at its end.
   Result<std::string> read(const guest::FileView& view, std::uint64_t offset, std::uint64_t size);
+  /// How far the ELF file at the view's offset reaches, which a bundle's archive does not say. 0 if
+  /// there is none.
+  Result<std::uint64_t> measure_elf(const guest::FileView& view);
 
  private:
   const Fetch& fetch_;

@@ -45,7 +45,7 @@ struct Dashboard::View {
   View(const site::Context& context, site::Site described)
       : site(std::move(described)),
         overview(context, site),
-        servers(context, site),
+        servers(context, site, overview),
         client(*context.loop, *context.network, site.node_addresses(), site.shard_count,
                keep_waiting),
         processes(*context.loop, client) {}

@@ -17,36 +17,44 @@ Overview::Overview(const site::Context& context, const site::Site& site)
       site_(site),
       nodes_(site.parts_of(Kind::node)),
       shards_(context, site),
-      stores_(loop_, *context.network, site.node_addresses()) {
+      examiner_(context, site) {
   std::ranges::sort(nodes_, {}, &site::Part::number);
-  for (const site::Part& part : site.parts) {
-    if (is_server(part.kind) || part.kind == Kind::etcd) continue;
-    probes_.try_emplace(part.name, loop_, *context.network, part.address);
-  }
   sample();
-  judge_shards();
+  examine();
 }
 
 void Overview::sample() {
   sample_timer_ = loop_.after(sample_period, [this] { sample(); });
   history_.push_back(measure());
   if (history_.size() > moments_max) history_.pop_front();
-  for (auto& [name, probe] : probes_) probe.refresh();
 }
 
-void Overview::judge_shards() {
-  stores_.ask_all({}, sample_period, [this](const auto& replies) {
-    health_ = site::judge_shards({replies, site_.shard_count}, site_);
-    judge_timer_ = loop_.after(sample_period, [this] { judge_shards(); });
+void Overview::examine() {
+  examiner_.examine([this](const health::Examiner::Findings& found) {
+    findings_ = found;
+    afflictions_.clear();
+    for (const health::Problem& problem : found.problems) {
+      for (const auto& cause : problem.causes) afflictions_.emplace(problem.kind, cause.part);
+    }
+    examine_timer_ = loop_.after(sample_period, [this] { examine(); });
   });
+}
+
+bool Overview::has_problem(std::string_view kind, const std::string& part) const {
+  return afflictions_.contains({kind, part});
+}
+
+const metrics::Page* Overview::page_of(const site::Part& part) const {
+  const health::Probe* probe = examiner_.probe_of(part.name);
+  return probe == nullptr ? nullptr : probe->page();
 }
 
 Overview::Moment Overview::measure() const {
   Moment moment{.at = loop_.now()};
   metrics::Histogram latency;
   for (const site::Part& node : nodes_) {
-    const Probe& probe = probes_.at(node.name);
-    if (probe.page() == nullptr) continue;
+    if (page_of(node) == nullptr) continue;
+    const health::Probe& probe = *examiner_.probe_of(node.name);
     moment.checkpoint_age_s =
         std::max(moment.checkpoint_age_s.value_or(0), probe.page()->value(age_gauge));
     if (const auto rate = probe.rate(answers_counter)) {
@@ -61,30 +69,31 @@ Overview::Moment Overview::measure() const {
 
 Json Overview::node_json(const site::Part& part) const {
   const NodeId id{part.number};
-  const Probe& probe = probes_.at(part.name);
   Json node = {{"name", part.name},
                {"machine", part.machine->name},
                {"rack", part.machine->rack},
                {"up", shards_.map().answers(id)},
-               {"drained", health_.drained.contains(id)},
-               {"trouble", shards_.trouble_of(id)},
-               {"calls_per_s", or_null(probe.rate(answers_counter))},
-               {"cores", or_null(probe.rate("process_cpu_seconds_total"))}};
-  if (const metrics::Page* page = probe.page()) {
+               {"drained", findings_ && findings_->drained.contains(id)},
+               {"trouble", has_problem("disk-failing", part.name) ? "it cannot write to its disk"
+                                                                  : shards_.trouble_of(id)}};
+  if (const metrics::Page* page = page_of(part)) {
+    const health::Probe& probe = *examiner_.probe_of(part.name);
+    node["calls_per_s"] = or_null(probe.rate(answers_counter));
+    node["cores"] = or_null(probe.rate("process_cpu_seconds_total"));
     node["disk_free_bytes"] = page->value("perdure_disk_free_bytes");
-    if (page->value("perdure_disk_failing") != 0) node["trouble"] = "it cannot write to its disk";
   }
   return node;
 }
 
 Json Overview::control_json(const site::Part& part) const {
-  const metrics::Page* page = probes_.at(part.name).page();
-  const auto says = [&](const char* gauge) { return page != nullptr && page->value(gauge) != 0; };
+  const metrics::Page* page = page_of(part);
+  // A site that is down has only that one problem.
+  const bool is_up = part.kind != Kind::etcd ? page != nullptr
+                                             : findings_ && !has_problem("etcd-down", part.name) &&
+                                                   !has_problem("site-down", nodes_.front().name);
   return {{"name", part.name},
-          {"up", page != nullptr},
-          {"elected", says("perdure_coordinator_elected")},
-          {"lacks_etcd",
-           page != nullptr && part.kind == Kind::coordinator && !says("perdure_control_store_up")}};
+          {"up", is_up},
+          {"elected", page != nullptr && page->value("perdure_coordinator_elected") != 0}};
 }
 
 Json Overview::shards_json() const {
@@ -118,13 +127,12 @@ Json Overview::json() {
   Json nodes = Json::array();
   for (const site::Part& part : nodes_) nodes.push_back(node_json(part));
   Json control = Json::array();
-  for (const Kind kind : {Kind::names, Kind::coordinator}) {
+  for (const Kind kind : {Kind::names, Kind::coordinator, Kind::etcd}) {
     for (const site::Part& part : site_.parts_of(kind)) control.push_back(control_json(part));
   }
   return {{"site", site_.file.parent_path().string()},
-          {"has_looked", shards_.has_looked()},
-          {"trouble", health_.trouble},
-          {"repair", health_.repair},
+          {"has_looked", findings_ && shards_.has_looked()},
+          {"problems", health::json_of(findings_ ? findings_->problems : health::Problems{})},
           {"nodes", std::move(nodes)},
           {"control", std::move(control)},
           {"shards", shards_json()},

@@ -2,20 +2,21 @@
 
 #include <deque>
 
-#include "coordinator/node_admin.h"
-#include "dashboard/probe.h"
 #include "dashboard/shard_watch.h"
-#include "site/shard_health.h"
+#include "health/examiner.h"
 
 namespace perdure::dashboard {
 
 /// The site as a whole, now and over the last five minutes. Its size and its cost follow the count
-/// of nodes and shards, and not that of processes or of viewers.
+/// of parts and shards, and not that of processes or of viewers.
 class Overview {
  public:
   Overview(const site::Context& context, const site::Site& site);
 
   [[nodiscard]] Json json();
+  [[nodiscard]] const health::Examiner& examiner() const { return examiner_; }
+  /// Whether the latest judgement has that problem for that part.
+  [[nodiscard]] bool has_problem(std::string_view kind, const std::string& part) const;
 
  private:
   struct Moment {
@@ -27,7 +28,8 @@ class Overview {
   };
 
   void sample();
-  void judge_shards();
+  void examine();
+  [[nodiscard]] const metrics::Page* page_of(const site::Part& part) const;
   [[nodiscard]] Moment measure() const;
   [[nodiscard]] Json node_json(const site::Part& part) const;
   [[nodiscard]] Json control_json(const site::Part& part) const;
@@ -38,13 +40,14 @@ class Overview {
   const site::Site& site_;
   std::vector<site::Part> nodes_;
   ShardWatch shards_;
-  coordinator::NodeAdmin stores_;
-  site::ShardHealth health_;
-  /// By part: the nodes, names replicas and coordinators.
-  std::map<std::string, Probe> probes_;
+  health::Examiner examiner_;
+  /// Empty until the first round has ended.
+  std::optional<health::Examiner::Findings> findings_;
+  /// The kind and the part of each of those problems.
+  std::set<std::pair<std::string_view, std::string>> afflictions_;
   std::deque<Moment> history_;
   Hold sample_timer_;
-  Hold judge_timer_;
+  Hold examine_timer_;
 };
 
 }  // namespace perdure::dashboard

@@ -40,7 +40,7 @@ void Recovery::follow(const ShardMap& map, Instant now) {
     if (const auto newcomer = under_way_->newcomers.extract(number)) {
       under_way_->backdate(active, newcomer.mapped());
     }
-    has_new_owners |= shard.ballot != old_ballot;
+    has_new_owners |= shard.ballot != old_ballot && !shard.is_inherited;
     if (shard.unowned_since) {
       ++counts.shards_unowned;
       counts.waiting += active;

@@ -12,7 +12,10 @@ void ShardMap::on_answer(NodeId node, const remote::Reply& survey, Instant now) 
     Shard& shard = shards_[claim.shard()];
     // A node that has been replaced may not know it yet.
     if (!shard.unowned_since && claim.ballot() < shard.ballot) continue;
-    shard = {.node = node, .ballot = claim.ballot(), .tally = claim.tally()};
+    shard = {.node = node,
+             .ballot = claim.ballot(),
+             .is_inherited = claim.inherited(),
+             .tally = claim.tally()};
   }
   for (const auto& [shard, ballot] : claims_[node]) {
     if (!claimed.contains(shard)) release(node, shard, now);

@@ -22,6 +22,8 @@ class ShardMap {
     /// Empty while it has an owner.
     std::optional<Instant> unowned_since;
     std::uint64_t ballot = 0;
+    /// That ballot came of a hand-over.
+    bool is_inherited = false;
     /// As its last owner gave it.
     remote::Tally tally;
   };

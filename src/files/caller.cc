@@ -1,12 +1,16 @@
 #include "files/caller.h"
 
+#include "files/saving.h"
+
 namespace perdure::files {
 
-SavedContext Context::save() const {
+SavedContext Context::save(Saver& saver) const {
   SavedContext saved;
   *saved.mutable_working_folder() = working_folder.save();
   saved.set_umask(umask);
   saved.set_executable(executable);
+  if (folder) saved.set_folder(saver.add(*folder));
+  if (program) saved.set_program(saver.add(*program));
   return saved;
 }
 

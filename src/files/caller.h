@@ -15,11 +15,15 @@ struct Context {
   std::uint32_t umask = 0;
   /// Where /proc/self/exe leads.
   std::string executable;
+  /// The working folder and the running program themselves, wherever they have been moved. Each is
+  /// null until it has been opened, and the path above then stands in.
+  FileRef folder;
+  FileRef program;
 
-  [[nodiscard]] SavedContext save() const;
+  [[nodiscard]] SavedContext save(Saver& saver) const;
 };
 
-/// What /proc/self shows, and only the kernel knows.
+/// What /proc/self shows under the old emulation, and only the kernel knows.
 class ProcessView {
  public:
   virtual ~ProcessView() = default;

@@ -32,12 +32,14 @@ Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
   if (number < 0 || number >= limit_) return fail(EBADF);
   std::ignore = remove(number);
   entries_[number] = Entry{std::move(file), close_on_exec};
+  ++changes_;
   return {};
 }
 
 Result<FileRef> DescriptorTable::remove(int number) {
   FileRef file = TRY(get(number));
   entries_.erase(number);
+  ++changes_;
   all_used_below_ = std::min(all_used_below_, number);
   locks_.holders.erase(file->lock_domain());
   return file;

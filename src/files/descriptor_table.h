@@ -42,6 +42,8 @@ class DescriptorTable {
   [[nodiscard]] const File* find_record_locks(const File& file) const;
 
   [[nodiscard]] const std::map<int, Entry>& entries() const { return entries_; }
+  /// Rises whenever a descriptor opens or closes. It is not saved.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   /// The soft RLIMIT_NOFILE.
   [[nodiscard]] int limit() const { return limit_; }
   /// At most `descriptors_max`.
@@ -67,6 +69,7 @@ class DescriptorTable {
   std::map<int, Entry> entries_;
   /// Where the search for a free number starts, so that filling the table takes linear time.
   mutable int all_used_below_ = 0;
+  std::uint64_t changes_ = 0;
   Locks locks_;
   /// Programs loop up to the soft limit to close descriptors, so it starts lower than the hard one.
   int limit_ = 4096;

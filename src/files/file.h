@@ -100,10 +100,16 @@ class File {
   /// By default, an anonymous inode.
   virtual Result<Status> stat(Memo& memo);
   virtual Result<> change(Memo& memo, const Change& change);
+  /// fallocate(2) with no flags, of a range that ends before INT64_MAX.
+  virtual Result<> allocate(Memo&, std::uint64_t /*offset*/, std::uint64_t /*size*/) {
+    return fail(ENODEV);
+  }
   /// fsync(2).
   virtual Result<> sync(Memo& memo);
   /// At each close(2), which gives its error.
   virtual Result<> flush(Memo& memo);
+  /// True if a write to it has an effect beyond the image, other than as output.
+  [[nodiscard]] virtual bool is_outward() const { return false; }
   /// False if a lock on it would not hold against every other process, so that each gets ENOLCK.
   [[nodiscard]] virtual bool lockable() const { return false; }
   /// flock(2), on a lockable file. By default the file never changes, so no lock conflicts.
@@ -114,9 +120,14 @@ class File {
   virtual Result<> lock_records(const Caller& caller, LockRange lock, bool waits);
   /// The same for all open files that share their record locks, or 0 if it keeps none.
   [[nodiscard]] virtual std::uint64_t lock_domain() const { return 0; }
+  /// Of what DescriptorTable::record_locks gives.
+  [[nodiscard]] virtual LockRanges held_locks() const { return {}; }
 
   /// The POLL bits that hold now. By default a file is always ready.
   virtual int poll();
+  /// For edge-triggered epoll: a number that changes at each event that concerns one who waits for
+  /// these POLL bits. A file that keeps none is reported for as long as it is ready.
+  [[nodiscard]] virtual std::optional<std::uint64_t> edges(int /*events*/) const { return {}; }
   /// True if a call that the file itself started has been answered, and the next `poll` or `read`
   /// would see that. A thread that computes is then pre-empted for one that waits.
   [[nodiscard]] virtual bool has_arrival() const { return false; }

@@ -30,6 +30,15 @@ void Memo::forget_calls() {
   calls_.clear();
 }
 
+Result<> Memo::yield() {
+  const Key last("last yield");
+  const std::string stretch = std::to_string(progress_ / yield_bytes);
+  if (const std::string* done = note(last); done != nullptr && *done == stretch) return {};
+  TRY(ask(Key("yield", stretch), [&] { return outside_->yield(); }));
+  set_note(last, stretch);
+  return {};
+}
+
 const std::string* Memo::note(Key key) const {
   const auto found = notes_.find(key.value());
   return found == notes_.end() ? nullptr : &found->second;
@@ -49,6 +58,11 @@ std::shared_ptr<File> Memo::held(Key key) const {
 }
 
 void Memo::hold(Key key, std::shared_ptr<File> file) { files_[key.value()] = std::move(file); }
+
+void Memo::drop(Key key) {
+  notes_.erase(key.value());
+  files_.erase(key.value());
+}
 
 void Memo::clear() {
   forget_calls();

@@ -23,6 +23,8 @@ class File;
 class Restorer;
 class Saver;
 
+inline constexpr std::uint64_t yield_bytes = 8 << 20;
+
 /// Error codes that no program sees.
 inline constexpr int blocked_code = -1;
 inline constexpr int waiting_code = -2;
@@ -84,10 +86,15 @@ class Memo {
   /// Null if no file is held under this key.
   [[nodiscard]] std::shared_ptr<File> held(Key key) const;
   void hold(Key key, std::shared_ptr<File> file);
+  /// Forgets the note and the file under this key.
+  void drop(Key key);
 
   /// The bytes that a long transfer has moved.
   [[nodiscard]] std::uint64_t progress() const { return progress_; }
   void advance(std::uint64_t bytes) { progress_ += bytes; }
+  /// Call it before each piece of a long transfer. It blocks once in every `yield_bytes` of
+  /// progress, so that the transfer holds up neither the node nor the log.
+  Result<> pace() { return progress_ < yield_bytes ? Result<>{} : yield(); }
 
   void clear();
 
@@ -101,6 +108,7 @@ class Memo {
   };
 
   [[nodiscard]] Result<const outside::Answer*> answer(Key key) const;
+  Result<> yield();
 
   outside::Outside* outside_;
   std::map<std::uint64_t, Call> calls_;

@@ -1,11 +1,16 @@
 // How a Vfs is put together, tidied, saved and restored. vfs_paths.cc has its operations.
 #include "files/vfs.h"
 
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <array>
 
 #include "files/mounts/mounted_file.h"
+#include "files/private/leftovers.h"
 #include "files/systems/devices.h"
+#include "files/systems/kernel_file.h"
 #include "files/systems/streams.h"
 #include "files/tree/fixed_file.h"
 #include "files/vfs_parts.h"
@@ -14,7 +19,6 @@ namespace perdure::files {
 namespace {
 
 constexpr std::uint32_t format_version = 2;
-constexpr std::array private_folders{"/tmp", "/var/tmp", "/dev/shm"};
 constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 
 }  // namespace
@@ -36,8 +40,18 @@ void Vfs::Parts::lay_out_tree() {
   for (const char* path : made_up_folders) table.add(path, made_up);
   for (const char* path : private_folders) table.add(path, private_files);
   table.add(std::string(journal_folder), journals);
-  for (const auto& mount : mounts) table.add(services.spec.mounts(mount->index()).path(), *mount);
-  for (const auto& root : services.spec.bundles().roots()) table.add(root.name(), bundles);
+  for (const auto& mount : mounts) {
+    const std::string& path = mount->spec().path();
+    if (mount->spec().has_private_temporaries() && std::ranges::count(private_folders, path) > 0) {
+      table.add(path,
+                *shared_tmps.emplace_back(std::make_unique<SharedTmp>(*mount, private_files)));
+    } else {
+      table.add(path, *mount);
+    }
+  }
+  for (const auto& root : services.spec.bundles().roots()) {
+    table.add(root.name(), bundles, S_ISDIR(root.mode()));
+  }
   if (const std::string& path = services.spec.executable_path(); path.size() > 1) {
     table.add(path, executable, false);
   }
@@ -63,7 +77,16 @@ Vfs::~Vfs() = default;
 
 outside::Outside& Vfs::outside() const { return parts_->services.outside; }
 const outside::Spec& Vfs::spec() const { return parts_->services.spec; }
+bool Vfs::is_old_emulation() const { return parts_->services.is_old_emulation(); }
+void Vfs::set_old_emulation(bool is_old) { parts_->services.old_emulation = is_old; }
 std::uint64_t Vfs::private_bytes() const { return parts_->private_files.held_bytes(); }
+
+void Vfs::show(KernelTree& tree) { parts_->services.kernel_tree = &tree; }
+
+void Vfs::cover_host_file(const std::string& path) {
+  MountTable& table = parts_->services.mounts;
+  if (&table.system_at(path) == &parts_->host) table.add(path, parts_->made_up, false);
+}
 
 Context Vfs::first_context() {
   const std::string& folder = spec().working_folder();
@@ -75,7 +98,8 @@ DescriptorTable Vfs::first_descriptors() { return open_standard_streams(parts_->
 FileRef Vfs::open_executable() { return parts_->executable.open_executable(O_RDONLY); }
 
 Result<FileRef> Vfs::open_unnamed(std::string_view name) {
-  return parts_->private_files.open_unnamed(fmt::format("/memfd:{}", name), O_RDWR | O_EXCL, 0777);
+  return parts_->private_files.open_unnamed(fmt::format("{}{}", memfd_prefix, name),
+                                            O_RDWR | O_EXCL, 0777);
 }
 
 void Vfs::release(HandleId handle) { parts_->services.released_handles.push_back(handle); }
@@ -114,8 +138,15 @@ Result<> Vfs::drain(Memo& memo) {
   TRY(parts_->writes.wait_for_all(memo));
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
+  for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
   return parts_->writes.check_none_lost();
 }
+
+Result<> Vfs::keep_leftovers(Memo& memo) {
+  return archive_leftovers(memo, parts_->private_files.inodes(), outside());
+}
+
+std::string Vfs::name_leftovers() { return files::name_leftovers(parts_->private_files.inodes()); }
 
 bool Vfs::has_untold_failure() const { return parts_->writes.has_untold_failure(); }
 
@@ -160,6 +191,7 @@ Result<> Vfs::restore(Restorer& restorer) {
   add_stream_kinds(restorer, services);
   add_device_kinds(restorer, services);
   FixedFile::add_kind(restorer, services);
+  KernelFile::add_kind(restorer, services);
   MountedFile::add_kind(restorer, services, parts_->mounts);
   parts_->host.add_kinds(restorer);
   parts_->bundles.add_kind(restorer);
@@ -167,10 +199,18 @@ Result<> Vfs::restore(Restorer& restorer) {
   return parts_->private_files.restore(state.private_files(), restorer);
 }
 
-Context Vfs::restore_context(const SavedContext& saved) {
+Result<Context> Vfs::restore_context(const SavedContext& saved, Restorer& restorer) {
   const SavedPath& folder = saved.working_folder();
-  return {TrackedPath(parts_->services.paths, folder.text(), folder.removed()), saved.umask(),
-          saved.executable()};
+  Context context{TrackedPath(parts_->services.paths, folder.text(), folder.removed()),
+                  saved.umask(), saved.executable()};
+  if (saved.has_folder()) context.folder = TRY(restorer.file(saved.folder()));
+  if (saved.has_program()) note_program(context, TRY(restorer.file(saved.program())));
+  return context;
+}
+
+void Vfs::note_program(Context& context, FileRef file) {
+  if (auto* named = dynamic_cast<NamedFile*>(file.get())) named->note_running();
+  context.program = std::move(file);
 }
 
 }  // namespace perdure::files

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -18,6 +19,10 @@
 
 namespace perdure::files {
 
+class KernelTree;
+
+inline constexpr std::array private_folders{"/tmp", "/var/tmp", "/dev/shm"};
+
 /// A path as a system call gives it.
 struct PathAt {
   std::string_view text;
@@ -25,6 +30,8 @@ struct PathAt {
   int folder = AT_FDCWD;
   /// Whether a link at its end is followed.
   bool follow = true;
+  /// An empty text means the file that `folder` has open, whatever that is.
+  bool may_be_empty = false;
 };
 
 /// What statfs(2) tells.
@@ -51,6 +58,11 @@ class Vfs {
   Vfs& operator=(const Vfs&) = delete;
   ~Vfs();
 
+  /// `tree` must outlive this.
+  void show(KernelTree& tree);
+  /// Puts the tree's file in place of the host's, unless the Spec has put something else there.
+  void cover_host_file(const std::string& path);
+
   /// For the first process: the Spec's working folder and umask, and descriptors 0, 1 and 2.
   [[nodiscard]] Context first_context();
   [[nodiscard]] DescriptorTable first_descriptors();
@@ -65,9 +77,13 @@ class Vfs {
   /// sync(2): blocks until all that has been written to mounts and streams is durable.
   Result<> sync(Memo& memo);
   /// Call before an image ends. It blocks until the writes on mounts are answered, and fails
-  /// if one of them did and the program was never told.
+  /// if one of them did and the program was never told. Temporary files that belong on a mount go
+  /// there.
   Result<> drain(Memo& memo);
-  /// The same failure, asked without waiting or changing anything.
+  /// After `drain`, for the private files that are left (private/leftovers.h).
+  Result<> keep_leftovers(Memo& memo);
+  [[nodiscard]] std::string name_leftovers();
+  /// The failure of `drain` for a write, asked without waiting or changing anything.
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;
@@ -98,16 +114,26 @@ class Vfs {
   Result<> link(const Caller& caller, PathAt from, PathAt to);
   /// chdir(2).
   Result<> enter(const Caller& caller, PathAt path);
+  /// Opens the working folder if only its path is known. It fails only to block. Call it before the
+  /// system call starts anything else.
+  Result<> hold_working_folder(const Caller& caller);
+  /// getcwd(2).
+  Result<std::string> working_path(const Caller& caller);
+  /// The process now runs this file, which no descriptor shares. Nobody may write it meanwhile.
+  static void note_program(Context& context, FileRef file);
 
   [[nodiscard]] outside::Outside& outside() const;
   [[nodiscard]] const outside::Spec& spec() const;
+  /// As Services has it.
+  [[nodiscard]] bool is_old_emulation() const;
+  void set_old_emulation(bool is_old);
 
   /// Call after all tables and memos have been saved.
   [[nodiscard]] SavedFiles save(Saver& saver);
   [[nodiscard]] static std::uint32_t saved_version();
   /// Call on a new Vfs, before any table or memo is restored.
   Result<> restore(Restorer& restorer);
-  [[nodiscard]] Context restore_context(const SavedContext& saved);
+  Result<Context> restore_context(const SavedContext& saved, Restorer& restorer);
 
  private:
   struct Parts;

@@ -10,6 +10,7 @@
 #include "files/systems/host_system.h"
 #include "files/systems/journal_system.h"
 #include "files/systems/made_up_system.h"
+#include "files/systems/shared_tmp.h"
 #include "files/vfs.h"
 
 namespace perdure::files {
@@ -30,6 +31,8 @@ struct Vfs::Parts {
   PrivateSystem private_files;
   /// In the order of Spec.mounts.
   std::vector<std::unique_ptr<Mount>> mounts;
+  /// Over those of the mounts that have private temporaries.
+  std::vector<std::unique_ptr<SharedTmp>> shared_tmps;
 
  private:
   void lay_out_tree();

@@ -115,4 +115,14 @@ std::uint64_t AddressSpace::resident_bytes() const {
   return (resident - std::min(resident, shared)) * page_bytes;
 }
 
+Residence AddressSpace::residence() const {
+  const std::string status = read_file(fmt::format("/proc/{}/status", host_->pid())).value_or("");
+  const auto bytes_of = [&](std::string_view label) -> std::uint64_t {
+    const std::size_t place = status.find(label);
+    if (place == std::string::npos) return 0;
+    return std::strtoull(&status[place + label.size()], nullptr, 10) << 10;
+  };
+  return {bytes_of("VmRSS:"), bytes_of("RssFile:") + bytes_of("RssShmem:"), bytes_of("VmHWM:")};
+}
+
 }  // namespace perdure::guest

@@ -24,6 +24,15 @@ struct HostOptions {
   int trace = -1;
 };
 
+/// What an address space holds of the host's memory, with the pages of its files.
+struct Residence {
+  std::uint64_t bytes = 0;
+  /// Those of files and of shared memory.
+  std::uint64_t shared_bytes = 0;
+  /// In this life.
+  std::uint64_t peak_bytes = 0;
+};
+
 /// One address space, with its first processor: a host process under the stub. Use it from one
 /// thread at a time.
 ///
@@ -74,6 +83,7 @@ class AddressSpace : public Processor {
   [[nodiscard]] Duration host_cpu_time() const;
   /// Its own pages in the host's memory, without the files that it shares with other processes.
   [[nodiscard]] std::uint64_t resident_bytes() const;
+  [[nodiscard]] Residence residence() const;
 
  private:
   AddressSpace(std::unique_ptr<HostProcess> host, CpuModel cpu);

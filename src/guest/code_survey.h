@@ -28,14 +28,19 @@ struct CodeSurvey {
   std::map<std::uint64_t, std::uint8_t> pages;
 };
 
-/// Surveys each file once. Any thread may call it.
+/// Surveys each file once. Any thread may call it, and waits only for the file that it asks for.
 class CodeSurveys {
  public:
   [[nodiscard]] std::shared_ptr<const CodeSurvey> of(FileId id, const image::PinnedFile& file);
 
  private:
+  struct Known {
+    std::once_flag once;
+    CodeSurvey survey;
+  };
+
   std::mutex mutex_;
-  std::map<FileId, std::shared_ptr<const CodeSurvey>> known_;
+  std::map<FileId, std::shared_ptr<Known>> known_;
 };
 
 }  // namespace perdure::guest

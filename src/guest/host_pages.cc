@@ -1,7 +1,7 @@
 #include "guest/host_pages.h"
 
-#include "base/long_work.h"
 #include "guest/map_commands.h"
+#include "io/loop_lock.h"
 
 namespace perdure::guest {
 namespace {
@@ -39,7 +39,7 @@ Result<> HostPages::reach(Range bytes) {
       if (reached) reached = absent_->fill_holes(part);
       if (!reached) return host_.lose(reached.error());
       next = part.end;
-      note_progress();
+      if (io::is_job_cancelled()) return host_.lose({ECANCELED, "its life has ended"});
     }
   }
   return {};

@@ -16,9 +16,9 @@
 #include <tuple>
 
 #include "base/invariant.h"
-#include "base/long_work.h"
 #include "guest/address_space.h"
 #include "guest/stall_watch.h"
+#include "io/loop_lock.h"
 
 namespace perdure::guest {
 namespace {
@@ -29,7 +29,9 @@ constexpr Duration start_patience = 60s;
 constexpr Duration flush_patience = 5s;
 constexpr std::uint32_t nobody = 65534;
 /// One piece of a long transfer.
-constexpr std::uint64_t transfer_bytes_max = 8 << 20;
+constexpr std::uint64_t transfer_bytes_max = 2 << 20;
+
+Error cancelled() { return {ECANCELED, "its life has ended"}; }
 
 struct Refusal {
   std::string_view what;
@@ -127,7 +129,7 @@ Result<> HostProcess::fetch_doorbell(int channel) {
     if (waited >= start_patience) return fail(ETIMEDOUT, "the host process did not start");
     const Result<> outlook = watch.look();
     if (!outlook && ::poll(&readable, 1, 0) == 0) return outlook;
-    note_progress();
+    if (io::is_job_cancelled()) return std::unexpected(cancelled());
   }
   char byte = 0;
   if (::recv(channel, &byte, 1, MSG_DONTWAIT) != 1) return std::unexpected(cause_of_exit());
@@ -147,7 +149,10 @@ Result<Fd> HostProcess::borrow(int descriptor) {
               "node that runs as root, or in a container, CAP_SYS_PTRACE");
 }
 
-HostProcess::~HostProcess() { launcher_.dispose(pid_); }
+HostProcess::~HostProcess() {
+  if (lost_) --launcher_.lost_count;
+  launcher_.dispose(pid_);
+}
 
 void HostProcess::queue(const stub::Command& command) {
   instructions_.before_change(command, nullptr);
@@ -295,7 +300,7 @@ Result<> HostProcess::await_stop(HostThread& thread, Duration patience) {
     const Result<> outlook = watch.look();
     hear_all(0s);
     if (!outlook && !is_over()) lose(outlook.error());
-    note_progress();
+    if (io::is_job_cancelled()) lose(cancelled());
   }
   return lost_ ? lose(*lost_) : Result<>{};
 }
@@ -312,6 +317,7 @@ Error HostProcess::cause_of_exit() const {
 std::unexpected<Error> HostProcess::lose(Error cause) {
   if (!lost_) {
     lost_ = std::move(cause);
+    ++launcher_.lost_count;
     ::kill(pid_, SIGKILL);
   }
   return std::unexpected(Error{ESRCH, lost_->message});
@@ -342,7 +348,7 @@ Result<> HostProcess::transfer(Transfer call, std::span<const image::Range> rang
                                  : fail_errno("cannot reach the program's memory").error());
     }
     bytes += size;
-    note_progress();
+    if (io::is_job_cancelled()) return lose(cancelled());
   }
   return {};
 }

@@ -1,7 +1,9 @@
 #include "guest/host_thread.h"
 
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <atomic>
@@ -36,28 +38,49 @@ Result<std::unique_ptr<HostThread>> HostThread::map(int file) {
 
 HostThread::~HostThread() { ::munmap(&shared_, sizeof shared_); }
 
-void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
+void HostThread::pass_turn(stub::Turn turn, Doorbell& doorbell, Doorbell::Cpu cpu) {
   state_ = State::running;
-  std::atomic_ref(shared_.mailbox.stub_has_turn).store(1, std::memory_order_release);
-  doorbell.answer(ring_, cpu);
+  std::atomic_ref(shared_.mailbox.turn).store(turn, std::memory_order_release);
+  if (ring_) return doorbell.answer(*ring_, cpu);
+  ::syscall(SYS_futex, &shared_.mailbox.turn, FUTEX_WAKE, 1);
+}
+
+void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
+  pass_turn(stub::stubs_turn, doorbell, cpu);
 }
 
 // On the node's own CPU the program runs as soon as the node sleeps, and most runs are over sooner
 // than another CPU could be woken. But one that computes loses more by leaving its caches behind.
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
-  give_turn(doorbell, usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+  pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
+            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+}
+
+void HostThread::rouse() {
+  if (!std::exchange(may_doze_, false) || state_ != State::running ||
+      std::atomic_ref(shared_.mailbox.turn).fetch_and(stub::stubs_turn) != stub::dozing) {
+    return;
+  }
+  state_ = State::stopped;
+  ring_.reset();
+  resumed_at_.reset();
+}
+
+bool HostThread::is_dozing() const {
+  return std::atomic_ref(shared_.mailbox.turn).load(std::memory_order_acquire) == stub::dozing;
 }
 
 void HostThread::on_ring(Doorbell& doorbell, std::uint64_t ring) {
   ring_ = ring;
   if (state_ != State::running) return;
   // It was frozen, and missed the answer.
-  if (std::atomic_ref(shared_.mailbox.stub_has_turn).load(std::memory_order_acquire) != 0) {
-    return doorbell.answer(ring_, Doorbell::Cpu::any);
+  if (std::atomic_ref(shared_.mailbox.turn).load(std::memory_order_acquire) != stub::nodes_turn) {
+    return doorbell.answer(ring, Doorbell::Cpu::any);
   }
   state_ = State::stopped;
-  if (const auto start = std::exchange(resumed_at_, std::nullopt)) {
+  const std::optional<Instant> start = std::exchange(resumed_at_, std::nullopt);
+  if (start && shared_.mailbox.has_dozed == 0) {
     usual_run_ +=
         (std::min<Duration>(now() - *start, counted_run_max) - usual_run_) / runs_remembered;
   }

@@ -30,6 +30,11 @@ class HostThread {
   void give_turn(Doorbell& doorbell, Doorbell::Cpu cpu);
   /// The same, for a turn in which the program runs.
   void resume(Doorbell& doorbell);
+  /// Whether the stub may doze in the turns that `resume` gives it, until `rouse`.
+  void allow_dozing(bool is_allowed) { may_doze_ = is_allowed; }
+  /// Ends that. If the stub is dozing, it has now stopped.
+  void rouse();
+  [[nodiscard]] bool is_dozing() const;
   void on_ring(Doorbell& doorbell, std::uint64_t ring);
   /// From when it is given the turn until its stop is taken.
   [[nodiscard]] bool running() const { return state_ != State::waiting; }
@@ -45,9 +50,13 @@ class HostThread {
 
   explicit HostThread(stub::Shared& shared) : shared_(shared) {}
 
+  void pass_turn(stub::Turn turn, Doorbell& doorbell, Doorbell::Cpu cpu);
+
   stub::Shared& shared_;
   State state_ = State::running;
-  std::uint64_t ring_ = 0;
+  /// What the stub waits for: an answer to this ring, or after `rouse` a wake on its futex.
+  std::optional<std::uint64_t> ring_;
+  bool may_doze_ = false;
   std::optional<Instant> resumed_at_;
   /// A moving average.
   Duration usual_run_{};

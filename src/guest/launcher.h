@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -29,6 +30,10 @@ class Launcher {
   void dispose(pid_t pid);
 
   [[nodiscard]] CodeSurveys& surveys() { return surveys_; }
+
+  /// The host processes that are lost, and not yet destroyed. While there are none, nobody need ask
+  /// each of its own.
+  std::atomic<std::size_t> lost_count = 0;
 
  private:
   Launcher(Fd stub, Fd lifeline);

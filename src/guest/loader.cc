@@ -59,6 +59,17 @@ Result<> map_segments(Memory& memory, const Placed& placed, std::vector<Tail>& t
   return {};
 }
 
+std::vector<FilePart> parts_of(const Placed& placed) {
+  std::vector<FilePart> parts;
+  for (const ElfFile::Segment& segment : placed.elf.segments) {
+    if (segment.file_size == 0) continue;
+    const std::uint64_t start = page_floor(segment.file_offset);
+    parts.push_back({page_floor(segment.address + placed.displacement), start,
+                     segment.file_offset + segment.file_size - start});
+  }
+  return parts;
+}
+
 Result<> clear_tail(Memory& memory, const Tail& tail) {
   const bool writable = (tail.protection & PROT_WRITE) != 0;
   const Address page = page_floor(tail.bytes.start);
@@ -91,10 +102,8 @@ class FirstStack {
     const Address random = add_text({startup.random.data(), startup.random.size()});
     const Address platform_name = add_text(platform);
     pointers_.push_back(startup.arguments.size());
-    for (const auto* list : {&startup.arguments, &startup.environment}) {
-      for (const std::string& text : *list) pointers_.push_back(add_text(text));
-      pointers_.push_back(0);
-    }
+    arguments = add_list(startup.arguments);
+    environment = add_list(startup.environment);
     const Address path = add_text(startup.path);
     auxiliary_.insert(auxiliary_.end(),
                       {AT_RANDOM, random, AT_PLATFORM, platform_name, AT_EXECFN, path, AT_NULL, 0});
@@ -112,6 +121,9 @@ class FirstStack {
     return start;
   }
 
+  Range arguments;
+  Range environment;
+
  private:
   /// For the random bytes, the platform's name and a closing word of zeros.
   static constexpr std::uint64_t room_for_the_rest = 32;
@@ -120,6 +132,13 @@ class FirstStack {
     const Address address = texts_start_ + texts_.size();
     texts_.append(text).push_back('\0');
     return address;
+  }
+
+  Range add_list(const std::vector<std::string>& list) {
+    const Address start = texts_start_ + texts_.size();
+    for (const std::string& text : list) pointers_.push_back(add_text(text));
+    pointers_.push_back(0);
+    return {start, texts_start_ + texts_.size()};
   }
 
   Address texts_start_;
@@ -210,7 +229,12 @@ Result<LoadedProgram> load_program(AddressSpace& space, const MappableFile& prog
   space.registers() = {
       .rsp = stack_pointer, .rip = first.elf.entry + first.displacement, .rflags = initial_rflags};
   space.reset_vector_state();
-  return LoadedProgram{elf.span.end + main.displacement, std::string(stack.auxiliary_vector())};
+  return LoadedProgram{elf.span.end + main.displacement,
+                       std::string(stack.auxiliary_vector()),
+                       parts_of(main),
+                       loader ? parts_of(*loader) : std::vector<FilePart>(),
+                       stack.arguments,
+                       stack.environment};
 }
 
 }  // namespace perdure::guest

@@ -32,11 +32,24 @@ struct Startup {
   std::array<char, 16> random{};
 };
 
+/// Bytes of a file, and where they belong in memory.
+struct FilePart {
+  Address address = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
 struct LoadedProgram {
   /// Where the heap of brk(2) starts: a page boundary, with free space above it.
   Address heap_start = 0;
   /// As /proc/self/auxv gives it.
   std::string auxiliary_vector;
+  /// What the memory shows of the program's file, and of its interpreter's.
+  std::vector<FilePart> parts;
+  std::vector<FilePart> interpreter_parts;
+  /// Their texts, on the first stack.
+  Range arguments;
+  Range environment;
 };
 
 /// The path of the dynamic loader that this program needs, or nothing if it is static.

@@ -1,9 +1,11 @@
 #include "guest/memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "guest/host_process.h"
 #include "guest/map_commands.h"
 
@@ -154,6 +156,24 @@ Result<> Memory::discard(Address address, std::uint64_t size) {
   }
   if (!map_.is_mapped(*range)) return fail(ENOMEM);
   return {};
+}
+
+std::string Memory::find_resident(Range range) {
+  constexpr int present_bit = 63;
+  std::vector<std::uint64_t> entries(range.size() / page_bytes);
+  const auto look = [&]() -> Result<> {
+    TRY(host_.flush());
+    const Fd pagemap = TRY(open_file(fmt::format("/proc/{}/pagemap", host_.pid()), O_RDONLY));
+    const std::size_t size = entries.size() * sizeof entries[0];
+    const std::string bytes =
+        TRY(read_at(pagemap.get(), range.start / page_bytes * sizeof entries[0], size));
+    bytes.copy(reinterpret_cast<char*>(entries.data()), size);
+    return {};
+  };
+  if (const Result<> looked = look(); !looked) std::ignore = host_.lose(looked.error());
+  std::string resident;
+  for (const std::uint64_t entry : entries) resident += static_cast<char>(entry >> present_bit);
+  return resident;
 }
 
 Result<Address> Memory::remap(Address address, std::uint64_t old_size, std::uint64_t new_size,

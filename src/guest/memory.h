@@ -88,8 +88,11 @@ class Memory {
                         Address new_address);
   /// MADV_DONTNEED: the pages read as zeros again, or as their file.
   Result<> discard(Address address, std::uint64_t size);
+  /// mincore(2): a byte for each page. The answer is the host's, so a replay would not repeat it.
+  [[nodiscard]] std::string find_resident(Range range);
 
   [[nodiscard]] const MemoryMap& layout() const { return map_; }
+  [[nodiscard]] std::set<Address> take_dropped_windows() { return map_.take_dropped_windows(); }
   [[nodiscard]] PageKeeper& pages() { return pages_; }
 
   /// Stores the pages written since the last save. Keeps the blobs and files still in use.

@@ -51,34 +51,51 @@ bool MemoryMap::is_mapped(Range range) const {
 }
 
 std::optional<Address> MemoryMap::find_free(std::uint64_t size, Range bounds) const {
-  Address top = bounds.end;
-  for (auto below = std::make_reverse_iterator(regions_.lower_bound(top));; ++below) {
-    const Address bottom =
-        below == regions_.rend() ? bounds.start : std::max(bounds.start, below->second.range.end);
-    if (top > bottom && top - bottom >= size) return top - size;
-    if (bottom == bounds.start) return std::nullopt;
-    top = below->first;
+  if (!gaps_) {
+    gaps_.emplace();
+    for (const auto& [start, region] : regions_) gaps_->fill(region.range);
   }
+  return gaps_->find(size, bounds);
 }
 
 void MemoryMap::insert(Region region) {
   const Range range = region.range;
-  erase(range);
+  remove(range);
   regions_.emplace(range.start, region);
-  mapped_bytes_ += range.size();
+  count(region, 1);
+  if (gaps_ && range.size() > 0) gaps_->fill(range);
   join_at(range.end);
   join_at(range.start);
 }
 
 void MemoryMap::erase(Range range) {
+  remove(range);
+  if (gaps_ && range.size() > 0) gaps_->free(range);
+}
+
+void MemoryMap::remove(Range range) {
   if (range.size() == 0) return;
   split_at(range.start);
   split_at(range.end);
   auto entry = regions_.lower_bound(range.start);
   while (entry != regions_.end() && entry->first < range.end) {
-    mapped_bytes_ -= entry->second.range.size();
+    count(entry->second, -1);
     entry = regions_.erase(entry);
   }
+}
+
+void MemoryMap::count(const Region& region, int sign) {
+  const std::uint64_t change = region.range.size() * sign;
+  mapped_bytes_ += change;
+  if (region.is_charged()) charged_bytes_ += change;
+  if (region.is_data()) data_bytes_ += change;
+  if (!region.is_shared()) return;
+  const Address window = window_of(region.file->offset);
+  dropped_.erase(window);
+  window_bytes_[window] += change;
+  if (window_bytes_[window] > 0) return;
+  window_bytes_.erase(window);
+  dropped_.insert(window);
 }
 
 MemoryMap::Iterator MemoryMap::first_ending_after(Address address) const {

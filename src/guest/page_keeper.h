@@ -48,6 +48,8 @@ class PageKeeper {
   void on_growth(Range growth);
   void on_resume() { has_all_dirty_ = false; }
 
+  /// While the disks are behind, it leaves more waste and stores fewer pages again.
+  void be_frugal(bool is_frugal) { is_frugal_ = is_frugal; }
   /// Optional. Call it, and do the chore, until it gives none, and then `save`.
   [[nodiscard]] std::optional<Chore> prepare(Instant now, bool is_computing);
   /// Stores the pages written since the last save. Keeps the blobs still in use.
@@ -79,6 +81,7 @@ class PageKeeper {
   image::PageStore store_;
   UseSurvey survey_;
   OpenPages open_;
+  bool is_frugal_ = false;
 
   std::shared_ptr<image::AbsentPages> absent_;
   Hold paging_;

@@ -23,7 +23,15 @@ void Processor::resume() {
 }
 
 void Processor::interrupt() {
-  if (running() && !std::exchange(interrupt_wanted_, true)) host_.interrupt(thread_);
+  rouse();
+  if (running() && !std::exchange(interrupt_wanted_, true) && !has_rung()) host_.interrupt(thread_);
+}
+
+void Processor::rouse() { thread_.rouse(); }
+
+std::optional<std::uint64_t> Processor::dozes_in() const {
+  if (!thread_.is_dozing()) return std::nullopt;
+  return __atomic_load_n(&thread_.shared().mailbox.registers.rax, __ATOMIC_RELAXED);
 }
 
 Stop Processor::halt() {
@@ -48,7 +56,7 @@ std::optional<Stop> Processor::explain_stop() {
   switch (fault.signal) {
     case SIGSYS:
       if (mailbox.signal_detail != AUDIT_ARCH_X86_64) registers_.rax = ~0ULL;
-      return Stop{Stop::Kind::system_call};
+      return Stop{.kind = Stop::Kind::system_call, .began_at_ns = mailbox.wait_began_at};
     case stub::interrupt_signal:
       return Stop{Stop::Kind::interrupted};
     case SIGSEGV:
@@ -98,7 +106,9 @@ std::optional<Stop> Processor::explain_protection_fault() {
 
 /// After a stop that is no concern of the owner's.
 std::optional<Stop> Processor::go_on() {
-  if (interrupt_wanted_) return Stop{Stop::Kind::interrupted};
+  if (interrupt_wanted_ || thread_.shared().mailbox.loan.start_bytes != 0) {
+    return Stop{Stop::Kind::interrupted};
+  }
   resume();
   return std::nullopt;
 }
@@ -119,17 +129,23 @@ Address Processor::heap_end() const { return thread_.shared().mailbox.heap_end; 
 
 void Processor::lend(stub::Loan loan, std::span<const std::int64_t> replay) {
   if (!replay.empty()) {
-    loan = {.replaying = 1, .room = std::min<std::uint32_t>(replay.size(), stub::readings_max)};
+    loan = {.replaying = 1,
+            .room = std::min<std::uint32_t>(replay.size(), stub::readings_max),
+            .system_ns = loan.system_ns};
     std::ranges::copy(replay.first(loan.room), thread_.shared().readings);
   }
+  loan.xsave_features = vectors_.xsave_features();
   thread_.shared().mailbox.loan = loan;
+  thread_.allow_dozing(loan.doze.until != 0);
 }
 
 LoanUse Processor::end_loan() {
   stub::Shared& shared = thread_.shared();
   const stub::Loan loan = std::exchange(shared.mailbox.loan, {});
+  thread_.allow_dozing(false);
   return {{shared.readings, shared.readings + std::min(loan.used, stub::readings_max)},
-          {shared.output, std::min<std::size_t>(loan.output_bytes, sizeof shared.output)}};
+          {shared.output, std::min<std::size_t>(loan.output_bytes, sizeof shared.output)},
+          {shared.starts, std::min<std::size_t>(loan.start_bytes, sizeof shared.starts)}};
 }
 
 bool Processor::holds_output() const {

@@ -36,12 +36,16 @@ struct Stop {
   int signal = 0;
   int code = 0;
   Address address = 0;
+  /// Of a system call that the stub has dozed in: the running time at which it was made, if its
+  /// timeout counts from then. Otherwise 0. It may be anything.
+  std::int64_t began_at_ns = 0;
 };
 
-/// The used parts of stub::Shared's `readings` and `output`. They may hold anything.
+/// The used parts of stub::Shared's `readings`, `output` and `starts`. They may hold anything.
 struct LoanUse {
   std::vector<std::int64_t> readings;
   std::string output;
+  std::string starts;
 };
 
 /// Runs a program in an AddressSpace: one of the host process's threads.
@@ -58,10 +62,14 @@ class Processor {
   ~Processor() = default;
 
   void resume();
-  /// Brings on a Stop soon, of any kind. Does nothing unless it is running.
+  /// Brings on a Stop soon, of any kind: at once if it dozes. Does nothing unless it is running.
   void interrupt();
   /// The same, and waits for it, for a bounded time. It must be running.
   [[nodiscard]] Stop halt();
+  /// Keeps it from dozing in this run. If it dozes already, it has now rung.
+  void rouse();
+  /// The number of the system call in which it dozes.
+  [[nodiscard]] std::optional<std::uint64_t> dozes_in() const;
   /// The address space has heard something for `take_stop`. Any use of its memory may bring that.
   [[nodiscard]] bool has_rung() const;
   /// Empty if nothing has happened that concerns the caller.

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "guest/map_commands.h"
 
 namespace perdure::guest {
@@ -59,16 +60,21 @@ void UseSurvey::on_begun(Instant now, const image::PageStore& store) {
   arrivals_at_start_ = store.arrivals();
 }
 
-void UseSurvey::on_ended(Instant now) {
-  owes_join_ = true;
+void UseSurvey::on_ended() {
+  has_ended_ = owes_join_ = true;
   began_.reset();
   is_divided_ = false;
-  next_ = now + std::exchange(rest_, std::min(4 * rest_, rest_max));
+  next_.reset();
 }
 
 void UseSurvey::advance(Instant now, const image::PageStore& store,
                         std::span<const image::Range> anonymous, HostProcess& host) {
   if (std::exchange(owes_join_, false)) queue_change(host, stub::Command::Kind::join, user_range);
+  if (!next_) {
+    // Processes that began together must not all survey together again.
+    const Duration rest = std::exchange(rest_, std::min(4 * rest_, rest_max));
+    next_ = now + rest / 2 + Duration(hash64(now.time_since_epoch().count(), 0) % rest.count());
+  }
   if (!began_ || is_divided_) return;
   // A program that is still loading touches pages that it may never use again.
   if (store.arrivals() - arrivals_at_start_ > store.size() / 4) return began_.reset();

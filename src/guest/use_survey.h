@@ -18,11 +18,20 @@ namespace perdure::guest {
 class UseSurvey {
  public:
   /// Whether this checkpoint should call `clear_use`.
-  [[nodiscard]] bool should_begin(Instant now) const { return !began_ && now >= next_; }
+  [[nodiscard]] bool should_begin(Instant now) const { return !began_ && next_ && now >= *next_; }
   /// Whether this checkpoint should call `read_use`.
   [[nodiscard]] bool should_end() const { return is_divided_; }
+  /// Whatever touches a page before the next checkpoint marks it.
+  [[nodiscard]] bool is_watching() const { return began_ && !is_divided_; }
   void on_begun(Instant now, const image::PageStore& store);
-  void on_ended(Instant now);
+  void on_ended();
+  /// One has ended, in this life or an earlier one.
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  /// The image holds what an earlier life's survey found, so the next is in no hurry.
+  void on_restored() {
+    has_ended_ = true;
+    next_.reset();
+  }
 
   /// After each checkpoint. What it asks of the stub rides with the next resume.
   void advance(Instant now, const image::PageStore& store, std::span<const image::Range> anonymous,
@@ -33,7 +42,9 @@ class UseSurvey {
   std::uint64_t arrivals_at_start_ = 0;
   bool is_divided_ = false;
   bool owes_join_ = false;
-  Instant next_;
+  bool has_ended_ = false;
+  /// Empty if the rest before the next one begins at the coming checkpoint.
+  std::optional<Instant> next_ = Instant{};
   Duration rest_ = 2min;
 };
 

@@ -83,6 +83,11 @@ void VectorArea::reset() {
   mark_as_frame(area);
 }
 
+std::uint64_t VectorArea::xsave_features() const {
+  const bool fits = shape_.size_with_closing_magic <= stub::xsave_bytes_max;
+  return fits && thread_ == &host_.first_thread() ? shape_.features : 0;
+}
+
 char* VectorArea::locate() const {
   stub::Shared& shared = thread_->shared();
   const std::uint64_t offset = __atomic_load_n(&shared.mailbox.xsave_offset, __ATOMIC_RELAXED);

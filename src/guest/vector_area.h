@@ -11,8 +11,8 @@ namespace perdure::guest {
 class HostProcess;
 class HostThread;
 
-/// The XSAVE area in a stopped stub's signal frame, from which Linux loads the program's x87, SSE
-/// and AVX registers when it resumes.
+/// The XSAVE area on a stopped stub's stack, from which the program's x87, SSE and AVX registers
+/// are loaded when it resumes.
 class VectorArea {
  public:
   /// Learns the area's shape, so no program may have run yet.
@@ -23,6 +23,8 @@ class VectorArea {
   [[nodiscard]] std::string get() const;
   Result<> set(std::string_view state);
   void reset();
+  /// For stub::Loan.
+  [[nodiscard]] std::uint64_t xsave_features() const;
 
  private:
   [[nodiscard]] char* locate() const;

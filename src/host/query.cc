@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "host/entries.h"
+#include "host/identity.h"
 #include "host/lookup.h"
 #include "host/paths.h"
 #include "host/rights.h"
@@ -22,11 +23,12 @@ std::int64_t nanoseconds(const timespec& time) {
   return std::clamp(time.tv_sec, -seconds_max, seconds_max) * 1'000'000'000 + time.tv_nsec;
 }
 
-void add_status(calls::Outcome& outcome, const struct stat& status) {
+void add_status(calls::Outcome& outcome, const Found& found) {
+  const struct stat& status = found.status;
   const auto add = [&](auto... numbers) { (outcome.add_numbers(numbers), ...); };
   add(status.st_ino, status.st_mode, status.st_nlink, status.st_size, nanoseconds(status.st_atim),
       nanoseconds(status.st_mtim), nanoseconds(status.st_ctim), status.st_uid, status.st_gid,
-      status.st_dev);
+      status.st_dev, identity_of(found), own_machine());
 }
 
 /// Opens the very file that was found, with the thread's rights.
@@ -77,11 +79,11 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
     case query_open: {
       Fd fd = TRY(open_found(found));
       if (S_ISREG(found.status.st_mode)) reply.to_pin = std::move(fd);
-      add_status(reply.outcome, found.status);
+      add_status(reply.outcome, found);
       return {};
     }
     case query_stat:
-      add_status(reply.outcome, found.status);
+      add_status(reply.outcome, found);
       return {};
     case query_access: {
       const int mode = static_cast<int>(query.numbers(1));
@@ -105,14 +107,23 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
     return fail(EINVAL, "a host query needs two strings and two numbers");
   }
   Bounds bounds{.covered = split(query.strings(1), '\0')};
-  for (const Path& path : viewer.hidden) {
+  const auto hidden = viewer.hidden.current();
+  for (const Path& path : *hidden) {
     struct stat status{};
     if (::stat(path.c_str(), &status) == 0)
       bounds.hidden.emplace_back(status.st_dev, status.st_ino);
   }
 
+  // Not every user may ask this for the first time.
+  std::ignore = own_machine();
   const Hold rights = TRY(assume_rights(viewer.uid, viewer.gid));
-  const Found found = TRY(look_up(query.strings(0), query.numbers(0) != 0, bounds));
+  std::string path = query.strings(0);
+  if (query.numbers_size() >= 5) {
+    const std::string start = path.substr(0, query.numbers(2));
+    path.replace(0, start.size(),
+                 TRY(find_again(start, query.numbers(3), query.numbers(4), bounds)));
+  }
+  const Found found = TRY(look_up(path, query.numbers(0) != 0, bounds));
   Reply reply;
   reply.outcome.add_strings(found.path);
   if (!found.fd) {

@@ -8,6 +8,7 @@
 #include "base/fd.h"
 #include "base/file.h"
 #include "calls/call.pb.h"
+#include "host/private_links.h"
 
 namespace perdure::host {
 
@@ -20,8 +21,11 @@ namespace perdure::host {
 /// answer is EXDEV with (; the path to carry on with). A success has the path without links as its
 /// first string.
 ///
-/// STAT stands for the numbers: inode, mode, links, size, atime, mtime and ctime in ns, uid, gid
-/// and device.
+/// Three more numbers may say that the path starts from an open file: how many of its bytes stand
+/// for that, and its identity and machine, as `find_again` of identity.h takes them.
+///
+/// STAT stands for the numbers: inode, mode, links, size, atime, mtime and ctime in ns, uid, gid,
+/// device, identity and machine.
 enum Query : std::uint32_t {
   /// -> (STAT)
   query_stat = 1,
@@ -42,7 +46,7 @@ struct Viewer {
   uid_t uid = 0;
   gid_t gid = 0;
   /// Folders and files, which need not be canonical, that the viewer can neither open nor enter.
-  std::vector<Path> hidden;
+  HiddenPaths hidden;
 };
 
 struct Reply {

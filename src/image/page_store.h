@@ -29,7 +29,8 @@ class PageAccess {
 };
 
 /// Knows which blob holds the last saved copy of each page of one address space. It keeps the pages
-/// that the program uses in blobs of their own, and stores pages again as tidying.h says.
+/// that the program uses in blobs of their own, and among those the ones that it writes for every
+/// save, which would leave waste beside the rest. It stores pages again as tidying.h says.
 ///
 /// After a failure it no longer matches the image, and must be dropped.
 class PageStore {
@@ -42,6 +43,7 @@ class PageStore {
   /// Both at once, with `moves_for` the dirty pages.
   Result<> save(std::span<const Range> dirty, PageAccess& memory, SavedPages& saved,
                 Snapshot& snapshot);
+  void set_effort(Effort effort) { effort_ = effort; }
   /// Enough to keep up with so many dirty pages at each save.
   [[nodiscard]] static std::size_t moves_for(std::size_t dirty_count);
 
@@ -75,8 +77,11 @@ class PageStore {
   struct Page {
     Address address = 0;
     std::uint32_t heat = 0;
+    /// It will most likely be written again before the next save.
+    bool is_fleeting = false;
   };
 
+  Result<> store_by_kind(std::span<Page> pages, PageAccess& memory);
   Result<> copy_again(std::span<const Run> runs, Blob& blob, PageAccess& memory);
   void take_pages(std::uint32_t number, std::uint32_t heat_min, std::vector<Page>& pages);
   Result<> store(std::span<const Page> pages, PageAccess& memory);
@@ -91,9 +96,14 @@ class PageStore {
   std::vector<Tally> tallies_;
   /// A slot's mark is its page's heat.
   PageIndex index_;
+  /// The pages that were written for this save, in any order, for the last, and for the last two.
+  Ranges written_now_;
+  Ranges written_last_;
+  Ranges written_twice_;
   std::size_t live_count_ = 0;
   std::uint64_t arrivals_ = 0;
   bool is_untidy_ = false;
+  Effort effort_ = Effort::thorough;
 };
 
 }  // namespace perdure::image

@@ -4,12 +4,13 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
+#include "base/bulk_hash.h"
 #include "base/file.h"
 #include "image/pages.pb.h"
+#include "io/loop_lock.h"
 
 namespace perdure::image {
 namespace {
@@ -62,12 +63,39 @@ void SharedPages::store(Address address, std::string_view bytes) {
   note(write_at(file().fd, address, bytes));
 }
 
-void SharedPages::clear(Range range) {
-  if (range.size() == 0) return;
-  if (::fallocate(file().fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(range.start), static_cast<off_t>(range.size())) != 0) {
-    note(fail_errno("cannot free shared memory"));
+// Closing the file would free them all in one go.
+SharedPages::~SharedPages() {
+  if (file_) punch({0, file_bytes});
+}
+
+Result<> SharedPages::for_each_filled(Range range,
+                                      const std::function<Result<>(Range)>& visit) const {
+  for (Address next = range.start; next < range.end;) {
+    const off_t start = ::lseek(file_.get(), static_cast<off_t>(next), SEEK_DATA);
+    if (start < 0 && errno == ENXIO) break;
+    const off_t hole = start < 0 ? -1 : ::lseek(file_.get(), start, SEEK_HOLE);
+    if (hole < 0) return fail_errno("cannot list shared memory");
+    const Address end = std::min<Address>(hole, range.end);
+    for (next = start; next < end; next += std::min(scan_bytes, end - next)) {
+      TRY(visit({next, next + std::min(scan_bytes, end - next)}));
+    }
   }
+  return {};
+}
+
+void SharedPages::punch(Range range) {
+  note(for_each_filled(range, [&](Range piece) -> Result<> {
+    if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(piece.start), static_cast<off_t>(piece.size())) != 0) {
+      return fail_errno("cannot free shared memory");
+    }
+    return {};
+  }));
+}
+
+void SharedPages::clear(Range range) {
+  if (range.size() == 0 || file().fd < 0) return;
+  punch(range);
   // A page that is only partly cleared is forgotten too, and so counts as new at the next save.
   const Range pages{page_floor(range.start), page_ceil(range.end)};
   pages_.forget(pages);
@@ -86,26 +114,25 @@ Result<> SharedPages::restore(const SavedPages& saved, Source& source) {
 
 Result<std::vector<Range>> SharedPages::find_changes() {
   std::vector<Range> changed;
-  for (off_t end = 0;;) {
-    const off_t start = ::lseek(file_.get(), end, SEEK_DATA);
-    if (start < 0 && errno == ENXIO) return changed;
-    if (start >= 0) end = ::lseek(file_.get(), start, SEEK_HOLE);
-    if (start < 0 || end < 0) return fail_errno("cannot list shared memory");
-    for (Address next = start; std::cmp_less(next, end); next += scan_bytes) {
-      digest(next, TRY(read_at(file_.get(), next, std::min(scan_bytes, end - next))), changed);
-    }
-  }
+  TRY(for_each_filled({0, file_bytes}, [&](Range piece) -> Result<> {
+    if (io::is_job_cancelled()) return fail(ECANCELED);
+    digest(piece.start, TRY(read_at(file_.get(), piece.start, piece.size())), changed);
+    return {};
+  }));
+  return changed;
 }
 
 void SharedPages::digest(Address start, std::string_view pages, std::vector<Range>& changed) {
-  for (Address page = start; page < start + pages.size(); page += page_bytes) {
-    const XXH128_hash_t hash = XXH3_128bits(&pages[page - start], page_bytes);
-    const Digest now{hash.high64, hash.low64};
-    if (std::exchange(digests_[page], now) != now) changed.push_back({page, page + page_bytes});
+  auto next = digests_.lower_bound(start);
+  for (Address page = start; page < start + pages.size(); page += page_bytes, ++next) {
+    const Digest now = bulk_hash128(pages.substr(page - start, page_bytes));
+    next = digests_.try_emplace(next, page);
+    if (std::exchange(next->second, now) != now) extend(changed, {page, page + page_bytes});
   }
 }
 
 Result<> SharedPages::read(std::span<const Range> ranges, char* into) {
+  if (io::is_job_cancelled()) return fail(ECANCELED);
   for (const Range& range : ranges) {
     into += TRY(read_at(file_.get(), range.start, range.size())).copy(into, range.size());
   }

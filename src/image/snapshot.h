@@ -7,7 +7,6 @@
 
 #include "base/id.h"
 #include "base/invariant.h"
-#include "base/long_work.h"
 #include "base/result.h"
 
 namespace perdure::image {
@@ -31,7 +30,7 @@ struct Snapshot {
 
   BlobId add_blob(std::string bytes) {
     INVARIANT(bytes.size() <= blob_bytes_max);
-    note_progress();
+    /// Collects the bulk of one checkpoint while the process is paused. Compression comes later.
     return added.emplace_back(BlobId::random(), std::move(bytes)).first;
   }
   void keep_blob(BlobId id) { kept.insert(id); }

@@ -10,12 +10,17 @@
 /// want. Cold blobs are read later, and are tidied only to save space.
 namespace perdure::image {
 
+/// A blob of its own costs about as much as this many more pages in another.
+inline constexpr std::size_t pages_per_read = 4;
+
 struct Tally {
   bool is_hot = false;
   std::uint32_t stored = 0;
   std::uint32_t live = 0;
   /// The live pages that the program has used lately.
   std::uint32_t wanted = 0;
+  /// How many saves there have been since it last lost a page.
+  std::uint32_t quiet_saves = 0;
 };
 
 /// By place among the tallies.
@@ -28,8 +33,17 @@ struct Tidying {
   bool is_cut_short = false;
 };
 
+enum class Effort : std::uint8_t {
+  /// Moves only what keeps the space and the number of blobs bounded.
+  frugal,
+  /// Also keeps the working set together.
+  usual,
+  /// Also reclaims what little is dead in cold blobs.
+  thorough,
+};
+
 /// `incoming` wanted pages are about to be stored. Tallies with no live pages are ignored.
 [[nodiscard]] Tidying plan_tidying(std::span<const Tally> tallies, std::size_t incoming,
-                                   std::size_t moves_max);
+                                   std::size_t moves_max, Effort effort);
 
 }  // namespace perdure::image

@@ -54,8 +54,10 @@ class File {
   [[nodiscard]] virtual Result<> write(std::uint64_t offset, std::string_view bytes) = 0;
   /// Lengthens the file to `size` with zeros, and takes the space for them now.
   [[nodiscard]] virtual Result<> reserve(std::uint64_t size) = 0;
-  /// Gives the space of these bytes back, where the file system can. They may turn to zeros.
-  virtual void discard(std::uint64_t offset, std::uint64_t size) = 0;
+  /// Drops the bytes from `size` on.
+  [[nodiscard]] virtual Result<> truncate(std::uint64_t size) = 0;
+  /// Turns these bytes to zeros and gives their space back. Not every file system can.
+  [[nodiscard]] virtual Result<> discard(std::uint64_t offset, std::uint64_t size) = 0;
   /// Promises nothing, but lets the next read see the device and not a copy in memory.
   virtual void forget_cache() {}
   /// After a failure the unsynced writes may be lost, even if they can be read and a later sync
@@ -63,6 +65,12 @@ class File {
   [[nodiscard]] virtual Result<> sync() = 0;
   /// A descriptor whose writes pass the cache by, and are synced when they end.
   [[nodiscard]] virtual Result<Fd> open_direct() { return fail(ENOTSUP); }
+};
+
+/// Of a whole file system, which others may share.
+struct DiskSpace {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t free_bytes = 0;
 };
 
 /// One flat folder of files. Calls block, and are safe on any thread.
@@ -77,7 +85,11 @@ class Disk {
   [[nodiscard]] virtual Result<> remove(const std::string& name) = 0;
   /// Makes the creations and removals so far durable. Until then a power cut may undo any of them.
   [[nodiscard]] virtual Result<> sync() = 0;
+  [[nodiscard]] virtual Result<DiskSpace> space() = 0;
 };
+
+/// One that states no size counts as very large.
+[[nodiscard]] Result<DiskSpace> space_of(const Path& folder);
 
 /// The host's folder `folder`, which is made if it is missing.
 [[nodiscard]] Result<std::unique_ptr<Disk>> open_disk(const Path& folder);

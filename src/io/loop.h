@@ -28,8 +28,14 @@ class Worker {
   }
 };
 
+class Deferred;
+class Timer;
+
 /// One thread's time and turn-taking. Protocol code gets its clock, timers and chance from here and
 /// nowhere else, so that it runs unchanged under the simulator.
+///
+/// A turn handles the events that are ready, then the timers that are due, then what those have
+/// posted or deferred. Last, it sends what has gathered on each link.
 ///
 /// No callback runs inside the call that set it up. A callback may drop its own Hold.
 class Loop {
@@ -37,18 +43,34 @@ class Loop {
   virtual ~Loop() = default;
 
   [[nodiscard]] virtual Instant now() const = 0;
+  /// When this turn began, which takes no reading of the clock. It is behind `now` by as long as
+  /// the thread has run or been stalled since, so no lease or promised timeout may rest on it.
+  [[nodiscard]] virtual Instant turn_time() const { return now(); }
   /// Since 1970. It may step either way.
   [[nodiscard]] virtual Duration wall_time() const = 0;
   /// Unpredictable in production, so it may serve as a nonce.
   [[nodiscard]] virtual std::uint64_t random() = 0;
 
-  /// Runs `task` after the events that are ready now, which is the moment to flush a batch.
+  /// Runs `task` after the events that are ready now. A hot path has a Deferred instead.
   virtual void post(Task task) = 0;
+  /// A hot path has a Timer instead.
   virtual Hold after(Duration delay, Task task) = 0;
   /// Runs `task` whenever `fd` has something to read. The caller keeps `fd` open meanwhile.
   virtual Hold watch(int fd, Task task) = 0;
+  /// Runs `task` after each write to an eventfd, or once for several. Nobody need read it.
+  virtual Hold watch_eventfd(int fd, Task task);
 
   [[nodiscard]] virtual std::unique_ptr<Worker> make_worker(std::string_view name, int threads) = 0;
+
+ private:
+  friend class Deferred;
+  friend class Timer;
+
+  /// Unless a loop has a quicker way, these rest on `after`.
+  virtual void arm(Timer& timer);
+  virtual void disarm(Timer& timer);
+  virtual void arm(Deferred& deferred);
+  virtual void disarm(Deferred& deferred);
 };
 
 }  // namespace perdure::io

@@ -1,8 +1,15 @@
 #include "io/network.h"
 
 #include <charconv>
+#include <utility>
 
 namespace perdure::io {
+namespace {
+
+/// For links that have no buffer of their own.
+thread_local std::string draft;
+
+}  // namespace
 
 Result<Address> Address::parse(std::string_view text) {
   const std::size_t colon = text.rfind(':');
@@ -15,5 +22,12 @@ Result<Address> Address::parse(std::string_view text) {
 }
 
 std::string Address::text() const { return fmt::format("{}:{}", host, port); }
+
+std::string& Link::begin_message() { return draft; }
+
+void Link::end_message(Duration patience) {
+  const std::string message = std::exchange(draft, {});
+  patience > Duration{} ? send_within(message, patience) : send(message);
+}
 
 }  // namespace perdure::io

@@ -9,6 +9,7 @@
 #include "base/fd.h"
 #include "base/lifetime.h"
 #include "base/result.h"
+#include "base/time.h"
 
 namespace perdure::io {
 
@@ -48,8 +49,21 @@ class Link {
   virtual void send(std::string_view message) = 0;
   /// The same, but it does not wait for the end of the turn. It calls nothing back.
   virtual void send_now(std::string_view message) { send(message); }
-  /// What `send` has queued and the network has not yet taken. Senders bound it.
+  /// The same, but it may wait for `patience` to share a packet with a later message.
+  virtual void send_within(std::string_view message, Duration /*patience*/) { send(message); }
+  /// Sends what `encode(std::string&)` appends to the link's own buffer. It must leave the rest of
+  /// the buffer alone, and use no link meanwhile.
+  template <typename Encode>
+  void send_encoded(Encode encode, Duration patience = {}) {
+    encode(begin_message());
+    end_message(patience);
+  }
+  /// What has been queued and the network has not yet taken. Senders bound it.
   [[nodiscard]] virtual std::size_t backlog_bytes() const = 0;
+
+ private:
+  virtual std::string& begin_message();
+  virtual void end_message(Duration patience);
 };
 
 /// A listening address, shared by a part's services. A service's name ends in its protocol's

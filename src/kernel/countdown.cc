@@ -5,25 +5,25 @@
 #include "kernel/waiting.h"
 
 namespace perdure::kernel {
-namespace {
 
-/// A faster timer would leave the program no time between its handlers.
-constexpr Duration interval_min = 100us;
-
-}  // namespace
-
-Countdown::Countdown(const SavedCountdown& saved) : interval_(saved.interval_ns()) {
+Countdown::Countdown(const SavedCountdown& saved)
+    : interval_(saved.interval_ns()), base_(static_cast<TimeBase>(saved.base())) {
   if (saved.has_next_ns()) next_ = Duration{saved.next_ns()};
 }
 
-Result<Countdown> Countdown::from(const itimerspec& setting, Duration origin) {
+Result<Countdown> Countdown::from(const itimerspec& setting, Duration origin, TimeBase base) {
   const Duration first = TRY(to_duration(setting.it_value));
   const Duration interval = TRY(to_duration(setting.it_interval));
   Countdown countdown;
   if (first == 0ns) return countdown;
   countdown.next_ = origin + first;
-  if (interval > 0ns) countdown.interval_ = std::max(interval, interval_min);
+  countdown.interval_ = interval;
+  countdown.base_ = base;
   return countdown;
+}
+
+std::optional<Deadline> Countdown::deadline() const {
+  return next_ ? std::optional(Deadline{*next_, base_}) : std::nullopt;
 }
 
 std::uint64_t Countdown::expire(Duration now) {
@@ -47,6 +47,7 @@ SavedCountdown Countdown::save() const {
   SavedCountdown saved;
   if (next_) saved.set_next_ns(next_->count());
   saved.set_interval_ns(interval_.count());
+  saved.set_base(std::to_underlying(base_));
   return saved;
 }
 

@@ -19,6 +19,10 @@ void note_time_executed(Thread& thread);
 [[nodiscard]] bool is_cpu_clock(clockid_t clock);
 /// The same CPU clock, by an ID that means the same in any thread.
 [[nodiscard]] clockid_t pin_cpu_clock(clockid_t clock, const Thread& caller);
+/// The pinned clock of a process.
+[[nodiscard]] clockid_t cpu_clock_of(const Process& process);
+/// It exists, and is not that of another process's thread.
+[[nodiscard]] bool is_usable_cpu_clock(System& system, clockid_t clock, const Thread& caller);
 /// What a pinned clock showed at the last charge. Absent if its thread or process has gone.
 [[nodiscard]] std::optional<Duration> cpu_time_on(System& system, clockid_t clock);
 /// True if the pinned clock moves while this thread runs.

@@ -2,6 +2,8 @@
 
 #include "base/hash.h"
 #include "kernel/exec.h"
+#include "kernel/file_mappings.h"
+#include "kernel/old_calls.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
@@ -11,10 +13,14 @@ namespace {
 
 constexpr std::uint64_t syscall_instruction_bytes = 2;
 
+const Table& table_of(const System& system) {
+  return system.is_old_emulation() ? old_system_calls() : system_calls();
+}
+
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
   const std::uint64_t number = call.thread().registers.rax;
-  if (const Table::Entry* entry = system_calls().find(number)) return entry->handler(call);
+  if (const Table::Entry* entry = table_of(call.system()).find(number)) return entry->handler(call);
   return call.unsupported(fmt::format("system call {}", system_call_name(number)));
 }
 
@@ -42,7 +48,11 @@ bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
   Syscall call(system, thread);
   system.calling_thread = &thread;
+  const bool is_late = thread.progress->old_emulation;
+  if (is_late) system.vfs().set_old_emulation(true);
   const Reply reply = run_handler(call);
+  if (system.vfs().shared_pages().take_resize()) follow_file_ends(call);
+  if (is_late) system.vfs().set_old_emulation(false);
   system.calling_thread = nullptr;
   if (thread.ended || system.lost()) return true;
 
@@ -64,7 +74,7 @@ bool attempt_system_call(System& system, Thread& thread) {
 std::uint64_t fingerprint_system_call(System& system, Thread& thread) {
   const std::uint64_t number = thread.registers.rax;
   std::uint64_t hash = hash64(number, 0);
-  const Table::Entry* entry = system_calls().find(number);
+  const Table::Entry* entry = table_of(system).find(number);
   const Syscall call(system, thread);
   for (std::size_t index = 0; entry != nullptr && index < entry->argument_count; ++index) {
     hash = hash64(call.argument(index), hash);

@@ -5,10 +5,14 @@
 
 #include <algorithm>
 
+#include "guest/elf_file.h"
 #include "guest/loader.h"
+#include "kernel/bytes.h"
 #include "kernel/executable.h"
 #include "kernel/exit.h"
+#include "kernel/file_content.h"
 #include "kernel/futexes.h"
+#include "kernel/late_writes.h"
 #include "kernel/parallel_runs.h"
 #include "kernel/system.h"
 
@@ -17,33 +21,46 @@ namespace {
 
 constexpr int status_not_found = 127;
 constexpr int status_cannot_run = 126;
-constexpr std::uint64_t stack_room_min = 64 << 10;
+const files::Key first_registers("first registers");
 
-/// Replaces each mapping of a host copy with anonymous memory that holds the same.
-Result<> absorb_copy(Space& space, const Executable& executable) {
+/// Replaces each mapping of a host copy with anonymous memory that holds the same. What the copy
+/// lacks of `parts` is left for `finish_loading`.
+Result<> absorb_copy(const Syscall& call, Space& space, const Executable& executable,
+                     const std::vector<guest::FilePart>& parts) {
   if (!executable.copy) return {};
+  const std::uint64_t copied_end = guest::page_ceil(executable.copied_bytes);
   for (const guest::Region& region : space.memory().layout().within(guest::user_range)) {
     if (!region.file || region.file->id != executable.file.id) continue;
     const auto [start, end] = region.range;
-    const std::uint64_t readable = space.memory().accessible(start, end - start, PROT_READ);
+    const std::uint64_t held = copied_end - std::min(copied_end, region.file->offset);
+    const std::uint64_t readable =
+        space.memory().accessible(start, std::min(end - start, held), PROT_READ);
     const std::string bytes = TRY(space.memory().read_bytes(start, readable));
     TRY(space.map_copy({start, end - start, region.protection, guest::Placement::fixed}, bytes));
+  }
+  for (const auto [address, offset, size] : parts) {
+    const std::uint64_t held = copied_end - std::min(copied_end, offset);
+    if (held < size)
+      load_later(call, executable.source, {address + held, offset + held, size - held});
   }
   return {};
 }
 
-/// Gives a new program's stack the size of RLIMIT_STACK, or enough to start with.
-Result<> fit_stack(Space& space, std::uint64_t size) {
-  guest::Range& stack = space.notes.stack;
-  if (size >= stack.size()) {
-    space.grow_stack(size);
-    return {};
+void note_origins(Space& space, const Executable& executable,
+                  const std::vector<guest::FilePart>& parts) {
+  for (const auto [address, offset, size] : parts) {
+    space.notes.origins.add({guest::page_floor(address), guest::page_ceil(address + size)},
+                            *executable.source, guest::page_floor(offset));
   }
-  const Address start =
-      guest::page_floor(std::min(stack.end - size, space.guest().registers().rsp - stack_room_min));
-  TRY(space.unmap(stack.start, start - stack.start));
-  stack.start = start;
-  return {};
+}
+
+/// Refuses a large program while the old one can still be told.
+Result<> check_memory_to_load(System& system, const Executable& executable) {
+  if (!executable.copy || executable.copied_bytes == executable.file.content.size) return {};
+  const guest::ElfFile elf = TRY(guest::ElfFile::parse(executable.file.content));
+  std::uint64_t bytes = 0;
+  for (const guest::ElfFile::Segment& segment : elf.segments) bytes += segment.file_size;
+  return system.check_memory_for(bytes);
 }
 
 Result<> load(const Syscall& call, Space& space, const Program& program, guest::Startup startup) {
@@ -54,15 +71,24 @@ Result<> load(const Syscall& call, Space& space, const Program& program, guest::
 
   std::optional<guest::MappableFile> loader;
   if (program.loader) loader = program.loader->file;
-  const Address heap =
-      TRY(guest::load_program(space.guest(), program.main.file, loader, startup)).heap_start;
-  space.notes = {.heap = {heap, heap}, .stack = guest::stack_range};
-  TRY(fit_stack(space, call.process().limit(RLIMIT_STACK).rlim_cur));
-  TRY(absorb_copy(space, program.main));
-  return program.loader ? absorb_copy(space, *program.loader) : Result<>{};
+  const guest::LoadedProgram loaded =
+      TRY(guest::load_program(space.guest(), program.main.file, loader, startup));
+  space.notes = {.heap = {loaded.heap_start, loaded.heap_start},
+                 .stack = guest::stack_range,
+                 .arguments = loaded.arguments,
+                 .environment = loaded.environment};
+  const std::uint64_t stack_size = call.process().limit(RLIMIT_STACK).rlim_cur;
+  space.grow_stack(stack_size);
+  TRY(space.shrink_stack(stack_size, space.guest().registers().rsp));
+  TRY(absorb_copy(call, space, program.main, loaded.parts));
+  note_origins(space, program.main, loaded.parts);
+  if (!program.loader) return {};
+  TRY(absorb_copy(call, space, *program.loader, loaded.interpreter_parts));
+  note_origins(space, *program.loader, loaded.interpreter_parts);
+  return {};
 }
 
-/// Drops whatever does not outlast execve(2), and puts the thread at the start of the new program.
+/// Drops whatever does not outlast execve(2).
 void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space) {
   Process& process = thread.process;
   const bool old_memory_remains = process.space != space;
@@ -78,11 +104,18 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
   process.space = std::move(space);
   process.space->adopt(thread);
   process.holds_parent = false;
+  prepare_handles_for_exec(system, process);
   process.descriptors.on_exec();
   std::erase_if(process.timers, [](const auto& entry) { return entry.first >= 0; });
   std::erase_if(process.actions,
                 [](const auto& entry) { return entry.second.handler != SignalAction::ignore; });
-  thread.registers = process.space->guest().registers();
+  process.has_executed = process.dumpable = true;
+  if (!system.is_old_emulation()) {
+    process.exit_signal = SIGCHLD;
+    for (auto& [signal, action] : process.actions) action = {SignalAction::ignore};
+  }
+  // Until the system call ends, the thread's own registers must still name it.
+  thread.memo.set_note(first_registers, to_bytes(process.space->guest().registers()));
   thread.signal_stack = {};
 }
 
@@ -92,11 +125,31 @@ std::string reason_of(const Error& error) {
 
 }  // namespace
 
+Reply finish_executing(Syscall& call) {
+  const Result<> loaded = finish_loading(call);
+  if (loaded) {
+    call.thread().registers = *leading<guest::Registers>(*call.thread().memo.note(first_registers));
+    return 0;
+  }
+  if (!files::must_run_again(loaded.error()) && !call.system().starting) {
+    end_process(call.system(), call.process(), SIGSEGV,
+                fmt::format("execve: {}", reason_of(loaded.error())));
+  }
+  return std::unexpected(loaded.error());
+}
+
+std::string thread_name_for(const std::string& path) {
+  return path.substr(path.rfind('/') + 1, thread_name_bytes_max - 1);
+}
+
 Reply execute(Syscall& call, files::FileRef file, Command command) {
+  if (is_loading(call)) return finish_executing(call);
   System& system = call.system();
   Process& process = call.process();
   const Program program =
       TRY(find_program(call, std::move(file), command.path, std::move(command.arguments)));
+
+  TRY(check_memory_to_load(system, program.main));
 
   // After vfork(2), the memory is the parent's to keep.
   const bool borrowed = process.space.use_count() > 1;
@@ -117,13 +170,17 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
 
   enter_program(system, call.thread(), std::move(space));
   process.context.executable = program.path;
-  call.thread().name = command.path.substr(command.path.rfind('/') + 1, thread_name_bytes_max - 1);
-  return 0;
+  files::Vfs::note_program(process.context,
+                           call.is_old_emulation() ? nullptr : program.main.source);
+  call.thread().name = thread_name_for(command.path);
+  return finish_executing(call);
 }
 
 Reply start_first_program(Syscall& call) {
   System& system = call.system();
   const outside::Spec& spec = system.spec();
+  call.process().started_at = call.outside().last_clocks().boot;
+  TRY(call.vfs().hold_working_folder(call.caller()));
   Reply reply = execute(call, call.vfs().open_executable(),
                         {spec.executable_path(),
                          {spec.arguments().begin(), spec.arguments().end()},

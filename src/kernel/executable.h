@@ -13,10 +13,13 @@ namespace perdure::kernel {
 
 /// A file's bytes, in the form that the loader takes.
 struct Executable {
+  files::FileRef source;
   guest::MappableFile file;
   /// Set if the file is not pinned, being in /tmp or on a mount. It is then a copy on the host,
   /// under a made-up ID, and no checkpoint may refer to it.
   Fd copy;
+  /// Past this many, the copy holds only ELF headers. The rest must be loaded from `source`.
+  std::uint64_t copied_bytes = 0;
 };
 
 /// What is really loaded, once #! lines have been followed.

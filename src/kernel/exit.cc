@@ -1,12 +1,16 @@
 #include "kernel/exit.h"
 
+#include <fmt/ranges.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 
 #include "kernel/cpu_time.h"
 #include "kernel/futexes.h"
+#include "kernel/late_writes.h"
 #include "kernel/parallel_runs.h"
 #include "kernel/signals/sending.h"
+#include "kernel/signals/stopping.h"
+#include "kernel/usage.h"
 
 namespace perdure::kernel {
 namespace {
@@ -15,6 +19,9 @@ namespace {
 constexpr int signal_status_base = 128;
 
 void release(System& system, Process& process, int wait_status) {
+  if (!system.is_old_emulation() && system.find_process(process.parent) != nullptr) {
+    observe_residence(system, process);
+  }
   // Only the threads of another process could still be waiting for this one's.
   const bool shares_memory = process.space.use_count() > 1 || !process.space->notes.shared.empty();
   if (shares_memory) halt_threads(system, *process.space);
@@ -23,7 +30,9 @@ void release(System& system, Process& process, int wait_status) {
     end_thread(system, *thread);
   }
   system.requests().abandon(process.id);
+  prepare_handles_for_exit(system, process);
   process.descriptors = {};
+  process.context.folder = process.context.program = nullptr;
   process.space.reset();
   process.pending.clear();
   process.timers.clear();
@@ -38,6 +47,9 @@ void orphan_children(System& system, const Process& process) {
     if (child.parent != process.id) continue;
     child.parent = init_process_id;
     if (child.wait_status) child.reaped = true;
+    if (child.parent_death_signal == 0) continue;
+    std::ignore = send_signal(system, child,
+                              signal_from(system, process, child.parent_death_signal, SI_USER));
   }
 }
 
@@ -49,20 +61,103 @@ void tell_parent(System& system, Process& child) {
   }
   const SignalAction action = parent->action(SIGCHLD);
   child.reaped = action.handler == SignalAction::ignore || (action.flags & SA_NOCLDWAIT) != 0;
+  if (child.exit_signal != SIGCHLD && !system.is_old_emulation()) child.reaped = false;
   if (child.exit_signal == 0) return;
   siginfo_t info = child_changed(system, child, *child.wait_status);
   info.si_signo = child.exit_signal;
   std::ignore = send_signal(system, *parent, info);
 }
 
+bool is_last(System& system, const Process& process) {
+  return std::ranges::all_of(system.processes(), [&](const auto& entry) {
+    return &entry.second == &process || entry.second.wait_status;
+  });
+}
+
+void signal_all(System& system, int signal) {
+  for (auto& [id, process] : system.processes()) {
+    std::ignore = send_signal(system, process, signal_from_kernel(signal));
+  }
+}
+
+/// A terminal sends these to the whole foreground group, and a shell has its background jobs ignore
+/// them.
+bool is_from_terminal(int signal) { return signal == SIGINT || signal == SIGQUIT; }
+
+void signal_leftover(System& system, Process& process, int signal) {
+  const bool is_deaf =
+      is_from_terminal(signal) && disposition(process, signal) == Disposition::ignore;
+  std::ignore = send_signal(system, process, signal_from_kernel(is_deaf ? SIGTERM : signal));
+}
+
+/// Such as "sort (1207), tee (1208)".
+std::string describe_processes(System& system) {
+  constexpr std::size_t shown_max = 4;
+  std::vector<std::string> names;
+  for (const auto& [id, process] : system.processes()) {
+    const std::vector<Thread*> threads = system.threads_of(process);
+    if (!threads.empty()) names.push_back(fmt::format("{} ({})", threads.front()->name, id));
+  }
+  if (names.size() > shown_max) {
+    names[shown_max] = fmt::format("and {} more", names.size() - shown_max);
+    names.resize(shown_max + 1);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+/// The first process has just ended, and others have not.
+void begin_aftermath(System& system, int wait_status) {
+  const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
+  // Whoever sent it meant to end the whole job.
+  if (signal != 0 && signal == system.operators_signal) {
+    for (auto& [id, process] : system.processes()) {
+      const bool has_had_it = is_from_terminal(signal) &&
+                              process.group == system.identity().first_process &&
+                              disposition(process, signal) != Disposition::ignore;
+      if (!has_had_it) signal_leftover(system, process, signal);
+    }
+  }
+  const auto will_live = [](const auto& entry) {
+    const Process& process = entry.second;
+    return !process.wait_status &&
+           std::ranges::none_of(process.pending, [&](const siginfo_t& info) {
+             return disposition(process, info.si_signo) == Disposition::end;
+           });
+  };
+  if (std::ranges::none_of(system.processes(), will_live)) return;
+  system.outside().report(fmt::format("its first process has ended with status {}; waiting for {}",
+                                      system.aftermath->ending.status, describe_processes(system)));
+}
+
 }  // namespace
 
+void signal_from_operator(System& system, int signal) {
+  const int first = system.identity().first_process;
+  const bool to_all = signal == SIGKILL && !system.is_old_emulation();
+  system.operators_signal = signal;
+  for (auto& [id, process] : system.processes()) {
+    if (system.aftermath) {
+      signal_leftover(system, process, signal);
+    } else if (to_all || id == first || (is_from_terminal(signal) && process.group == first)) {
+      std::ignore = send_signal(system, process, signal_from_kernel(signal));
+    }
+  }
+}
+
+void end_deadlock(System& system) {
+  if (std::exchange(system.aftermath->is_terminating, true)) return signal_all(system, SIGKILL);
+  system.outside().report(
+      fmt::format("ending {}, which nothing could ever wake", describe_processes(system)));
+  signal_all(system, SIGTERM);
+}
+
 void end_thread(System& system, Thread& thread) {
-  // The end of the first process leaves nobody to ask.
+  // The end of the last process leaves nobody to ask.
   if (thread.id == system.schedule.running_thread && !system.ending) charge_cpu_time(system);
   end_run(thread);
   thread.progress.reset();
   thread.ended = true;
+  if (thread.id == thread.process.id) thread.process.last_name = thread.name;
   thread.memo.clear();
   thread.process.space->forget(thread);
   release_futexes(system, thread);
@@ -72,15 +167,21 @@ void end_process(System& system, Process& process, int wait_status, std::string 
   // What looks like the program's fault may be the host's.
   if (system.lost()) return;
 
-  if (process.id != first_process_id) {
+  const bool is_first = &process == system.first_process();
+  if (is_first) {
+    const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                              : signal_status_base + WTERMSIG(wait_status);
+    system.aftermath = {{status, std::move(reason)}};
+  }
+  if (!(system.is_old_emulation() ? is_first : is_last(system, process))) {
     release(system, process, wait_status);
+    hang_up_stopped_groups(system, process);
     orphan_children(system, process);
     tell_parent(system, process);
+    if (is_first) begin_aftermath(system, wait_status);
     return;
   }
-  const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
-                                            : signal_status_base + WTERMSIG(wait_status);
-  system.ending = Ending{status, std::move(reason)};
+  system.ending = system.aftermath->ending;
   for (auto& [id, each] : system.processes()) {
     if (!each.wait_status) release(system, each, SIGKILL);
     each.reaped = true;
@@ -91,16 +192,27 @@ bool finish_ending(System& system) {
   const Result<> drained = system.vfs().drain(system.ending_memo());
   const bool waiting = !drained && files::must_run_again(drained.error());
   if (waiting && !system.killed_while_ending) return false;
-  system.ending_memo().clear();
-  if (drained) return true;
   Ending& ending = *system.ending;
-  if (!waiting) {
+  const bool keeps = !system.is_old_emulation() && !system.killed_while_ending &&
+                     ending.status != signal_status_base + SIGKILL;
+  const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
+  if (!kept && files::must_run_again(kept.error())) return false;
+  system.ending_memo().clear();
+  const auto add_reason = [&](const std::string& text) {
+    if (!text.empty()) ending.reason += (ending.reason.empty() ? "" : ", and ") + text;
+  };
+  if (!drained && !waiting) {
     if (ending.status == 0) ending.status = EX_IOERR;
-    ending.reason +=
-        fmt::format("{}a write to a mount failed: {}", ending.reason.empty() ? "" : ", and ",
-                    std::generic_category().message(drained.error().code));
-  } else if (ending.status == 0) {
+    add_reason("a write to a mount failed: " +
+               std::generic_category().message(drained.error().code));
+  } else if (!drained && ending.status == 0) {
     ending = {signal_status_base + SIGKILL, "SIGKILL, before its last writes were answered"};
+  }
+  if (const std::string left = system.vfs().name_leftovers(); kept && !left.empty()) {
+    add_reason("`perdure leftovers` has the files that it left in its private folders: " + left);
+  } else if (!left.empty()) {
+    if (ending.status == 0 && !system.is_old_emulation()) ending.status = EX_IOERR;
+    add_reason("files that it left in its private folders are gone: " + left);
   }
   return true;
 }
@@ -109,6 +221,9 @@ siginfo_t child_changed(const System& system, const Process& child, int wait_sta
   const auto told = [&](int code, int status) {
     siginfo_t info = signal_from(system, child, SIGCHLD, code);
     info.si_status = status;
+    if (system.is_old_emulation()) return info;
+    info.si_utime = child.cpu_time.user() / clock_tick;
+    info.si_stime = child.cpu_time.system / clock_tick;
     return info;
   };
   if (WIFCONTINUED(wait_status)) return told(CLD_CONTINUED, SIGCONT);

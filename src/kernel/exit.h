@@ -11,7 +11,7 @@ namespace perdure::kernel {
 /// The caller ends the process instead, if this is its last thread.
 void end_thread(System& system, Thread& thread);
 /// `wait_status` is as wait(2) gives it. `reason` is empty for a plain exit.
-/// The end of the first process ends all the others, and then the image.
+/// The image ends with its last process, and has the status of its first.
 void end_process(System& system, Process& process, int wait_status, std::string reason = {});
 
 /// Once System::ending is set: true when the image's last writes to mounts have been answered.
@@ -20,5 +20,10 @@ void end_process(System& system, Process& process, int wait_status, std::string 
 
 /// What SIGCHLD and waitid(2) tell of a child that has ended, stopped or continued.
 [[nodiscard]] siginfo_t child_changed(const System& system, const Process& child, int wait_status);
+
+/// It reaches the first process, and the others if that has ended or dies of it.
+void signal_from_operator(System& system, int signal);
+/// The processes that the first one has left can never wake. Asks them to end, and then makes them.
+void end_deadlock(System& system);
 
 }  // namespace perdure::kernel

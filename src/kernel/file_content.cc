@@ -1,18 +1,26 @@
 #include "kernel/file_content.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <vector>
 
+#include "kernel/bytes.h"
 #include "kernel/records.h"
 
 namespace perdure::kernel {
+namespace {
+
+files::Key part_key(std::size_t index) { return files::Key("part to load", index); }
+
+std::unexpected<Error> too_large() { return fail(ENOMEM, "it is too large to copy into memory"); }
 
 Result<std::string> read_content(const Syscall& call, files::File& file, files::Key key,
                                  std::uint64_t offset, std::uint64_t size) {
   files::Memo& memo = call.thread().memo;
   std::vector<const std::string*> pieces;
   for (std::uint64_t done = 0; done < size; done += files::transfer_bytes_max) {
-    if (done >= copied_bytes_max) return fail(ENOMEM, "it is too large to copy into memory");
+    if (done >= copied_bytes_max) return too_large();
     const std::size_t wanted = std::min<std::uint64_t>(size - done, files::transfer_bytes_max);
     const files::Key piece("piece", key.value(), done);
     if (memo.note(piece) == nullptr) {
@@ -25,6 +33,64 @@ Result<std::string> read_content(const Syscall& call, files::File& file, files::
   std::string content;
   for (const std::string* piece : pieces) content += *piece;
   return content;
+}
+
+/// Whatever the protection of the pages.
+Result<> store(guest::Memory& memory, Address address, std::string_view bytes) {
+  const guest::Range pages{guest::page_floor(address), guest::page_ceil(address + bytes.size())};
+  const std::vector<guest::Region> regions = memory.layout().within(pages);
+  TRY(memory.protect(pages.start, pages.size(), PROT_READ | PROT_WRITE));
+  TRY(memory.write(address, bytes));
+  for (const guest::Region& region : regions) {
+    TRY(memory.protect(region.range.start, region.range.size(), region.protection));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Excerpt> read_excerpt(const Syscall& call, files::File& file, files::Key key,
+                             std::uint64_t offset, std::uint64_t size) {
+  const std::uint64_t wanted =
+      call.is_old_emulation() ? size : std::min<std::uint64_t>(size, files::transfer_bytes_max);
+  Excerpt excerpt{TRY(read_content(call, file, key, offset, wanted))};
+  excerpt.size = excerpt.start.size();
+  if (excerpt.size < wanted || wanted == size) return excerpt;
+
+  files::Memo& memo = call.thread().memo;
+  const files::Key end_key("end", key.value());
+  const std::uint64_t end =
+      memo.first(end_key, memo.note(end_key) != nullptr ? 0 : TRY(file.stat(memo)).size);
+  excerpt.size = std::clamp(end - std::min(end, offset), wanted, size);
+  if (excerpt.size > copied_bytes_max) return too_large();
+  return excerpt;
+}
+
+void load_later(const Syscall& call, files::FileRef file, guest::FilePart part) {
+  files::Memo& memo = call.thread().memo;
+  std::size_t index = 0;
+  while (memo.held(part_key(index))) ++index;
+  memo.hold(part_key(index), std::move(file));
+  memo.set_note(part_key(index), to_bytes(part));
+}
+
+bool is_loading(const Syscall& call) { return call.thread().memo.note(part_key(0)) != nullptr; }
+
+Result<> finish_loading(const Syscall& call) {
+  files::Memo& memo = call.thread().memo;
+  for (std::size_t index = 0; const files::FileRef file = memo.held(part_key(index)); ++index) {
+    for (auto rest = *leading<guest::FilePart>(*memo.note(part_key(index))); rest.size > 0;) {
+      TRY(memo.pace());
+      const std::size_t wanted = std::min<std::uint64_t>(rest.size, files::transfer_bytes_max);
+      const std::string bytes = TRY(file->read(memo, wanted, rest.offset));
+      if (!bytes.empty()) TRY(store(call.process().space->memory(), rest.address, bytes));
+      memo.forget_calls();
+      memo.advance(wanted);
+      rest = {rest.address + wanted, rest.offset + wanted, rest.size - wanted};
+      memo.set_note(part_key(index), to_bytes(rest));
+    }
+  }
+  return {};
 }
 
 }  // namespace perdure::kernel

@@ -4,16 +4,34 @@
 #include <string>
 
 #include "files/file.h"
+#include "guest/loader.h"
 #include "kernel/syscall.h"
 
+/// Copying into memory a file that cannot be mapped, being private or on a mount.
+///
+/// Its start is read first, and held in the thread's Memo. The rest is loaded piece by piece, once
+/// there is memory for it, so that no step and no checkpoint ever handles the whole.
 namespace perdure::kernel {
 
-/// The most that is copied into memory from a file that cannot be mapped: else ENOMEM.
+/// The most that is copied from one file: else ENOMEM.
 inline constexpr std::uint64_t copied_bytes_max = 1ULL << 30;
 
-/// Up to `size` bytes of a file from `offset`, fewer only at its end. It may block, and keeps what
-/// it has read in the thread's Memo under `key`.
-Result<std::string> read_content(const Syscall& call, files::File& file, files::Key key,
-                                 std::uint64_t offset, std::uint64_t size);
+/// What has been read of a range of a file.
+struct Excerpt {
+  std::string start;
+  /// Of the range, as far as the file reaches. At least that of `start`.
+  std::uint64_t size = 0;
+};
+
+/// Of up to `size` bytes from `offset`. It may block, and keeps what it has read under `key`.
+Result<Excerpt> read_excerpt(const Syscall& call, files::File& file, files::Key key,
+                             std::uint64_t offset, std::uint64_t size);
+
+/// Leaves a part of the file for `finish_loading`. Its address must be mapped by then.
+void load_later(const Syscall& call, files::FileRef file, guest::FilePart part);
+/// True from the first `load_later` until the system call ends.
+[[nodiscard]] bool is_loading(const Syscall& call);
+/// Blocks until all those parts are in memory.
+Result<> finish_loading(const Syscall& call);
 
 }  // namespace perdure::kernel

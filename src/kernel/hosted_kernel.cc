@@ -24,13 +24,7 @@ Kernel::State HostedKernel::state() const {
 void HostedKernel::signal(int number) {
   if (!is_signal(number)) return;
   if (system_.ending && number == SIGKILL) system_.killed_while_ending = true;
-  // A terminal sends these two to the whole foreground group.
-  const bool to_group = number == SIGINT || number == SIGQUIT;
-  for (auto& [id, process] : system_.processes()) {
-    if (id == first_process_id || (to_group && process.group == first_process_id)) {
-      std::ignore = send_signal(system_, process, signal_from_kernel(number));
-    }
-  }
+  signal_from_operator(system_, number);
 }
 
 Result<std::string> HostedKernel::save(image::Snapshot& snapshot) {
@@ -58,8 +52,8 @@ std::vector<std::string> HostedKernel::servers_with_locks() const {
 }
 
 int HostedKernel::host_pid() const {
-  const Process* first = system_.find_process(first_process_id);
-  return first != nullptr ? first->space->guest().host_pid() : 0;
+  const std::vector<Space*> spaces = system_.spaces();
+  return spaces.empty() ? 0 : spaces.front()->guest().host_pid();
 }
 
 std::uint64_t HostedKernel::resident_bytes() const {
@@ -101,11 +95,19 @@ std::uint64_t HostedKernel::fingerprint(const guest::Stop& trap, Thread& thread)
 void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Processor& processor) {
   if (stop.kind == guest::Stop::Kind::system_call) {
     thread.progress.emplace();
+    if (stop.began_at_ns > 0) {
+      thread.progress->began_at =
+          std::min(Duration(stop.began_at_ns), system_.outside().last_clocks().running);
+    }
+    if (!system_.is_old_emulation()) ++thread.calls_uncharged;
+    // Its buffers may lie in a part of its stack that it has yet to touch.
+    grow_stack_to(thread, thread.registers.rsp);
   } else if (stop.kind == guest::Stop::Kind::timestamp) {
     // The counter ticks once for each nanosecond of running time.
     processor.answer_timestamp(system_.outside().read_clocks().running.count());
     thread.registers = processor.registers();
   } else if (stop.kind == guest::Stop::Kind::fault) {
+    if (stop.signal == SIGSEGV && grow_stack_to(thread, stop.address)) return;
     siginfo_t info = signal_from_kernel(stop.signal);
     info.si_code = stop.code;
     info.si_addr = reinterpret_cast<void*>(stop.address);

@@ -19,6 +19,8 @@ class HostedKernel : public Kernel {
   void attach(io::Loop& loop, Task on_stop) override;
   [[nodiscard]] State state() const override;
   void signal(int number) override;
+  [[nodiscard]] bool is_old_emulation() const override { return system_.is_old_emulation(); }
+  void convert() override { system_.convert(); }
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot) override;
   [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override;
   [[nodiscard]] Ending ending() const override;
@@ -29,7 +31,7 @@ class HostedKernel : public Kernel {
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;
   [[nodiscard]] std::uint64_t resident_bytes() const override;
-  [[nodiscard]] std::vector<ThreadGlance> threads() const override { return threads_of(system_); }
+  [[nodiscard]] std::vector<ThreadInfo> threads() const override { return threads_of(system_); }
   [[nodiscard]] HandlePaths handle_paths() const override { return handle_paths_of(system_); }
 
  protected:

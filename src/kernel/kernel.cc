@@ -14,9 +14,10 @@ std::unique_ptr<HostedKernel> make_kernel(guest::Launcher& launcher, outside::Ou
 }  // namespace
 
 Result<std::unique_ptr<Kernel>> Kernel::create(guest::Launcher& launcher, outside::Outside& outside,
-                                               const outside::Spec& spec, Fd trace) {
+                                               const outside::Spec& spec, Fd trace,
+                                               const Origin& origin) {
   auto kernel = make_kernel(launcher, outside, spec);
-  TRY(kernel->system().create(trace.get()));
+  TRY(kernel->system().create(trace.get(), origin));
   return kernel;
 }
 

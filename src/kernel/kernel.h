@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/id.h"
 #include "base/lifetime.h"
 #include "base/result.h"
 #include "image/snapshot.h"
 #include "io/loop.h"
-#include "kernel/glance.h"
+#include "kernel/inspection.h"
 #include "outside/outside.h"
 #include "outside/spec.pb.h"
 
@@ -28,6 +29,14 @@ struct Ending {
   std::string reason;
   /// While `lost`: the errno value behind that.
   int error = 0;
+};
+
+/// What a new kernel needs besides its Spec.
+struct Origin {
+  /// From which it derives its host name and process IDs.
+  ProcessId process;
+  /// Its log was begun by release 0.1.0.
+  bool is_old_emulation = false;
 };
 
 /// The Linux that one durable process sees: its threads, address spaces and descriptors.
@@ -53,7 +62,8 @@ class Kernel {
   /// `trace` is the lab's write-only socket, or empty.
   static Result<std::unique_ptr<Kernel>> create(guest::Launcher& launcher,
                                                 outside::Outside& outside,
-                                                const outside::Spec& spec, Fd trace);
+                                                const outside::Spec& spec, Fd trace,
+                                                const Origin& origin);
   static Result<std::unique_ptr<Kernel>> restore(guest::Launcher& launcher,
                                                  outside::Outside& outside,
                                                  const outside::Spec& spec, Fd trace,
@@ -69,6 +79,10 @@ class Kernel {
   /// Stops an executing thread at whatever instruction it has reached: `on_stop` follows, with the
   /// state `ready` or `trapped`. The program cannot tell.
   virtual void interrupt() = 0;
+  /// An executing thread may be dozing: sitting out a timed wait on the host, unknown to the owner.
+  /// So call this after any change in Outside. True if the state has become `trapped`.
+  virtual bool rouse() { return false; }
+  [[nodiscard]] virtual bool is_dozing() const { return false; }
 
   /// While `trapped`: a hash of the call and its arguments, by which a divergence shows.
   [[nodiscard]] virtual std::uint64_t trap_fingerprint() const = 0;
@@ -85,6 +99,11 @@ class Kernel {
   /// While `ready`: acts on those, at this instruction. No replay can repeat that, so the owner
   /// lets nothing out until it has a later checkpoint.
   virtual void preempt() = 0;
+
+  /// It behaves as release 0.1.0 did, so that the log which that recorded can be replayed.
+  [[nodiscard]] virtual bool is_old_emulation() const = 0;
+  /// Between steps: ends that. No replay can repeat this, as with `preempt`.
+  virtual void convert() = 0;
 
   /// While `ready` or `blocked`: returns the small state, and puts the bulk into `snapshot`.
   /// It changes nothing that the program or Outside can see.
@@ -104,7 +123,7 @@ class Kernel {
   /// What the program's pages take of the host's memory. Replay would not repeat it.
   [[nodiscard]] virtual std::uint64_t resident_bytes() const = 0;
   /// For an operator, in any state.
-  [[nodiscard]] virtual std::vector<ThreadGlance> threads() const = 0;
+  [[nodiscard]] virtual std::vector<ThreadInfo> threads() const = 0;
   [[nodiscard]] virtual HandlePaths handle_paths() const = 0;
 };
 

@@ -8,25 +8,33 @@
 
 namespace perdure::kernel {
 
+struct Process;
 struct Thread;
 
-/// Lets the running thread read clocks and write output inside its stub, and hands what it did to
-/// Outside. None of this is saved: whether a call took this way is itself in the log.
+/// Lets the running thread read clocks, write output and doze inside its stub, and hands what it
+/// did to Outside. None of this is saved: whether a call took this way is itself in the log.
 class Lender {
  public:
   explicit Lender(outside::Outside& outside) : outside_(outside) {}
 
   /// The running thread has just been told this of a CPU clock, and the stub may carry on from it.
-  void anchor(stub::Clock clock, Duration reading, const guest::AddressSpace& guest,
-              std::int64_t resident_kib = 0);
+  void anchor(stub::Clock clock, Duration reading, const guest::AddressSpace& guest);
+  /// The same for getrusage(2), while Process::usage_on_loan lasts. The peak that the stub repeats
+  /// goes stale, so this is only for a process that asks in a loop, and only until it maps more.
+  void anchor_usage(Process& process, std::uint64_t peak_bytes);
+  void withdraw_usage();
   /// A thread has just written to standard output or error through this descriptor.
   void offer_output(int descriptor);
   [[nodiscard]] bool offers_output() const { return !outputs_.empty(); }
   void withdraw_output() { outputs_.clear(); }
 
   /// Around each run of a thread.
-  void lend(guest::AddressSpace& guest, const Thread& thread);
-  void take_back(guest::AddressSpace& guest);
+  void lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
+            const stub::DozeTerms& doze, const stub::StartTerms& start);
+  /// Returns the starts that the stub has kept.
+  [[nodiscard]] std::string take_back(guest::AddressSpace& guest);
+  /// Then hands Outside what the stub did before that one of them, or else all the rest.
+  void report(const std::optional<stub::KeptStart>& before);
   /// Before a run that is not logged.
   void lend_clocks(guest::Processor& processor);
 
@@ -39,6 +47,10 @@ class Lender {
   int thread_ = 0;
   std::uint64_t resumes_ = 0;
   std::set<int> outputs_;
+  /// Of the last run, and how much of that has been reported.
+  guest::LoanUse use_;
+  std::size_t readings_reported_ = 0;
+  std::size_t output_reported_ = 0;
 };
 
 }  // namespace perdure::kernel

@@ -23,6 +23,12 @@ rlimit Process::limit(int resource) const {
   }
 }
 
+bool grow_stack_to(const Thread& thread, Address address) {
+  Space& space = *thread.process.space;
+  return !space.notes.marked(Mark::grows_down).empty() &&
+         space.grow_down_to(address, thread.process.limit(RLIMIT_STACK).rlim_cur);
+}
+
 SignalSet Process::ignored_signals() const {
   SignalSet ignored = 0;
   for (const auto& [signal, action] : actions) {

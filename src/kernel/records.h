@@ -10,22 +10,28 @@
 #include "files/caller.h"
 #include "guest/address_space.h"
 #include "kernel/countdown.h"
+#include "kernel/deadline.h"
+#include "kernel/identity.h"
 #include "kernel/signals/signal_set.h"
 #include "kernel/space.h"
 
 namespace perdure::kernel {
 
-/// The program that `perdure run` started. The image ends when it does.
-inline constexpr int first_process_id = 2;
-/// Its parent, and that of every orphan. No such process exists.
-inline constexpr int init_process_id = 1;
-
 /// The fs and gs bases must lie below this.
 inline constexpr Address segment_base_limit = Address{1} << 47;
 
+struct CpuTime {
+  Duration total{};
+  /// The part of that which went on system calls.
+  Duration system{};
+
+  [[nodiscard]] Duration user() const { return total - system; }
+  CpuTime operator+(CpuTime other) const { return {total + other.total, system + other.system}; }
+};
+
 /// One that sends a signal.
 struct Timer {
-  /// A CPU clock is pinned. On any other, `countdown` is in running time.
+  /// A CPU clock is pinned. On any other, `countdown` has its own base.
   clockid_t clock = CLOCK_MONOTONIC;
   /// Zero for none.
   int signal = 0;
@@ -36,7 +42,7 @@ struct Timer {
   Countdown countdown;
   /// Of its last signal that was taken.
   int overruns = 0;
-  /// On a CPU clock: the running time before which it cannot expire.
+  /// The running time before which it is not looked at.
   Duration check_at{};
 };
 
@@ -47,8 +53,12 @@ struct Process final : files::ProcessView {
 
   int id;
   int parent = init_process_id;
-  int group = first_process_id;
-  int session = first_process_id;
+  int group = id;
+  int session = id;
+  /// It has called execve(2) since it was forked.
+  bool has_executed = false;
+  /// By CLOCK_BOOTTIME.
+  Duration started_at{};
 
   /// Null once it has ended. After vfork(2) it is the parent's.
   std::shared_ptr<Space> space;
@@ -58,16 +68,30 @@ struct Process final : files::ProcessView {
   /// Those that are absent have the default action.
   std::map<int, SignalAction> actions;
   PendingSignals pending;
-  /// By the ID from timer_create(2). The three of setitimer(2) have -1, -2 and -3.
+  /// By the ID from timer_create(2). The three of setitimer(2) have -1, -2 and -3, and
+  /// that of RLIMIT_CPU has -4.
   std::map<int, Timer> timers;
-  /// Those that the program has set, by RLIMIT number.
+  /// Those that are absent are as `limit` has them. By RLIMIT number.
   std::map<int, rlimit> limits;
-  /// It is only reported. Turns are equal.
+  /// Its first thread's, which outlasts that.
   int nice = 0;
+  /// The name that its first thread had when that ended.
+  std::string last_name;
+  /// PR_SET_DUMPABLE.
+  bool dumpable = true;
+  /// PR_SET_PDEATHSIG, or 0.
+  int parent_death_signal = 0;
 
   /// As of the last charge: its own, and that of the children that it has waited for.
-  Duration cpu_time{};
-  Duration children_cpu_time{};
+  CpuTime cpu_time;
+  CpuTime children_cpu_time;
+  /// Its CPU time at its last getrusage(2).
+  Duration usage_asked_at{};
+  /// Its stub may have shown it all the time since the last charge as user time.
+  bool usage_on_loan = false;
+  /// The most that it has been seen to hold of the host's memory, and that any of those has.
+  std::uint64_t peak_bytes = 0;
+  std::uint64_t children_peak_bytes = 0;
 
   /// By a signal, until SIGCONT.
   bool stopped = false;
@@ -93,7 +117,7 @@ struct Process final : files::ProcessView {
   [[nodiscard]] int pid() const override { return id; }
   [[nodiscard]] int parent_pid() const override { return parent; }
   [[nodiscard]] SignalSet ignored_signals() const override;
-  [[nodiscard]] std::string memory_map() const override { return space->describe(); }
+  [[nodiscard]] std::string memory_map() const override { return space->describe_as_of_old(); }
   [[nodiscard]] std::uint64_t memory_bytes() const override { return space->charged_bytes(); }
 };
 
@@ -113,9 +137,13 @@ struct Progress {
   bool parked = false;
   /// Its last attempt ended with files::blocked().
   bool call_in_flight = false;
-  /// In running time.
-  std::optional<Duration> deadline;
+  std::optional<Deadline> deadline;
   std::optional<FutexWait> futex;
+  /// For its first attempt: the running time at which it was made, if the stub has dozed since.
+  std::optional<Duration> began_at;
+  /// It began before the image was converted. It must end under the same emulation, or it might
+  /// not find the calls that it has made.
+  bool old_emulation = false;
 };
 
 /// In a parallel image: a thread's time on a processor, until its stop has been served.
@@ -154,7 +182,17 @@ struct Thread {
   Address robust_list = 0;
 
   /// As of the last charge.
-  Duration cpu_time{};
+  CpuTime cpu_time;
+  /// The system calls that it has made since.
+  std::uint64_t calls_uncharged = 0;
+
+  /// These four are hints, which only the program is told of.
+  int nice = 0;
+  /// A bit for each core, or 0 for all.
+  std::uint64_t cores = 0;
+  /// How late its timers may be, and what it inherited. 0 stands for Linux's default.
+  std::uint64_t timer_slack_ns = 0;
+  std::uint64_t first_timer_slack_ns = 0;
 
   /// Nothing else may touch the thread while this is set. Neither is saved.
   std::optional<Run> run;
@@ -166,5 +204,8 @@ struct Thread {
   /// It will not run again. System::sweep removes it.
   bool ended = false;
 };
+
+/// Space::grow_down_to, within the thread's RLIMIT_STACK.
+bool grow_stack_to(const Thread& thread, Address address);
 
 }  // namespace perdure::kernel

@@ -7,7 +7,7 @@ namespace perdure::kernel {
 void Requests::add(CallId call, Request request) {
   request.timing = request.timeout > 0ns;
   if (request.timing) outside_.set_timeout(call, request.timeout);
-  requests_.emplace(call, request);
+  requests_.emplace_hint(requests_.end(), call, request);
   reindex(call);
 }
 
@@ -42,15 +42,16 @@ void Requests::on_reported(CallId call) {
 }
 
 void Requests::abandon(int owner) {
-  std::erase_if(requests_, [&](const auto& entry) {
-    const auto& [call, request] = entry;
-    if (request.owner != owner) return false;
+  for (const auto& [call, request] : std::exchange(requests_, {})) {
+    if (request.owner != owner) {
+      requests_.emplace_hint(requests_.end(), call, request);
+      continue;
+    }
     const outside::Answer* answer = outside_.answer(call);
     if (answer != nullptr && answer->opened) outside_.close(*answer->opened);
     outside_.forget(call);
     ready_.erase(call);
-    return true;
-  });
+  }
 }
 
 void Requests::gather_news() {
@@ -64,7 +65,8 @@ bool Requests::outside_has_news() {
 
 void Requests::refresh() {
   gather_news();
-  for (const CallId call : std::exchange(news_, {})) reindex(call);
+  for (const CallId call : news_) reindex(call);
+  news_.clear();
   if (std::exchange(indexed_, true)) return;
   for (const auto& [call, request] : requests_) reindex(call);
 }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <set>
 
 #include "base/id.h"
+#include "base/id_map.h"
 #include "base/time.h"
 #include "kernel/saved.pb.h"
 #include "outside/outside.h"
@@ -36,8 +35,9 @@ class Requests {
   explicit Requests(outside::Outside& outside) : outside_(outside) {}
 
   [[nodiscard]] bool full() const { return requests_.size() >= requests_max; }
+  [[nodiscard]] std::size_t size() const { return requests_.size(); }
   void add(CallId call, Request request);
-  /// Null unless `owner` started it and has not taken its outcome.
+  /// Null unless `owner` started it and has not taken its outcome. It lasts until the next change.
   [[nodiscard]] const Request* find(CallId call, int owner) const;
 
   /// Reserves the result for one waiter, whose `timeout` is as perdure_finish takes it.
@@ -51,7 +51,7 @@ class Requests {
   /// Call before serving anything, after each change in Outside.
   void refresh();
   /// Those with an outcome or an unreported timeout, oldest first.
-  [[nodiscard]] const std::set<CallId>& ready() const { return ready_; }
+  [[nodiscard]] const IdSet<CallId>& ready() const { return ready_; }
   [[nodiscard]] bool has_result(HandleId handle) const;
   /// True if any call at all may have been answered since the last `refresh`.
   [[nodiscard]] bool outside_has_news();
@@ -67,10 +67,10 @@ class Requests {
   void gather_news();
 
   outside::Outside& outside_;
-  std::map<CallId, Request> requests_;
-  std::set<CallId> ready_;
+  IdMap<CallId, Request> requests_;
+  IdSet<CallId> ready_;
   /// Taken from Outside, and not yet indexed.
-  std::set<CallId> news_;
+  IdSet<CallId> news_;
   /// False after a restore, until `refresh` has asked about every request.
   bool indexed_ = true;
 };

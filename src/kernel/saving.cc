@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/formats.h"
 #include "kernel/bytes.h"
 #include "kernel/objects/epoll.h"
 #include "kernel/objects/event_counter.h"
@@ -13,13 +14,16 @@
 #include "kernel/objects/timer_file.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/saved.pb.h"
+#include "kernel/saved_space.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
 namespace {
 
 /// Raise it with any change to the format, or to what a program or Outside can observe.
-constexpr std::uint32_t version = 5;
+constexpr std::uint32_t version = 6;
+/// Of release 0.1.0, and so of the old emulation.
+constexpr std::uint32_t old_version = 5;
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -45,7 +49,11 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
   saved.set_repeated_attempt(progress.repeated_attempt);
   saved.set_parked(progress.parked);
   saved.set_call_in_flight(progress.call_in_flight);
-  if (progress.deadline) saved.set_deadline_ns(progress.deadline->count());
+  saved.set_old_emulation(progress.old_emulation);
+  if (progress.deadline) {
+    saved.set_deadline_ns(progress.deadline->at.count());
+    saved.set_deadline_base(std::to_underlying(progress.deadline->base));
+  }
   if (progress.futex) {
     saved.mutable_futex()->set_key(progress.futex->key);
     saved.mutable_futex()->set_bits(progress.futex->bits);
@@ -55,7 +63,11 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
 
 Progress restore_progress(const SavedProgress& saved) {
   Progress progress{saved.repeated_attempt(), saved.parked(), saved.call_in_flight()};
-  if (saved.has_deadline_ns()) progress.deadline = Duration{saved.deadline_ns()};
+  progress.old_emulation = saved.old_emulation();
+  if (saved.has_deadline_ns()) {
+    progress.deadline = {Duration{saved.deadline_ns()},
+                         static_cast<TimeBase>(saved.deadline_base())};
+  }
   if (saved.has_futex()) {
     progress.futex = {saved.futex().key(), saved.futex().bits(), saved.futex().ticket()};
   }
@@ -76,7 +88,13 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_signal_stack(to_bytes(thread.signal_stack));
   saved.set_clear_id_at(thread.clear_id_at);
   saved.set_robust_list(thread.robust_list);
-  saved.set_cpu_time_ns(thread.cpu_time.count());
+  saved.set_cpu_time_ns(thread.cpu_time.total.count());
+  saved.set_system_time_ns(thread.cpu_time.system.count());
+  saved.set_calls_uncharged(thread.calls_uncharged);
+  if (thread.nice != thread.process.nice) saved.set_nice(thread.nice);
+  saved.set_timer_slack_ns(thread.timer_slack_ns);
+  saved.set_first_timer_slack_ns(thread.first_timer_slack_ns);
+  saved.set_cores(thread.cores);
 }
 
 Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
@@ -91,7 +109,12 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.signal_stack = TRY(from_bytes<SignalStack>(saved.signal_stack()));
   thread.clear_id_at = saved.clear_id_at();
   thread.robust_list = saved.robust_list();
-  thread.cpu_time = Duration{saved.cpu_time_ns()};
+  thread.cpu_time = {Duration{saved.cpu_time_ns()}, Duration{saved.system_time_ns()}};
+  thread.calls_uncharged = saved.calls_uncharged();
+  thread.nice = saved.has_nice() ? saved.nice() : thread.process.nice;
+  thread.timer_slack_ns = saved.timer_slack_ns();
+  thread.first_timer_slack_ns = saved.first_timer_slack_ns();
+  thread.cores = saved.cores();
   // Finds out now, rather than at its turn, whether this CPU takes its registers.
   return thread.process.space->load(thread);
 }
@@ -123,7 +146,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   saved.set_group(process.group);
   saved.set_session(process.session);
   *saved.mutable_descriptors() = process.descriptors.save(saver);
-  *saved.mutable_context() = process.context.save();
+  *saved.mutable_context() = process.context.save(saver);
   for (const auto& [signal, action] : process.actions) {
     SavedProcess::Action& entry = *saved.add_actions();
     entry.set_signal(signal);
@@ -138,8 +161,19 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
     entry.set_hard(limit.rlim_max);
   }
   saved.set_nice(process.nice);
-  saved.set_cpu_time_ns(process.cpu_time.count());
-  saved.set_children_cpu_time_ns(process.children_cpu_time.count());
+  saved.set_cpu_time_ns(process.cpu_time.total.count());
+  saved.set_system_time_ns(process.cpu_time.system.count());
+  saved.set_children_cpu_time_ns(process.children_cpu_time.total.count());
+  saved.set_children_system_time_ns(process.children_cpu_time.system.count());
+  saved.set_peak_bytes(process.peak_bytes);
+  saved.set_children_peak_bytes(process.children_peak_bytes);
+  saved.set_usage_asked_at_ns(process.usage_asked_at.count());
+  saved.set_usage_on_loan(process.usage_on_loan);
+  saved.set_last_name(process.last_name);
+  saved.set_executed(process.has_executed);
+  saved.set_started_at_ns(process.started_at.count());
+  saved.set_not_dumpable(!process.dumpable);
+  saved.set_parent_death_signal(process.parent_death_signal);
   saved.set_stopped(process.stopped);
   if (process.unreported_change) saved.set_unreported_change(*process.unreported_change);
   saved.set_exit_signal(process.exit_signal);
@@ -161,41 +195,24 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
     process.limits[entry.resource()] = {entry.soft(), entry.hard()};
   }
   process.nice = saved.nice();
-  process.cpu_time = Duration{saved.cpu_time_ns()};
-  process.children_cpu_time = Duration{saved.children_cpu_time_ns()};
+  process.cpu_time = {Duration{saved.cpu_time_ns()}, Duration{saved.system_time_ns()}};
+  process.children_cpu_time = {Duration{saved.children_cpu_time_ns()},
+                               Duration{saved.children_system_time_ns()}};
+  process.peak_bytes = saved.peak_bytes();
+  process.children_peak_bytes = saved.children_peak_bytes();
+  process.usage_asked_at = Duration{saved.usage_asked_at_ns()};
+  process.usage_on_loan = saved.usage_on_loan();
+  process.last_name = saved.last_name();
+  process.has_executed = saved.executed();
+  process.started_at = Duration{saved.started_at_ns()};
+  process.dumpable = !saved.not_dumpable();
+  process.parent_death_signal = saved.parent_death_signal();
   process.stopped = saved.stopped();
   if (saved.has_unreported_change()) process.unreported_change = saved.unreported_change();
   process.exit_signal = saved.exit_signal();
   process.holds_parent = saved.holds_parent();
   if (saved.has_wait_status()) process.wait_status = saved.wait_status();
   return {};
-}
-
-void save_range(guest::Range range, SavedRange& saved) {
-  saved.set_start(range.start);
-  saved.set_end(range.end);
-}
-
-Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) {
-  saved.set_guest(TRY(space.guest().save(saver.snapshot())));
-  save_range(space.notes.heap, *saved.mutable_heap());
-  save_range(space.notes.stack, *saved.mutable_stack());
-  for (const auto& [window, file] : space.notes.shared) {
-    SavedSpace::SharedFile& entry = *saved.add_shared();
-    entry.set_window(window);
-    entry.set_file(saver.add(*file));
-  }
-  for (const auto range : space.notes.copied.within()) save_range(range, *saved.add_copied());
-  return {};
-}
-
-Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& restorer) {
-  MemoryNotes notes{.heap = {saved.heap().start(), saved.heap().end()},
-                    .stack = {saved.stack().start(), saved.stack().end()}};
-  for (const auto& entry : saved.shared())
-    notes.shared[entry.window()] = TRY(restorer.file(entry.file()));
-  for (const SavedRange& range : saved.copied()) notes.copied.add({range.start(), range.end()});
-  return notes;
 }
 
 /// What an address space may map: the checkpoint's pinned files, and the restored shared pages.
@@ -219,24 +236,50 @@ void save_schedule(const Schedule& schedule, SavedKernel& saved) {
   saved.set_running_thread(schedule.running_thread);
   saved.set_turn_left(schedule.turn_left);
   saved.set_cpu_time_charged_ns(schedule.cpu_time_charged.count());
+  saved.set_system_time_charged_ns(schedule.system_time_charged.count());
   if (schedule.wake_at) saved.set_wake_at_ns(schedule.wake_at->count());
+  if (schedule.wall_offset) saved.set_wall_offset_ns(schedule.wall_offset->count());
 }
 
 Schedule restore_schedule(const SavedKernel& saved) {
   Schedule schedule{saved.running_thread(), saved.turn_left()};
   if (saved.has_wake_at_ns()) schedule.wake_at = Duration{saved.wake_at_ns()};
   schedule.cpu_time_charged = Duration{saved.cpu_time_charged_ns()};
+  if (saved.has_wall_offset_ns()) schedule.wall_offset = Duration{saved.wall_offset_ns()};
+  schedule.system_time_charged = Duration{saved.system_time_charged_ns()};
   return schedule;
+}
+
+void save_load(const Load& load, SavedLoad& saved) {
+  saved.mutable_averages()->Assign(load.averages.begin(), load.averages.end());
+  saved.set_measured_at_ns(load.measured_at.count());
+  saved.set_cpu_time_ns(load.cpu_time.count());
+}
+
+Load restore_load(const SavedLoad& saved) {
+  Load load{.measured_at = Duration{saved.measured_at_ns()},
+            .cpu_time = Duration{saved.cpu_time_ns()}};
+  if (std::cmp_equal(saved.averages_size(), load.averages.size()))
+    std::ranges::copy(saved.averages(), load.averages.begin());
+  return load;
 }
 
 }  // namespace
 
-std::uint32_t System::saved_version() { return version; }
+Identity identity_in(const SavedKernel& saved) {
+  if (!saved.has_identity()) return {};
+  const SavedIdentity& identity = saved.identity();
+  return {identity.host_name(), identity.first_process(), identity.machine_id()};
+}
+
+Result<> System::check_saved_version(std::uint32_t found) {
+  return found == old_version ? Result<>{} : check_format("its kernel", found, version);
+}
 
 Result<std::string> System::save(image::Snapshot& snapshot) {
   SavedKernel saved;
   files::Saver saver(snapshot);
-  saved.set_version(version);
+  saved.set_version(is_old_emulation() ? old_version : version);
 
   const std::vector<Space*> all_spaces = spaces();
   for (const Space* space : all_spaces) TRY(save_space(*space, *saved.add_spaces(), saver));
@@ -251,10 +294,20 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   requests_.save(saved);
   *saved.mutable_unix_network() = unix_network_.save(saver);
 
+  saved.mutable_identity()->set_host_name(identity_.host_name);
+  saved.mutable_identity()->set_first_process(identity_.first_process);
+  saved.mutable_identity()->set_machine_id(identity_.machine_id);
+  saved.set_operators_signal(operators_signal);
+  if (aftermath) {
+    saved.mutable_aftermath()->set_status(aftermath->ending.status);
+    saved.mutable_aftermath()->set_reason(aftermath->ending.reason);
+    saved.mutable_aftermath()->set_terminating(aftermath->is_terminating);
+  }
   saved.set_starting(starting);
   saved.set_last_id(last_id_);
   saved.set_last_serial(last_serial_);
   save_schedule(schedule, saved);
+  if (load.measured_at != 0ns) save_load(load, *saved.mutable_load());
   if (ending) {
     saved.mutable_ending()->set_status(ending->status);
     saved.mutable_ending()->set_reason(ending->reason);
@@ -268,12 +321,9 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
 Result<> System::restore(std::string_view bytes, image::Source& source, int trace) {
   SavedKernel saved;
   if (!saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return damaged();
-  if (saved.version() != version) {
-    return fail(ENOTSUP,
-                "the checkpoint was made under emulation version {}, and this Perdure has version "
-                "{}: resume it with the release that saved it",
-                saved.version(), version);
-  }
+  TRY(check_saved_version(saved.version()));
+  vfs_.set_old_emulation(saved.version() == old_version);
+  take_identity(identity_in(saved));
 
   files::Restorer restorer(saved.files(), source);
   PipeEnd::add_kinds(restorer, pipes);
@@ -298,7 +348,8 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
     all_spaces.back()->notes = TRY(restore_notes(entry, restorer));
   }
   for (const SavedProcess& entry : saved.processes()) {
-    Process& process = add_process(entry.id(), vfs_.restore_context(entry.context()));
+    Process& process =
+        add_process(entry.id(), TRY(vfs_.restore_context(entry.context(), restorer)));
     TRY(restore_process(process, entry, restorer));
     if (!entry.has_space()) continue;
     if (entry.space() >= all_spaces.size()) return damaged();
@@ -311,10 +362,16 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
   requests_.restore(saved);
 
+  operators_signal = saved.operators_signal();
+  if (saved.has_aftermath()) {
+    const SavedAftermath& entry = saved.aftermath();
+    aftermath = {{entry.status(), entry.reason()}, entry.terminating()};
+  }
   starting = saved.starting();
   last_id_ = saved.last_id();
   last_serial_ = saved.last_serial();
   schedule = restore_schedule(saved);
+  load = restore_load(saved.load());
   if (!saved.has_ending()) return {};
   ending = Ending{saved.ending().status(), saved.ending().reason()};
   killed_while_ending = saved.ending().killed();

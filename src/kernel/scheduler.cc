@@ -4,6 +4,7 @@
 
 #include "kernel/cpu_time.h"
 #include "kernel/dispatch.h"
+#include "kernel/exit.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/timers.h"
@@ -20,8 +21,9 @@ bool is_due(System& system, std::optional<Duration> deadline) {
 
 bool may_move(System& system, const Thread& thread) {
   if (thread.process.stopped) return false;
-  return !thread.progress->parked || is_due(system, thread.progress->deadline) ||
-         next_signal(thread);
+  const std::optional<Deadline>& deadline = thread.progress->deadline;
+  return !thread.progress->parked ||
+         (deadline && deadline->is_due(system.outside().last_clocks())) || next_signal(thread);
 }
 
 /// True if anything changed.
@@ -68,26 +70,45 @@ void choose_thread(System& system) {
   schedule.turn_left = traps_per_turn;
 }
 
-/// Of those later than `after`.
-std::optional<Duration> nearest_deadline(System& system, Duration after) {
-  std::optional<Duration> nearest;
-  const auto consider = [&](std::optional<Duration> at) {
-    if (at && *at > after) nearest = std::min(*at, nearest.value_or(*at));
+struct Alarm {
+  /// In running time.
+  std::optional<Duration> at;
+  /// A jump of the wall clock could bring it nearer.
+  bool follows_wall = false;
+};
+
+/// For the nearest deadline that was not yet due at `seen`.
+Alarm next_alarm(System& system, const outside::Clocks& seen) {
+  const outside::Clocks now = system.outside().last_clocks();
+  Alarm alarm;
+  const auto consider = [&](std::optional<Deadline> deadline) {
+    if (!deadline || deadline->is_due(seen)) return;
+    const Duration at = now.running + deadline->left(now);
+    alarm.at = std::min(at, alarm.at.value_or(at));
+    alarm.follows_wall |= deadline->base != TimeBase::running;
   };
   for (const auto& [id, thread] : system.threads()) {
     if (thread.progress && !thread.process.stopped) consider(thread.progress->deadline);
   }
   for (const auto& [id, process] : system.processes()) {
     for (const auto& [number, timer] : process.timers) {
-      consider(next_check(timer, chosen_thread(system)));
+      consider(next_check(timer, chosen_thread(system), now));
       if (!system.is_parallel() || !is_cpu_clock(timer.clock)) continue;
       for (const auto& entry : system.threads()) {
-        if (entry.second.can_run()) consider(next_check(timer, &entry.second));
+        if (entry.second.can_run()) consider(next_check(timer, &entry.second, now));
       }
     }
   }
-  for (const TimerFile* file : system.timer_files) consider(file->countdown().next());
-  return nearest;
+  for (const TimerFile* file : system.timer_files) consider(file->countdown().deadline());
+  if (const auto at = system.unix_network().next_uncorking()) consider(Deadline{*at});
+  return alarm;
+}
+
+/// Only an operator's signal could ever make anything happen.
+bool is_deadlocked(System& system) {
+  return !system.schedule.wake_at && !system.outside().awaits_answer() &&
+         std::ranges::none_of(system.threads(),
+                              [](const auto& entry) { return entry.second.can_run(); });
 }
 
 /// True if something that the blocked thread may be waiting for has come from Outside.
@@ -108,19 +129,24 @@ void settle(System& system) {
   system.vfs().tidy();
   fire_timers(system);
   // A handler that reads a clock may bring a timer or a deadline due.
-  Duration seen{};
+  outside::Clocks seen{};
   do {
-    seen = system.outside().last_clocks().running;
+    seen = system.outside().last_clocks();
     serve_all(system);
-  } while (!system.lost() &&
-           (fire_timers(system) || is_due(system, nearest_deadline(system, seen))));
+  } while (!system.lost() && (fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
 
   system.vfs().tidy();
   if (!system.is_parallel()) choose_thread(system);
-  const std::optional<Duration> deadline = nearest_deadline(system, seen);
-  if (std::exchange(system.schedule.wake_at, deadline) != deadline) {
-    system.outside().wake_at(deadline);
+  const Alarm alarm = next_alarm(system, seen);
+  Schedule& schedule = system.schedule;
+  if (std::exchange(schedule.wake_at, alarm.at) != alarm.at) system.outside().wake_at(alarm.at);
+  schedule.wall_offset.reset();
+  if (alarm.follows_wall) schedule.wall_offset = wall_offset(system.outside().last_clocks());
+
+  if (system.aftermath && !system.ending && is_deadlocked(system)) {
+    end_deadlock(system);
+    settle(system);
   }
 }
 
@@ -131,6 +157,8 @@ Thread* chosen_thread(System& system) {
 
 bool others_are_waiting(System& system) {
   if (is_due(system, system.schedule.wake_at)) return true;
+  const std::optional<Duration>& offset = system.schedule.wall_offset;
+  if (offset && has_jumped(*offset, system.outside().last_clocks())) return true;
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {
     const auto& [id, thread] = entry;
     if (has_signal_to_act_on(thread)) return true;

@@ -1,5 +1,10 @@
+#include <algorithm>
+
+#include "kernel/dispatch.h"
 #include "kernel/hosted_kernel.h"
+#include "kernel/kept_starts.h"
 #include "kernel/scheduler.h"
+#include "perdure/abi.h"
 
 namespace perdure::kernel {
 namespace {
@@ -12,16 +17,13 @@ class SerialKernel final : public HostedKernel {
 
   void proceed() override {
     Thread& thread = running_thread();
-    INVARIANT(!executing_ && !trap_ && !thread.progress);
+    INVARIANT(!executing_ && !trap_ && !kept_starts_.next() && !thread.progress);
     Space& space = *thread.process.space;
     if (const Result<> loaded = space.load(thread); !loaded) system().lose(loaded.error());
     watch(space);
     if (!system().lost()) {
       space.guest().registers() = thread.registers;
-      // With fewer traps, another thread's turn would have to come by pre-emption.
-      if (system().lender.offers_output() && wants_preemption()) system().lender.withdraw_output();
-      system().lender.lend(space.guest(), thread);
-      if (system().lender.offers_output()) watch_output();
+      lend(space.guest(), thread);
       space.guest().lend_heap(space.notes.heap);
       executing_ = true;
       space.guest().resume();
@@ -30,25 +32,46 @@ class SerialKernel final : public HostedKernel {
   }
 
   void interrupt() override {
-    if (executing_) running_thread().process.space->guest().interrupt();
+    if (rouse()) return announce();
+    if (executing_) running_guest().interrupt();
+  }
+
+  bool rouse() override {
+    if (!executing_ || running_guest().has_rung()) return false;
+    running_guest().rouse();
+    return running_guest().has_rung() && take_stop(running_guest().take_stop());
+  }
+
+  [[nodiscard]] bool is_dozing() const override {
+    return executing_ && running_guest().dozes_in().has_value();
   }
 
   [[nodiscard]] std::uint64_t trap_fingerprint() const override {
-    INVARIANT(trap_.has_value());
-    return fingerprint(*trap_, running_thread());
+    Thread& thread = running_thread();
+    if (!kept_starts_.next()) return fingerprint(trap_.value(), thread);
+    const guest::Registers latest = std::exchange(thread.registers, kept_starts_.registers());
+    const std::uint64_t hash = fingerprint({guest::Stop::Kind::system_call}, thread);
+    thread.registers = latest;
+    return hash;
   }
 
   void step() override {
-    INVARIANT(trap_.has_value());
     Thread& thread = running_thread();
-    accept(*std::exchange(trap_, std::nullopt), thread, thread.process.space->guest());
-    advance();
+    if (kept_starts_.next()) {
+      kept_starts_.serve_next(system(), thread);
+      if (!system().lost()) system().lender.report(kept_starts_.next());
+      has_just_returned_ = false;
+      return announce_any_loss();
+    }
+    INVARIANT(trap_.has_value());
+    accept(*std::exchange(trap_, std::nullopt), thread, running_guest());
+    if (!serve_plain_start(thread)) serve();
   }
 
   [[nodiscard]] bool can_wake() const override { return state() == State::blocked; }
 
   void wake() override {
-    if (can_wake()) advance();
+    if (can_wake()) serve();
   }
 
   [[nodiscard]] bool wants_preemption() const override { return others_are_waiting(system()); }
@@ -56,18 +79,75 @@ class SerialKernel final : public HostedKernel {
   void preempt() override {
     if (state() != State::ready) return;
     system().schedule.turn_left = 0;
-    advance();
+    serve();
   }
 
  private:
   [[nodiscard]] State activity() const override {
     if (executing_) return State::executing;
-    if (trap_) return State::trapped;
+    if (trap_ || kept_starts_.next()) return State::trapped;
     return chosen_thread(system()) != nullptr ? State::ready : State::blocked;
   }
 
   [[nodiscard]] Thread& running_thread() const {
     return system().threads().at(system().schedule.running_thread);
+  }
+
+  [[nodiscard]] guest::AddressSpace& running_guest() const {
+    return running_thread().process.space->guest();
+  }
+
+  /// A perdure_start whose calls all start ends no turn and lets in no signal. So it makes no
+  /// difference whether the stub has kept it.
+  bool serve_plain_start(Thread& thread) {
+    if (!thread.progress || thread.registers.rax != PERDURE_SYS_START || is_old_emulation()) {
+      return false;
+    }
+    kept_starts_.on_trapped_start();
+    const std::size_t before = system().requests().size();
+    const std::uint64_t count = thread.registers.rsi;
+    attempt_system_call(system(), thread);
+    has_just_returned_ = false;
+    return !system().lost() && count > 0 && system().requests().size() - before == count;
+  }
+
+  void serve() {
+    const Thread* const caller = system().find_thread(system().schedule.running_thread);
+    const int waiting = caller != nullptr && caller->progress ? caller->id : 0;
+    const std::size_t threads = system().threads().size();
+    advance();
+    has_just_returned_ =
+        waiting == system().schedule.running_thread && threads == system().threads().size();
+  }
+
+  void lend(guest::AddressSpace& guest, const Thread& thread) {
+    Lender& lender = system().lender;
+    const outside::LoanTerms terms = system().outside().lend();
+    const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
+    const bool is_alone = (may_doze || lender.offers_output()) && !wants_preemption();
+    // With fewer traps, another thread's turn would have to come by pre-emption.
+    if (!is_alone) lender.withdraw_output();
+    lender.lend(guest, thread, terms,
+                may_doze && is_alone ? doze_terms(*terms.doze_until) : stub::DozeTerms{},
+                terms.next_call ? kept_starts_.terms(system(), thread.process, *terms.next_call)
+                                : stub::StartTerms{});
+    has_just_returned_ = false;
+    if (lender.offers_output()) watch_output();
+  }
+
+  /// For a thread that keeps no other thread, signal or answer waiting.
+  [[nodiscard]] stub::DozeTerms doze_terms(Duration until) const {
+    // Such a thread cannot have made a descriptor ready since the running one polled it.
+    const auto is_parked_or_running = [](const auto& entry) {
+      return !entry.second.progress || entry.second.progress->parked;
+    };
+    const outside::Resumes resumes = system().outside().resumes();
+    return {.until = std::min(until, system().schedule.wake_at.value_or(until)).count(),
+            .may_collect = system().requests().ready().empty(),
+            .may_repeat_poll =
+                has_just_returned_ && std::ranges::all_of(system().threads(), is_parked_or_running),
+            .resumes = resumes.count,
+            .away_ns = resumes.away.count()};
   }
 
   /// Fetches output that the stub holds while the program computes.
@@ -76,16 +156,20 @@ class SerialKernel final : public HostedKernel {
     output_timer_ = loop().after(output_delay_max, [this] {
       output_timer_ = {};
       if (state() != State::executing) return system().lender.withdraw_output();
-      if (running_thread().process.space->guest().holds_output()) interrupt();
+      if (running_guest().holds_output()) interrupt();
       watch_output();
     });
   }
 
-  bool hear_from(Space& space) override {
-    const std::optional<guest::Stop> stop = space.guest().poll();
+  bool hear_from(Space& space) override { return take_stop(space.guest().poll()); }
+
+  /// Only the running thread's space can have one, unless it is lost.
+  bool take_stop(const std::optional<guest::Stop>& stop) {
     if (!stop || system().lost()) return false;
+    Space& space = *running_thread().process.space;
     executing_ = false;
-    system().lender.take_back(space.guest());
+    kept_starts_.take(system().lender.take_back(space.guest()));
+    system().lender.report(kept_starts_.next());
     space.follow_heap_end();
     running_thread().registers = space.guest().registers();
     if (stop->kind != guest::Stop::Kind::interrupted) trap_ = stop;
@@ -93,7 +177,11 @@ class SerialKernel final : public HostedKernel {
   }
 
   bool executing_ = false;
+  /// It is served after the kept starts, which came before it.
   std::optional<guest::Stop> trap_;
+  KeptStarts kept_starts_;
+  /// The running thread's system call has ended, and nothing else has happened since.
+  bool has_just_returned_ = false;
   Hold output_timer_;
 };
 

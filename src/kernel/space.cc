@@ -1,8 +1,8 @@
 #include "kernel/space.h"
 
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
-#include <set>
 #include <utility>
 
 #include "guest/loader.h"
@@ -18,10 +18,29 @@ guest::Range pages_at(Address address, std::uint64_t size) {
 /// The first stack's size when RLIMIT_STACK is unlimited.
 constexpr std::uint64_t stack_bytes_max = 2ULL << 30;
 static_assert(guest::stack_range.end - stack_bytes_max > guest::placement_top);
+constexpr std::uint64_t stack_room_min = 64 << 10;
+/// What Linux keeps free below a mapping that grows down.
+constexpr std::uint64_t guard_gap_bytes = 1 << 20;
 
 constexpr std::uint64_t window_bytes = image::SharedPages::window_bytes;
 
-Address window_of(std::uint64_t offset) { return offset - offset % window_bytes; }
+/// How a line of /proc/self/maps starts, for a part of the region.
+std::string heading_of(const guest::Region& region, guest::Range part) {
+  const auto letter = [&](int right, char shown) {
+    return (region.protection & right) != 0 ? shown : '-';
+  };
+  return fmt::format("{:08x}-{:08x} {}{}{}{}", part.start, part.end, letter(PROT_READ, 'r'),
+                     letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'),
+                     region.is_shared() ? 's' : 'p');
+}
+
+const char* label_of(const guest::Region& region, const MemoryNotes& notes) {
+  const auto holds = [&](Address address) {
+    return region.range.start <= address && address < region.range.end;
+  };
+  if (holds(guest::stack_range.end - 1)) return "[stack]";
+  return holds(notes.heap.start) ? "[heap]" : "";
+}
 
 }  // namespace
 
@@ -50,34 +69,59 @@ Result<guest::Processor*> Space::lend_processor() {
   return processor;
 }
 
-bool Space::is_charged(int protection, bool has_file) {
-  return has_file ? (protection & PROT_WRITE) != 0 : protection != PROT_NONE;
-}
-
 std::uint64_t Space::charged_bytes(guest::Range range) const {
   std::uint64_t bytes = 0;
   for (const guest::Region& region : memory().layout().within(range)) {
-    if (is_charged(region.protection, region.file.has_value())) bytes += region.range.size();
+    if (region.is_charged()) bytes += region.range.size();
+  }
+  return bytes;
+}
+
+std::uint64_t Space::mapped_bytes() const {
+  const std::uint64_t all = memory().layout().mapped_bytes();
+  return all - std::min(all, notes.stack.size());
+}
+
+std::uint64_t Space::data_bytes() const {
+  const guest::MemoryMap& layout = memory().layout();
+  std::uint64_t bytes = layout.data_bytes();
+  for (const guest::Region& region : layout.within({notes.stack.start, guest::user_range.end})) {
+    if (region.is_data()) bytes -= region.range.size();
   }
   return bytes;
 }
 
 std::string Space::describe() const {
-  const auto holds = [](guest::Range range, Address address) {
-    return range.start <= address && address < range.end;
+  std::string text;
+  const auto add = [&](const guest::Region& region, guest::Range part, std::uint64_t offset,
+                       const Origins::File& file) {
+    if (part.size() == 0) return;
+    const std::string head =
+        fmt::format("{} {:08x} {:02x}:{:02x} {}", heading_of(region, part), offset,
+                    major(file.device), minor(file.device), file.inode);
+    text += file.path.empty() ? head + " \n" : fmt::format("{:72} {}\n", head, file.path);
   };
+  for (const auto& [start, region] : memory().layout().regions()) {
+    const Origins::File unnamed{label_of(region, notes)};
+    Address next = start;
+    for (const guest::Region& named : notes.origins.within(region.range)) {
+      add(region, {next, named.range.start}, 0, unnamed);
+      add(region, named.range, named.file->offset, notes.origins.file_of(named.file->id));
+      next = named.range.end;
+    }
+    add(region, {next, region.range.end}, 0, unnamed);
+  }
+  const guest::Region vdso{pages_at(stub::vdso_address, 1), PROT_READ | PROT_EXEC};
+  add(vdso, vdso.range, 0, {"[vdso]"});
+  return text;
+}
+
+std::string Space::describe_as_of_old() const {
   std::string text;
   for (const auto& [start, region] : memory().layout().regions()) {
-    const auto letter = [&](int right, char shown) {
-      return (region.protection & right) != 0 ? shown : '-';
-    };
-    const char* label = "";
-    if (holds(region.range, notes.heap.start)) label = "[heap]";
-    if (holds(region.range, guest::stack_range.end - 1)) label = "[stack]";
-    text += fmt::format("{:08x}-{:08x} {}{}{}{} {:08x} 00:00 0 {}\n", start, region.range.end,
-                        letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'),
-                        region.is_shared() ? 's' : 'p',
-                        region.file ? region.file->offset % window_bytes : 0, label);
+    text +=
+        fmt::format("{} {:08x} 00:00 0 {}\n", heading_of(region, region.range),
+                    region.file ? region.file->offset % window_bytes : 0, label_of(region, notes));
   }
   return text;
 }
@@ -90,7 +134,7 @@ Result<Address> Space::map(const guest::Mapping& mapping) {
 
 Result<Address> Space::map_shared(const guest::Mapping& mapping, files::FileRef file) {
   const Address address = TRY(map(mapping));
-  notes.shared.emplace(window_of(mapping.offset), std::move(file));
+  notes.shared.emplace(guest::window_of(mapping.offset), std::move(file));
   return address;
 }
 
@@ -99,7 +143,7 @@ Result<Address> Space::map_copy(guest::Mapping mapping, std::string_view bytes) 
   const Address address = TRY(map(mapping));
   TRY(memory().write(address, bytes));
   TRY(memory().protect(address, mapping.size, protection));
-  notes.copied.add(pages_at(address, mapping.size));
+  notes.marked(Mark::copied).add(pages_at(address, mapping.size));
   return address;
 }
 
@@ -116,16 +160,56 @@ Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint6
     const std::uint64_t offset = region->file->offset + (address - region->range.start);
     if (new_size >= window_bytes - offset % window_bytes) return fail(ENOMEM);
   }
-  const bool copied = notes.copied.contains(address);
+  const bool copied = notes.marked(Mark::copied).contains(address);
   // The new pages would be zeros, not the file's. Callers fall back to mapping it afresh.
   if (copied && guest::page_ceil(new_size) > guest::page_ceil(old_size)) return fail(ENOMEM);
 
   const Address moved_to = TRY(memory().remap(address, old_size, new_size, flags, new_address));
   const guest::Range range = pages_at(moved_to, new_size);
-  forget_origin(pages_at(address, old_size));
-  forget_origin(range);
-  if (copied) notes.copied.add(range);
+  std::vector<std::pair<RangeSet*, guest::Range>> kept;
+  const guest::Range source{address, address + std::min(guest::page_ceil(old_size), range.size())};
+  for (RangeSet& marked : notes.marks) {
+    for (const guest::Range part : marked.within(source)) {
+      const Address end = part.end == source.end ? range.end : part.end - address + moved_to;
+      kept.emplace_back(&marked, guest::Range{part.start - address + moved_to, end});
+    }
+  }
+  notes.origins.move(pages_at(address, old_size), range);
+  forget_notes(pages_at(address, old_size));
+  forget_notes(range);
+  for (const auto& [marked, part] : kept) marked->add(part);
   return moved_to;
+}
+
+Result<> Space::apply_fork_advice() {
+  for (const guest::Range range : notes.marked(Mark::not_forked).within()) {
+    TRY(unmap(range.start, range.size()));
+  }
+  for (const guest::Range range : notes.marked(Mark::wiped_on_fork).within()) {
+    TRY(memory().discard(range.start, range.size()));
+  }
+  return {};
+}
+
+bool Space::grow_down_to(Address address, std::uint64_t size_max) {
+  RangeSet& growing = notes.marked(Mark::grows_down);
+  if (growing.empty() || address >= guest::user_range.end) return false;
+  const Address start = guest::page_floor(address);
+  const std::vector<guest::Range> above = growing.within({start, guest::user_range.end});
+  if (above.empty() || above.front().start == start || above.front().end - start > size_max)
+    return false;
+  const guest::MemoryMap& layout = memory().layout();
+  for (const guest::Region& below :
+       layout.within({start - std::min(start, guard_gap_bytes), start})) {
+    if (below.protection != PROT_NONE && !growing.contains(below.range.start)) return false;
+  }
+  const guest::Range added{start, above.front().start};
+  const int protection = layout.find(added.end)->protection;
+  if (!map({added.start, added.size(), protection, guest::Placement::fixed_if_free})) return false;
+  for (RangeSet& marked : notes.marks) {
+    if (marked.contains(added.end)) marked.add(added);
+  }
+  return true;
 }
 
 void Space::follow_heap_end() {
@@ -145,14 +229,26 @@ void Space::grow_stack(std::uint64_t size) {
   }
 }
 
+Result<> Space::shrink_stack(std::uint64_t size, Address pointer) {
+  guest::Range& stack = notes.stack;
+  if (size >= stack.size()) return {};
+  const Address start = guest::page_floor(std::min(stack.end - size, pointer - stack_room_min));
+  if (start <= stack.start) return {};
+  TRY(unmap(stack.start, start - stack.start));
+  stack.start = start;
+  return {};
+}
+
 void Space::forget_origin(guest::Range range) {
-  notes.copied.remove(range);
-  if (notes.shared.empty()) return;
-  std::set<Address> mapped;
-  for (const auto& [start, region] : memory().layout().regions()) {
-    if (region.is_shared()) mapped.insert(window_of(region.file->offset));
+  notes.origins.remove(range);
+  forget_notes(range);
+}
+
+void Space::forget_notes(guest::Range range) {
+  for (RangeSet& marked : notes.marks) {
+    if (!marked.empty()) marked.remove(range);
   }
-  std::erase_if(notes.shared, [&](const auto& entry) { return !mapped.contains(entry.first); });
+  for (const Address window : memory().take_dropped_windows()) notes.shared.erase(window);
 }
 
 }  // namespace perdure::kernel

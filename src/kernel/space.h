@@ -1,19 +1,36 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/lifetime.h"
 #include "files/file.h"
 #include "guest/address_space.h"
+#include "kernel/origins.h"
 #include "kernel/range_set.h"
 
 namespace perdure::kernel {
 
 using guest::Address;
+using guest::past_shared_pages;
 struct Thread;
+
+/// What may be true of a page, beyond its protection and backing. The values are saved.
+enum class Mark : std::uint8_t {
+  copied,          ///< It maps a file that is not pinned.
+  never_writable,  ///< It is shared with a file that was not opened for writing.
+  file_bytes,      ///< It holds only what a file with a name does, and is not pinned.
+  grows_down,      ///< MAP_GROWSDOWN.
+  not_dumped,      ///< MADV_DONTDUMP.
+  not_forked,      ///< MADV_DONTFORK.
+  wiped_on_fork,   ///< MADV_WIPEONFORK.
+  ends_with_file,  ///< It is shared with a file, and cannot be touched past the end of that.
+  count,
+};
 
 /// What a program takes some of its pages for, which the host does not know.
 struct MemoryNotes {
@@ -23,8 +40,15 @@ struct MemoryNotes {
   guest::Range stack;
   /// The files behind its MAP_SHARED regions, by their windows. Anonymous memory has one too.
   std::map<Address, files::FileRef> shared;
-  /// Mappings of a file that is not pinned.
-  RangeSet copied;
+  /// Where the program's arguments and environment lie. Empty if release 0.1.0 loaded it.
+  guest::Range arguments;
+  guest::Range environment;
+  Origins origins;
+  /// By Mark.
+  std::array<RangeSet, std::to_underlying(Mark::count)> marks;
+
+  [[nodiscard]] RangeSet& marked(Mark mark) { return marks[std::to_underlying(mark)]; }
+  [[nodiscard]] const RangeSet& marked(Mark mark) const { return marks[std::to_underlying(mark)]; }
 };
 
 /// An address space, and what the kernel keeps about it.
@@ -53,10 +77,15 @@ class Space {
   void take_back(guest::Processor& processor) { idle_processors_.push_back(&processor); }
 
   /// Pages, touched or not, that may come to hold the program's own data.
-  [[nodiscard]] std::uint64_t charged_bytes(guest::Range range = guest::user_range) const;
-  [[nodiscard]] static bool is_charged(int protection, bool has_file);
+  [[nodiscard]] std::uint64_t charged_bytes() const { return memory().layout().charged_bytes(); }
+  [[nodiscard]] std::uint64_t charged_bytes(guest::Range range) const;
+  /// As RLIMIT_AS and RLIMIT_DATA count them. The first stack, which is mapped whole from the
+  /// start, is left out.
+  [[nodiscard]] std::uint64_t mapped_bytes() const;
+  [[nodiscard]] std::uint64_t data_bytes() const;
   /// The text of /proc/self/maps.
   [[nodiscard]] std::string describe() const;
+  [[nodiscard]] std::string describe_as_of_old() const;
 
   // As guest::Memory has them, but keeping `notes` true.
 
@@ -69,11 +98,19 @@ class Space {
   Result<Address> remap(Address address, std::uint64_t old_size, std::uint64_t new_size, int flags,
                         Address new_address);
 
+  /// Of a new copy: drops the pages that a child does not inherit.
+  Result<> apply_fork_advice();
+  /// If the address lies below a MAP_GROWSDOWN mapping that may reach it and stay within
+  /// `size_max`, extends that, and returns true.
+  bool grow_down_to(Address address, std::uint64_t size_max);
+
   /// After a run: takes away the pages of the heap that the program gave up meanwhile.
   void follow_heap_end();
 
-  /// Lets the first stack reach this size, as far as there is room. It never shrinks.
+  /// Lets the first stack reach this size, as far as there is room.
   void grow_stack(std::uint64_t size);
+  /// Cuts it down to this size, but leaves some room below its pointer.
+  Result<> shrink_stack(std::uint64_t size, Address pointer);
 
   /// Keeps the watch on the guest's descriptor for as long as that is open.
   void keep_watch(Hold watch) { watch_ = std::move(watch); }
@@ -83,6 +120,8 @@ class Space {
 
  private:
   void forget_origin(guest::Range range);
+  /// All but the origin.
+  void forget_notes(guest::Range range);
 
   std::unique_ptr<guest::AddressSpace> guest_;
   Duration& cpu_time_spent_;

@@ -14,6 +14,7 @@ std::uint64_t Syscall::argument(std::size_t index) const {
 
 Process& Syscall::process() const { return thread_.process; }
 outside::Outside& Syscall::outside() const { return system_.outside(); }
+bool Syscall::is_old_emulation() const { return system_.is_old_emulation(); }
 files::Vfs& Syscall::vfs() const { return system_.vfs(); }
 
 files::Caller Syscall::caller() const {
@@ -32,7 +33,10 @@ std::unexpected<Error> Syscall::unsupported(std::string_view what, int code) con
 
 Result<> Syscall::read_into(Address address, std::span<char> bytes) const {
   if (bytes.empty()) return {};
-  return process().space->memory().read(address, bytes.data(), bytes.size());
+  if (!copies_) return process().space->memory().read(address, bytes.data(), bytes.size());
+  if (address > copies_->size() || bytes.size() > copies_->size() - address) return fail(EFAULT);
+  copies_->copy(bytes.data(), bytes.size(), address);
+  return {};
 }
 
 Result<> Syscall::write_bytes(Address address, std::string_view bytes) const {
@@ -42,7 +46,10 @@ Result<> Syscall::write_bytes(Address address, std::string_view bytes) const {
 
 Result<std::string> Syscall::read_bytes(Address address, std::size_t size) const {
   if (size == 0) return std::string();
-  return process().space->memory().read_bytes(address, size);
+  if (!copies_) return process().space->memory().read_bytes(address, size);
+  std::string bytes(size, '\0');
+  TRY(read_into(address, bytes));
+  return bytes;
 }
 
 Result<std::string> Syscall::read_string(Address address, std::size_t size_max) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,6 +32,9 @@ using Reply = Result<std::int64_t>;
 class Syscall {
  public:
   Syscall(System& system, Thread& thread) : system_(system), thread_(thread) {}
+  /// For a call that the stub has answered already. Addresses are then offsets in its `copies`.
+  Syscall(System& system, Thread& thread, std::string_view copies)
+      : system_(system), thread_(thread), copies_(copies) {}
 
   [[nodiscard]] std::uint64_t argument(std::size_t index) const;
 
@@ -38,6 +42,8 @@ class Syscall {
   [[nodiscard]] Thread& thread() const { return thread_; }
   [[nodiscard]] Process& process() const;
   [[nodiscard]] outside::Outside& outside() const;
+  /// All that the program or Outside can see of this call must be as in release 0.1.0.
+  [[nodiscard]] bool is_old_emulation() const;
 
   [[nodiscard]] files::Vfs& vfs() const;
   [[nodiscard]] files::Caller caller() const;
@@ -96,6 +102,7 @@ class Syscall {
  private:
   System& system_;
   Thread& thread_;
+  std::optional<std::string_view> copies_;
 };
 
 }  // namespace perdure::kernel

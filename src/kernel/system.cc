@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "kernel/limits.h"
 #include "kernel/parallel_runs.h"
+#include "outside/cores.h"
 
 namespace perdure::kernel {
 namespace {
@@ -18,16 +20,52 @@ System::System(guest::Launcher& launcher, outside::Outside& outside, outside::Sp
       spec_(std::move(spec)),
       requests_(outside),
       vfs_(outside, spec_, [this](std::uint64_t wanted) { return memory_in_use(wanted); }),
-      ending_memo_(outside) {}
+      ending_memo_(outside) {
+  vfs_.show(proc_tree_);
+}
 
-Result<> System::create(int trace) {
-  Process& process = add_process(new_id(), vfs_.first_context());
+void System::take_identity(Identity identity) {
+  identity_ = std::move(identity);
+  if (identity_.machine_id.empty()) return;
+  for (const char* path : identity_files) vfs_.cover_host_file(path);
+}
+
+Result<> System::create(int trace, const Origin& origin) {
+  vfs_.set_old_emulation(origin.is_old_emulation);
+  if (!is_old_emulation()) take_identity(Identity::of(origin.process, spec_.name()));
+  schedule.running_thread = last_id_ = identity_.first_process;
+  Process& process = add_process(last_id_, vfs_.first_context());
+  if (!is_old_emulation()) start_limits(process);
   process.descriptors = vfs_.first_descriptors();
   process.space = TRY(make_space(guest::AddressSpace::create(launcher_, host_options(trace))));
   Thread& thread = add_thread(process.id, process);
   process.space->adopt(thread);
   thread.progress.emplace();
   return {};
+}
+
+void System::convert() {
+  vfs_.set_old_emulation(false);
+  for (auto& [id, thread] : threads_) {
+    if (thread.progress) thread.progress->old_emulation = true;
+  }
+  for (auto& [id, process] : processes_) start_limits(process);
+}
+
+Process* System::first_process() {
+  return aftermath ? nullptr : find_process(identity_.first_process);
+}
+
+int System::new_id() {
+  if (is_old_emulation()) return ++last_id_;
+  const auto holds_it = [this](const auto& entry) {
+    const auto& [id, process] = entry;
+    return id == last_id_ || process.group == last_id_ || process.session == last_id_;
+  };
+  do {
+    if (++last_id_ >= process_id_limit) last_id_ = lowest_process_id;
+  } while (threads_.contains(last_id_) || std::ranges::any_of(processes_, holds_it));
+  return last_id_;
 }
 
 Process* System::find_process(int id) {
@@ -46,6 +84,10 @@ std::vector<Thread*> System::threads_of(const Process& process) {
     if (&thread.process == &process && !thread.ended) found.push_back(&thread);
   }
   return found;
+}
+
+std::uint64_t System::cores_of(const Thread& thread) const {
+  return thread.cores != 0 ? thread.cores : outside::core_mask_of(spec_);
 }
 
 Process& System::add_process(int id, const files::Context& context) {
@@ -92,11 +134,16 @@ Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
   std::shared_ptr<Space> copy =
       TRY(make_space(original.guest().fork(launcher_, host_options(-1), find_file)));
   copy->notes = original.notes;
+  TRY(copy->apply_fork_advice());
   return copy;
 }
 
 std::vector<Space*> System::spaces() const {
   std::vector<Space*> found;
+  if (const auto first = processes_.find(identity_.first_process);
+      first != processes_.end() && first->second.space) {
+    found.push_back(first->second.space.get());
+  }
   for (const auto& [id, process] : processes_) {
     Space* space = process.space.get();
     if (space != nullptr && std::ranges::find(found, space) == found.end()) found.push_back(space);
@@ -127,8 +174,10 @@ Duration System::host_cpu_time() const {
 }
 
 const std::optional<Error>& System::lost() {
-  for (const auto& [id, process] : processes_) {
-    if (process.space && process.space->guest().lost()) lose(*process.space->guest().lost());
+  if (launcher_.lost_count > 0) {
+    for (const auto& [id, process] : processes_) {
+      if (process.space && process.space->guest().lost()) lose(*process.space->guest().lost());
+    }
   }
   if (const auto& trouble = vfs_.shared_pages().trouble()) lose(*trouble);
   return lost_;

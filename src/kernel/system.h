@@ -13,6 +13,7 @@
 #include "kernel/lender.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/unix_network.h"
+#include "kernel/proc/proc_tree.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
 
@@ -28,13 +29,36 @@ class TimerFile;
 /// Whose turn it is, and what Outside has been asked for.
 struct Schedule {
   /// The thread that runs next, or that ran last.
-  int running_thread = first_process_id;
+  int running_thread = 0;
   /// The traps that it may make before another gets a turn.
   std::uint32_t turn_left = 0;
   /// As last given to Outside::wake_at.
   std::optional<Duration> wake_at;
   /// How much of the image's CPU time has been charged to threads.
   Duration cpu_time_charged{};
+  Duration system_time_charged{};
+  /// Set if a jump of the wall clock would outdate `wake_at`: its offset when that was worked out.
+  std::optional<Duration> wall_offset;
+};
+
+/// How many cores the image has kept busy. It is worked out only when a program asks.
+struct Load {
+  /// Over about 1, 5 and 15 minutes, in units of which a core has `one`.
+  using Averages = std::array<std::int64_t, 3>;
+  static constexpr std::int64_t one = 1 << 16;
+
+  Averages averages{};
+  /// The running time and the CPU time that they reach to.
+  Duration measured_at{};
+  Duration cpu_time{};
+};
+
+/// Of an image whose first process has ended, while others run on.
+struct Aftermath {
+  /// The first process's, which will be the image's.
+  Ending ending;
+  /// They have been sent SIGTERM, since nothing else could ever have woken them.
+  bool is_terminating = false;
 };
 
 /// Everything in one image. It keeps the records; the scheduler and the handlers act on them.
@@ -45,11 +69,16 @@ class System {
 
   /// Fills a new System with the first process, whose thread has yet to load the program.
   /// `trace` is a descriptor or -1.
-  Result<> create(int trace);
+  Result<> create(int trace, const Origin& origin);
   /// Fills a new System from a checkpoint.
   Result<> restore(std::string_view bytes, image::Source& source, int trace);
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot);
-  [[nodiscard]] static std::uint32_t saved_version();
+  /// ENOTSUP unless a SavedKernel of that version can be read.
+  static Result<> check_saved_version(std::uint32_t found);
+
+  /// True until `convert`, and after it within each system call that had begun by then.
+  [[nodiscard]] bool is_old_emulation() const { return vfs_.is_old_emulation(); }
+  void convert();
 
   [[nodiscard]] outside::Outside& outside() const { return outside_; }
   [[nodiscard]] const outside::Spec& spec() const { return spec_; }
@@ -65,9 +94,15 @@ class System {
   [[nodiscard]] Process* find_process(int id);
   [[nodiscard]] Thread* find_thread(int id);
   [[nodiscard]] std::vector<Thread*> threads_of(const Process& process);
+  /// Its affinity mask.
+  [[nodiscard]] std::uint64_t cores_of(const Thread& thread) const;
 
-  /// For a thread or process. None is reused.
-  [[nodiscard]] int new_id() { return ++last_id_; }
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+  /// Null once it has ended.
+  [[nodiscard]] Process* first_process();
+  /// For a thread or process. None is reused until all have been.
+  [[nodiscard]] int new_id();
+  [[nodiscard]] int last_id() const { return last_id_; }
   /// For whatever else needs a rising number.
   [[nodiscard]] std::uint64_t new_serial() { return ++last_serial_; }
   Process& add_process(int id, const files::Context& context);
@@ -80,7 +115,7 @@ class System {
   /// If the host cannot start either of these, the image is lost.
   Result<std::shared_ptr<Space>> empty_space_like(const Space& original);
   Result<std::shared_ptr<Space>> copy_space(const Space& original);
-  /// Each once, in the order of their first processes.
+  /// Each once, in the order of their first processes, after that of the image's first.
   [[nodiscard]] std::vector<Space*> spaces() const;
   /// The pages that the address spaces could touch, if that leaves room for `wanted` more bytes.
   /// Otherwise those that they have touched, which costs a log entry.
@@ -97,6 +132,7 @@ class System {
   void report_unsupported(std::string_view what);
 
   Schedule schedule;
+  Load load;
   Lender lender;
   /// Set while a system call's handler runs.
   Thread* calling_thread = nullptr;
@@ -105,7 +141,10 @@ class System {
   Pipes pipes;
   /// The first thread is still loading the program.
   bool starting = true;
-  /// Set once the first process has ended. The image ends when its last writes are answered.
+  std::optional<Aftermath> aftermath;
+  /// The latest signal from an operator, or 0.
+  int operators_signal = 0;
+  /// Set once the last process has ended. The image ends when its last writes are answered.
   std::optional<Ending> ending;
   /// SIGKILL has come since, and cuts that wait short.
   bool killed_while_ending = false;
@@ -113,6 +152,7 @@ class System {
   [[nodiscard]] files::Memo& ending_memo() { return ending_memo_; }
 
  private:
+  void take_identity(Identity identity);
   [[nodiscard]] guest::HostOptions host_options(int trace) const;
   Result<std::shared_ptr<Space>> make_space(Result<std::unique_ptr<guest::AddressSpace>> guest);
 
@@ -122,10 +162,12 @@ class System {
   Duration cpu_time_spent_{};
   std::optional<Error> lost_;
   std::set<std::string, std::less<>> reported_;
+  Identity identity_;
   int last_id_ = init_process_id;
   std::uint64_t last_serial_ = 0;
 
   // Each of these refers to those before it.
+  ProcTree proc_tree_{*this};
   Requests requests_;
   files::Vfs vfs_;
   UnixNetwork unix_network_;

@@ -24,6 +24,10 @@ class Table {
     std::optional<std::int64_t> constant;
   };
 
+  void add(std::uint64_t number, Entry entry) {
+    INVARIANT(entries_.emplace(number, std::move(entry)).second);
+  }
+
   /// The handler's parameters are the call's arguments, each cut down to its own integer type.
   template <typename... Args>
   void add(std::uint64_t number, std::string_view name, Reply (*handler)(Syscall&, Args...)) {
@@ -55,10 +59,6 @@ class Table {
   [[nodiscard]] const std::map<std::uint64_t, Entry>& entries() const { return entries_; }
 
  private:
-  void add(std::uint64_t number, Entry entry) {
-    INVARIANT(entries_.emplace(number, std::move(entry)).second);
-  }
-
   std::map<std::uint64_t, Entry> entries_;
 };
 

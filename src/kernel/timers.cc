@@ -4,7 +4,9 @@
 #include <climits>
 
 #include "kernel/cpu_time.h"
+#include "kernel/limits.h"
 #include "kernel/signals/sending.h"
+#include "outside/cores.h"
 
 namespace perdure::kernel {
 namespace {
@@ -19,6 +21,7 @@ int capped(std::uint64_t overruns) {
 /// A timer has at most one signal pending. Further expiries count as its overruns.
 void send_expiry(System& system, Process& process, int id, const Timer& timer,
                  std::uint64_t count) {
+  if (id == cpu_limit_timer) return on_cpu_limit(system, process);
   if (timer.signal == 0) return;
   siginfo_t info = signal_from_kernel(timer.signal);
   if (id < 0) {
@@ -39,15 +42,22 @@ void send_expiry(System& system, Process& process, int id, const Timer& timer,
   std::ignore = thread != nullptr ? send_signal(*thread, info) : send_signal(system, process, info);
 }
 
-/// CPU time passes no faster than running time. So a timer on it is looked at when it would have
-/// expired had it run without a break.
+/// CPU time passes no faster than running time on each core. So a timer on it is looked at when it
+/// would have expired had it run without a break.
 std::uint64_t expire(System& system, Timer& timer) {
-  const Duration running = system.outside().last_clocks().running;
-  if (!is_cpu_clock(timer.clock)) return timer.countdown.expire(running);
+  const outside::Clocks clocks = system.outside().last_clocks();
+  const Duration running = clocks.running;
+  if (!is_cpu_clock(timer.clock)) {
+    if (running < timer.check_at) return 0;
+    const std::uint64_t count = timer.countdown.expire(timer.countdown.now(clocks));
+    if (count > 0 && !system.is_old_emulation()) timer.check_at = running + signal_interval_min;
+    return count;
+  }
   if (!timer.countdown.next() || running < timer.check_at) return 0;
   const Duration now = read_timer_clock(system, timer);
   const std::uint64_t count = timer.countdown.expire(now);
-  const Duration left = timer.countdown.next().value_or(now) - now;
+  const Duration left =
+      (timer.countdown.next().value_or(now) - now) / outside::cores_of(system.spec());
   timer.check_at = running + std::max(left, check_interval_min);
   return count;
 }
@@ -55,13 +65,13 @@ std::uint64_t expire(System& system, Timer& timer) {
 }  // namespace
 
 Duration read_timer_clock(System& system, const Timer& timer) {
-  if (!is_cpu_clock(timer.clock)) return system.outside().read_clocks().running;
+  if (!is_cpu_clock(timer.clock)) return timer.countdown.now(system.outside().read_clocks());
   charge_cpu_time(system);
   return cpu_time_on(system, timer.clock).value_or(0ns);
 }
 
 bool fire_timers(System& system) {
-  bool fired = false;
+  bool fired = system.unix_network().uncork_due(system.outside().last_clocks().running);
   for (auto& [process_id, process] : system.processes()) {
     for (auto& [id, timer] : process.timers) {
       const std::uint64_t count = expire(system, timer);
@@ -73,10 +83,16 @@ bool fire_timers(System& system) {
   return fired;
 }
 
-std::optional<Duration> next_check(const Timer& timer, const Thread* running) {
-  if (!is_cpu_clock(timer.clock) || !timer.countdown.next()) return timer.countdown.next();
+std::optional<Deadline> next_check(const Timer& timer, const Thread* running,
+                                   const outside::Clocks& now) {
+  const std::optional<Deadline> expiry = timer.countdown.deadline();
+  if (!expiry) return std::nullopt;
+  if (!is_cpu_clock(timer.clock)) {
+    const bool must_rest = timer.check_at - now.running > std::max(expiry->left(now), 0ns);
+    return must_rest ? Deadline{timer.check_at} : expiry;
+  }
   if (running == nullptr || !is_moved_by(timer.clock, *running)) return std::nullopt;
-  return timer.check_at;
+  return Deadline{timer.check_at};
 }
 
 }  // namespace perdure::kernel

@@ -16,20 +16,26 @@ constexpr std::chrono::seconds duration_max = std::chrono::years(100);
 void Wait::limit_to(Timeout timeout) const {
   Progress& progress = *call_.thread().progress;
   if (progress.repeated_attempt || !timeout) return;
-  progress.deadline = *timeout == 0ns ? 0ns : call_.outside().read_clocks().running + *timeout;
+  if (progress.began_at) {
+    progress.deadline = {*progress.began_at + *timeout};
+  } else {
+    progress.deadline = {*timeout == 0ns ? 0ns : call_.outside().read_clocks().running + *timeout};
+  }
 }
 
-Result<> Wait::limit_until(clockid_t clock, Duration reading) const {
+void Wait::limit_on(clockid_t clock, Duration time, bool is_absolute) const {
   Progress& progress = *call_.thread().progress;
-  if (progress.repeated_attempt) return {};
-  if (!reading_of(clock, {})) return fail(EINVAL);
-  if (clock == CLOCK_MONOTONIC) {
-    progress.deadline = reading;
-  } else {
+  if (progress.repeated_attempt) return;
+  const TimeBase base = base_for(call_, clock, is_absolute);
+  if (is_absolute && clock == CLOCK_MONOTONIC) {
+    progress.deadline = {time};
+  } else if (is_absolute || (time > 0ns && !progress.began_at)) {
     const outside::Clocks now = call_.outside().read_clocks();
-    progress.deadline = now.running + (reading - *reading_of(clock, now));
+    const Duration length = is_absolute ? time - *reading_of(clock, now) : time;
+    progress.deadline = {reading_on(base, now) + length, base};
+  } else {
+    limit_to(time);
   }
-  return {};
 }
 
 Result<> Wait::use_mask(Address address, std::size_t size) const {
@@ -42,14 +48,14 @@ Result<> Wait::use_mask(Address address, std::size_t size) const {
 }
 
 bool Wait::expired() const {
-  const Timeout& deadline = call_.thread().progress->deadline;
-  return deadline && *deadline <= call_.outside().last_clocks().running;
+  const std::optional<Deadline>& deadline = call_.thread().progress->deadline;
+  return deadline && deadline->is_due(call_.outside().last_clocks());
 }
 
 Duration Wait::time_left() const {
-  const Timeout& deadline = call_.thread().progress->deadline;
+  const std::optional<Deadline>& deadline = call_.thread().progress->deadline;
   if (!deadline || expired()) return 0ns;
-  return std::max(*deadline - call_.outside().read_clocks().running, 0ns);
+  return std::max(deadline->left(call_.outside().read_clocks()), 0ns);
 }
 
 std::unexpected<Error> Wait::block() const {
@@ -88,6 +94,19 @@ Result<Timeout> read_timeout(const Syscall& call, Address address) {
 
 Timeout timeout_of_ms(int milliseconds) {
   return milliseconds < 0 ? Timeout{} : std::chrono::milliseconds{milliseconds};
+}
+
+TimeBase base_for(const Syscall& call, clockid_t clock, bool is_absolute) {
+  if (call.is_old_emulation()) return TimeBase::running;
+  if (clock == CLOCK_BOOTTIME) return TimeBase::boot;
+  const bool is_wall = clock == CLOCK_REALTIME || clock == CLOCK_TAI;
+  return is_wall && is_absolute ? TimeBase::wall : TimeBase::running;
+}
+
+bool can_wait_on(const Syscall& call, clockid_t clock) {
+  return call.is_old_emulation() ||
+         (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_MONOTONIC_COARSE &&
+          clock != CLOCK_REALTIME_COARSE);
 }
 
 std::optional<Duration> reading_of(clockid_t clock, const outside::Clocks& clocks) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "kernel/deadline.h"
 #include "kernel/signals/signal_set.h"
 #include "kernel/syscall.h"
 
@@ -27,8 +28,8 @@ class Wait {
 
   /// These two act only at the first attempt. Until then, no clock is read.
   void limit_to(Timeout timeout) const;
-  /// EINVAL unless it is a clock that can be slept on. It then counts running time like any other.
-  Result<> limit_until(clockid_t clock, Duration reading) const;
+  /// `clock` is one that `reading_of` knows. With `is_absolute`, `time` is a reading of it.
+  void limit_on(clockid_t clock, Duration time, bool is_absolute) const;
   /// Replaces the thread's signal mask until the call ends, unless `address` is null.
   Result<> use_mask(Address address, std::size_t size) const;
 
@@ -55,6 +56,11 @@ class Wait {
 [[nodiscard]] Result<Timeout> read_timeout(const Syscall& call, Address address);
 /// A negative number is no limit.
 [[nodiscard]] Timeout timeout_of_ms(int milliseconds);
+/// What keeps a deadline that is given on `clock`. As on Linux, a length of time on the wall clock
+/// is unmoved by its jumps.
+[[nodiscard]] TimeBase base_for(const Syscall& call, clockid_t clock, bool is_absolute);
+/// False for the clocks that Linux can read but not wait on.
+[[nodiscard]] bool can_wait_on(const Syscall& call, clockid_t clock);
 /// What `clock` shows, or nothing if it is not one of these.
 [[nodiscard]] std::optional<Duration> reading_of(clockid_t clock, const outside::Clocks& clocks);
 

@@ -58,12 +58,20 @@ struct AuditRow {
 
 [[nodiscard]] Digest digest_of(std::string_view bytes);
 
-/// Of a calls::Operation or a calls::Outcome.
+void set_digest(Digest& digest, std::string_view bytes);
+
+/// Of a calls::Operation or a calls::Outcome. It uses again the memory that `values` has.
+template <typename Message>
+void set_values(Values& values, const Message& message) {
+  values.Clear();
+  *values.mutable_numbers() = message.numbers();
+  for (const auto& text : message.strings()) set_digest(*values.add_strings(), text);
+}
+
 template <typename Message>
 [[nodiscard]] Values values_of(const Message& message) {
   Values values;
-  *values.mutable_numbers() = message.numbers();
-  for (const auto& text : message.strings()) *values.add_strings() = digest_of(text);
+  set_values(values, message);
   return values;
 }
 

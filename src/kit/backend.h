@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -65,13 +66,35 @@ class Backend {
   virtual Result<> commit() = 0;
   virtual void roll_back() = 0;
 
+  /// Whether even a read's reply must wait for `commit`, which checks something on its behalf.
+  [[nodiscard]] virtual bool reads_need_commit() const { return true; }
+  /// Optional, just before `commit`. If it is true, `write_staged` may then do all the waiting on
+  /// another thread, while operations that change nothing go on.
+  virtual bool stage() { return false; }
+  virtual void write_staged() {}
+
   /// Brackets one operation, so that it can be undone alone.
   virtual void begin_operation() = 0;
   virtual void end_operation(bool keep) = 0;
 
-  /// Housekeeping between transactions, which no reply should wait for. It fails as `commit` does.
-  [[nodiscard]] virtual bool wants_upkeep(Duration since_last) const = 0;
+  // Housekeeping between transactions, which no reply should wait for. It fails as `commit` does.
+
+  /// If any commits have been only logged: how long after the first of them `flush` is due.
+  [[nodiscard]] virtual std::optional<Duration> flush_within() const { return std::nullopt; }
+  virtual Result<> flush() { return {}; }
+  [[nodiscard]] virtual bool wants_upkeep() const = 0;
   virtual Result<> upkeep() = 0;
+  /// More of it, if any is due, which may run on another thread while transactions go on. The next
+  /// is asked for only once it has ended. If it fails, the server must stop.
+  using Job = std::function<Result<>()>;
+  [[nodiscard]] virtual Job background_upkeep() { return nullptr; }
+
+  /// Whether the data may grow, after a commit has found no room. Between transactions.
+  [[nodiscard]] virtual bool has_room() { return true; }
+  /// The last commit was saved, and has left no room.
+  [[nodiscard]] virtual bool has_filled() const { return false; }
+  /// Even a transaction that added no data has found no room. Frees a little, if it can.
+  virtual void draw_on_reserve() {}
 
   /// Empty in a new folder.
   virtual std::optional<Identity> identity() = 0;
@@ -88,9 +111,10 @@ class Backend {
 
   virtual Mark mark(const Holder& holder) = 0;
   virtual std::optional<Completion> completion(const Holder& holder, std::uint64_t sequence) = 0;
-  /// Records the completion of write `mark.sequence`, and makes that the handle's mark.
+  /// Records the completion of write `mark.sequence`, and makes that the handle's mark. `outcome`
+  /// is an encoded Outcome.
   virtual void complete(const Holder& holder, Mark mark, std::uint64_t fingerprint,
-                        const Outcome& outcome) = 0;
+                        std::string_view outcome) = 0;
   /// For the handle's last write. With no outcome, the mark goes back to the write before it.
   virtual void overrule(const Holder& holder, std::uint64_t sequence,
                         const std::optional<Outcome>& outcome) = 0;
@@ -98,6 +122,7 @@ class Backend {
   /// These three free marks as well as completions.
   virtual void free_handle(const Holder& holder) = 0;
   virtual void free_process(ProcessId process) = 0;
+  /// And the fences, whose ballots may be another site's.
   virtual void free_all_handles() = 0;
 
   virtual std::vector<Lease> leases() = 0;

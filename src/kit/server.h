@@ -31,7 +31,8 @@ using Register =
     std::function<std::unique_ptr<names::Registrar>(names::Registration, names::Registrar::Events)>;
 
 /// Registers with these replicas of the name service.
-Register register_with(io::Loop& loop, io::Network& network, std::vector<io::Address> names);
+Register register_with(io::Loop& loop, io::Network& network, std::vector<io::Address> names,
+                       std::vector<io::Address> nodes = {});
 
 struct ServerOptions {
   std::string name;
@@ -42,6 +43,8 @@ struct ServerOptions {
   Register register_server;
   /// Optional: the name service has accepted this incarnation.
   std::function<void()> on_ready;
+  /// Optional: why it has not yet.
+  std::function<void(const std::string& reason)> on_waiting;
   /// The server has stopped serving for good, and this says why. It may destroy the Server.
   std::function<void(const Error&)> on_fatal;
 };
@@ -52,6 +55,9 @@ class Server {
   virtual ~Server() = default;
 
   virtual void report(metrics::Page& page) const = 0;
+  /// Stops serving, and lets the service leave its data in order. Without this, it ends as in a
+  /// crash.
+  virtual Result<> finish() = 0;
 };
 
 /// Syncs a new incarnation, on the calling thread, and then serves on `port`, with one more thread.

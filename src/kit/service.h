@@ -1,6 +1,8 @@
 #pragma once
 
+#include <any>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,6 +12,10 @@
 #include "base/time.h"
 #include "calls/holdings.pb.h"
 #include "calls/protocol.h"
+
+namespace perdure::metrics {
+class Page;
+}
 
 /// What a server's author writes. examples/docks is the shortest example.
 namespace perdure::kit {
@@ -23,6 +29,7 @@ struct Object {
   std::uint64_t id = 0;
   std::uint64_t generation = 0;
   std::uint32_t rights = 0;
+  friend bool operator==(const Object&, const Object&) = default;
 };
 
 /// One handle of one process.
@@ -61,6 +68,14 @@ class Context {
                     const Outcome& values) = 0;
   /// A barrier: the batch commits, and `after_commit` runs, before any other call does.
   virtual void end_batch() = 0;
+  /// For a read that has done a slice of long work. Its outcome is dropped, and it is performed
+  /// again once other callers have had a turn. Its handle's later calls wait.
+  virtual void continue_later() = 0;
+  /// Such a read's own place for what it has done so far. It is empty at first.
+  [[nodiscard]] virtual std::any& progress() = 0;
+  /// What it returns has a batch run, if any call is waiting because of `Service::must_wait`. That
+  /// may be called on any thread, and after the server has gone.
+  [[nodiscard]] virtual std::function<void()> waker() = 0;
   /// For a write whose effect `after_commit` may fail to make. Its reply, and its handle's later
   /// calls, wait for the next batch, so that `Service::confirm` can still change the outcome.
   virtual void answer_later() = 0;
@@ -80,6 +95,7 @@ struct Call {
   std::uint64_t sequence = 0;
   Object object;
   const calls::Operation& operation;
+  const calls::Parting& parting = calls::Parting::default_instance();
 
   /// Without PERDURE_OP_WAIT_BIT: waiting is the kit's business.
   [[nodiscard]] std::uint32_t code() const { return operation.code() & ~PERDURE_OP_WAIT_BIT; }
@@ -96,6 +112,15 @@ struct Call {
 [[nodiscard]] inline std::unexpected<Error> unsupported(const Call& call) {
   return fail(EOPNOTSUPP, "this handle has no operation {:#x}", call.operation.code());
 }
+
+/// What becomes of a write while the server's disk is full.
+enum class WhenFull {
+  /// It frees space, or takes next to none. The server's reserve is for these.
+  run,
+  wait,
+  /// With ENOSPC.
+  fail,
+};
 
 /// A server's operations. The kit calls them one at a time, on any of its threads. They may block.
 ///
@@ -114,6 +139,16 @@ class Service {
   /// PERDURE_OP_WAIT_BIT wait for `Context::wake`.
   virtual Result<Outcome> perform(const Call& call) = 0;
 
+  /// Whether this read would see nothing that the uncommitted batch has changed. If so, it may be
+  /// performed and answered before that batch is synced, even after `before_commit`.
+  [[nodiscard]] virtual bool is_unaffected(const Call& /*read*/) { return false; }
+
+  /// Comes just before `close` or `end_process`, for a server that needs `Call::parting`.
+  virtual void on_parting(const Call& /*call*/) {}
+  /// By default, the operations on files that add data fail, and the rest of those on files and
+  /// queues run, but for an enqueue. Any other waits.
+  [[nodiscard]] virtual WhenFull when_full(const Call& call) const;
+
   /// Lets go of what the handle holds. Called once, unless its process ends first.
   virtual void close(Context& /*context*/, const Holder& /*holder*/, const Object& /*object*/) {}
   /// Lets go of what any of the process's handles hold. It may be repeated.
@@ -124,11 +159,19 @@ class Service {
   virtual void list_locks(Context& /*context*/, const calls::HoldingsQuery& /*query*/,
                           calls::Holdings& /*holdings*/) {}
 
+  /// Adds its own metrics. Unlike all else, this may be called while a batch runs on another
+  /// thread.
+  virtual void report(metrics::Page& /*page*/) const {}
+
   // The rest is for a server with data outside its back end, such as plain files.
 
   /// Asked before each call but a batch's first. True puts this call off to the next batch, with
   /// its handle's later ones. Other handles' calls go ahead.
   [[nodiscard]] virtual bool must_follow_commit(const Call& /*call*/) { return false; }
+  /// Asked before each call, even one that is then answered from its record. True holds it back,
+  /// with its handle's later ones, for work that the service does on another thread. It is asked
+  /// again in each later batch: see `Context::waker`.
+  [[nodiscard]] virtual bool must_wait(const Call& /*call*/) { return false; }
   /// Syncs what the transaction refers to. ENOSPC undoes the batch; any other failure stops the
   /// server.
   virtual Result<> before_commit() { return {}; }
@@ -145,6 +188,8 @@ class Service {
   [[nodiscard]] virtual bool has_chores() const { return false; }
   /// A failure stops the server.
   virtual Result<> do_chores(Context& /*context*/) { return {}; }
+  /// The server has been told to stop. True asks for one more batch, with no calls in it.
+  virtual Result<bool> before_stop() { return false; }
 };
 
 }  // namespace perdure::kit

@@ -5,10 +5,11 @@
 namespace perdure::metrics {
 namespace {
 
-void add_sample(Family& family, std::string label, double value) {
+Sample& add_sample(Family& family, std::string label, double value) {
   Sample& sample = *family.add_samples();
   sample.set_label(std::move(label));
   sample.set_value(value);
+  return sample;
 }
 
 }  // namespace
@@ -21,8 +22,17 @@ Family& Page::add(Family::Type type, std::string name, std::string help) {
   return family;
 }
 
-void Page::gauge(std::string name, std::string help, double value) {
-  add_sample(add(Family::gauge, std::move(name), std::move(help)), {}, value);
+void Page::gauge(std::string name, std::string help, double value, std::string note) {
+  Family& family = add(Family::gauge, std::move(name), std::move(help));
+  family.set_note(std::move(note));
+  add_sample(family, {}, value);
+}
+
+void Page::marks(std::string name, std::string help, std::string label,
+                 std::span<const Mark> marks) {
+  Family& family = add(Family::gauge, std::move(name), std::move(help));
+  family.set_label(std::move(label));
+  for (const Mark& mark : marks) add_sample(family, std::string(mark.label), 1).set_part(mark.part);
 }
 
 void Page::gauges(std::string name, std::string help, std::string label,
@@ -81,9 +91,12 @@ std::string Page::text() const {
     text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, family.help(),
                         Family::Type_Name(family.type()));
     for (const Sample& sample : family.samples()) {
-      const std::string label = family.label().empty()
-                                    ? ""
-                                    : fmt::format("{{{}=\"{}\"}}", family.label(), sample.label());
+      const std::string part =
+          sample.part().empty() ? "" : fmt::format(",part=\"{}\"", sample.part());
+      const std::string label =
+          family.label().empty()
+              ? ""
+              : fmt::format("{{{}=\"{}\"{}}}", family.label(), sample.label(), part);
       text +=
           fmt::format("{}{}{} {}\n", name, is_histogram ? "_bucket" : "", label, sample.value());
     }

@@ -12,19 +12,31 @@ namespace perdure::metrics {
 inline constexpr std::string_view service = "metrics/1";
 
 /// What a part says of itself at one moment. It is filled in when somebody asks, so a part keeps
-/// only plain counters meanwhile. Names, help and labels are our own words, and are not escaped.
+/// only plain counters meanwhile. Names, help and labels are our own words, or parts' names, and
+/// are not escaped.
 class Page {
  public:
   Page() = default;
   explicit Page(Families families) : families_(std::move(families)) {}
 
-  void gauge(std::string name, std::string help, double value);
+  struct Mark {
+    std::string_view label;
+    /// May be empty.
+    std::string part;
+  };
+
+  /// `note` says why, for `perdure status`. It is not in the text.
+  void gauge(std::string name, std::string help, double value, std::string note = {});
+  /// A gauge that is 1 for each of these, and otherwise absent.
+  void marks(std::string name, std::string help, std::string label, std::span<const Mark> marks);
   /// A gauge with one label.
   void gauges(std::string name, std::string help, std::string label,
               std::span<const std::pair<std::string, double>> values);
   void counter(std::string name, std::string help, double value);
   void histogram(std::string name, std::string help, const Histogram& histogram);
 
+  [[nodiscard]] bool has(std::string_view name) const { return !find(name).name().empty(); }
+  [[nodiscard]] const std::string& note(std::string_view name) const { return find(name).note(); }
   /// 0 if the page lacks it.
   [[nodiscard]] double value(std::string_view name, std::string_view label = {}) const;
   /// Empty if the page lacks it.

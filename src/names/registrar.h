@@ -21,6 +21,10 @@ struct Registration {
   std::uint64_t incarnation = 0;
   std::uint64_t nonce = 0;
   io::Address address;
+  /// The volume has been written to. No site takes it but the one that has a name bound to it.
+  bool has_served = false;
+  /// Who is told that it runs, for as long as no replica answers it.
+  std::vector<io::Address> nodes;
 };
 
 /// Keeps a server in the table for as long as it exists, across any loss of replicas.
@@ -33,6 +37,8 @@ class Registrar {
     std::function<bool(const Position&)> on_lineage;
     /// Optional. Called once, when the first replica has accepted.
     std::function<void()> on_accepted;
+    /// Optional: why no replica has accepted yet, whenever that changes.
+    std::function<void(const std::string& reason)> on_waiting;
     /// The folder is empty, foreign, or restored from a backup, or another incarnation has taken
     /// over. The server must stop, and say why. Called once; it may destroy the Registrar.
     std::function<void(const Error&)> on_refused;

@@ -28,6 +28,11 @@ class Subscriber {
   [[nodiscard]] virtual bool complete() const = 0;
   /// It is complete, and a replica answers now.
   [[nodiscard]] virtual bool is_current() const { return complete(); }
+  /// No replica has spoken lately, or they have only just returned. So a server may have started
+  /// that the table lacks.
+  [[nodiscard]] virtual bool may_be_behind() const { return false; }
+  /// That server says that it runs, and that no replica answers it.
+  [[nodiscard]] virtual bool is_stranded(const std::string& /*name*/) const { return false; }
 };
 
 std::unique_ptr<Subscriber> subscribe(io::Loop& loop, io::Network& network,

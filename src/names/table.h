@@ -15,6 +15,11 @@ namespace perdure::names {
   return a.incarnation() == b.incarnation() && a.nonce() == b.nonce();
 }
 
+/// On one lineage.
+[[nodiscard]] inline bool is_later(const Position& a, const Position& b) {
+  return std::pair(a.incarnation(), a.commit()) > std::pair(b.incarnation(), b.commit());
+}
+
 /// The latest entry for each name, gathered from several sources in any order. An entry is running
 /// while any source says so of that incarnation.
 class Table {

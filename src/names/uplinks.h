@@ -19,9 +19,13 @@ class Uplinks {
   struct Events {
     /// Optional: the first message on a new link.
     std::function<std::string()> greeting;
+    /// Optional: there is a new link to send on.
+    std::function<void()> on_dial;
     std::function<void(std::size_t slot, std::string_view message)> on_message;
     /// Optional. Called for each dial that fails, too.
     std::function<void(std::size_t slot)> on_lost;
+    /// Optional, and in place of a warning: the other end does not offer the service.
+    std::function<void()> on_unserved;
   };
 
   /// A live replica speaks at once, and then at least every `heartbeat`.
@@ -48,6 +52,7 @@ class Uplinks {
   void dial(std::size_t index);
   void allow_silence(std::size_t index, Duration limit);
   void move_on(std::size_t index);
+  void try_others_soon(std::size_t count);
 
   io::Loop& loop_;
   io::Network& network_;
@@ -56,6 +61,7 @@ class Uplinks {
   Duration heartbeat_;
   Events events_;
   std::vector<Slot> slots_;
+  Hold impatience_;
   bool warned_ = false;
 };
 

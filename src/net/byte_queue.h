@@ -6,32 +6,41 @@
 
 namespace perdure::net {
 
-/// First in, first out. It holds no memory while it is empty, because most links are idle.
+/// First in, first out. It holds no memory while it is empty, because most links are idle. Instead
+/// a thread's queues pass a few small buffers round, which so stay in its caches.
 class ByteQueue {
  public:
-  void push(std::string_view bytes) { bytes_.append(bytes); }
+  /// The string that it ends with, to append to.
+  [[nodiscard]] std::string& tail() {
+    if (bytes_.capacity() < buffer_bytes_min) take_buffer();
+    return bytes_;
+  }
+  void push(std::string_view bytes) {
+    if (!bytes.empty()) tail().append(bytes);
+  }
   /// Adds bytes for the caller to fill in.
   [[nodiscard]] std::span<char> extend(std::size_t count) {
     const std::size_t size = bytes_.size() + count;
-    bytes_.resize_and_overwrite(size, [size](char*, std::size_t) { return size; });
+    tail().resize_and_overwrite(size, [size](char*, std::size_t) { return size; });
     return std::span(bytes_).last(count);
   }
+  void drop_last(std::size_t count) { bytes_.erase(bytes_.size() - count); }
   /// Makes room for `count` bytes in all, so that they are not moved as they arrive.
   void reserve(std::size_t count) { bytes_.reserve(start_ + count); }
+  void pop(std::size_t count);
+  void clear() { pop(size()); }
 
-  void pop(std::size_t count) {
-    start_ += count;
-    if (start_ < size()) return;
-    std::string(view()).swap(bytes_);
-    start_ = 0;
-  }
-
-  [[nodiscard]] std::string_view view() const { return std::string_view(bytes_).substr(start_); }
+  [[nodiscard]] std::string_view view() const { return {bytes_.data() + start_, size()}; }
   [[nodiscard]] std::size_t size() const { return bytes_.size() - start_; }
   [[nodiscard]] bool empty() const { return size() == 0; }
 
  private:
+  static constexpr std::size_t buffer_bytes_min = 500;
+
+  void take_buffer();
+
   std::string bytes_;
+  /// The bytes before it have left.
   std::size_t start_ = 0;
 };
 

@@ -1,8 +1,10 @@
 #include "net/cipher.h"
 
+#include <intel-ipsec-mb.h>
 #include <openssl/core_names.h>
-#include <openssl/evp.h>
+#include <openssl/crypto.h>
 #include <openssl/kdf.h>
+#include <openssl/params.h>
 
 #include <algorithm>
 #include <memory>
@@ -43,7 +45,48 @@ void expand_label(std::string_view secret, std::string_view label, std::span<uns
   INVARIANT(EVP_KDF_derive(label_expander(), out.data(), out.size(), inputs.data()) == 1);
 }
 
+/// The fastest of the library's routines that this CPU can run. OpenSSL's take two to three times
+/// as long.
+struct Routines {
+  Routines() {
+    const std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> manager(alloc_mb_mgr(0), free_mb_mgr);
+    INVARIANT(manager && check_cipher());
+    init_mb_mgr_auto(manager.get(), nullptr);
+    INVARIANT(imb_get_errno(manager.get()) == 0);
+    expand = manager->gcm128_pre;
+    encrypt = manager->gcm128_enc;
+    decrypt = manager->gcm128_dec;
+  }
+
+  aes_gcm_pre_t expand = nullptr;
+  aes_gcm_enc_dec_t encrypt = nullptr;
+  aes_gcm_enc_dec_t decrypt = nullptr;
+};
+
+enum class Way : std::uint8_t { seal, open };
+
+void transform(const TrafficKey& key, Way way, std::uint64_t number, std::string_view header,
+               std::string_view body, char* out, char* tag) {
+  static const Routines routines;
+  INVARIANT(body.size() >= TrafficKey::tag_bytes);
+  auto nonce = key.iv;
+  for (auto byte = nonce.rbegin(); number != 0; ++byte, number >>= 8) *byte ^= number & 0xFF;
+  alignas(64) gcm_key_data expanded;
+  gcm_context_data scratch;
+  routines.expand(key.key.data(), &expanded);
+  (way == Way::seal ? routines.encrypt : routines.decrypt)(
+      &expanded, &scratch, reinterpret_cast<std::uint8_t*>(out),
+      reinterpret_cast<const std::uint8_t*>(body.data()), body.size() - TrafficKey::tag_bytes,
+      nonce.data(), reinterpret_cast<const std::uint8_t*>(header.data()), header.size(),
+      reinterpret_cast<std::uint8_t*>(tag), TrafficKey::tag_bytes);
+}
+
 }  // namespace
+
+Result<> check_cipher() {
+  if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul")) return {};
+  return fail(ENOTSUP, "this CPU lacks AES-NI; on a virtual machine, choose a CPU model with it");
+}
 
 TrafficKey TrafficKey::from_secret(std::string_view secret) {
   TrafficKey made;
@@ -60,44 +103,16 @@ TrafficKey TrafficKey::next() const {
   return from_secret({reinterpret_cast<const char*>(later.data()), later.size()});
 }
 
-Cipher::Cipher() : context_(EVP_CIPHER_CTX_new()) {
-  INVARIANT(context_ != nullptr &&
-            EVP_CipherInit_ex2(context_, EVP_aes_128_gcm(), nullptr, nullptr, 1, nullptr) == 1);
+void TrafficKey::seal(std::uint64_t number, std::string_view header, std::span<char> body) const {
+  transform(*this, Way::seal, number, header, {body.data(), body.size()}, body.data(),
+            body.last(tag_bytes).data());
 }
 
-Cipher::~Cipher() { EVP_CIPHER_CTX_free(context_); }
-
-void Cipher::transform(const TrafficKey& key, std::uint64_t number, std::span<char> record,
-                       std::size_t header_bytes, bool seals) {
-  INVARIANT(record.size() >= header_bytes + tag_bytes);
-  auto nonce = key.iv;
-  for (auto byte = nonce.rbegin(); number != 0; ++byte, number >>= 8) *byte ^= number & 0xFF;
-  auto* header = reinterpret_cast<unsigned char*>(record.data());
-  unsigned char* text = header + header_bytes;
-  const auto text_bytes = static_cast<int>(record.size() - header_bytes - tag_bytes);
-  int done = 0;
-  INVARIANT(
-      EVP_CipherInit_ex2(context_, nullptr, key.key.data(), nonce.data(), seals, nullptr) == 1 &&
-      EVP_CipherUpdate(context_, nullptr, &done, header, static_cast<int>(header_bytes)) == 1 &&
-      EVP_CipherUpdate(context_, text, &done, text, text_bytes) == 1);
-}
-
-void Cipher::seal(const TrafficKey& key, std::uint64_t number, std::span<char> record,
-                  std::size_t header_bytes) {
-  transform(key, number, record, header_bytes, true);
-  char* tag = record.last(tag_bytes).data();
-  int done = 0;
-  INVARIANT(EVP_CipherFinal_ex(context_, nullptr, &done) == 1 &&
-            EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, tag_bytes, tag) == 1);
-}
-
-bool Cipher::open(const TrafficKey& key, std::uint64_t number, std::span<char> record,
-                  std::size_t header_bytes) {
-  transform(key, number, record, header_bytes, false);
-  char* tag = record.last(tag_bytes).data();
-  int done = 0;
-  return EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag) == 1 &&
-         EVP_CipherFinal_ex(context_, nullptr, &done) == 1;
+bool TrafficKey::open(std::uint64_t number, std::string_view header, std::string_view body,
+                      char* text) const {
+  std::array<char, tag_bytes> tag{};
+  transform(*this, Way::open, number, header, body, text, tag.data());
+  return CRYPTO_memcmp(tag.data(), &body[body.size() - tag_bytes], tag_bytes) == 0;
 }
 
 }  // namespace perdure::net

@@ -6,6 +6,7 @@
 
 #include "base/invariant.h"
 #include "base/time.h"
+#include "net/cipher.h"
 #include "net/key_file.h"
 
 namespace perdure::net {
@@ -23,6 +24,7 @@ KeyRing::KeyRing(Keys keys) : state_(std::make_shared<State>(KeySet{std::move(ke
 }
 
 Result<KeyRing> KeyRing::open(const Path& file, Rereads rereads) {
+  TRY(check_cipher());
   const KeySet held = TRY(read_keys(file));
   KeyRing ring(held.keys);
   *ring.state_ = {.held = held, .file = file, .rereads = rereads};

@@ -4,14 +4,13 @@
 
 #include "io/loop.h"
 
-namespace boost::asio {
-class io_context;
-}
-
 namespace perdure::net {
 
-/// The production io::Loop, on Boost.Asio. Use it on one thread, and destroy it after everything
-/// that was made from it. A descriptor can have one watch at a time.
+class Inbox;
+class Poller;
+
+/// The production io::Loop, on epoll. Use it on one thread, and destroy it after everything that
+/// was made from it. A descriptor can have one watch at a time.
 class Loop final : public io::Loop {
  public:
   Loop();
@@ -25,19 +24,34 @@ class Loop final : public io::Loop {
   Hold on_signal(int signal, Task task);
 
   [[nodiscard]] Instant now() const override;
+  [[nodiscard]] Instant turn_time() const override;
   [[nodiscard]] Duration wall_time() const override;
   [[nodiscard]] std::uint64_t random() override;
   void post(Task task) override;
   Hold after(Duration delay, Task task) override;
   Hold watch(int fd, Task task) override;
+  Hold watch_eventfd(int fd, Task task) override;
   [[nodiscard]] std::unique_ptr<io::Worker> make_worker(std::string_view name,
                                                         int threads) override;
 
-  /// For code that speaks a foreign protocol through Asio itself.
-  [[nodiscard]] boost::asio::io_context& asio();
+  /// Schedules it for the very end of the turn, when links send what they have gathered.
+  void schedule_last(io::Deferred& deferred);
+  /// For code that has sockets or threads of its own.
+  [[nodiscard]] Poller& poller();
+  [[nodiscard]] Inbox& inbox();
 
  private:
   struct State;
+
+  void arm(io::Timer& timer) override;
+  void disarm(io::Timer& timer) override;
+  void arm(io::Deferred& deferred) override;
+  void disarm(io::Deferred& deferred) override;
+
+  void wait();
+  void take_turn();
+  Hold watch_for(int fd, std::uint32_t events, Task task);
+
   std::unique_ptr<State> state_;
 };
 

@@ -12,8 +12,9 @@ namespace perdure::net {
 /// links and ports.
 ///
 /// A link closes with ECONNREFUSED if nobody listens, EACCES if the peer has another key,
-/// EPROTONOSUPPORT if it lacks the service, ETIMEDOUT if it stays silent, and ECONNRESET if it
-/// leaves. What was sent before a link is destroyed still leaves, if the socket takes it at once.
+/// EPROTONOSUPPORT if it lacks the service, ETIMEDOUT if it stays silent, ENOBUFS if over 512 MiB
+/// wait for it, and ECONNRESET if it leaves. What was sent before a link is destroyed still leaves,
+/// if the socket takes it at once.
 std::unique_ptr<io::Network> make_network(Loop& loop, const KeyRing& keys);
 
 }  // namespace perdure::net

@@ -52,10 +52,8 @@ void let_acknowledgements_ride(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
-}  // namespace
-
-Result<Endpoint> resolve(const std::string& host) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+Result<Endpoint> look_up(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
     return fail(EHOSTUNREACH, "cannot find the host '{}': {}", host, ::gai_strerror(error));
@@ -64,6 +62,15 @@ Result<Endpoint> resolve(const std::string& host) {
   std::memcpy(&endpoint.address, found->ai_addr, found->ai_addrlen);
   ::freeaddrinfo(found);
   return endpoint;
+}
+
+}  // namespace
+
+Result<Endpoint> resolve(const std::string& host) { return look_up(host, 0); }
+
+std::optional<Endpoint> parse_endpoint(const std::string& host) {
+  const Result<Endpoint> endpoint = look_up(host, AI_NUMERICHOST);
+  return endpoint ? std::optional(*endpoint) : std::nullopt;
 }
 
 Result<Fd> start_connecting(Endpoint host, std::uint16_t port) {

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <optional>
+
 #include "base/fd.h"
 #include "io/network.h"
 
@@ -15,6 +17,9 @@ struct Endpoint {
 
 /// Blocks on the system's resolver unless `host` is numeric.
 Result<Endpoint> resolve(const std::string& host);
+
+/// Empty unless `host` is numeric. It never blocks.
+std::optional<Endpoint> parse_endpoint(const std::string& host);
 
 /// A non-blocking TCP socket that has begun to connect.
 Result<Fd> start_connecting(Endpoint host, std::uint16_t port);

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "net/byte_queue.h"
 #include "net/cipher.h"
@@ -32,7 +31,6 @@ class TlsContext {
   ~TlsContext();
 
   [[nodiscard]] SSL_CTX* get() const { return context_; }
-  [[nodiscard]] Cipher& cipher() const { return *cipher_; }
   [[nodiscard]] const KeyRing& keys() const { return keys_; }
   [[nodiscard]] std::uint64_t records_per_key() const { return records_per_key_; }
 
@@ -44,19 +42,16 @@ class TlsContext {
   Credentials credentials_;
   Hold watch_;
   SSL_CTX* context_;
-  std::unique_ptr<Cipher> cipher_;
 };
 
-/// TLS 1.3 over a connected non-blocking socket, which it does not own. It never waits. Reads go to
-/// the socket; what it has to send gathers until `flush`, so that many records take one system
-/// call.
+/// TLS 1.3 over a connected non-blocking socket, which it does not own. It never waits.
 ///
 /// OpenSSL makes the handshake, and its 14 KiB of state then goes. Only the two traffic keys stay,
 /// as when a kernel takes a stream over. Any later record but data or a key update ends the stream.
 class TlsStream {
  public:
-  /// The least that `read` needs: twice the longest record.
-  static constexpr std::size_t buffer_bytes_min = 34 << 10;
+  /// So that one busy link cannot hold the loop.
+  static constexpr std::size_t read_bytes_max = 256 << 10;
 
   /// A client's first flight waits for `flush`.
   TlsStream(const TlsContext& context, int socket, Side side);
@@ -67,18 +62,13 @@ class TlsStream {
   /// The peer has proved that it holds the key.
   [[nodiscard]] bool established() const { return ssl_ == nullptr; }
 
-  struct Text {
-    /// Within the buffer, and perhaps empty.
-    std::string_view bytes;
-    /// The socket may hold more.
-    bool filled_buffer = false;
-  };
-  /// Reads the socket once, carries on with the handshake, and then decrypts.
-  Result<Text> read(std::span<char> buffer);
+  /// Reads the socket once, carries on with the handshake, and adds what it decrypts to `text`.
+  Result<> read(ByteQueue& text);
 
-  /// Needs `established`.
-  void write(std::string_view bytes);
-  /// Sends what the socket will take.
+  /// Encrypts and sends `text` until the socket is full, and gives how much of it was taken. It
+  /// leaves an error for `flush` to report. Needs `established`.
+  std::size_t write(std::string_view text);
+  /// Sends what the handshake has to say, or what a full socket has left over.
   Result<> flush();
   [[nodiscard]] std::size_t unsent_bytes() const { return unsent_.size(); }
 
@@ -97,11 +87,11 @@ class TlsStream {
   struct Direction {
     void update_key();
 
-    /// Proofs rest on this one, since an update may pass one on its way.
-    std::optional<TrafficKey> first_key;
-    TrafficKey key;
     /// Under `key`.
     std::uint64_t records = 0;
+    TrafficKey key;
+    /// Proofs rest on this one, since an update may pass one on its way.
+    std::optional<TrafficKey> first_key;
   };
 
   static std::string proof(const Key& key, const Direction& direction);
@@ -113,24 +103,28 @@ class TlsStream {
   static void take_secret(const SSL* ssl, const char* line);
   /// Gives how many of the bytes it took.
   Result<std::size_t> shake_hands(std::string_view bytes);
-  /// Moves the text of the whole records to the front of `bytes`, and keeps the rest.
-  Result<std::string_view> open_records(std::span<char> bytes);
-  void seal_records(std::string_view bytes, char type);
+  /// Adds the text of the whole records to `text`, and keeps the rest.
+  Result<> open_records(std::string_view bytes, ByteQueue& text);
+  /// Gives the end of the record.
+  char* seal_record(std::string_view text, char type, char* record);
+  /// Gives how many of the bytes the socket took.
+  std::size_t send(std::string_view bytes);
 
   int socket_;
-  Cipher& cipher_;
+  /// The first that the socket gave. Every later call fails with it.
+  int socket_error_ = 0;
   std::uint64_t records_per_key_;
-  std::shared_ptr<const TlsContext::Credential> credential_;
   /// Null after the handshake.
   SSL* ssl_;
-  /// What the handshake has still to read, while `shake_hands` runs.
-  std::string_view flight_;
+  /// The start of a record.
+  ByteQueue partial_;
+  /// Encrypted, and not yet taken by the socket.
+  ByteQueue unsent_;
   Direction in_;
   Direction out_;
-  /// The start of a record.
-  std::string partial_;
-  ByteQueue unsent_;
-  int socket_error_ = 0;
+  std::shared_ptr<const TlsContext::Credential> credential_;
+  /// What the handshake has still to read, while `shake_hands` runs.
+  std::string_view flight_;
 };
 
 }  // namespace perdure::net

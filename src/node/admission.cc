@@ -5,12 +5,21 @@
 namespace perdure::node {
 namespace {
 
-constexpr std::size_t unsaved_bytes_max = 48 << 20;
+/// What may run unsaved on a node that has yet to show how much it can store.
+constexpr std::size_t trial_bytes = 48 << 20;
 constexpr std::size_t admitted_min = 4;
 constexpr std::size_t admitted_max = 256;
 /// Long enough for most programs to load, and to fill their heap, on a machine that is not busy.
 constexpr Duration settling_time = 100ms;
 constexpr Duration settling_time_max = 1s;
+
+/// Starts yield to checkpoints that are this late.
+constexpr Duration delay_allowed = 500ms;
+/// Each second that they have yielded beyond this allows the checkpoints to be a second later.
+constexpr Duration patience = 10s;
+constexpr Duration stretch_max = 12s;
+/// However late checkpoints are, one process starts this often.
+constexpr Duration start_gap_max = 5s;
 
 }  // namespace
 
@@ -27,18 +36,40 @@ void Admission::on_first_checkpoint(std::size_t bytes) {
   usual_bytes_ = ((usual_bytes_ * 7) + bytes) / 8 + 1;
 }
 
+std::size_t Admission::room(const Load& load) const {
+  std::size_t bytes = load.is_congested ? load.capacity : std::max(load.capacity, trial_bytes);
+  // Quick disks are kept busy while programs load, by a queue that they clear in another second.
+  if (bytes > trial_bytes) bytes += (bytes - trial_bytes) / 2;
+  return std::clamp(bytes / usual_bytes_, admitted_min, admitted_max);
+}
+
 void Admission::review_after(Duration delay) {
   timer_ = loop_.after(delay, [this] { review(); });
 }
 
+bool Admission::must_yield(Instant now, Duration delay) {
+  const Duration passed = now - std::exchange(reviewed_at_, now);
+  yielded_ =
+      std::clamp(yielded_ + (is_yielding_ ? passed : -passed / 2), {}, patience + stretch_max);
+  const Duration stretch = std::max(yielded_ - patience, Duration{});
+  is_yielding_ = !waiting_.empty() && delay > delay_allowed + stretch;
+  return is_yielding_;
+}
+
 void Admission::review() {
   const Instant now = loop_.now();
-  const std::size_t room = std::clamp(unsaved_bytes_max / usual_bytes_, admitted_min, admitted_max);
-  while (!waiting_.empty() && admitted_.size() < room) {
+  const Load load = load_();
+  const bool yields = must_yield(now, load.delay);
+  while (!waiting_.empty() && admitted_.size() < room(load)) {
+    if (yields && started_at_ && now - *started_at_ < start_gap_max) break;
+    started_at_ = now;
     auto next = waiting_.extract(waiting_.begin());
     (admitted_[next.key()] = {std::move(next.mapped()), now}).applicant.start();
   }
-  if (waiting_.empty()) return;
+  if (waiting_.empty()) {
+    is_yielding_ = false;
+    return;
+  }
   for (auto& [ticket, one] : admitted_) {
     if (one.is_hurried || now - one.since < settling_time) continue;
     one.is_hurried = one.applicant.hurry(now - one.since >= settling_time_max);

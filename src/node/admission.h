@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 
 #include "io/loop.h"
 
@@ -10,8 +12,11 @@ namespace perdure::node {
 /// Paces the first starts of a node's processes. Resumes never wait here.
 ///
 /// A new process's first checkpoint holds its whole heap. A fleet that started all at once would
-/// queue so much for the disks that every checkpoint was late, its neighbours' too. So only a few
-/// processes run without a checkpoint, and while others wait, those few are asked for one early.
+/// queue so much for the disks that every checkpoint was late, its neighbours' too. So only as many
+/// run without a checkpoint as can soon be saved, and while others wait, they are saved early.
+///
+/// Starts also wait while the checkpoints of running processes are late. If that goes on, the node
+/// cannot carry both, and checkpoints stretch until starts get two thirds of the time.
 class Admission {
  public:
   struct Applicant {
@@ -21,12 +26,23 @@ class Admission {
     std::move_only_function<bool(bool is_overdue)> hurry;
   };
 
-  explicit Admission(io::Loop& loop) : loop_(loop) {}
+  /// How the node is coping with its checkpoints.
+  struct Load {
+    Duration delay{};
+    /// How many bytes it has stored in the time that one should take.
+    std::size_t capacity = 0;
+    /// Some have had to wait, so it could have stored no more.
+    bool is_congested = false;
+  };
+
+  Admission(io::Loop& loop, std::function<Load()> load) : loop_(loop), load_(std::move(load)) {}
 
   /// Drop the Hold at the process's first checkpoint, or its end.
   Hold apply(Applicant applicant);
   /// The smaller first checkpoints turn out to be, the more processes may start at once.
   void on_first_checkpoint(std::size_t bytes);
+
+  [[nodiscard]] std::size_t waiting() const { return waiting_.size(); }
 
  private:
   struct Admitted {
@@ -36,9 +52,17 @@ class Admission {
   };
 
   void review_after(Duration delay);
+  [[nodiscard]] bool must_yield(Instant now, Duration delay);
+  [[nodiscard]] std::size_t room(const Load& load) const;
   void review();
 
   io::Loop& loop_;
+  std::function<Load()> load_;
+  /// How long starts have yielded, less half of the time that they have not.
+  Duration yielded_{};
+  bool is_yielding_ = false;
+  Instant reviewed_at_;
+  std::optional<Instant> started_at_;
   /// A moving average of those sizes.
   std::size_t usual_bytes_ = 4 << 20;
   std::uint64_t last_ticket_ = 0;

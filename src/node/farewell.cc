@@ -4,21 +4,26 @@
 
 namespace perdure::node {
 
-Farewell::Farewell(calls::Client& client, process::Dossier& dossier, Task done)
-    : dossier_(dossier), done_(std::move(done)) {
-  dossier.log().when_confirmed(lifetime_.guard([this, &client] { start(client); }));
+Farewell::Farewell(calls::Client& client, process::History& history, Task done)
+    : client_(client), history_(history), done_(std::move(done)) {
+  for (const std::string& server : history_.checkpoint().servers()) {
+    writes_[server] = history.log().positions().begin_write(server);
+  }
+  history.log().append_positions();
+  history.log().when_confirmed(lifetime_.guard([this] { start(); }));
 }
 
-void Farewell::start(calls::Client& client) {
+void Farewell::start() {
   // If this owner has been fenced, its successor says farewell instead.
-  session_ = client.open_session(
-      dossier_.caller(), {.on_outcome = [this](CallId call, const auto&) { on_answered(call); },
+  session_ = client_.open_session(
+      history_.caller(), {.on_outcome = [this](CallId call, const auto&) { on_answered(call); },
                           .on_mismatch = [this](CallId call) { on_answered(call); },
                           .on_fenced = [] {}});
   auto request = std::make_shared<calls::Request>();
-  request->set_process(dossier_.id().bytes());
+  request->set_process(history_.id().bytes());
   request->mutable_operation()->set_code(PERDURE_OP_END_PROCESS);
-  for (const std::string& server : dossier_.checkpoint().servers()) {
+  *request->mutable_parting() = history_.checkpoint().parting();
+  for (const std::string& server : history_.checkpoint().servers()) {
     const CallId call{servers_.size() + 1};
     servers_.emplace(call, server);
     session_->send(call, server, request);
@@ -26,11 +31,14 @@ void Farewell::start(calls::Client& client) {
 }
 
 void Farewell::on_answered(CallId call) {
-  session_->settle(servers_.extract(call).mapped(), HandleId{0}, 0, true);
+  const std::string server = servers_.extract(call).mapped();
+  history_.log().positions().note(client_.last_seen(server));
+  writes_.erase(server);
+  session_->settle(server, HandleId{0}, 0, true);
   if (!servers_.empty()) return;
-  process::Checkpoint checkpoint = dossier_.checkpoint();
+  process::Checkpoint checkpoint = history_.checkpoint();
   checkpoint.clear_servers();
-  dossier_.append(std::move(checkpoint), dossier_.standing());
+  history_.append(std::move(checkpoint), history_.standing());
   done_();
 }
 

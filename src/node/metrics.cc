@@ -7,9 +7,6 @@
 namespace perdure::node {
 namespace {
 
-/// Beyond twice its interval, a checkpoint is overdue after this long.
-constexpr Duration checkpoint_grace = 10s;
-
 void report_states(metrics::Page& page, const std::vector<remote::Tally>& tallies) {
   const auto sum = [&](auto field) {
     double total = 0;
@@ -25,19 +22,6 @@ void report_states(metrics::Page& page, const std::vector<remote::Tally>& tallie
   page.gauge("perdure_processes_stuck", "Those that `perdure ps --stuck` would list.",
              sum(&remote::Tally::stuck));
 }
-
-struct Unsaved {
-  void add(const Process& process, Instant now) {
-    const Duration age = process.unsaved_for(now);
-    if (age == Duration{}) return;
-    oldest = std::max(oldest, age);
-    const Duration interval(process.dossier().spec().checkpoint_interval_ns());
-    if ((age - checkpoint_grace) / 2 > interval) ++overdue;
-  }
-
-  Duration oldest{};
-  double overdue = 0;
-};
 
 void report_meters(metrics::Page& page, const process::Meters& meters) {
   page.counter("perdure_calls_total", "Calls to servers that programs have made.",
@@ -65,30 +49,37 @@ void report_replicas(metrics::Page& page, std::vector<store::ShardStatus> replic
              count(&store::ShardStatus::lacks_quorum));
   page.gauge("perdure_shards_degraded", "Owned shards with a replica that is away or behind.",
              count([](const auto& one) { return one.owned() && !one.ailing().empty(); }));
-  page.gauge("perdure_disk_failing", "1 if the node cannot write to its disk.",
-             count(&store::ShardStatus::disk_fails) > 0 ? 1 : 0);
+  const auto failing = std::ranges::find_if(replicas, &store::ShardStatus::disk_fails);
+  const bool fails = failing != replicas.end();
+  page.gauge("perdure_disk_failing", "1 if the part cannot write to its disk.", fails ? 1 : 0,
+             fails ? failing->trouble() : "");
 }
 
 }  // namespace
 
 void Node::report(metrics::Page& page) const {
   std::vector<remote::Tally> tallies;
-  Unsaved unsaved;
-  const Instant now = loop_.now();
-  for (const auto& [id, owned] : shards_) {
-    tallies.push_back(owned.shard->tally());
-    for (const auto& [name, process] : owned.shard->named()) unsaved.add(*process, now);
-  }
+  tallies.reserve(shards_.size());
+  for (const auto& [id, owned] : shards_) tallies.push_back(owned.shard->tally());
   report_states(page, tallies);
+  const OverloadWatch::Sample load = sample_load();
   page.gauge("perdure_checkpoint_age_max_seconds",
              "The longest that any process has gone with work that no checkpoint holds.",
-             in_seconds(unsaved.oldest));
-  page.gauge("perdure_checkpoints_overdue", "Processes for which that is over 2 intervals + 10 s.",
-             unsaved.overdue);
+             in_seconds(load.age_max));
+  page.gauge("perdure_checkpoints_overdue", "Processes for which that is over two intervals.",
+             load.late);
+  page.gauge("perdure_overloaded", "1 if the node does not keep up with its checkpoints.",
+             overload_watch_.reason().empty() ? 0 : 1, overload_watch_.reason());
+  page.gauge("perdure_disk_saturated", "1 if checkpoints take all of the disk that the log leaves.",
+             load.disk_is_saturated ? 1 : 0);
+  page.gauge("perdure_starts_waiting", "New processes that wait for room to start.",
+             admission_.waiting());
   report_meters(page, facilities_->meters);
 
   page.gauge("perdure_site_shards", "The shards of the whole site.", options_.shard_count);
   page.gauge("perdure_shards_owned", "Shards whose processes this node runs.", shards_.size());
+  page.gauge("perdure_shards_unsteady", "Those that have failed over to it twice in two minutes.",
+             shard_watch_->unsteady_count());
   report_replicas(page, store_->status());
 }
 

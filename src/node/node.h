@@ -7,10 +7,12 @@
 
 #include "io/disk.h"
 #include "metrics/page.h"
-#include "node/desk.h"
+#include "node/command_handler.h"
 #include "node/reception.h"
+#include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
+#include "node/witness.h"
 
 namespace perdure::node {
 
@@ -25,6 +27,8 @@ struct Options {
   Path trace_socket;
   std::set<std::string> planned_servers;
   store::Resources size;
+  /// Of the loop, so that other threads can run it.
+  io::LoopLock::Controls controls;
 };
 
 /// A machine's runtime. It only wires the store, the call client and the processes together: when
@@ -35,10 +39,11 @@ class Node final : public store::Owner {
                                             Options options);
   ~Node() override;
 
-  void on_owned(ShardId shard, Ballot ballot, std::vector<store::Record> log) override;
+  std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
   void on_lost(ShardId shard) override;
   void on_quiesce(Task done) override;
+  void on_stop_abandoned() override;
   void on_hand_over(ShardId shard, Task done) override;
   [[nodiscard]] bool is_recovering() const override;
   void weigh(store::AdminReply& reply) const override;
@@ -48,26 +53,34 @@ class Node final : public store::Owner {
  private:
   struct Owned {
     std::unique_ptr<Shard> shard;
-    std::unique_ptr<Desk> desk;
+    std::unique_ptr<CommandHandler> commands;
     Hold parting;
   };
 
+  class Adoption;
+
   Node(io::Loop& loop, Options options);
 
+  void on_owned(ShardId shard, Ballot ballot, process::HistoryReader log);
   void serve(remote::Request request, Responder responder);
   [[nodiscard]] remote::Reply survey(const remote::Request::Survey& survey) const;
   void tick();
+  [[nodiscard]] Admission::Load load() const;
+  [[nodiscard]] OverloadWatch::Sample sample_load() const;
+  void watch_load();
   void quiesce();
 
   io::Loop& loop_;
   Options options_;
   EventLog events_{loop_, options_.self, options_.folder};
   ServerWatch server_watch_{loop_, events_};
-  std::unique_ptr<guest::Launcher> launcher_;
+  OverloadWatch overload_watch_{[this](std::string_view kind, std::string_view text) {
+    events_.note(kind, fmt::format("node-{}", options_.self.value()), text);
+  }};
+  std::unique_ptr<kernel::Factory> kernels_;
   std::unique_ptr<calls::Client> client_;
   std::unique_ptr<io::Disk> disk_;
   std::unique_ptr<store::Store> store_;
-  Hold showing_life_;
   std::optional<ShardWatch> shard_watch_;
   std::optional<process::Pins> pins_;
   std::unique_ptr<image::Pager> pager_;
@@ -77,14 +90,17 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<io::Worker> reader_;
 
-  Admission admission_{loop_};
+  Admission admission_{loop_, [this] { return load(); }};
   std::map<ShardId, Owned> shards_;
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;
   std::optional<Reception> reception_;
+  std::optional<Witness> witness_;
   std::vector<Task> awaiting_quiet_;
   Hold tick_;
   Hold quiescing_;
+  /// Set while a planned stop is under way.
+  Hold stop_deadline_;
 };
 
 }  // namespace perdure::node

@@ -6,37 +6,50 @@
 #include <vector>
 
 #include "node/admission.h"
-#include "node/farewell.h"
+#include "node/checkpoint_age.h"
+#include "node/remains.h"
+#include "node/restarts.h"
+#include "node/room_wait.h"
+#include "node/watchers.h"
 #include "process/life/life.h"
-#include "remote/names.h"
 #include "remote/remote.pb.h"
 
 namespace perdure::node {
+
+class Upgrades;
 
 /// Looks after one process of an owned shard: gives it a life, another when the host takes that
 /// one, and does what operators ask. What it appends is uncommitted until the caller confirms it.
 class Process {
  public:
+  /// It starts awake. `on_wake` runs when something happens to one that has been let `rest`.
   Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
-          std::unique_ptr<process::Dossier> dossier);
+          Upgrades& upgrades, std::unique_ptr<process::History> history, Task on_wake);
 
-  [[nodiscard]] process::Dossier& dossier() const { return *dossier_; }
-  [[nodiscard]] process::Standing::State state() const { return dossier_->standing().state(); }
+  [[nodiscard]] process::History& history() const { return *history_; }
+  [[nodiscard]] process::Standing::State state() const { return history_->standing().state(); }
   [[nodiscard]] bool has_ended() const { return state() >= process::Standing::ENDED; }
   /// Nothing is left of it, here or on any server.
   [[nodiscard]] bool is_gone() const;
   /// Null unless it is running and has caught up.
   [[nodiscard]] process::Life* live() const;
-  [[nodiscard]] remote::ProcessInfo::State shown_state() const;
-  [[nodiscard]] std::optional<remote::Stuck> find_stuck(Duration after) const;
-  /// How long it has had work that no committed checkpoint holds. An idle one has none.
-  [[nodiscard]] Duration unsaved_for(Instant now) const;
-  /// It is stuck if a wait has lasted `stuck_after`.
-  [[nodiscard]] remote::ProcessInfo describe(Duration stuck_after = remote::stuck_after) const;
+
+  // What watching/process_status.h shows.
+
+  [[nodiscard]] const process::Facilities& facilities() const { return facilities_; }
+  [[nodiscard]] const process::Life* life() const { return life_.get(); }
+  [[nodiscard]] const CheckpointAge& checkpoint_age() const { return checkpoint_age_; }
+  [[nodiscard]] const Restarts& restarts() const { return restarts_; }
+  [[nodiscard]] const RoomWait& room_wait() const { return room_wait_; }
   [[nodiscard]] const std::vector<std::string>& reports() const { return reports_; }
+  [[nodiscard]] Instant feeder_seen_at() const { return feeder_seen_at_; }
+  /// It has been told to stop at a checkpoint, and has had no life since.
+  [[nodiscard]] std::optional<Instant> stopping_since() const { return stopping_since_; }
 
   /// Runs `watcher` once, after the next change or a few seconds.
-  void watch(Task watcher) { watchers_.push_back(std::move(watcher)); }
+  void watch(Task watcher) { watchers_.add(std::move(watcher)); }
+  /// A command that could give it standard input has just asked after it.
+  void note_feeder() { active_at_ = feeder_seen_at_ = facilities_.loop.now(); }
 
   /// Ends it soon, whatever its state.
   void kill();
@@ -46,96 +59,99 @@ class Process {
   /// Also retries a parked one.
   void resume();
   /// Of one that has ended: drops its output, and with `purge` its journals too.
-  void remove(bool purge);
+  void remove(bool purge) { remains_.remove(purge); }
   /// Changes the limits that `change` sets.
   void retain(const outside::Retention& change);
   /// Stops it at a fresh checkpoint, but lets the next owner run it.
   void quiesce();
+  /// Undoes that, once any checkpoint that it began is done.
+  void carry_on();
   /// It has no life, and no checkpoint on its way.
-  [[nodiscard]] bool is_at_rest() const { return !life_ && !writer_; }
+  [[nodiscard]] bool is_at_rest() const { return !life_ && !remains_.is_ending(); }
 
-  // An upgrade. Its steps are in process_upgrade.cc, and the shard decides when to take them.
+  /// Ends it at once, as if by SIGKILL.
+  void end_without_life(std::string reason = {});
+  /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
+  void restart();
+  /// Keeps its calls back, for a second at most, until the servers have let go of what the other
+  /// held.
+  void await_farewell_of(Process& other);
+  [[nodiscard]] Remains& remains() { return remains_; }
+  void report(std::string text);
+  void note_event(std::string_view kind, std::string_view text) const;
 
-  struct UpgradeEvents {
-    /// Its upgrade may be able to move on. Posted.
-    std::function<void()> on_change;
-    /// As a successor, it is about to do what would make going back to its predecessor wrong.
-    std::function<void()> on_commitment;
-  };
-  void listen(UpgradeEvents events) { upgrade_events_ = std::move(events); }
   /// It has stopped at its upgrade point, and is kept in case its successor fails.
-  [[nodiscard]] bool is_dormant() const { return dossier_->is_at(process::Upgrade::REACHED); }
-  /// As a successor, it has run for as long as it was to be watched.
-  [[nodiscard]] bool has_passed_watch() const;
-  /// In the place of any that has only been asked for.
-  void ask_upgrade(process::Upgrade upgrade);
-  void withdraw_upgrade();
-  /// Ends a dormant one for good.
-  void give_way();
-  /// Runs a dormant one again, from its upgrade point.
-  void take_back(const Process& successor, std::string failure);
-  /// As a successor, it is about to be sent a signal, which may end it through no fault of its own.
-  void commit() const { upgrade_events_.on_commitment(); }
-  /// Keeps its calls back, for a second at most, until the servers have let go of what its
-  /// predecessor held.
-  void await_farewell_of(Process& predecessor);
-  /// Ends a parked successor, for the reason that it was parked.
-  void abandon();
+  [[nodiscard]] bool is_dormant() const { return history_->is_at(process::Upgrade::REACHED); }
 
-  /// Called a few times a second.
-  void tick();
+  /// It cannot go on, or take a checkpoint, until there is more room on its shard's disks. That is
+  /// unlikely to pass by itself.
+  [[nodiscard]] bool is_long_without_room() const;
+  [[nodiscard]] bool is_unsealed() const { return remains_.is_unsealed(); }
+  /// Fails if its journals need blobs before `remove` can keep them.
+  [[nodiscard]] Result<> check_journals_are_sealed() const {
+    return remains_.check_journals_are_sealed();
+  }
+
+  /// Called a few times a second while it is awake.
+  void tick(Instant now);
+  /// For long enough, no tick has found anything going on.
+  [[nodiscard]] bool is_idle(Instant now) const;
+  /// It will have no ticks until it wakes.
+  void rest();
+  /// Call it before any command.
+  void wake();
 
  private:
+  [[nodiscard]] bool has_run() const;
+  void start();
+  void start_if_idle();
   void apply_to_start();
   void begin_life();
   [[nodiscard]] bool has_other_replicas() const;
   void begin_life_if_still_owner();
   void drop_life();
   void on_life_ended(process::Life::End end, std::string reason);
-  void on_checkpoint_appended(process::LogIndex index, std::size_t bytes);
+  void on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at);
   void stop_at_checkpoint(Task done);
   void stand(process::Standing::State state, std::string reason);
-  void end_without_life(std::string reason = {});
   void start_once_confirmed();
-  void on_parted();
-  void describe_upgrade(remote::ProcessInfo& info) const;
   void follow_retention();
-  void say_farewell();
-  void report(std::string text);
-  void note_event(std::string_view kind, std::string_view text) const;
+  void follow_room(Instant now);
   void on_life_changed();
-  void notify();
 
   process::Facilities& facilities_;
   process::Uploads& uploads_;
   Admission& admission_;
-  std::unique_ptr<process::Dossier> dossier_;
+  Upgrades& upgrades_;
+  std::unique_ptr<process::History> history_;
   std::unique_ptr<process::Life> life_;
-  std::unique_ptr<process::CheckpointWriter> writer_;
-  std::optional<Farewell> farewell_;
-  Task after_farewell_ = [] {};
-  UpgradeEvents upgrade_events_;
-  /// Set while its calls wait for its predecessor's farewell.
+  bool is_awake_ = true;
+  bool is_quiesced_ = false;
+  /// A resume withdraws a pause that is still waiting for its checkpoint.
+  bool is_pause_wanted_ = false;
+  bool is_killed_ = false;
+  /// The last tick that found something going on.
+  Instant active_at_;
+  Watchers watchers_{facilities_.loop};
+  CheckpointAge checkpoint_age_{history_->checkpoint(), facilities_.loop};
+  RoomWait room_wait_;
+  Remains remains_{facilities_, *history_};
+  Restarts restarts_;
+
+  /// Set while its calls wait for another's farewell.
   Hold farewell_wait_;
 
-  /// Of the latest committed checkpoint.
-  std::uint64_t checkpoints_;
-  Instant checkpoint_at_;
-  std::optional<Instant> unsaved_since_;
-
-  Instant life_began_;
-  /// Since when it has been due to run, if no life has caught up since.
-  std::optional<Instant> due_since_;
-  /// Short lives in a row that the host has ended, and the latest one's cause.
-  int losses_ = 0;
-  std::string trouble_;
+  Instant feeder_seen_at_;
+  std::optional<Instant> stopping_since_;
+  /// Set while it waits to begin a life.
   Hold retry_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
   Hold kill_deadline_;
+  /// Wakes it when its Retention next drops something.
+  Hold expiry_;
+  Task on_wake_;
   std::vector<std::string> reports_;
-  std::vector<Task> watchers_;
-  Instant watchers_run_;
   Lifetime lifetime_;
 };
 

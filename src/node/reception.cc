@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "remote/names.h"
 
 namespace perdure::node {
@@ -78,7 +80,8 @@ void Reception::upload(const ConnectionPtr& connection, remote::Request request,
        responder = std::move(responder)](Result<PinPtr> pin) mutable {
         if (!pin) return responder.refuse(pin.error());
         if (const ConnectionPtr still = weak.lock(); still && *pin) {
-          still->earlier_pin = std::exchange(still->pin, std::move(*pin));
+          std::shift_right(still->pins.begin(), still->pins.end(), 1);
+          still->pins.front() = std::move(*pin);
           still->upload = nullptr;
         }
         responder.reply({});

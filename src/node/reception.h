@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <memory>
@@ -21,10 +22,9 @@ class Reception {
   struct Connection {
     std::unique_ptr<io::Link> link;
     std::size_t outstanding = 0;
-    /// The file that is arriving, and the last two that did: an executable and its bundles.
+    /// The file that is arriving, and the last that did: an executable, bundles and an input.
     std::shared_ptr<Fd> upload;
-    std::shared_ptr<const process::Pin> pin;
-    std::shared_ptr<const process::Pin> earlier_pin;
+    std::array<std::shared_ptr<const process::Pin>, 3> pins;
   };
   using ConnectionPtr = std::shared_ptr<Connection>;
 

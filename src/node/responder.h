@@ -25,6 +25,7 @@ class Responder {
   }
 
   [[nodiscard]] bool is_wanted() const { return caller_.is_there(); }
+  [[nodiscard]] bool is_answered() const { return !caller_.send; }
 
   void reply(remote::Reply reply) { std::exchange(caller_, {}).send(std::move(reply)); }
 

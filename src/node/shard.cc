@@ -1,17 +1,25 @@
 #include "node/shard.h"
 
+#include "node/watching/process_status.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::node {
 namespace {
 
-using process::Dossier;
+using process::History;
 using process::LogIndex;
 
 constexpr Duration count_stuck_every = 3s;
 constexpr Duration reclaim_every = 500ms;
 /// A process that has had no checkpoint for this many reclaims is copied to the end of the log.
 constexpr std::size_t reclaims_before_carrying = 24;
+/// Idle ones are copied only once the log has had this many times their size in garbage.
+constexpr std::uint64_t garbage_for_idle = 2;
+constexpr std::size_t idle_carried_max = 128;
+constexpr Duration turn_wait_max = 40s;
+/// On a disk that is all but full, it takes this part of the log's room at most.
+constexpr std::uint64_t carrying_divisor = 64;
+constexpr std::uint64_t erasing_divisor = 4;
 constexpr std::size_t reclaims_before_weighing = 10;
 /// About what the node itself spends on a record, and on the call or the answer that it is for.
 constexpr Duration record_cost = 100us;
@@ -30,69 +38,81 @@ Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id, 
       reclaimed_at_(facilities.loop.now()) {}
 
 Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admission& admission,
-                                           ShardId id, Ballot ballot,
-                                           const std::vector<store::Record>& records) {
-  std::unique_ptr<Shard> shard(new Shard(facilities, admission, id, ballot,
-                                         records.empty() ? LogIndex{} : records.back().index));
-  auto dossiers = TRY(Dossier::read_all(shard->log_, records));
-  for (auto& dossier : dossiers) shard->adopt(std::move(dossier));
-  for (const auto& [name, process] : shard->named_) {
-    if (Process* predecessor = shard->predecessor_of(*process)) {
-      process->await_farewell_of(*predecessor);
-    }
-    shard->review_upgrade(name);
-  }
+                                           ShardId id, Ballot ballot, process::HistoryReader log) {
+  std::unique_ptr<Shard> shard(new Shard(facilities, admission, id, ballot, log.last_index()));
+  auto histories = TRY(log.finish(shard->log_));
+  for (auto& history : histories) shard->adopt(std::move(history));
+  for (const auto& [name, process] : shard->named_) shard->upgrades_.resume(*process);
   return shard;
 }
 
 Process* Shard::find(const std::string& name) {
-  review_upgrade(name);
+  upgrades_.review(name);
   const auto found = named_.find(name);
-  const bool exists = found != named_.end() && found->second->state() != process::Standing::PURGED;
-  return exists ? found->second : nullptr;
+  if (found == named_.end() || found->second->state() == process::Standing::PURGED) return nullptr;
+  found->second->wake();
+  return found->second;
+}
+
+Process* Shard::with_id(ProcessId id) const {
+  const auto found = processes_.find(id);
+  return found == processes_.end() ? nullptr : found->second.get();
 }
 
 void Shard::create(ProcessId id, const outside::Spec& spec) {
   process::Base base = process::first_base(spec);
   if (const auto earlier = named_.find(spec.name()); earlier != named_.end()) {
-    const Dossier& dossier = earlier->second->dossier();
-    base.set_generation(dossier.generation() + 1);
-    for (const process::Stream& stream : dossier.checkpoint().streams()) {
-      if (stream.name() != process::output_stream)
-        *base.mutable_checkpoint()->add_streams() = stream;
+    const History& history = earlier->second->history();
+    base.set_generation(history.generation() + 1);
+    for (const process::Stream& stream : history.checkpoint().streams()) {
+      if (outside::is_journal(stream.name())) *base.mutable_checkpoint()->add_streams() = stream;
     }
   }
-  adopt(Dossier::create(log_, id, std::move(base)));
+  adopt(History::create(log_, id, std::move(base)));
 }
 
-void Shard::adopt(std::unique_ptr<Dossier> dossier) {
-  const ProcessId id = dossier->id();
-  Process* process = (processes_[id] = std::make_unique<Process>(facilities_, uploads_, admission_,
-                                                                 std::move(dossier)))
-                         .get();
-  process->listen(
-      {.on_change = [this, process] { review_upgrade(process->dossier().spec().name()); },
-       .on_commitment = [this, process] { commit_to(*process); }});
-  const auto [named, is_first] = named_.emplace(process->dossier().spec().name(), process);
+void Shard::adopt(std::unique_ptr<History> history) {
+  const ProcessId id = history->id();
+  processes_[id] = std::make_unique<Process>(facilities_, uploads_, admission_, upgrades_,
+                                             std::move(history), [this, id] { on_wake(id); });
+  Process* process = awake_.emplace_back(processes_[id].get());
+  const auto [named, is_first] = named_.emplace(process->history().spec().name(), process);
   if (is_first) return;
 
   // A purged process is forgotten, so its name may have started again from the first generation.
   const auto rank = [](const Process* rival) {
-    return std::pair(rival->state() != process::Standing::PURGED, rival->dossier().generation());
+    return std::pair(rival->state() != process::Standing::PURGED, rival->history().generation());
   };
   if (rank(process) > rank(named->second)) std::swap(process, named->second);
   if (process->state() != process::Standing::PURGED && !process->is_dormant())
     process->remove(true);
 }
 
+void Shard::on_wake(ProcessId id) {
+  Process& process = *awake_.emplace_back(processes_.at(id).get());
+  if (const auto sleeper = idle_.sleepers().find(id); sleeper != idle_.sleepers().end()) {
+    process.history().on_tick(sleepers_logged_at_.time_since_epoch() + sleeper->second);
+  }
+  idle_.remove(id);
+}
+
 bool Shard::quiesce() {
   bool is_quiet = true;
   for (const auto& [name, process] : named_) {
-    review_upgrade(name);
+    upgrades_.review(name);
+    process->wake();
     process->quiesce();
     is_quiet = is_quiet && process->is_at_rest();
   }
-  return is_quiet && log_.is_committed();
+  if (!is_quiet) return false;
+  erase_purged();
+  if (sweep_before_ != LogIndex{} && !stop_by_) reclaim();
+  return log_.is_committed();
+}
+
+void Shard::carry_on() {
+  if (stop_by_) return;
+  for (const auto& [name, process] : named_) process->carry_on();
 }
 
 bool Shard::part() {
@@ -100,7 +120,7 @@ bool Shard::part() {
     stop_by_ = facilities_.loop.now() + early_checkpoints_max;
     for (const auto& [id, process] : processes_) {
       process::Life* life = process->live();
-      if (life == nullptr || life->weight().resident_bytes < large_process_bytes) continue;
+      if (life == nullptr || life->weight().resident_bytes() < large_process_bytes) continue;
       ++early_checkpoints_;
       life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
     }
@@ -113,11 +133,12 @@ std::optional<store::Resources> Shard::use() const {
   const auto records = static_cast<double>(progress_.back().value() - progress_.front().value());
   double cores = records * record_cost / (reclaim_every * (progress_.size() - 1));
   store::Resources use;
-  for (const auto& [id, process] : processes_) {
+  use.set_memory_bytes(idle_.totals().resident_bytes);
+  for (const Process* process : awake_) {
     const process::Life* life = process->live();
     if (life == nullptr) continue;
-    use.set_memory_bytes(use.memory_bytes() + life->weight().resident_bytes);
-    cores += life->weight().cores;
+    use.set_memory_bytes(use.memory_bytes() + life->weight().resident_bytes());
+    cores += life->weight().cores(facilities_.loop.now());
   }
   use.set_millicores(static_cast<std::uint32_t>(1000 * cores));
   return use;
@@ -127,20 +148,22 @@ Hold Shard::keep_from(LogIndex index) {
   return Hold([this, place = wanted_.insert(index)] { wanted_.erase(place); });
 }
 
-remote::Tally Shard::tally() const {
+remote::Tally Shard::tally() {
   using remote::ProcessInfo;
   const Instant now = facilities_.loop.now();
   const bool recounts = now - stuck_counted_at_ >= count_stuck_every;
   if (recounts) {
+    for (const ProcessId id : idle_.troubled(facilities_.client)) processes_.at(id)->wake();
     stuck_counted_at_ = now;
-    stuck_ = 0;
+    stuck_ = idle_.totals().stuck;
   }
-  std::array<std::uint32_t, ProcessInfo::State_ARRAYSIZE> counts{};
-  for (const auto& [name, process] : named_) {
-    const ProcessInfo::State state = process->shown_state();
+  auto counts = idle_.totals().in_state;
+  for (const Process* process : awake_) {
+    // Its successor has its name.
+    if (process->is_dormant()) continue;
+    const ProcessInfo::State state = shown_state(*process);
     ++counts[state];
-    if (recounts && state != ProcessInfo::parked && process->find_stuck(remote::stuck_after))
-      ++stuck_;
+    if (recounts && state != ProcessInfo::parked && find_stuck(*process)) ++stuck_;
   }
   remote::Tally tally;
   tally.set_running(counts[ProcessInfo::running]);
@@ -153,26 +176,113 @@ remote::Tally Shard::tally() const {
 }
 
 void Shard::tick() {
-  for (const auto& [id, process] : processes_) process->tick();
-  for (const auto& [name, process] : named_) {
-    if (process->dossier().is_at(process::Upgrade::WATCHED)) review_upgrade(name);
+  const Instant now = facilities_.loop.now();
+  log_.room().refresh();
+  if (take_general_change(now)) {
+    for (const auto& [id, process] : processes_) process->wake();
   }
-  log_sleepers();
-  if (facilities_.loop.now() - reclaimed_at_ >= reclaim_every) reclaim();
+  // One may wake or start another.
+  for (std::size_t i = 0; i < awake_.size(); ++i) {  // NOLINT(modernize-loop-convert)
+    Process& process = *awake_[i];
+    process.tick(now);
+    if (process.history().is_at(process::Upgrade::WATCHED)) {
+      upgrades_.review(process.history().spec().name());
+    }
+  }
+  log_sleepers(now);
+  if (now - reclaimed_at_ >= reclaim_every) reclaim();
 }
 
-void Shard::log_sleepers() {
+bool Shard::take_general_change(Instant now) {
+  const Duration wall_offset = facilities_.loop.wall_time() - now.time_since_epoch();
+  const bool is_tight = log_.room().reported().is_tight;
+  if (abs(wall_offset - wall_offset_) < outside::clock_jump_min / 2 && is_tight == is_room_tight_) {
+    return false;
+  }
+  wall_offset_ = wall_offset;
+  is_room_tight_ = is_tight;
+  return true;
+}
+
+void Shard::log_sleepers(Instant now) {
   process::Record record;
-  for (const auto& [id, process] : processes_) {
+  const auto add = [&](ProcessId id, Duration running) {
+    auto& sleeper = *record.mutable_tick()->add_sleepers();
+    sleeper.set_process(id.bytes());
+    sleeper.set_running_ns(running.count());
+  };
+  for (const Process* process : awake_) {
     const process::Life* life = process->live();
     const std::optional<Duration> running = life == nullptr ? std::nullopt : life->unlogged_sleep();
     if (!running) continue;
-    process->dossier().on_tick(*running);
-    auto& sleeper = *record.mutable_tick()->add_sleepers();
-    sleeper.set_process(id.bytes());
-    sleeper.set_running_ns(running->count());
+    process->history().on_tick(*running);
+    add(process->history().id(), *running);
+  }
+  if (now - sleepers_logged_at_ >= process::unlogged_sleep_max) {
+    sleepers_logged_at_ = now;
+    for (const auto& [id, offset] : idle_.sleepers()) add(id, now.time_since_epoch() + offset);
   }
   if (record.has_tick()) log_.append(record, {});
+}
+
+/// Copying its log would only take more of the disk that its checkpoint is waiting for.
+bool Shard::awaits_turn(const Process& process) const {
+  const Duration unsaved = process.checkpoint_age().unsaved_for(facilities_.loop.now());
+  return facilities_.checkpoints.is_congested() && unsaved > Duration{} && unsaved < turn_wait_max;
+}
+
+void Shard::erase_purged() {
+  for (const Process* process : awake_) {
+    const ProcessId id = process->history().id();
+    if (process->state() != process::Standing::PURGED || !erasing_.insert(id).second) continue;
+    // A trim cannot end among an earlier owner's records, so it is written again.
+    sweep_before_ = process->history().append(process->history().standing());
+    log_.store().erase(log_.shard(), sweep_before_);
+    is_erasure_due_ = true;
+  }
+}
+
+void Shard::forget_gone() {
+  std::erase_if(awake_, [&](const Process* process) {
+    if (!process->is_gone()) return false;
+    const auto named = named_.find(process->history().spec().name());
+    if (named != named_.end() && named->second == process) named_.erase(named);
+    const ProcessId id = process->history().id();
+    erasing_.erase(id);
+    processes_.erase(id);
+    return true;
+  });
+}
+
+bool Shard::wake_old(LogIndex too_old, LogIndex sweep_before) {
+  const std::uint64_t garbage = log_.room().all_garbage_bytes();
+  const bool is_worth_it = !garbage_at_carry_ || garbage - *garbage_at_carry_ >=
+                                                     garbage_for_idle * idle_.totals().logged_bytes;
+  const LogIndex before = is_worth_it ? std::max(too_old, sweep_before) : sweep_before;
+  std::size_t count = 0;
+  for (; !idle_.by_age().empty() && idle_.by_age().begin()->first < before; ++count) {
+    if (count == idle_carried_max) return false;
+    processes_.at(idle_.by_age().begin()->second)->wake();
+  }
+  if (count > 0) garbage_at_carry_ = garbage;
+  return true;
+}
+
+bool Shard::carry_forward(LogIndex too_old, LogIndex sweep_before) {
+  std::vector<History*> old;
+  std::uint64_t bytes = 0;
+  const bool has_all = wake_old(too_old, sweep_before);
+  for (const Process* process : awake_) {
+    const LogIndex oldest = process->history().oldest();
+    if (oldest >= sweep_before && (oldest >= too_old || awaits_turn(*process))) continue;
+    bytes += old.emplace_back(&process->history())->logged_bytes();
+  }
+  // Other shards may be doing the same, and commands need what is left.
+  const store::Room& room = log_.room().reported();
+  const std::uint64_t divisor = is_erasure_due_ ? erasing_divisor : carrying_divisor;
+  if (bytes > std::max(room.share_bytes / 2, room.log_bytes / divisor)) return false;
+  for (History* history : old) history->carry_forward();
+  return has_all;
 }
 
 void Shard::reclaim() {
@@ -186,16 +296,24 @@ void Shard::reclaim() {
     progress_.pop_front();
   }
 
-  std::erase_if(named_, [](const auto& entry) { return entry.second->is_gone(); });
-  std::erase_if(processes_, [](const auto& entry) { return entry.second->is_gone(); });
+  const LogIndex sweep_before = std::exchange(sweep_before_, {});
+  if (log_.room().take_much_garbage()) sweep_before_ = log_.appended();
+  erase_purged();
+
+  forget_gone();
+  if (!carry_forward(too_old, sweep_before)) sweep_before_ = std::max(sweep_before_, sweep_before);
+  is_erasure_due_ = is_erasure_due_ && sweep_before_ != LogIndex{};
   LogIndex keep_from = wanted_.empty() ? log_.appended().next() : *wanted_.begin();
-  for (const auto& [id, process] : processes_) {
-    Dossier& dossier = process->dossier();
-    if (dossier.oldest() < too_old) dossier.carry_forward();
-    keep_from = std::min(keep_from, dossier.oldest());
-  }
+  std::erase_if(awake_, [&](Process* process) {
+    if (!process->is_idle(reclaimed_at_) || !idle_.try_add(*process)) return false;
+    process->rest();
+    return true;
+  });
+  for (const Process* process : awake_)
+    keep_from = std::min(keep_from, process->history().oldest());
+  if (!idle_.by_age().empty()) keep_from = std::min(keep_from, idle_.by_age().begin()->first);
+  if (keep_from > kept_from_) log_.trim(kept_from_ = keep_from);
   carried_through_ = log_.appended();
-  if (keep_from > kept_from_) log_.store().trim(log_.shard(), kept_from_ = keep_from);
 }
 
 }  // namespace perdure::node

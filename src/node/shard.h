@@ -6,25 +6,37 @@
 #include <set>
 #include <string>
 
-#include "node/process.h"
+#include "node/idle_processes.h"
+#include "node/upgrades.h"
+#include "process/history/history_reader.h"
 
 namespace perdure::node {
 
 /// The processes of a shard that this node owns. Destroying it kills them, as a crash would.
+///
+/// Its periodic work visits only those that are *awake*. The rest are idle until something happens.
 class Shard {
  public:
   /// Resumes every process in the log.
   static Result<std::unique_ptr<Shard>> open(process::Facilities& facilities, Admission& admission,
-                                             ShardId id, Ballot ballot,
-                                             const std::vector<store::Record>& records);
+                                             ShardId id, Ballot ballot, process::HistoryReader log);
 
   [[nodiscard]] process::ShardLog& log() { return log_; }
   [[nodiscard]] process::Uploads& uploads() { return uploads_; }
+  [[nodiscard]] Upgrades& upgrades() { return upgrades_; }
   /// By name, the removed ones too.
   [[nodiscard]] const std::map<std::string, Process*>& named() const { return named_; }
-  /// First takes any step of its upgrade that is due, so that no command meets one half done.
+  [[nodiscard]] const std::vector<Process*>& awake() const { return awake_; }
+  /// Wakes it. First takes any step of its upgrade that is due, so that no command meets one half
+  /// done.
   [[nodiscard]] Process* find(const std::string& name);
 
+  /// Null once it is gone. It may have lost its name.
+  [[nodiscard]] Process* with_id(ProcessId id) const;
+
+  /// Looks after a process that is in the log. Of two with one name, the later generation has it.
+  void adopt(std::unique_ptr<process::History> history);
+  void give_name_to(Process& process) { named_.at(process.history().spec().name()) = &process; }
   /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
   /// and passes on its journals.
   void create(ProcessId id, const outside::Spec& spec);
@@ -32,13 +44,15 @@ class Shard {
   /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
   /// and all is committed.
   [[nodiscard]] bool quiesce();
-  /// The same before a hand-over. All wait for the slowest, so large processes first take a
+  /// Undoes that, unless the shard is being handed over.
+  void carry_on();
+  /// Quiesces before a hand-over. All wait for the slowest, so large processes first take a
   /// checkpoint while everything still runs, which leaves little for their last.
   [[nodiscard]] bool part();
 
   /// What its processes have lately held and spent. Empty while they may still be settling in.
   [[nodiscard]] std::optional<store::Resources> use() const;
-  [[nodiscard]] remote::Tally tally() const;
+  [[nodiscard]] remote::Tally tally();
   /// Keeps the log from `index` on, and so the blobs that it names, for as long as the Hold lasts.
   Hold keep_from(process::LogIndex index);
 
@@ -49,37 +63,54 @@ class Shard {
   Shard(process::Facilities& facilities, Admission& admission, ShardId id, Ballot ballot,
         process::LogIndex committed);
 
-  void adopt(std::unique_ptr<process::Dossier> dossier);
-
-  // These are in shard_upgrades.cc.
-  /// Takes the next step in the upgrade of the process that has this name, if one is due.
-  void review_upgrade(const std::string& name);
-  void end_failed_watch(Process& successor);
-  /// From now on there is no going back from this process.
-  void commit_to(Process& successor);
-  /// Null once nothing is left of it.
-  [[nodiscard]] Process* predecessor_of(const Process& successor) const;
-
-  void log_sleepers();
+  void on_wake(ProcessId id);
+  /// The wall clock or the disks' room has changed in a way that concerns every process.
+  [[nodiscard]] bool take_general_change(Instant now);
+  void log_sleepers(Instant now);
+  void forget_gone();
+  /// Wakes those idle processes that `carry_forward` should copy, a batch at a time. False if some
+  /// are left.
+  bool wake_old(process::LogIndex too_old, process::LogIndex sweep_before);
+  [[nodiscard]] bool awaits_turn(const Process& process) const;
   void reclaim();
+  /// Has the store erase what purged processes have left, once the log is trimmed past it.
+  void erase_purged();
+  /// Copies to the end of the log the processes that need anything before either index, if they
+  /// fit. Only `too_old` spares those whose checkpoints wait their turn.
+  bool carry_forward(process::LogIndex too_old, process::LogIndex sweep_before);
 
   process::Facilities& facilities_;
   Admission& admission_;
   process::ShardLog log_;
   process::Uploads uploads_;
+  Upgrades upgrades_{*this};
   std::map<ProcessId, std::unique_ptr<Process>> processes_;
   std::map<std::string, Process*> named_;
+  std::vector<Process*> awake_;
+  IdleProcesses idle_;
+  /// When the log last had the running times of the idle sleepers.
+  Instant sleepers_logged_at_;
+  /// As of the last general change: the wall clock less the steady one, and Room::is_tight.
+  Duration wall_offset_{};
+  bool is_room_tight_ = false;
 
   /// Finding who is stuck is dearer than counting states, so it is done seldom, and not in a
   /// resume.
-  mutable Instant stuck_counted_at_ = facilities_.loop.now();
-  mutable std::uint32_t stuck_ = 0;
+  Instant stuck_counted_at_ = facilities_.loop.now();
+  std::uint32_t stuck_ = 0;
 
   Instant reclaimed_at_;
   /// How far the log had come at each of the latest reclaims, not counting what they appended.
   std::deque<process::LogIndex> progress_;
   process::LogIndex carried_through_;
+  /// ShardRoom::all_garbage_bytes, when idle processes were last carried forward.
+  std::optional<std::uint64_t> garbage_at_carry_;
   process::LogIndex kept_from_;
+  /// The next reclaim is to trim the log this far, without waiting for checkpoints.
+  process::LogIndex sweep_before_;
+  bool is_erasure_due_ = false;
+  /// The purged processes that the store has been told of.
+  std::set<ProcessId> erasing_;
 
   /// Once it is parting: those early checkpoints that have yet to be appended, and for how long.
   int early_checkpoints_ = 0;

@@ -1,5 +1,7 @@
 #include "node/spec_check.h"
 
+#include <algorithm>
+
 #include "outside/uploads.h"
 #include "remote/names.h"
 
@@ -42,11 +44,23 @@ Result<> check_spawn(const remote::Request& request, const process::Facilities& 
   return {};
 }
 
-bool is_same_run(outside::Spec one, outside::Spec other) {
+bool is_same_run(outside::Spec one, const remote::Request::Spawn& spawn) {
+  outside::Spec other = spawn.spec();
+  for (const std::string& variable : spawn.given_variables()) {
+    if (std::ranges::count(one.environment(), variable) == 0) return false;
+  }
+  // An input that is fed is checked as it is fed.
+  const bool is_fed = one.has_input() && !one.has_stored_input();
+  if (other.has_stored_input() && !is_fed &&
+      outside::stored_input(one) != outside::stored_input(other)) {
+    return false;
+  }
   for (outside::Spec* spec : {&one, &other}) {
     spec->clear_environment();
     spec->clear_umask();
     spec->clear_has_input();
+    spec->clear_stored_input();
+    spec->clear_input_is_typed();
   }
   return one.SerializeAsString() == other.SerializeAsString();
 }

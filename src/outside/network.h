@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -24,6 +25,19 @@ enum NetworkCode : std::uint32_t {
   network_finish = 4,
   /// (socket) -> (; bytes, sender). A stream gives no bytes at its end. One at a time.
   network_receive = 5 | PERDURE_OP_READ_BIT,
+  /// (socket; options) -> (), in its turn among the sends.
+  network_set_options = 6,
+  /// As `network_send`, with MSG_MORE.
+  network_send_more = 7,
+};
+
+/// As setsockopt(2) takes it. A string of options is an array of these, and either of the calls
+/// that open a socket may have one as its second.
+struct SocketOption {
+  std::int32_t level = 0;
+  std::int32_t name = 0;
+  std::uint32_t size = 0;
+  std::array<char, 8> value{};
 };
 
 inline constexpr std::size_t received_bytes_max = 128 << 10;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,6 +22,10 @@ inline constexpr std::size_t append_bytes_max = 1 << 20;
 /// The streams of standard output and error. A journal's name holds no slash.
 inline constexpr std::string_view standard_output = "/stdout";
 inline constexpr std::string_view standard_error = "/stderr";
+/// The private files that a process had at its end. It is kept and removed as the output is.
+inline constexpr std::string_view leftovers = "/leftovers";
+
+[[nodiscard]] inline bool is_journal(std::string_view stream) { return !stream.starts_with('/'); }
 
 struct Clocks {
   /// CLOCK_MONOTONIC. It stands still while the process is down or catching up.
@@ -31,6 +36,15 @@ struct Clocks {
   Duration wall;
 };
 
+/// A smaller change between the wall clock and running time may be only a pause between readings.
+inline constexpr Duration clock_jump_min = std::chrono::milliseconds(100);
+
+/// So many calls, with so many bytes in all.
+inline constexpr struct {
+  std::size_t count = 32;
+  std::size_t bytes = 16 << 10;
+} small_calls;
+
 /// How a program may read clocks and write output in its next run without asking the kernel. With
 /// neither of these, it may not.
 struct LoanTerms {
@@ -38,6 +52,11 @@ struct LoanTerms {
   std::span<const std::int64_t> replay;
   /// What to add to the host's monotonic clock, or for `wall` to its real-time one.
   std::optional<Clocks> offsets;
+  /// With `offsets`: until what running time it may sit out waits, unless Outside has a change.
+  std::optional<Duration> doze_until;
+  /// With `offsets`: if `small_calls` are the next to start, whatever is answered first, each is
+  /// accepted and they are numbered from here.
+  std::optional<CallId> next_call;
 };
 
 struct Resumes {
@@ -59,6 +78,8 @@ struct Answer {
 /// Every result comes from the image or the log, so a replay that makes the same calls gets the
 /// same results. The caller's duty is to be deterministic too: no host clock, no chance, no order
 /// that depends on a pointer or a hash table. Answers appear only between the kernel's steps.
+///
+/// A new method needs a line in process/life/locked_outside.h.
 class Outside {
  public:
   virtual ~Outside() = default;
@@ -69,6 +90,8 @@ class Outside {
   /// What the image's pages take of the host's memory.
   virtual std::uint64_t read_resident_bytes() = 0;
   virtual std::string read_random(std::size_t count) = 0;
+  /// So does this. It gives what `look` finds out about the host, or found in an earlier life.
+  virtual std::string observe(const std::function<std::string()>& look) { return look(); }
 
   /// Before and after each run of a program. The readings of a whole run cost one log entry.
   /// `has_cpu_time` says that some may be of a CPU clock, which must then never go back behind
@@ -83,7 +106,7 @@ class Outside {
   /// file, but too old to start a sleep from.
   [[nodiscard]] virtual Clocks last_clocks() const = 0;
   /// Asks to be woken once running time reaches `deadline`. It replaces the previous request, and
-  /// is part of the image.
+  /// is part of the image. Until then, a jump of the wall clock wakes it too.
   virtual void wake_at(std::optional<Duration> deadline) = 0;
   [[nodiscard]] virtual Resumes resumes() const = 0;
 
@@ -92,11 +115,11 @@ class Outside {
   /// Opens a server's root, or a folder under it. EACCES unless the Spec grants or mounts that.
   virtual Result<CallId> attach(std::string_view server, std::string_view folder) = 0;
   /// Calls on a handle apply in this order. One that is stale is answered with ESTALE.
-  virtual Result<CallId> call(HandleId handle, calls::Operation operation) = 0;
+  virtual Result<CallId> call(HandleId handle, const calls::Operation& operation) = 0;
   /// The same, for a write behind unanswered ones on its handle. It may be held back, so that it
   /// can grow, until the handle's next call or answer, or `hasten`.
-  virtual Result<CallId> call_soon(HandleId handle, calls::Operation operation) {
-    return call(handle, std::move(operation));
+  virtual Result<CallId> call_soon(HandleId handle, const calls::Operation& operation) {
+    return call(handle, operation);
   }
   /// Adds to the last string of a call that is still held back. False if it is not.
   virtual bool extend(CallId /*call*/, std::string_view /*bytes*/) { return false; }
@@ -109,25 +132,33 @@ class Outside {
   virtual Result<CallId> read_input() = 0;
   /// Answers once everything appended so far, to any stream, is durable.
   virtual Result<CallId> sync_streams() = 0;
+  /// Does nothing, and answers once the node has seen to its other work and the log has room.
+  virtual Result<CallId> yield() = 0;
   /// Answers strings[0]: up to `size` bytes, at most 1 MiB; or ERANGE if they were trimmed.
   virtual Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
                                      std::size_t size) = 0;
 
   /// Null until it is answered, then valid until `forget`.
   [[nodiscard]] virtual const Answer* answer(CallId call) const = 0;
+  /// Some call has yet to be answered.
+  [[nodiscard]] virtual bool awaits_answer() const { return true; }
   /// Starts the call's timeout afresh. It leaves out time away and the runtime's own delays.
   virtual void set_timeout(CallId call, Duration allowance) = 0;
   /// The timeout last set has run out. The call itself goes on.
   [[nodiscard]] virtual bool timed_out(CallId call) const = 0;
   /// The calls that have been answered or have timed out since this was last asked, so that nobody
-  /// need scan them all. It may name others too, and is not part of the image.
-  [[nodiscard]] virtual std::vector<CallId> take_news() = 0;
+  /// need scan them all. It may name others too, is not part of the image, and lasts until the
+  /// next.
+  [[nodiscard]] virtual std::span<const CallId> take_news() = 0;
   /// Asks the server to answer ECANCELED if it has not yet run the call.
   virtual void cancel(CallId call) = 0;
   /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
   virtual void forget(CallId call) = 0;
   /// Closes the handle behind its calls, without waiting.
   virtual void close(HandleId handle) = 0;
+  /// The handle is about to close while the program may hold writes in buffers of its own. So the
+  /// messages that were taken on it count as acted on.
+  virtual void expect_late_writes(HandleId /*handle*/) {}
 
   /// Valid for an uploaded file, and for any file pinned since the last snapshot or kept by it.
   [[nodiscard]] virtual image::PinnedFile pinned(FileId file) const = 0;

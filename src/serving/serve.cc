@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/back_off.h"
+#include "io/priority.h"
 #include "kit/external/database.h"
 #include "site/monitoring/exporter.h"
 
@@ -13,15 +14,21 @@ namespace {
 
 /// After an incarnation that lasted this long, an outage is a new one, and is retried quickly.
 constexpr Duration calm_time = 5s;
+/// A start on a full disk frees a slice of its reserve, which another part may take first.
+constexpr int full_starts_max = 8;
 
 /// The incarnation that runs now, if any.
 struct Current {
   const kit::Server* server = nullptr;
   bool is_registered = false;
+  /// Whether any has got as far as serving.
+  bool has_begun = false;
+  /// Why this one is not registered yet; or why the last one ended, or could not begin.
+  std::string complaint;
 
   void report(metrics::Page& page) const {
     page.gauge("perdure_server_ready", "0 while it waits for its database or for the name service.",
-               is_registered ? 1 : 0);
+               is_registered ? 1 : 0, is_registered ? "" : complaint);
     if (server != nullptr) server->report(page);
   }
 };
@@ -33,11 +40,17 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
       .name = name,
       .audit = context.site.audit,
       .register_server = kit::register_with(*context.loop, *context.network,
-                                            context.site.addresses_of(site::Kind::names)),
+                                            context.site.addresses_of(site::Kind::names),
+                                            context.site.addresses_of(site::Kind::node)),
       .on_ready =
           [&] {
             current.is_registered = true;
             spdlog::info("registered at {}", port.address().text());
+          },
+      .on_waiting =
+          [&](const std::string& reason) {
+            if (std::exchange(current.complaint, reason) == reason) return;
+            spdlog::warn("{} waits: {}", name, reason);
           },
       .on_fatal =
           [&](const Error& error) {
@@ -45,10 +58,11 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
             context.loop->stop();
           }};
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
-  current.server = server.get();
+  current = {
+      .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
   context.loop->run();
-  current = {};
-  return ending;
+  current = {.has_begun = true};
+  return ending ? server->finish() : ending;
 }
 
 }  // namespace
@@ -81,12 +95,14 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
   };
   const Hold on_terminate = loop.on_signal(SIGTERM, stop);
   const Hold on_interrupt = loop.on_signal(SIGINT, stop);
+  io::take_short_slices();
   // hiredis writes to its socket with no flag against it.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 
   Instant troubled_since = loop.now();
   std::string last_complaint;
   bool was_let_in = false;
+  int full_starts = 0;
   while (!is_told_to_stop) {
     Result<kit::Program> program = open();
     was_let_in |= program.has_value();
@@ -94,6 +110,10 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
     Result<> ending = program ? serve_incarnation(context, port, name, std::move(*program), current)
                               : std::unexpected(std::move(program).error());
     const int code = ending ? 0 : ending.error().code;
+    if (code == ENOSPC && !current.has_begun && ++full_starts < full_starts_max) {
+      context.run_for(50ms);
+      continue;
+    }
     if (code != kit::external::outage && (code != kit::external::refusal || !was_let_in))
       return ending;
 
@@ -101,6 +121,7 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
       troubled_since = loop.now();
       last_complaint.clear();
     }
+    current.complaint = "it waits for its database: " + ending.error().message;
     if (std::exchange(last_complaint, ending.error().message) != ending.error().message) {
       spdlog::warn("calls to {} wait for its database: {}", name, last_complaint);
     }

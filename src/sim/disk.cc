@@ -33,25 +33,46 @@ class Disk::OpenFile final : public io::File {
   Result<> write(std::uint64_t offset, std::string_view bytes) override {
     expect_aligned(offset, bytes.size());
     const std::uint64_t end = offset + bytes.size();
-    TRY(reserve(end));
-    inode_->cached.replace(offset, bytes.size(), bytes);
-    for (auto sector = offset / sector_bytes; sector * sector_bytes < end; ++sector) {
-      inode_->dirty_sectors.insert(sector);
+    auto& holes = inode_->discarded_sectors;
+    const auto first = holes.lower_bound(offset / sector_bytes);
+    const auto last = holes.lower_bound(io::round_up(end, sector_bytes) / sector_bytes);
+    if (first != last && std::distance(first, last) * sector_bytes > disk_.free_bytes()) {
+      return fail(ENOSPC, "No space left on device");
     }
+    TRY(reserve(end));
+    holes.erase(first, last);
+    overwrite(offset, bytes);
     return {};
   }
 
   Result<> reserve(std::uint64_t size) override {
     TRY(disk_.allow_change());
     if (size <= inode_->cached.size()) return {};
-    if (disk_.full_) return fail(ENOSPC, "No space left on device");
+    if (size - inode_->cached.size() > disk_.free_bytes()) {
+      return fail(ENOSPC, "No space left on device");
+    }
     inode_->cached.resize(size);
     return {};
   }
 
-  void discard(std::uint64_t offset, std::uint64_t size) override {
-    if (offset >= inode_->cached.size()) return;
-    std::ignore = write(offset, std::string(std::min(size, inode_->cached.size() - offset), '\0'));
+  Result<> truncate(std::uint64_t size) override {
+    TRY(disk_.allow_change());
+    inode_->cached.resize(std::min<std::size_t>(size, inode_->cached.size()));
+    auto& holes = inode_->discarded_sectors;
+    holes.erase(holes.lower_bound(size / sector_bytes), holes.end());
+    return {};
+  }
+
+  Result<> discard(std::uint64_t offset, std::uint64_t size) override {
+    TRY(disk_.allow_change());
+    if (offset >= inode_->cached.size()) return {};
+    size = std::min(size, inode_->cached.size() - offset);
+    overwrite(offset, std::string(size, '\0'));
+    for (auto at = io::round_up(offset, sector_bytes); at + sector_bytes <= offset + size;
+         at += sector_bytes) {
+      inode_->discarded_sectors.insert(at / sector_bytes);
+    }
+    return {};
   }
 
   Result<> sync() override {
@@ -66,6 +87,14 @@ class Disk::OpenFile final : public io::File {
   }
 
  private:
+  void overwrite(std::uint64_t offset, std::string_view bytes) {
+    inode_->cached.replace(offset, bytes.size(), bytes);
+    disk_.bytes_written_ += bytes.size();
+    for (auto at = offset / sector_bytes; at * sector_bytes < offset + bytes.size(); ++at) {
+      inode_->dirty_sectors.insert(at);
+    }
+  }
+
   void expect_aligned(std::uint64_t offset, std::size_t size) const {
     INVARIANT(!must_align_ || (offset % sector_bytes == 0 && size % sector_bytes == 0));
   }
@@ -107,6 +136,12 @@ Result<> Disk::sync() {
   return {};
 }
 
+Result<io::DiskSpace> Disk::space() { return io::DiskSpace{size_bytes_, free_bytes()}; }
+
+std::uint64_t Disk::free_bytes() const {
+  return full_ ? 0 : size_bytes_ - std::min(size_bytes_, used_bytes());
+}
+
 Result<> Disk::allow_change() {
   if (!changes_left_) return {};
   if (*changes_left_ > 0) {
@@ -139,6 +174,11 @@ void Disk::lose_power() {
   for (const auto& [name, inode] : synced_) {
     write_back(*inode, chance_.below(3) * 50);
     inode->cached = inode->synced;
+    std::erase_if(inode->discarded_sectors, [&bytes = inode->cached](std::uint64_t sector) {
+      static const std::string zeros(sector_bytes, '\0');
+      return bytes.size() < sector * sector_bytes ||
+             bytes.compare(sector * sector_bytes, sector_bytes, zeros) != 0;
+    });
   }
   cached_ = synced_;
 }
@@ -176,7 +216,9 @@ void Disk::flip_bit(const std::string& name, std::uint64_t offset) {
 
 std::uint64_t Disk::used_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& [name, inode] : cached_) bytes += inode->cached.size();
+  for (const auto& [name, inode] : cached_) {
+    bytes += inode->cached.size() - inode->discarded_sectors.size() * sector_bytes;
+  }
   return bytes;
 }
 

@@ -23,6 +23,7 @@ class Disk final : public io::Disk {
   Result<std::shared_ptr<io::File>> create(const std::string& name) override;
   Result<> remove(const std::string& name) override;
   Result<> sync() override;
+  Result<io::DiskSpace> space() override;
 
   /// Keeps or loses, at random, each unsynced sector, length, creation and removal.
   void lose_power();
@@ -39,14 +40,17 @@ class Disk final : public io::Disk {
 
   /// While the disk is full, no file can be created or grow.
   void set_full(bool full) { full_ = full; }
+  /// Its files may take this much together. What they discard does not count.
+  void set_size(std::uint64_t bytes) { size_bytes_ = bytes; }
   /// A failed sync forgets which sectors were unsynced, as Linux does. They can still be read.
   void fail_syncs(std::uint64_t count) { syncs_to_fail_ = count; }
   /// Since it last lost power.
   [[nodiscard]] bool has_failed_a_sync() const { return has_failed_a_sync_; }
 
   [[nodiscard]] std::uint64_t used_bytes() const;
-  /// Of files, so far.
+  /// These two are of files, so far.
   [[nodiscard]] std::uint64_t syncs() const { return syncs_; }
+  [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
   class OpenFile;
@@ -55,19 +59,23 @@ class Disk final : public io::Disk {
     std::string cached;
     std::string synced;
     std::set<std::uint64_t> dirty_sectors;
+    std::set<std::uint64_t> discarded_sectors;
   };
   using Folder = std::map<std::string, std::shared_ptr<Inode>>;
 
   Result<> allow_change();
+  [[nodiscard]] std::uint64_t free_bytes() const;
   void write_back(Inode& inode, std::uint64_t percent);
 
   Chance& chance_;
   Folder cached_;
   Folder synced_;
+  std::uint64_t size_bytes_ = 1ULL << 40;
   bool full_ = false;
   bool has_failed_a_sync_ = false;
   std::uint64_t syncs_to_fail_ = 0;
   std::uint64_t syncs_ = 0;
+  std::uint64_t bytes_written_ = 0;
   std::optional<std::uint64_t> changes_left_;
   std::function<void()> on_frozen_;
 };

@@ -7,8 +7,13 @@ namespace {
 
 class Worker final : public io::Worker {
  public:
-  Worker(io::Loop& loop, Chance& chance, const Latency& latency, int threads)
-      : loop_(loop), chance_(chance), latency_(latency), idle_threads_(threads) {}
+  Worker(io::Loop& loop, Chance& chance, const Latency& latency,
+         const std::function<Duration()>& device_time, int threads)
+      : loop_(loop),
+        chance_(chance),
+        latency_(latency),
+        device_time_(device_time),
+        idle_threads_(threads) {}
 
   void run(Task work, Task done) override {
     waiting_.push_back({std::move(work), std::move(done)});
@@ -30,7 +35,8 @@ class Worker final : public io::Worker {
     waiting_.pop_front();
     job.timer = loop_.after(latency_.draw(chance_), [this, &job, number] {
       job.work();
-      job.timer = loop_.after(latency_.draw(chance_), [this, number] { finish(number); });
+      job.timer =
+          loop_.after(device_time_() + latency_.draw(chance_), [this, number] { finish(number); });
     });
   }
 
@@ -44,6 +50,7 @@ class Worker final : public io::Worker {
   io::Loop& loop_;
   Chance& chance_;
   const Latency& latency_;
+  const std::function<Duration()>& device_time_;
   int idle_threads_;
   std::uint64_t started_ = 0;
   std::deque<Job> waiting_;
@@ -52,8 +59,12 @@ class Worker final : public io::Worker {
 
 }  // namespace
 
-Loop::Loop(Clock& clock, Chance& chance, const Latency& job_latency)
-    : clock_(clock), chance_(chance), job_latency_(job_latency) {}
+Loop::Loop(Clock& clock, Chance& chance, const Latency& job_latency,
+           std::function<Duration()> device_time)
+    : clock_(clock),
+      chance_(chance),
+      job_latency_(job_latency),
+      device_time_(std::move(device_time)) {}
 
 Duration Loop::wall_time() const { return now().time_since_epoch() + wall_offset_; }
 
@@ -68,7 +79,7 @@ Hold Loop::watch(int /*fd*/, Task /*task*/) {
 }
 
 std::unique_ptr<io::Worker> Loop::make_worker(std::string_view /*name*/, int threads) {
-  return std::make_unique<Worker>(*this, chance_, job_latency_, threads);
+  return std::make_unique<Worker>(*this, chance_, job_latency_, device_time_, threads);
 }
 
 void Loop::pause(Duration duration) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "io/loop.h"
@@ -13,7 +14,10 @@ namespace perdure::sim {
 class Loop final : public io::Loop {
  public:
   /// A worker's job takes `job_latency` before it runs, and as long again before its `done`.
-  Loop(Clock& clock, Chance& chance, const Latency& job_latency);
+  /// `device_time` is asked after each job how much longer its writes take.
+  Loop(
+      Clock& clock, Chance& chance, const Latency& job_latency,
+      std::function<Duration()> device_time = [] { return Duration{}; });
 
   [[nodiscard]] Instant now() const override { return clock_.now(); }
   [[nodiscard]] Duration wall_time() const override;
@@ -35,6 +39,7 @@ class Loop final : public io::Loop {
   Clock& clock_;
   Chance& chance_;
   const Latency& job_latency_;
+  std::function<Duration()> device_time_;
   Duration wall_offset_ = std::chrono::years(50);
   Instant paused_until_;
   std::uint64_t scheduled_ = 0;

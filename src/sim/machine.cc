@@ -10,7 +10,19 @@ Machine::Machine(World& world, std::string host)
 void Machine::boot() {
   INVARIANT(!running());
   world_.fabric.set_power(host_, true);
-  network_.emplace(world_.fabric, loop_.emplace(world_.clock, world_.chance, job_latency_), host_);
+  loop_.emplace(world_.clock, world_.chance, job_latency_, [this] { return queue_writes(); });
+  network_.emplace(world_.fabric, *loop_, host_);
+}
+
+/// Returns how long the disk needs for what was written since the last call, and all before it.
+Duration Machine::queue_writes() {
+  const std::uint64_t bytes =
+      disk_.bytes_written() - std::exchange(bytes_queued_, disk_.bytes_written());
+  if (bytes == 0 || disk_bytes_per_s_ == 0) return {};
+  const Instant now = world_.clock.now();
+  disk_busy_until_ =
+      std::max(disk_busy_until_, now) + Duration(Duration(1s) * bytes / disk_bytes_per_s_);
+  return disk_busy_until_ - now;
 }
 
 void Machine::kill() {

@@ -51,14 +51,20 @@ class Machine {
   void crash_during_io(std::uint64_t changes, bool power_cut);
 
   void set_job_latency(Latency latency) { job_latency_ = latency; }
+  /// The disk writes so many bytes a second, for one job after another. 0 is no limit.
+  void set_disk_speed(std::uint64_t bytes_per_s) { disk_bytes_per_s_ = bytes_per_s; }
 
  private:
   void boot();
+  [[nodiscard]] Duration queue_writes();
 
   World& world_;
   std::string host_;
   Disk disk_;
   Latency job_latency_{100us, 1ms};
+  std::uint64_t disk_bytes_per_s_ = 0;
+  std::uint64_t bytes_queued_ = 0;
+  Instant disk_busy_until_;
   std::optional<Loop> loop_;
   std::optional<Network> network_;
   std::shared_ptr<void> program_;

@@ -1,8 +1,10 @@
 #include "sim/network.h"
 
 #include <deque>
+#include <vector>
 
 #include "base/invariant.h"
+#include "io/timer.h"
 
 namespace perdure::sim {
 namespace {
@@ -20,6 +22,8 @@ struct Segment {
   std::string bytes;
   Instant arrival;
 };
+
+constexpr std::string_view unserved = " does not serve ";
 
 }  // namespace
 
@@ -51,12 +55,16 @@ struct Fabric::End : std::enable_shared_from_this<End> {
 
 class Fabric::Link final : public io::Link {
  public:
-  Link(std::shared_ptr<End> end, io::Loop& loop) : end_(std::move(end)) { end_->loop = &loop; }
+  Link(std::shared_ptr<End> end, io::Loop& loop)
+      : end_(std::move(end)), patience_(loop, [this] { send_waiting(); }) {
+    end_->loop = &loop;
+  }
 
   ~Link() override {
     end_->loop = nullptr;
     end_->events.reset();
     if (!end_->fabric.unpowered_.contains(end_->route.first)) {
+      send_waiting();
       end_->send(Segment::Kind::close, farewell_);
     }
   }
@@ -64,14 +72,31 @@ class Fabric::Link final : public io::Link {
   void start(Events events) override { end_->events = std::make_shared<Events>(std::move(events)); }
   void send(std::string_view message) override {
     INVARIANT(message.size() <= io::message_bytes_max);
+    send_waiting();
     end_->send(Segment::Kind::message, message);
+  }
+  void send_within(std::string_view message, Duration patience) override {
+    waiting_.emplace_back(message);
+    end_->backlog_bytes += message.size();
+    patience_.set_by(end_->loop->now() + patience);
   }
   [[nodiscard]] std::size_t backlog_bytes() const override { return end_->backlog_bytes; }
 
   void set_farewell(std::string reason) { farewell_ = std::move(reason); }
 
  private:
+  void send_waiting() {
+    patience_.cancel();
+    for (const std::string& message : std::exchange(waiting_, {})) {
+      end_->backlog_bytes -= message.size();
+      end_->send(Segment::Kind::message, message);
+    }
+  }
+
   std::shared_ptr<End> end_;
+  /// Messages that wait for company, until `patience_` ends.
+  std::vector<std::string> waiting_;
+  io::Timer patience_;
   std::string farewell_ = "the peer closed the connection";
 };
 
@@ -95,7 +120,7 @@ class Fabric::Port final : public io::Port {
     loop_.post(lifetime_.guard([this, service, link = std::move(link)]() mutable {
       const auto found = services_.find(service);
       if (found != services_.end()) return found->second(std::move(link));
-      link->set_farewell(fmt::format("{} does not serve {}", address_.text(), service));
+      link->set_farewell(fmt::format("{}{}{}", address_.text(), unserved, service));
     }));
   }
 
@@ -175,7 +200,9 @@ void Fabric::End::tell(std::move_only_function<void(const io::Link::Events&)> ca
 }
 
 void Fabric::End::tell_closed(const std::string& reason) {
-  tell([reason](const io::Link::Events& to) { to.on_close(Error{ECONNRESET, reason}); });
+  tell([reason](const io::Link::Events& to) {
+    to.on_close(Error{reason.contains(unserved) ? EPROTONOSUPPORT : ECONNRESET, reason});
+  });
   closed = true;
 }
 

@@ -1,11 +1,14 @@
 #include "site/context.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <csignal>
 
 #include "control/etcd/etcd_store.h"
 #include "control/local_store.h"
+#include "host/private_links.h"
+#include "io/priority.h"
 #include "net/network.h"
 #include "site/part_folder.h"
 
@@ -57,6 +60,10 @@ void Context::run_for(Duration duration) const {
 }
 
 Result<PartContext> PartContext::open(Site site, Part part) {
+  // A part must start on a full disk.
+  if (const auto hidden = host::make_private(part.machine->dir, part.dir()); !hidden) {
+    spdlog::warn("{}", hidden.error().message);
+  }
   Fd lock = TRY(lock_folder(part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
   context.part = std::move(part);
@@ -81,6 +88,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
 void PartContext::run() const {
   const Hold on_terminate = loop->on_signal(SIGTERM, [this] { loop->stop(); });
   const Hold on_interrupt = loop->on_signal(SIGINT, [this] { loop->stop(); });
+  io::take_short_slices();
   loop->run();
 }
 

@@ -24,7 +24,17 @@ std::vector<std::string> command_for(const Path& program, const Site& site, cons
   return words;
 }
 
-/// If an upgrade has replaced this executable, its successor is there.
+/// A long log is first set aside, in place of the one before.
+Result<Fd> open_log(const Path& log) {
+  std::error_code error;
+  if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
+    std::filesystem::rename(log, log.string() + ".old", error);
+  }
+  return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
+}
+
+}  // namespace
+
 Result<Path> own_path() {
   constexpr std::string_view mark = " (deleted)";
   std::error_code error;
@@ -36,21 +46,14 @@ Result<Path> own_path() {
   return path;
 }
 
-/// A long log is first set aside, in place of the one before.
-Result<Fd> open_log(const Path& log) {
-  std::error_code error;
-  if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
-    std::filesystem::rename(log, log.string() + ".old", error);
-  }
-  return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
-}
-
-Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output) {
+Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, Input input) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
-  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (input == Input::empty) {
+    ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
 
@@ -73,8 +76,6 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output) {
   if (error != 0) return fail(error, "cannot run {}: {}", words[0], std::strerror(error));
   return pid;
 }
-
-}  // namespace
 
 std::vector<char*> as_arguments(std::vector<std::string>& words) {
   std::vector<char*> arguments(words.size() + 1);

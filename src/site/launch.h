@@ -29,4 +29,13 @@ class Launched {
   std::uint64_t log_start_;
 };
 
+/// This executable. If an upgrade has replaced it, its successor is there.
+Result<Path> own_path();
+
+enum class Input : std::uint8_t { empty, inherited };
+
+/// Starts a program in a session of its own, with no other descriptor of ours.
+Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output,
+                             Input input = Input::empty);
+
 }  // namespace perdure::site

@@ -1,6 +1,7 @@
 #include "site/part_folder.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <nlohmann/json.hpp>
@@ -73,16 +74,21 @@ std::optional<pid_t> holder_of(const Part& part) {
   return lock.l_pid;
 }
 
+bool is_frozen(pid_t pid) {
+  return read_file(fmt::format("/proc/{}/status", pid)).value_or("").contains("\nState:\tT");
+}
+
 Result<> publish(const Part& part, const std::string& address) {
   const nlohmann::json record = {{"version", record_format},
                                  {"pid", ::getpid()},
                                  {"address", address},
                                  {"perdure", version()}};
   // Not synced: it means nothing after a power cut, and a restart should not wait for it.
-  const Path draft = record_file(part).string() + ".new";
-  const Fd file = TRY(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC));
-  if (!write_all(file.get(), record.dump() + "\n") ||
-      ::rename(draft.c_str(), record_file(part).c_str()) != 0) {
+  // It is written in place, which takes no space on a full disk. A reader that meets it half done
+  // finds no record of this process, as it would have a moment before.
+  const std::string text = record.dump() + "\n";
+  const Fd file = TRY(open_file(record_file(part), O_WRONLY | O_CREAT));
+  if (!write_all(file.get(), text) || ::ftruncate(file.get(), std::ssize(text)) != 0) {
     return fail_errno("cannot write {}", record_file(part).string());
   }
   return {};

@@ -20,6 +20,9 @@ Result<Fd> lock_folder(const Part& part);
 /// The process that runs on the part's folder. Asking does not disturb one that is starting.
 std::optional<pid_t> holder_of(const Part& part);
 
+/// Whether a signal has stopped that process.
+bool is_frozen(pid_t pid);
+
 /// Writes part.json, which says that this process has started, where it listens, and which release
 /// of Perdure it is.
 Result<> publish(const Part& part, const std::string& address);

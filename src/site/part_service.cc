@@ -1,9 +1,27 @@
 #include "site/part_service.h"
 
+#include <algorithm>
+
 #include "base/version.h"
 #include "net/key_file.h"
 
 namespace perdure::site {
+namespace {
+
+Result<net::KeySet> choose_keys(const Path& file, const PartRequest& request) {
+  const net::Keys at_hand = TRY(net::read_keys(file)).keys;
+  net::KeySet chosen{.second_is_old = !request.previous_key().empty()};
+  for (const std::string& id :
+       {request.key_in_use(), chosen.second_is_old ? request.previous_key() : request.next_key()}) {
+    if (id.empty()) continue;
+    const auto key = std::ranges::find(at_hand, id, &net::Key::id);
+    if (key == at_hand.end()) return fail(ENOKEY, "{} lacks key {}", file.string(), id);
+    if (std::ranges::count(chosen.keys, *key) == 0) chosen.keys.push_back(*key);
+  }
+  return chosen;
+}
+
+}  // namespace
 
 PartService::PartService(io::Loop& loop, io::Port& port, Options options)
     : loop_(loop),
@@ -23,12 +41,12 @@ void PartService::on_request(const std::shared_ptr<io::Link>& link, std::string_
   if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return reply(*link, "the request cannot be read");
   }
-  if (request.keys().empty()) return reply(*link, "");
+  if (request.key_in_use().empty()) return reply(*link, "");
 
   if (!saver_) saver_ = loop_.make_worker("keys", 1);
   saver_->compute(
       [request, file = options_.key_file]() -> Result<net::KeySet> {
-        net::KeySet wanted = TRY(net::KeySet::parse(request.keys()));
+        net::KeySet wanted = TRY(choose_keys(file, request));
         const auto course = request.goes_back() ? net::Course::back : net::Course::forward;
         TRY(net::save_keys(file, wanted, course));
         return wanted;

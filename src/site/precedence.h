@@ -6,7 +6,8 @@ namespace perdure::site {
 
 /// Puts the calling thread, a node's loop, ahead of the node's programs and workers, and the node
 /// ahead of the machine's other sessions. Threads and programs that it starts keep the usual
-/// priority. Every call of every process passes through that one thread.
+/// priority, but for io::share_priority. Every call of every process passes through that one
+/// thread. It fails without the privilege, or if the operator has chosen another priority.
 Result<> take_precedence();
 
 }  // namespace perdure::site

@@ -82,12 +82,12 @@ Result<Rotation::Outcome> Rotation::step_to(const KeySet& wanted, Course course,
   TRY(check_none_is_ahead(ids, course));
   if (is_ready) {
     // Those that missed the step before.
-    if (course == Course::forward) spread(KeySet(context_.keys.held()), course);
+    if (course == Course::forward) spread(context_.keys.held().ids(), course);
     if (auto locked_out = failing(is_ready, true); !locked_out.empty()) {
       return fail(
           EBUSY,
-          "that could lock these out:{}Start or mend them, and repeat this command. To go on "
-          "and give one the key file by hand later, name it with --without.",
+          "that could lock these out:{}Start them, copy this machine's key file to those that "
+          "lack a key, and repeat this command. To go on without one, name it with --without.",
           listing(std::move(locked_out)));
     }
   }
@@ -95,7 +95,7 @@ Result<Rotation::Outcome> Rotation::step_to(const KeySet& wanted, Course course,
   context_.keys.replace(wanted);
   // A part that started since the first look may have read the file before it changed.
   survey();
-  spread(wanted, course);
+  spread(ids, course);
 
   const auto has_them = [&](const KeyIds& held) { return held == ids; };
   if (auto missed = failing(has_them, true); is_ready && !missed.empty()) {
@@ -181,12 +181,14 @@ std::vector<std::string> Rotation::failing(const Test& test, bool heeds_without)
   return lines;
 }
 
-void Rotation::spread(const KeySet& wanted, Course course) {
+void Rotation::spread(const KeyIds& wanted, Course course) {
   PartRequest request;
-  request.set_keys(wanted.text());
+  request.set_key_in_use(wanted.in_use);
+  request.set_next_key(wanted.next);
+  request.set_previous_key(wanted.previous);
   request.set_goes_back(course == Course::back);
-  const auto is_behind = [course, ids = wanted.ids()](const Attendee& one) {
-    return one.reply && one.keys() != ids && net::may_change(one.keys(), ids, course);
+  const auto is_behind = [&](const Attendee& one) {
+    return one.reply && one.keys() != wanted && net::may_change(one.keys(), wanted, course);
   };
   const auto is_etcd = [](const Attendee& one) { return one.part.kind == Kind::etcd; };
   const auto rest = std::ranges::stable_partition(
@@ -194,7 +196,7 @@ void Rotation::spread(const KeySet& wanted, Course course) {
   options_.on_progress(fmt::format("telling {} parts", rest.begin() - attendees_.begin()));
   call_roll(context_, {attendees_.begin(), rest.begin()}, request, save_patience);
   for (Attendee& member : rest) {
-    if (is_behind(member) && !restart_etcd(member, request, wanted.ids())) break;
+    if (is_behind(member) && !restart_etcd(member, request, wanted)) break;
   }
 }
 

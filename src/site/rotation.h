@@ -9,9 +9,9 @@
 namespace perdure::site {
 
 /// Takes a site's key through the steps of a rotation. Each step checks the parts, writes this
-/// machine's key file, and then has every part write its own and take the keys. Parts that are one
-/// step apart understand each other, so a step that is cut short does no harm, and is just
-/// repeated.
+/// machine's key file, and then has every part do the same with its own. The operator takes a new
+/// key to the other machines. Parts that are one step apart understand each other, so a step that
+/// is cut short does no harm, and is just repeated.
 class Rotation {
  public:
   struct Options {
@@ -46,7 +46,7 @@ class Rotation {
   [[nodiscard]] bool is_left_out(const Part& part) const;
   /// By machine: why its parts, or those that start there later, may fail `test`.
   [[nodiscard]] std::vector<std::string> failing(const Test& test, bool heeds_without) const;
-  void spread(const net::KeySet& wanted, net::Course course);
+  void spread(const net::KeyIds& wanted, net::Course course);
   /// False if it is not back, so that no other member may follow.
   bool restart_etcd(Attendee& member, const PartRequest& request, const net::KeyIds& wanted);
 

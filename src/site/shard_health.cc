@@ -79,6 +79,9 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
     if (shard.used && lacks_quorum(shard)) ++health.without_quorum;
     if (shard.owner) {
       ++health.owned;
+      for (const std::uint64_t node : shard.status.ailing()) {
+        if (survey.answered.contains(NodeId{node})) ++health.behind[NodeId{node}];
+      }
       const Nodes away = members_away(shard, survey);
       if (!away.empty() && health.degraded++ == 0) {
         health.repair = outlook(shard, away.front(), survey, site);

@@ -20,6 +20,8 @@ struct ShardHealth {
   /// Owned shards with a member that is away, and what is to become of the first one's replica.
   std::size_t degraded = 0;
   std::string repair;
+  /// How many replicas each running node has that do not keep up with their owners.
+  std::map<NodeId, std::size_t> behind;
   std::set<NodeId> drained;
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
+
+#include "host/private_links.h"
 
 namespace perdure::site {
 namespace {
@@ -58,11 +61,22 @@ std::vector<coordinator::NodePlace> Site::node_places() const {
   return places;
 }
 
+std::optional<Path> Site::url_file_of(const Part& part) const {
+  if (!part.database.starts_with(url_file_prefix)) return std::nullopt;
+  return file.parent_path() / part.database.substr(url_file_prefix.size());
+}
+
 std::vector<Path> Site::private_paths(const Machine& machine) const {
   std::vector<Path> paths{file, key_file, control_folder()};
+  std::set<Path> others;
   for (const Part& part : parts) {
     if (part.machine->host == machine.host) paths.push_back(part.dir());
+    if (const auto url_file = url_file_of(part)) others.insert(*url_file);
   }
+  for (const Machine& other : machines) {
+    if (other.host == machine.host) others.insert(host::private_links_in(other.dir));
+  }
+  paths.insert(paths.end(), others.begin(), others.end());
   return paths;
 }
 

@@ -27,6 +27,8 @@ inline std::string_view database_of(Kind kind) {
   return kind == Kind::ledger ? "postgres" : kind == Kind::queue ? "redis" : "";
 }
 
+inline constexpr std::string_view url_file_prefix = "file:";
+
 struct Machine {
   std::string name;
   std::string rack;
@@ -38,8 +40,6 @@ struct Machine {
   /// What its nodes may use together, or 0 for what they find.
   std::uint64_t memory_mib = 0;
   std::uint32_t cores = 0;
-  /// It runs nothing but the site, so its nodes may put themselves first.
-  bool dedicated = false;
 };
 
 /// One OS process of a site.
@@ -86,7 +86,10 @@ struct Site {
   [[nodiscard]] std::vector<io::Address> addresses_of(Kind kind) const;
   [[nodiscard]] std::map<NodeId, io::Address> node_addresses() const;
   [[nodiscard]] std::vector<coordinator::NodePlace> node_places() const;
-  /// The site's own files on this machine, which no process may see.
+  /// The file that holds the URL of the part's database, if one does.
+  [[nodiscard]] std::optional<Path> url_file_of(const Part& part) const;
+  /// The site's own files on this machine, which no process may see. The folders of
+  /// `host::make_private` are among them.
   [[nodiscard]] std::vector<Path> private_paths(const Machine& machine) const;
 };
 

@@ -123,6 +123,9 @@ class Reader {
     const toml::node* node = table.get(key);
     if (node == nullptr && fallback) return *fallback;
     if (node == nullptr) return wrong(table.source(), fmt::format("'{}' is missing", key));
+    if (node->value_exact<std::string>() == "" && std::is_same_v<T, std::string> && key != "dir") {
+      return wrong(node->source(), fmt::format("'{}' is empty", key));
+    }
     if (auto value = node->value_exact<T>()) return *value;
     const char* expected = std::is_same_v<T, bool> ? "true or false"
                            : std::is_integral_v<T> ? "a whole number"
@@ -151,6 +154,7 @@ class Reader {
   }
 
   Result<> read_machine(const toml::table& table) {
+    // The files of release 0.1.0 may have `dedicated`, which asks for what is now always done.
     TRY(allow_only(table, {"name", "rack", "host", "port", "dir", "trace_socket", "memory_mib",
                            "cores", "dedicated", "parts"}));
     Machine machine;
@@ -162,13 +166,13 @@ class Reader {
       machine.memory_mib = TRY(number(table, "memory_mib", memory_mib_max));
     }
     if (table.contains("cores")) machine.cores = TRY(number(table, "cores", cores_max));
-    machine.dedicated = TRY(field<bool>(table, "dedicated", false));
     machine.dir = resolve_path(folder_, TRY(field<std::string>(table, "dir", ".")));
     if (table.contains("trace_socket")) {
       machine.trace_socket = resolve_path(folder_, TRY(field<std::string>(table, "trace_socket")));
     }
-    if (machine.host.empty() || machine.host.find_first_not_of(host_letters) != std::string::npos) {
-      return wrong(table["host"].node()->source(), "'host' must be a host name or an IP address");
+    if (!is_host(machine.host)) {
+      return wrong(table["host"].node()->source(),
+                   "'host' must be a host name or an IP address, with no port");
     }
     if (!machine_names_.insert(machine.name).second) {
       return wrong(table.source(), fmt::format("two machines are named '{}'", machine.name));
@@ -264,14 +268,38 @@ class Reader {
       return fail(EINVAL, "{}: a site has at most {} names parts", file, names::replicas_max);
     }
     const auto is_elsewhere = [&](const Machine& m) { return m.host != site_.machines[0].host; };
-    if (counts_[Kind::etcd] == 0 && std::ranges::any_of(site_.machines, is_elsewhere)) {
+    const bool is_spread = std::ranges::any_of(site_.machines, is_elsewhere);
+    if (counts_[Kind::etcd] == 0 && is_spread) {
       return fail(EINVAL, "{}: a site on several hosts needs etcd; add it to three machines", file);
     }
-    return {};
+    if (site_.personal && (is_spread || !part_places_.contains("storage-0"))) {
+      return fail(EINVAL, "{}: a personal site is on one host, and has storage-0", file);
+    }
+    return check_reach();
+  }
+
+  /// A host name may stand for anything, so this looks only at addresses.
+  [[nodiscard]] Result<> check_reach() const {
+    const auto is_local = [](const Machine& machine) {
+      return web::is_loopback(machine.host) || machine.host == "0.0.0.0" || machine.host == "::";
+    };
+    const auto is_distant = [&](const Machine& machine) {
+      return !is_local(machine) && web::Subnet::parse(machine.host);
+    };
+    const auto local = std::ranges::find_if(site_.machines, is_local);
+    const auto distant = std::ranges::find_if(site_.machines, is_distant);
+    if (local == site_.machines.end() || distant == site_.machines.end()) return {};
+    return fail(EINVAL, "{}: {} cannot reach {} at {}; give its address on their network",
+                site_.file.string(), distant->name, local->name, local->host);
+  }
+
+  static bool is_host(const std::string& text) {
+    if (text.contains(':')) return !text.contains('/') && web::Subnet::parse(text);
+    return std::isalnum(text[0]) != 0 && text.find_first_not_of(host_letters) == std::string::npos;
   }
 
   static constexpr const char* host_letters =
-      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:";
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_";
 
   Path folder_;
   Site site_;
@@ -326,7 +354,6 @@ std::string format_site(const Site& site) {
     if (!machine.trace_socket.empty()) {
       text += fmt::format("trace_socket = {}\n", quote(machine.trace_socket));
     }
-    if (machine.dedicated) text += "dedicated = true\n";
     if (machine.memory_mib > 0) text += fmt::format("memory_mib = {}\n", machine.memory_mib);
     if (machine.cores > 0) text += fmt::format("cores = {}\n", machine.cores);
     text += fmt::format("parts = [{}]\n", fmt::join(parts[machine.name], ", "));

@@ -7,6 +7,7 @@
 #include "names/subscriber.h"
 #include "net/key_file.h"
 #include "site/context.h"
+#include "site/etcd/member.h"
 #include "site/launch.h"
 #include "site/part_folder.h"
 #include "site/roll_call.h"
@@ -16,6 +17,10 @@ namespace perdure::site {
 namespace {
 
 constexpr Duration node_patience = 500ms;
+/// Most servers have registered by then.
+constexpr Duration explain_after = 1s;
+/// A new member of etcd may wait to be admitted, and the site works without it.
+constexpr Duration new_etcd_patience = 10s;
 
 /// Keeps a set of parts launched.
 class Starter {
@@ -25,6 +30,7 @@ class Starter {
     std::optional<Launched> launched;
     /// Once it has started.
     std::optional<std::string> address;
+    bool is_new_etcd = part.kind == Kind::etcd && !has_log(part);
   };
 
   Starter(const Site& site, std::vector<Part> parts) : site_(site) {
@@ -94,10 +100,13 @@ class Vigil {
       survey_shards();
       if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
       TRY(starter_.look());
-      const std::string awaited = first_awaited();
+      const Duration waited = context_.loop->now() - began;
+      std::string awaited = first_awaited(waited);
+      if (awaited.empty() && waited < std::min(new_etcd_patience, options_.patience)) {
+        awaited = first_new_etcd();
+      }
       if (awaited.empty()) return {};
 
-      const Duration waited = context_.loop->now() - began;
       if (waited > options_.patience) {
         return fail(ETIMEDOUT,
                     "the site is not ready: {}; see `perdure status`, and each part's log",
@@ -118,7 +127,7 @@ class Vigil {
     context_.loop->run();
   }
 
-  [[nodiscard]] std::string first_awaited() const {
+  [[nodiscard]] std::string first_awaited(Duration waited) const {
     for (const auto& member : starter_.members()) {
       if (!member.address) return fmt::format("{} is starting", member.part.name);
     }
@@ -130,7 +139,24 @@ class Vigil {
       if (!names_ || !is_server(member.part.kind)) continue;
       const names::Entry* entry = names_->find(member.part.name);
       if (entry == nullptr || !entry->running() || entry->address() != member.address) {
-        return fmt::format("{} is not registered", member.part.name);
+        const auto address = io::Address::parse(*member.address);
+        const bool asks =
+            options_.explain && address && waited >= std::min(explain_after, options_.patience);
+        const std::string why = asks ? options_.explain(context_, member.part, *address) : "";
+        return fmt::format("{} is not registered{}{}", member.part.name, why.empty() ? "" : ": ",
+                           why);
+      }
+    }
+    return "";
+  }
+
+  /// A site that is ready has taken its disk space. A late member would take it from programs.
+  [[nodiscard]] std::string first_new_etcd() const {
+    const auto expects = std::bind_front(&Starter::expects, &starter_);
+    if (!nodes_ || !std::ranges::all_of(context_.site.parts_of(Kind::etcd), expects)) return "";
+    for (const auto& member : starter_.members()) {
+      if (member.is_new_etcd && !has_taken_its_space(member.part)) {
+        return fmt::format("{} is making its log", member.part.name);
       }
     }
     return "";

@@ -7,6 +7,8 @@
 
 namespace perdure::site {
 
+struct Context;
+
 enum class Await : std::uint8_t {
   nothing,
   /// Each part holds its folder and listens.
@@ -21,6 +23,8 @@ struct StartOptions {
   Duration patience = 60s;
   /// Optional: told now and then what is still awaited.
   std::function<void(const std::string&)> on_progress;
+  /// Optional: why the server at that address is not registered, or nothing.
+  std::function<std::string(const Context&, const Part&, const io::Address&)> explain;
 };
 
 /// Launches those of `parts` that are not running, all at once, and gives their count. It makes the

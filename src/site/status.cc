@@ -13,10 +13,6 @@ namespace {
 
 constexpr Duration patience = 1s;
 
-bool is_frozen(pid_t pid) {
-  return read_file(fmt::format("/proc/{}/status", pid)).value_or("").contains("\nState:\tT");
-}
-
 /// What this machine alone can tell.
 PartStatus inspect(const Part& part, bool is_here) {
   PartStatus status{.part = part,
@@ -116,7 +112,7 @@ void ask_distant_parts(const Context& context, Status& status) {
   for (std::size_t i = 0; i < distant.size(); ++i) {
     const Result<PartReply>& reply = attendees[i].reply;
     if (reply) distant[i]->version = reply->version();
-    if (distant[i]->state == "unknown") distant[i]->state = state_by(reply);
+    distant[i]->state = state_by(reply);
     if (attendees[i].is_at_odds_with(own)) distant[i]->state = "locked-out";
   }
 }

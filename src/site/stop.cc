@@ -45,14 +45,17 @@ std::vector<Running> find_running(const std::vector<Part>& parts) {
   return running;
 }
 
-void quiesce(const Context& context, const std::vector<Part>& parts) {
+std::map<NodeId, io::Address> nodes_among(const std::vector<Part>& parts) {
   std::map<NodeId, io::Address> addresses;
   for (const Part& part : parts) {
     if (part.kind == Kind::node) addresses.emplace(part.number, part.address);
   }
-  coordinator::NodeAdmin nodes(*context.loop, *context.network, addresses);
+  return addresses;
+}
+
+void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_elections) {
   store::AdminRequest hold;
-  hold.set_hold_elections(addresses.size() == context.site.node_addresses().size());
+  hold.set_hold_elections(holds_elections);
 
   nodes.ask_all(hold, hold_patience, [&](const auto& held) {
     coordinator::NodeAdmin::Requests requests;
@@ -80,7 +83,11 @@ Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& 
   if (running.empty()) return 0;
   for (const Running& one : running) one.signal(SIGCONT);
   on_progress("taking checkpoints");
-  quiesce(context, parts);
+  const std::map<NodeId, io::Address> addresses = nodes_among(parts);
+  // The nodes run their processes again as soon as its links close, so it lasts until they are
+  // gone.
+  coordinator::NodeAdmin nodes(*context.loop, *context.network, addresses);
+  quiesce(context, nodes, addresses.size() == context.site.node_addresses().size());
 
   // On SIGTERM, etcd spends seconds trying to hand over to members that are stopping too.
   for (const Running& one : running) one.signal(one.part->kind == Kind::etcd ? SIGKILL : SIGTERM);

@@ -16,20 +16,24 @@ class AdminService {
   /// It responds once, after it has returned.
   using Handler = std::function<void(const AdminRequest&, Respond)>;
 
-  AdminService(io::Port& port, Handler handler);
+  /// `on_stop_abandoned` runs when the last link that had asked for a planned stop has closed.
+  AdminService(io::Port& port, Handler handler, std::function<void()> on_stop_abandoned);
 
  private:
   struct Client {
     std::unique_ptr<io::Link> link;
     /// The first is being handled.
     std::deque<AdminRequest> requests;
+    bool wants_stop = false;
   };
 
   void accept(std::unique_ptr<io::Link> link);
   void on_request(std::uint64_t number, std::string_view message);
   void handle_first(std::uint64_t number);
+  void drop(std::uint64_t number);
 
   Handler handler_;
+  std::function<void()> on_stop_abandoned_;
   std::uint64_t accepted_ = 0;
   std::map<std::uint64_t, Client> clients_;
   Hold service_;

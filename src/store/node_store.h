@@ -4,12 +4,14 @@
 #include <vector>
 
 #include "store/admin_service.h"
-#include "store/blobs/lane.h"
+#include "store/blobs/blob_service.h"
+#include "store/blobs/turns.h"
 #include "store/drained_nodes.h"
-#include "store/log/departures.h"
-#include "store/log/replica.h"
+#include "store/eraser.h"
+#include "store/log/group_commit.h"
 #include "store/open.h"
 #include "store/peers/mesh.h"
+#include "store/replica_table.h"
 #include "store/wal/damaged_files.h"
 #include "store/wal/recovery.h"
 #include "store/wal/wal.h"
@@ -27,28 +29,37 @@ class NodeStore final : public Store {
             std::span<const std::string> files);
   ~NodeStore() override { lifetime_.renew(); }
 
-  LogIndex append(ShardId shard, std::string payload, std::vector<BlobId> blobs) override;
+  LogIndex append(ShardId shard, std::string_view payload, std::span<const BlobId> blobs) override {
+    return replicas_.append(shard, payload, blobs);
+  }
+  [[nodiscard]] bool is_congested(ShardId shard) const override;
   void hurry(Duration patience) override;
   void trim(ShardId shard, LogIndex keep_from) override;
   void forget(ShardId shard, const std::vector<LogIndex>& records) override;
+  void erase(ShardId shard, LogIndex index) override;
   void confirm(ShardId shard, Task done) override;
   Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes, PutHints hints,
                 Task done) override;
   Result<std::string> read_blob(BlobId id) override;
   std::vector<Result<std::string>> read_blob_parts(std::span<const BlobPart> parts,
                                                    Urgency urgency) override;
-  void show_life() override;
-  void peek(ShardId shard, const std::function<void(const std::string&)>& visit) const override;
+  [[nodiscard]] Room room(ShardId shard) const override;
+  [[nodiscard]] std::uint64_t take_turn(std::uint64_t bytes, const Room& room) override {
+    return turns_.take(bytes, room.bytes);
+  }
+  [[nodiscard]] bool has_come(std::uint64_t turn) const override { return turns_.has_come(turn); }
+  [[nodiscard]] std::size_t size_of(BlobId id) const override;
+  [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
+  void set_checkpoint_delay(Duration delay) override {
+    blobs_.puts(Urgency::background).set_delay(delay);
+  }
+  [[nodiscard]] bool is_saturated() const override { return blobs_.is_saturated(); }
+  void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
+  [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   [[nodiscard]] std::vector<ShardStatus> status() const override;
 
  private:
-  /// Which of a replica's two kinds of step is due.
-  enum class Due : std::uint8_t { nothing, flow, step };
-
-  struct Slot {
-    std::unique_ptr<Replica> replica;
-    Due due = Due::nothing;
-  };
+  using Due = ReplicaTable::Due;
 
   /// An admin request that waits for its replicas to be durable.
   struct PendingReply {
@@ -57,30 +68,28 @@ class NodeStore final : public Store {
     std::vector<ShardId> created;
     /// Until this tick, it also waits for all the members of the owned shards.
     Ticks spread_until = 0;
+    /// And until this one for an erasure.
+    Ticks erase_until = 0;
   };
 
-  Replica& add_replica(SavedLog saved);
-  /// Null if there is no such replica.
-  Replica* stir(ShardId shard, Due due = Due::step);
-  void stir(Slot& slot, Due due);
-  Tenure& tenure_of(ShardId shard);
+  /// These two need the replica to be here.
+  [[nodiscard]] Replica& replica_of(ShardId shard) const;
+  Tenure& stir_tenure(ShardId shard, Due due);
   /// Whom a blob is offered to, and how many of them must store it.
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
-  void stir_all();
-  void on_blob_stored();
-  void wake();
+  void wake_blobs();
   void turn();
-  void launch();
-  void advance(Slot& slot);
-  void set_alarm();
   void tick();
+  void note_disk_trouble();
   void drain_if_due();
+  void tend_disk();
+  void tend_damaged_files();
 
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer);
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);
-  void on_packet(NodeId peer, const wire::Packet& packet);
+  Result<> on_message(NodeId peer, int field, std::string_view message);
   [[nodiscard]] bool is_refilled() const;
   void on_synced(std::span<Log* const> logs);
 
@@ -98,29 +107,33 @@ class NodeStore final : public Store {
   io::Loop& loop_;
   Options options_;
   Lifetime lifetime_;
-  bool turn_posted_ = false;
+  io::Deferred turn_{loop_, [this] { turn(); }};
+  /// Wakes it when records are to leave, or a commit is late.
+  io::Timer alarm_{loop_, [this] { turn_.schedule(); }};
+  GroupCommit group_commit_;
+  /// The blob service has something to do in the next turn.
+  bool are_blobs_due_ = false;
+  /// Blobs that no log names go once the logs that were read are known to be durable.
   bool strays_to_remove_;
   DamagedFiles damaged_files_;
   DrainedNodes drained_;
+  DiskRoom room_;
+  Turns turns_;
   Mesh mesh_;
-  BlobLane blobs_;
+  BlobService blobs_;
   ReplicaContext context_;
-  std::map<ShardId, Slot> slots_;
-  /// So that a turn need not look at every replica.
-  std::vector<Slot*> stirred_;
-  std::vector<Slot*> leading_;
-  std::vector<Slot*> waiting_for_blobs_;
   Wal wal_;
+  ReplicaTable replicas_{context_, wal_, turn_};
+  Eraser eraser_{wal_, blobs_.local()};
+  /// Until then, other members may still be erasing what this node has.
+  Ticks erased_everywhere_at_ = 0;
   std::vector<PendingReply> replies_;
   AdminService admin_;
-  Hold ticker_;
+  io::Timer ticker_{loop_, [this] { tick(); }};
+  /// Since the start.
   Ticks ticks_ = 0;
+  /// When a drained node may begin its next hand-over.
   Ticks next_drain_ = 0;
-  Departures departures_;
-  Hold alarm_;
-  std::optional<Instant> alarm_at_;
-  /// When peers were last given a chance to hear from this node.
-  Instant last_shown_;
 };
 
 }  // namespace perdure::store

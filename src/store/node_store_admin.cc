@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "store/log/status.h"
 #include "store/node_store.h"
 
 namespace perdure::store {
@@ -13,14 +14,18 @@ void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond resp
   }
   if (request.hold_elections()) {
     context_.elections_held = election_hold_ticks;
-    stir_all();
+    replicas_.stir_all();
   }
   auto queue_reply =
       lifetime_.guard([this, pending = std::move(pending), is_stop = request.quiesce()]() mutable {
         // Any one disk of a site that was stopped on purpose should hold all of its shards.
-        if (is_stop) pending.spread_until = ticks_ + spreading_ticks;
+        if (is_stop) {
+          pending.spread_until = ticks_ + spreading_ticks;
+          pending.erase_until = ticks_ + erasing_ticks;
+          eraser_.hurry();
+        }
         replies_.push_back(std::move(pending));
-        wake();
+        turn_.schedule();
       });
   if (request.quiesce()) return context_.owner.on_quiesce(std::move(queue_reply));
   queue_reply();
@@ -30,7 +35,9 @@ Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending
   TRY(learn_addresses(request));
   if (request.has_drained()) {
     const auto& nodes = request.drained().nodes();
-    drained_.replace(std::set<NodeId>(nodes.begin(), nodes.end()));
+    const std::set<NodeId> drained(nodes.begin(), nodes.end());
+    if (drained != drained_.all()) replicas_.stir_all();
+    drained_.replace(drained);
   }
   for (const ShardConfig& config : request.create()) {
     TRY(create(config));
@@ -53,8 +60,15 @@ Result<> NodeStore::learn_addresses(const AdminRequest& request) {
   for (const auto& [node, text] : request.addresses()) {
     options_.nodes.emplace(node, TRY(io::Address::parse(text)));
   }
-  for (auto& [shard, slot] : slots_) slot.replica->on_new_addresses();
+  for (Replica& replica : replicas_.all()) replica.on_new_addresses();
+  replicas_.stir_all();
   return {};
+}
+
+std::map<NodeId, std::string> NodeStore::addresses() const {
+  std::map<NodeId, std::string> texts;
+  for (const auto& [node, address] : options_.nodes) texts.emplace(node, address.text());
+  return texts;
 }
 
 Result<> NodeStore::create(const ShardConfig& config) {
@@ -62,8 +76,8 @@ Result<> NodeStore::create(const ShardConfig& config) {
   if (!takes_part(config, options_.self)) {
     return fail(EINVAL, "node-{} is no member of shard {}", options_.self.value(), config.shard());
   }
-  Replica* replica = stir(ShardId{config.shard()});
-  Log& log = (replica != nullptr ? *replica : add_replica({.config = config})).log();
+  Replica* replica = replicas_.stir(ShardId{config.shard()});
+  Log& log = (replica != nullptr ? *replica : replicas_.add({.config = config})).log();
   if (!same_config(config, log.config())) {
     return fail(EEXIST, "shard {} exists on node-{} with another configuration", config.shard(),
                 options_.self.value());
@@ -75,8 +89,8 @@ Result<> NodeStore::create(const ShardConfig& config) {
 
 Result<> NodeStore::accept_loss(const ShardConfig& config) {
   TRY(check_shape(config));
-  Replica* replica = stir(ShardId{config.shard()});
-  if (replica == nullptr) replica = &add_replica({.config = config, .removed = true});
+  Replica* replica = replicas_.stir(ShardId{config.shard()});
+  if (replica == nullptr) replica = &replicas_.add({.config = config, .removed = true});
   return replica->accept_loss(loop_.wall_time());
 }
 
@@ -85,18 +99,18 @@ Result<> NodeStore::propose(const ShardConfig& config) {
 }
 
 Result<Replica*> NodeStore::find_replica(std::uint64_t shard) {
-  if (Replica* replica = stir(ShardId{shard})) return replica;
+  if (Replica* replica = replicas_.stir(ShardId{shard})) return replica;
   return fail(ENOENT, "node-{} has no replica of shard {}", options_.self.value(), shard);
 }
 
 void NodeStore::send_replies() {
   const auto is_durable = [&](ShardId shard) {
-    const Log& log = slots_.at(shard).replica->log();
+    const Log& log = replica_of(shard).log();
     return log.durable() && log.durable()->whole == log.whole();
   };
-  const auto is_spreading = [](const Slot* slot) { return slot->replica->is_spreading(); };
   for (PendingReply& pending : std::exchange(replies_, {})) {
-    if (ticks_ < pending.spread_until && std::ranges::any_of(leading_, is_spreading)) {
+    if ((ticks_ < pending.spread_until && std::ranges::any_of(replicas_.all(), is_spreading)) ||
+        (ticks_ < pending.erase_until && (eraser_.is_wanted() || ticks_ < erased_everywhere_at_))) {
       replies_.push_back(std::move(pending));
       continue;
     }
@@ -114,6 +128,7 @@ void NodeStore::send_replies() {
 
 void NodeStore::describe_node(AdminReply& reply) const {
   reply.set_node(options_.self.value());
+  *reply.mutable_disk() = room_.status();
   reply.set_recovering(context_.owner.is_recovering());
   for (const NodeId node : drained_.all()) reply.add_drained(node.value());
   std::set<std::uint64_t> unknown;

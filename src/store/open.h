@@ -16,6 +16,8 @@ struct Options {
   std::map<NodeId, io::Address> nodes;
   /// The size of a file of the write-ahead log.
   std::uint64_t log_file_bytes = 4 << 20;
+  /// What is kept back for the log, on all but small disks.
+  std::uint64_t reserve_bytes = 32 << 20;
   /// The scrub reads one such file this often: 1 GiB in 43 minutes.
   Duration log_scrub_every = 10s;
 };

@@ -43,6 +43,8 @@ inline constexpr Ticks parting_ticks = ticks(3s);
 inline constexpr Ticks drain_gap_ticks = ticks(200ms);
 /// A planned stop waits this long for the members beyond a quorum.
 inline constexpr Ticks spreading_ticks = ticks(1s);
+/// And this long for an erasure.
+inline constexpr Ticks erasing_ticks = ticks(5s);
 /// A member keeps up while it has all that was committed this long ago, or twice that.
 inline constexpr Ticks lag_ticks = ticks(500ms);
 

@@ -6,8 +6,9 @@
 /// What a node and its stubs agree on. Both come from one binary, so it needs no version.
 ///
 /// They take turns. The stub fills the Mailbox and makes a system call that its filter passes to
-/// the node, which fills the Mailbox and answers. The program shares the stub's address space and
-/// can do all that the stub can, so the node treats the mailbox as the program's own words.
+/// the node, which fills the Mailbox and answers. A Loan lets it do without the node for a while.
+/// The program shares the stub's address space and can do all that the stub can, so the node treats
+/// the mailbox as the program's own words.
 namespace perdure::stub {
 
 /// The stub serves PERDURE_SYS_TRACE itself, and drops a message longer than this.
@@ -111,9 +112,48 @@ inline constexpr std::uint32_t readings_max = 512;
 
 inline constexpr std::uint32_t lent_descriptors_max = 64;
 
-/// Lets the stub answer clock reads and take output without the node, for one turn. It notes each
-/// reading, and a checksum of each write, in `Shared::readings`, for the log. In a replay the node
-/// fills those in, and the stub hands them out.
+/// perdure_start is left to the node for a handle at or past this descriptor.
+inline constexpr std::uint32_t lent_handles_max = 256;
+/// The room in `Shared::stack` for the XSAVE area of a program that comes by the shortcut.
+inline constexpr std::size_t xsave_bytes_max = 4096;
+
+/// Lets the stub end a timed wait by its own timer, since nothing in the image could end it sooner.
+struct DozeTerms {
+  /// The running time by which the node must hear of the program again.
+  std::int64_t until;
+  /// No result is ready, and `resumes` and `away_ns` are as perdure_collect would give them.
+  std::uint32_t may_collect;
+  /// If the run begins as a poll returns with nothing, the same poll would find nothing again.
+  std::uint32_t may_repeat_poll;
+  std::uint64_t resumes;
+  std::int64_t away_ns;
+};
+
+/// Lets the stub answer perdure_start, and keep the requests in `Shared::starts` until it stops.
+struct StartTerms {
+  std::int64_t next_call;
+  /// How many calls are sure to be accepted.
+  std::uint64_t calls_left;
+  /// A bit for each descriptor that is a handle.
+  std::uint64_t handles[lent_handles_max / 64];
+};
+
+/// One such perdure_start. Its requests follow, and then their bytes. Each pointer in a request is
+/// an offset from the first request.
+struct KeptStart {
+  /// Of what follows, which is padded to eight bytes.
+  std::uint64_t size;
+  /// How much of the Loan had been used before it.
+  std::uint32_t readings_before;
+  std::uint32_t output_bytes_before;
+  std::int64_t first_call;
+  /// The registers that the system call was made with.
+  std::uint64_t rip, requests, count, calls;
+};
+
+/// Lets the stub serve some system calls without the node, for one turn. It notes each reading of a
+/// clock, the start and end of each wait, and a checksum of each write, in `Shared::readings`, for
+/// the log. In a replay the node fills those in, and the stub hands them out.
 struct Loan {
   std::uint32_t replaying;
   /// A bit for each Clock that may be read afresh.
@@ -124,11 +164,25 @@ struct Loan {
   /// To add to the host's clock.
   std::int64_t offsets[static_cast<std::size_t>(Clock::count)];
   std::int64_t resident_kib;
+  /// What getrusage(2) gives as system time. It is no reading, since the kernel knows it.
+  std::int64_t system_ns;
   /// A bit for each descriptor whose writes may go to `Shared::output` afresh.
   std::uint64_t output_descriptors;
   std::uint64_t error_descriptors;
+  /// The used parts of `Shared::output` and `Shared::starts`.
   std::uint32_t output_bytes;
+  std::uint32_t start_bytes;
+  /// XSAVE's mask. While it is 0, the library's calls are made as system calls.
+  std::uint64_t xsave_features;
+  DozeTerms doze;
+  StartTerms start;
 };
+
+/// Whose turn it is. Whoever has it passes it on, once it has written the rest of the Mailbox.
+///
+/// A stub that dozes has described its system call as for a stop, but has not rung. Keeping only
+/// the lowest bit takes the turn from one that dozes, and forbids any other to begin.
+enum Turn : std::uint32_t { nodes_turn = 0, stubs_turn = 1, dozing = 2, may_doze = 3 };
 
 struct Mailbox {
   // From the node, before the stub starts.
@@ -138,8 +192,8 @@ struct Mailbox {
   /// From Linux, as any thread but the first starts.
   std::int32_t thread_id;
 
-  /// Whoever has the turn passes it on, once it has written the rest.
-  std::uint32_t stub_has_turn;
+  /// A Turn, and the futex on which the stub dozes.
+  std::uint32_t turn;
   std::uint32_t holds_listener;
 
   // From the node, at each turn.
@@ -159,6 +213,10 @@ struct Mailbox {
   std::uint64_t xsave_offset;
   /// So many of `commands` hold copies of the program's memory, laid out as stores are.
   std::uint32_t excerpt_slots;
+  /// It has dozed in this turn.
+  std::uint32_t has_dozed;
+  /// If not 0, the running time from which the system call's timeout counts.
+  std::int64_t wait_began_at;
 
   // From the stub, as it exits.
   Step failed_step;
@@ -174,10 +232,27 @@ struct Mailbox {
   Command commands[commands_per_turn_max];
 };
 
+/// What the stub, which has no data of its own, remembers from one system call to the next.
+struct Notes {
+  /// The timer that bounds the delay of kept starts is set.
+  std::uint32_t is_timer_set;
+  /// So many more go to the node at once, since the program has computed after one.
+  std::uint32_t prompt_starts_left;
+  /// By the thread's CPU clock.
+  std::int64_t first_start_kept_at;
+  /// The last poll or epoll_wait, if the node found nothing ready for it: its number and its first
+  /// arguments, or zeros, and its `struct pollfd`s.
+  std::uint64_t idle_poll[4];
+  std::uint64_t idle_descriptors[16];
+};
+
 /// The stub's signal stack is shared too, so vector registers are copied only when needed.
 struct Shared {
   alignas(4096) Mailbox mailbox;
   alignas(4096) std::int64_t readings[readings_max];
+  alignas(4096) Notes notes;
+  /// Each is a KeptStart.
+  alignas(8) char starts[(12 << 10) - sizeof(Notes)];
   /// Each write is twice its size, plus 1 for standard error, in four bytes, and then its bytes.
   alignas(4096) char output[20 << 10];
   alignas(4096) char stack[16 << 10];

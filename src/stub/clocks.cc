@@ -10,8 +10,6 @@
 namespace perdure::stub {
 namespace {
 
-constexpr std::int64_t nanoseconds_in_second = 1'000'000'000;
-
 using Word [[gnu::aligned(1)]] = std::int64_t;
 
 struct Request {
@@ -50,9 +48,7 @@ std::int64_t read_host(Clock clock) {
   const clockid_t host = clock == Clock::wall  ? CLOCK_REALTIME
                          : clock < Clock::wall ? CLOCK_MONOTONIC
                                                : CLOCK_THREAD_CPUTIME_ID;
-  timespec now{};
-  system_call(SYS_clock_gettime, host, address_of(&now));
-  return now.tv_sec * nanoseconds_in_second + now.tv_nsec;
+  return read_host_clock(host);
 }
 
 }  // namespace
@@ -82,8 +78,11 @@ std::optional<std::int64_t> serve_clock_read(int number, std::uint64_t first,
     words[0] = readings[0] / nanoseconds_in_second;
     words[1] = readings[0] % nanoseconds_in_second / request.unit;
   }
-  if (request.clock == Clock::usage)
+  if (request.clock == Clock::usage) {
+    words[2] = loan.system_ns / nanoseconds_in_second;
+    words[3] = loan.system_ns % nanoseconds_in_second / request.unit;
     words[offsetof(rusage, ru_maxrss) / sizeof(Word)] = readings[1];
+  }
   return request.size == 0 ? readings[0] / nanoseconds_in_second : 0;
 }
 

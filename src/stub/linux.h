@@ -5,11 +5,14 @@
 #include <sys/syscall.h>
 
 #include <cstdint>
+#include <ctime>
 
 #include "stub/abi.h"
 
 /// The stub's only way to the host. It has no C library.
 namespace perdure::stub {
+
+inline constexpr std::uint64_t page_bytes = 4096;
 
 /// With no reservation, so that address space costs nothing until it is touched.
 inline constexpr int file_map_flags = MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE;
@@ -18,6 +21,9 @@ inline constexpr int anonymous_map_flags = file_map_flags | MAP_ANONYMOUS;
 
 /// Linux never runs it: it waits for the node's answer.
 inline constexpr int doorbell_call = SYS_sched_yield;
+
+/// The stub's one timer, which counts its first thread's CPU time.
+inline constexpr int timer_id = 0;
 
 inline constexpr std::uint32_t thread_flags =
     CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_PARENT_SETTID;
@@ -46,6 +52,14 @@ inline long system_call(long number, std::uint64_t a = 0, std::uint64_t b = 0, s
 template <typename T>
 std::uint64_t address_of(T* pointer) {
   return reinterpret_cast<std::uint64_t>(pointer);
+}
+
+inline constexpr std::int64_t nanoseconds_in_second = 1'000'000'000;
+
+inline std::int64_t read_host_clock(clockid_t clock) {
+  timespec now{};
+  system_call(SYS_clock_gettime, clock, address_of(&now));
+  return now.tv_sec * nanoseconds_in_second + now.tv_nsec;
 }
 
 [[noreturn]] inline void exit_with(int status) {

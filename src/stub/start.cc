@@ -8,8 +8,10 @@
 
 #include <cerrno>
 
+#include "stub/commands.h"
 #include "stub/filter.h"
 #include "stub/shortcut.h"
+#include "stub/starts.h"
 #include "stub/trap.h"
 
 asm(".text\n"
@@ -46,7 +48,10 @@ void tie_to_node() {
   require(Step::tie_to_node,
           system_call(SYS_fcntl, lifeline_fd, F_SETOWN, system_call(SYS_getpid)));
   require(Step::tie_to_node, system_call(SYS_fcntl, lifeline_fd, F_SETSIG, SIGKILL));
-  require(Step::tie_to_node, system_call(SYS_fcntl, lifeline_fd, F_SETFL, O_ASYNC));
+  require(Step::tie_to_node, system_call(SYS_fcntl, lifeline_fd, F_SETFL, O_ASYNC | O_NONBLOCK));
+  // No signal comes for an end that has closed already.
+  char byte = 0;
+  if (system_call(SYS_read, lifeline_fd, address_of(&byte), 1) != -EAGAIN) exit_with(1);
 }
 
 void drop_rights() {
@@ -127,6 +132,7 @@ extern "C" [[noreturn]] void perdure_stub_main() {
   drop_rights();
   track_writes();
   set_handlers();
+  make_start_timer();
   trap_instructions(traps_cpuid | traps_rdtsc);
   filter_calls();
   // The node then unmaps this stack and the host's vDSO.

@@ -1,11 +1,15 @@
 #include "web/server.h"
 
-#include <boost/algorithm/string/predicate.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
+#include <sys/socket.h>
 
+#include <array>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/beast/http.hpp>
+#include <sstream>
+
+#include "io/timer.h"
+#include "net/byte_queue.h"
+#include "net/poller.h"
 #include "net/socket.h"
 #include "web/subnet.h"
 
@@ -13,7 +17,6 @@ namespace perdure::web {
 namespace {
 
 namespace http = boost::beast::http;
-using boost::system::error_code;
 
 constexpr std::size_t sessions_max = 128;
 /// For one request and its answer. Longer than Prometheus's usual gap between scrapes.
@@ -22,32 +25,74 @@ constexpr const char* page_policy = "default-src 'self'; base-uri 'none'; frame-
 
 }  // namespace
 
-/// Owned by whatever it waits for: a read, a write or a Respond.
+/// Owned by whatever it waits for: its socket, or a Respond.
 class Server::Session : public std::enable_shared_from_this<Session> {
  public:
   Session(Server& server, Fd socket)
       : server_(server),
         dialled_(net::bound_address(socket.get()).host),
-        socket_(server.loop_.asio()) {
-    socket_.assign(boost::asio::ip::tcp::v4(), socket.release());
+        socket_(std::move(socket)),
+        watch_(server.loop_.poller(), [this] { shared_from_this()->on_ready(); }),
+        deadline_(server.loop_, [this] { shared_from_this()->close(); }),
+        pipelined_(server.loop_, [this] { shared_from_this()->parse(); }) {}
+
+  void await_request() {
+    deadline_.set_after(exchange_time_max);
+    parser_.emplace();
+    await(EPOLLIN);
+    if (socket_ && !received_.empty()) pipelined_.schedule();
   }
 
-  void read() {
-    deadline_ = server_.loop_.after(exchange_time_max, [this] { close(); });
-    http::async_read(socket_, buffer_, parser_.emplace(),
-                     [self = shared_from_this()](const error_code& error, std::size_t) {
-                       if (!error && self->socket_.is_open()) self->on_request();
-                     });
-  }
-
-  /// From now on it leaves the server alone.
+  /// From now on it leaves the server and its loop alone.
   void close() {
-    error_code ignored;
-    std::ignore = socket_.close(ignored);
-    deadline_ = {};
+    stop_waiting();
+    deadline_.cancel();
+    socket_ = {};
   }
 
  private:
+  void await(std::uint32_t events) {
+    watch_.stop();
+    self_ = shared_from_this();
+    if (!watch_.start(socket_.get(), events)) close();
+  }
+
+  void stop_waiting() {
+    watch_.stop();
+    pipelined_.cancel();
+    self_.reset();
+  }
+
+  void on_ready() {
+    if (!unsent_.empty()) return send();
+    if (pipelined_.is_scheduled()) return;
+    std::array<char, 4096> buffer;
+    const ssize_t got = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (got < 0 && errno == EAGAIN) return;
+    if (got <= 0) return close();
+    received_.push(std::string_view(buffer.data(), got));
+    parse();
+  }
+
+  void parse() {
+    boost::system::error_code error;
+    while (!error && !received_.empty() && !parser_->is_done()) {
+      received_.pop(parser_->put(boost::asio::buffer(received_.view()), error));
+    }
+    if (error && error != http::error::need_more) return close();
+    if (!parser_->is_done()) return;
+    stop_waiting();
+    on_request();
+  }
+
+  void send() {
+    const ssize_t put = ::send(socket_.get(), unsent_.view().data(), unsent_.size(), MSG_NOSIGNAL);
+    if (put < 0 && errno != EAGAIN) return close();
+    if (put > 0) unsent_.pop(put);
+    if (!unsent_.empty()) return await(EPOLLOUT);
+    parser_->get().keep_alive() ? await_request() : close();
+  }
+
   [[nodiscard]] bool is_ours(const std::string& host) const {
     const auto is_it = [&](const std::string& ours) { return boost::iequals(ours, host); };
     return is_loopback(host) || host == dialled_ || std::ranges::any_of(server_.hosts_, is_it);
@@ -69,33 +114,38 @@ class Server::Session : public std::enable_shared_from_this<Session> {
   }
 
   void write(Response response) {
-    if (!socket_.is_open()) return;
+    if (!socket_) return;
     const auto& request = parser_->get();
-    response_ = {http::int_to_status(std::to_underlying(response.status)), request.version(),
-                 std::move(response.body)};
-    response_.keep_alive(request.keep_alive());
-    response_.set(http::field::content_type, response.type);
-    response_.set(http::field::allow, "GET, HEAD");
-    response_.set(http::field::cache_control, "no-store");
-    response_.set("Content-Security-Policy", page_policy);
-    response_.set("X-Content-Type-Options", "nosniff");
-    response_.prepare_payload();
-    if (request.method() == http::verb::head) response_.body().clear();
-    http::async_write(socket_, response_,
-                      [self = shared_from_this()](const error_code& error, std::size_t) {
-                        const bool goes_on = !error && self->response_.keep_alive();
-                        self->response_ = {};
-                        if (goes_on && self->socket_.is_open()) self->read();
-                      });
+    http::response<http::string_body> reply(
+        http::int_to_status(std::to_underlying(response.status)), request.version(),
+        std::move(response.body));
+    reply.keep_alive(request.keep_alive());
+    reply.set(http::field::content_type, response.type);
+    reply.set(http::field::allow, "GET, HEAD");
+    reply.set(http::field::cache_control, "no-store");
+    reply.set("Content-Security-Policy", page_policy);
+    reply.set("X-Content-Type-Options", "nosniff");
+    reply.prepare_payload();
+    if (request.method() == http::verb::head) reply.body().clear();
+    std::ostringstream text;
+    text << reply;
+    unsent_.push(text.view());
+    send();
   }
 
   Server& server_;
+  /// This machine's address, as the caller knew it.
   std::string dialled_;
-  boost::asio::ip::tcp::socket socket_;
-  boost::beast::flat_buffer buffer_;
+  Fd socket_;
+  net::Watch watch_;
+  /// Set while it waits for the socket.
+  std::shared_ptr<Session> self_;
+  io::Timer deadline_;
+  /// Turns to a request that came along with the last.
+  io::Deferred pipelined_;
+  net::ByteQueue received_;
+  net::ByteQueue unsent_;
   std::optional<http::request_parser<http::empty_body>> parser_;
-  http::response<http::string_body> response_;
-  Hold deadline_;
 };
 
 Server::Server(net::Loop& loop, std::vector<std::string> hosts, Handler handler)
@@ -115,7 +165,7 @@ void Server::adopt(Fd socket) {
   }
   const auto session = std::make_shared<Session>(*this, std::move(socket));
   sessions_.push_back(session);
-  session->read();
+  session->await_request();
 }
 
 }  // namespace perdure::web

@@ -16,12 +16,15 @@ import time
 from pathlib import Path
 
 import faults as crashes
+import mishaps
 import operations
 import relays
 from bench import Bench, Stuck
+from disk import Disk
 from judge_operations import OperationsJudge
 
-WEIGHTS = {"all": crashes.WEIGHTS | operations.WEIGHTS, "faults": crashes.WEIGHTS,
+WEIGHTS = {"all": crashes.WEIGHTS | mishaps.WEIGHTS | operations.WEIGHTS,
+           "faults": crashes.WEIGHTS, "cuts": crashes.POWER_CUTS, "mishaps": mishaps.WEIGHTS,
            "operations": operations.WEIGHTS, "upgrades": operations.UPGRADES}
 
 
@@ -34,7 +37,8 @@ def violations_of(record):
 def make_record(folder, seed, seconds, workers, weights):
     """Goes on for `seconds`, and until each kind of fault has had its turn."""
     folder.mkdir(parents=True)
-    bench, chance = Bench(folder), random.Random(seed)
+    disk = Disk(folder / "disk") if "cut_power" in weights else None
+    bench, chance = Bench(folder, disk), random.Random(seed)
     try:
         bench.set_up()
         for number in range(workers):
@@ -67,21 +71,25 @@ def main():
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120)
-    parser.add_argument("--workers", type=int, default=6)
+    parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--kinds", choices=WEIGHTS, default="all")
+    parser.add_argument("--power-cuts", action="store_true",
+                        help="also lose unsynced writes, which needs root")
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
     parser.add_argument("--recheck", action="store_true", help="only judge the folder's record")
     options = parser.parse_args()
     if options.recheck:
         record = json.loads((options.out / "record.json").read_text())
     else:
+        weights = WEIGHTS[options.kinds] | (crashes.POWER_CUTS if options.power_cuts else {})
         record = make_record(options.out.resolve(), options.seed, options.seconds, options.workers,
-                             WEIGHTS[options.kinds])
+                             weights)
     violations = violations_of(record)
     for promise, what in violations[:50]:
         print(f"{promise}: {what}")
     if not violations:
         shutil.rmtree(options.out / "site", ignore_errors=True)
+        (options.out / "disk.img").unlink(missing_ok=True)
     print(json.dumps({**OperationsJudge(record).counts(), "violations": len(violations)}))
     return 1 if violations else 0
 

@@ -11,6 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from inputs import PIPED_WORKERS, Inputs
 from recorder import Recorder
 from relays import Relays
 
@@ -24,6 +25,7 @@ MONEY = 10**12
 # The deadline of P9, for each recovery.
 DEADLINE_S = 90
 PARALLEL_WORKERS = ["w2", "w4"]
+LONE_WORKERS = ["w6", "w7"]
 
 
 class Stuck(Exception):
@@ -58,16 +60,22 @@ def send_signal(pids, *numbers):
 class Bench:
     until = staticmethod(until)
 
-    def __init__(self, folder):
+    def __init__(self, folder, disk=None):
         self.folder = folder
-        self.dir = folder / "site"
+        self.disk = disk
+        self.dir = (disk.folder if disk else folder) / "site"
         self.recorder = Recorder(folder / "trace")
         # The name of each process, and of its present run.
         self.runs = {}
         self.record = {"faults": [], "commands": [], "samples": [], "final": {}, "exits": {},
                        "signals": [], "outside": [], "troubles": [], "money": MONEY,
                        "operations": [], "relays": [], "limits": [], "kept": [], "vacancies": [],
-                       "rotations": [], "replacements": []}
+                       "rotations": [], "replacements": [], "chores": [], "wrong_feeds": [],
+                       "downs": [], "paid_outside": [], "remains": [], "health": []}
+        self.inputs = Inputs(folder, lambda pids: send_signal(pids, signal.SIGKILL))
+        self.feeders = []
+        # Texts that only purged processes had.
+        self.purged = []
         self.relays = Relays(self)
         self.install(RELEASES[0])
 
@@ -76,14 +84,14 @@ class Bench:
         Path(shutil.copy(release, self.folder / "draft")).rename(self.folder / "perdure")
         self.installed = release
 
-    def spawn(self, *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE):
+    def spawn(self, *arguments, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+              stderr=subprocess.PIPE):
         return subprocess.Popen([self.folder / "perdure", *map(str, arguments)],
                                 env={**os.environ, "PERDURE_DIR": str(self.dir)}, text=True,
-                                errors="replace", stdin=subprocess.DEVNULL, stdout=stdout,
-                                stderr=stderr)
+                                errors="replace", stdin=stdin, stdout=stdout, stderr=stderr)
 
-    def attempt(self, *arguments, killed_after_s=None):
-        with self.spawn(*arguments) as command:
+    def attempt(self, *arguments, killed_after_s=None, **streams):
+        with self.spawn(*arguments, **streams) as command:
             try:
                 streams = command.communicate(timeout=killed_after_s or DEADLINE_S)
             except subprocess.TimeoutExpired as error:
@@ -93,8 +101,8 @@ class Bench:
                 streams = command.communicate()
         return subprocess.CompletedProcess(arguments, command.returncode, *streams)
 
-    def perdure(self, *arguments):
-        result = self.attempt(*arguments)
+    def perdure(self, *arguments, **streams):
+        result = self.attempt(*arguments, **streams)
         if result.returncode != 0:
             raise Stuck(f"`perdure {arguments}` gave {result.returncode}: {result.stderr}")
         return result.stdout
@@ -115,26 +123,34 @@ class Bench:
         self.parts = list(self.pids())
         self.perdure("ledger", "open", "bank", MONEY)
         self.perdure("ledger", "open", "shop", 0)
-        for name in ("/drafts", "/made"):
+        for name in ("/drafts", "/made", "/homes"):
             self.perdure("storage", "mkdir", "--server", "storage-0", name)
         shutil.copytree(BUILD / "python" / "perdure", self.folder / "code" / "perdure")
-        for file in (HERE / "worker.py", HERE / "relay.py", CALLS):
+        for file in (HERE / "worker.py", HERE / "relay.py", HERE / "taker.py", CALLS):
             shutil.copy(file, self.folder / "code")
 
     def launch(self, name, *options):
         if name in PARALLEL_WORKERS:
             options += ("--parallel=2",)
-        self.runs[name] = self.start(name, options,
-                                     ["/usr/bin/python3", "-B", self.folder / "code" / "worker.py"])
+        command = ["/usr/bin/python3", "-B", self.folder / "code" / "worker.py"]
+        if name in LONE_WORKERS:
+            command.append("alone")
+        with self.inputs.open(name) as stdin:
+            self.runs[name] = self.start(name, options, command, stdin=stdin)
 
-    def start(self, name, options, command):
+    def feed(self, name):
+        with self.inputs.open(name) as stdin:
+            self.feeders.append(self.spawn("feed", name, stdin=stdin, stdout=subprocess.DEVNULL,
+                                           stderr=subprocess.DEVNULL))
+
+    def start(self, name, options, command, **streams):
         """Gives the name of the run."""
         run = f"{name}.{len(self.record['faults'])}"
         self.perdure("run", "--detach", "--name", name, *options, "--bundle", self.folder / "code",
                      "--mount", "/data=storage-0", "--mount", "/locked=storage-1",
                      "--grant", "queue-0", "--grant", "ledger-0", "--lock-term", 1,
                      "--checkpoint-every", 1 + len(self.runs) % 3 * 2, "--env", f"AUDIT_RUN={run}",
-                     "--env", f"AUDIT_PORT={self.recorder.port}", "--", *command)
+                     "--env", f"AUDIT_PORT={self.recorder.port}", "--", *command, **streams)
         return run
 
     def shared_file(self):
@@ -148,6 +164,26 @@ class Bench:
 
     def kill(self, names):
         self.signal_parts(names, signal.SIGSTOP, signal.SIGKILL)
+
+    def cut_power(self, keeps):
+        """Frozen first, so that no part hears of an error."""
+        pids = self.disk.writers()
+        send_signal(pids, signal.SIGSTOP)
+        self.disk.cut_power(keeps)
+        send_signal(pids, signal.SIGKILL)
+        self.disk.power_on()
+
+    def look_at_health(self, dead):
+        problems = self.json("status")["problems"]
+        self.record["health"].append({"dead": dead, "named": [
+            part for problem in problems for part in problem["parts"]]})
+
+    def files_with(self, texts):
+        """Those of the nodes' files that hold any of them."""
+        patterns = [f"--regexp={text}" for text in texts]
+        return patterns and subprocess.run(
+            ["grep", "-rlsF", *patterns, *(self.dir / node for node in NODES)],
+            stdout=subprocess.PIPE, text=True, check=False).stdout.splitlines()
 
     def processes(self):
         result = self.attempt("ps", "--json")
@@ -163,9 +199,7 @@ class Bench:
 
         def all_moved():
             self.processes()
-            moved = {event["run"].split("+")[0] for life in list(self.recorder.lives)
-                     for event in life[-300:]
-                     if event["at"] > since and event.get("op") in ("journal", "shred")}
+            moved = {run for run, at in list(self.recorder.progress.items()) if at > since}
             return moved >= {*self.runs.values(), *self.relays.runs.values()} and all(
                 process["state"] == "running" for process in self.processes().values())
         until(all_moved, "every worker to run")
@@ -186,12 +220,15 @@ class Bench:
 
     def drain(self):
         """Ends the workers, crashes the site once more, and reads what is left."""
+        if self.disk:
+            self.disk.sync()
         self.perdure("kill", "--signal", "TERM", "--yes", *self.runs, *self.relays.runs)
+        self.inputs.hurry()
         for name, run in self.runs.items():
             self.record["exits"][run] = self.attempt("wait", name).returncode
         for name in self.relays.runs:
             self.attempt("wait", name)
-        self.kill(self.parts)
+        self.cut_power("nothing") if self.disk else self.kill(self.parts)
         self.perdure("up")
         for name in self.relays.runs:
             self.relays.finish(name)
@@ -204,18 +241,31 @@ class Bench:
         for op, path in (("append", self.shared_file()), ("child", data / "children"),
                          ("flock", locked / "flock"), ("lockf", locked / "lockf")):
             final[op] = path.read_text()
+        final["orphan"] = "".join(path.read_text() for path in data.glob("orphans"))
         final["create"] = "".join(path.read_text() for path in (data / "made").iterdir())
         final["send"] = "".join(self.recorder.received)
         self.record["drafts"] = os.listdir(data / "drafts")
-        self.record["entries"] = self.json("ledger", "entries")["entries"]
+        entries = self.json("ledger", "entries")["entries"]
+        self.record["entries"] = [entry for entry in entries if entry["from"]]
+        self.record["openings"] = [[one["to"], one["cents"]] for one in entries if not one["from"]]
         self.record["balances"] = [int(self.perdure("ledger", "balance", account))
                                    for account in ("bank", "shop")]
         until(lambda: self.json("queue", "length", "jobs")["taken"] == 0, "taken jobs to return")
+        self.record["set_aside"] = {message["body"]: message["deliveries"] for message
+                                    in self.json("queue", "list", "jobs")["messages"]}
+        self.perdure("queue", "requeue", "jobs", "--all")
+        with contextlib.suppress(Stuck):
+            until(lambda: not self.files_with(self.purged), "the erasure")
+        self.record["remains"] = self.files_with(self.purged)
         self.record["queued"] = [self.json("queue", "dequeue", "jobs")["body"]
                                  for _ in range(self.json("queue", "length", "jobs")["waiting"])]
 
     def tear_down(self):
         self.relays.stop_following()
+        for name in PIPED_WORKERS:
+            self.inputs.cut(name)
+        for feeder in self.feeders:
+            feeder.wait()
         if (self.dir / "site.toml").exists():
             self.kill(list(self.pids()))
         self.recorder.stop()

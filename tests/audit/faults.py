@@ -5,16 +5,28 @@ import mmap
 import random
 import shutil
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from bench import NODES, SERVERS, send_signal, until
+from inputs import PIPED_WORKERS
+
+sys.path.append(str(Path(__file__).parents[1] / "e2e"))
+import server_data  # noqa: E402
 
 WEIGHTS = {"kill_parts": 4, "kill_site": 3, "kill_during_recovery": 3, "freeze_node": 3,
            "freeze_parts": 2, "kill_program": 3, "wipe_node": 1, "old_node": 1, "wipe_names": 1,
            "wipe_server": 1, "old_server": 1, "pause": 2, "checkpoint": 1, "down": 1,
            "hand_over": 2, "retire_node": 1, "lose_node": 1, "wipe_etcd": 1, "kill_for_good": 1,
            "replace": 1, "rot_node": 1, "signal": 2, "append_outside": 1}
+POWER_CUTS = {"cut_power": 8}
+
+
+def is_stopped(pid):
+    return all(stat.read_text().rpartition(") ")[2].startswith("T")
+               for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 class Faults:
@@ -56,6 +68,7 @@ class Faults:
     def kill_parts(self):
         victims = self.some(NODES + SERVERS) + self.some(self.bench.parts)[:2]
         self.bench.kill(victims)
+        self.bench.look_at_health(victims)
         self.linger(2.5)
         self.bench.perdure("up")
         return victims
@@ -66,6 +79,25 @@ class Faults:
         self.linger(1.5)
         self.bench.record["faults"][-1]["dark"] = [start, time.time()]
         self.bench.perdure("up")
+
+    def cut_power(self):
+        """Up to three times, the later ones during the recovery. It ends the feeders too."""
+        # The bench's own edits and copies are not under test.
+        self.bench.disk.sync()
+        self.bench.await_progress()
+        self.linger(6)
+        cuts = self.chance.choices(["journal", "nothing"], k=self.chance.randint(1, 3))
+        piped = [name for name in self.bench.runs if name in PIPED_WORKERS]
+        for name in piped:
+            self.bench.inputs.cut(name)
+        for keeps in cuts:
+            self.bench.cut_power(keeps)
+            self.bench.perdure("up", "--no-wait")
+            self.linger(1.5)
+        self.bench.perdure("up")
+        for name in piped:
+            self.bench.feed(name)
+        return cuts
 
     def kill_during_recovery(self):
         victims = [self.bench.parts] + [self.some(self.bench.parts) for _ in range(3)]
@@ -99,7 +131,7 @@ class Faults:
         return [name]
 
     def copy_aside(self, part):
-        copy = self.bench.folder / "old"
+        copy = self.bench.dir.with_name("old")
         self.bench.kill([part])
         shutil.copytree(self.bench.dir / part, copy, symlinks=True)
         self.bench.perdure("up")
@@ -153,7 +185,7 @@ class Faults:
 
     def impersonate(self, server, old):
         """Whatever the wrong folder accepts is missing once the right one is back."""
-        folder, real = self.bench.dir / server, self.bench.folder / "real"
+        folder, real = self.bench.dir / server, self.bench.dir.with_name("real")
         self.bench.kill(self.chance.choice([[server], self.bench.parts]))
         folder.rename(real)
         if old:
@@ -172,20 +204,50 @@ class Faults:
 
     def old_server(self):
         server = self.chance.choice(SERVERS)
-        return self.impersonate(server, self.copy_aside(server))
+        return self.impersonate(server, self.copy_just_before_a_write(server))
+
+    def snapshot(self, server):
+        self.bench.await_progress()
+        pid = self.bench.pids()[server]
+        send_signal([pid], signal.SIGSTOP)
+        until(lambda: is_stopped(pid), f"{server} to stop")
+        copy = self.bench.dir.with_name("old")
+        shutil.copytree(self.bench.dir / server, copy, symlinks=True)
+        send_signal([pid], signal.SIGCONT)
+        return copy
+
+    def copy_just_before_a_write(self, server):
+        """A snapshot of the running server, which is out of date as soon as that can be known."""
+        folder = self.bench.dir / server
+
+        def completions():
+            return set(server_data.query(folder, "SELECT * FROM kit_completions"))
+
+        copy = self.snapshot(server)
+        before = completions()
+        until(lambda: completions() - before, f"a write to {server}")
+        self.bench.await_progress()
+        return copy
+
+    def amid_the_crash_of(self, server, act):
+        with ThreadPoolExecutor() as pool:
+            crash = pool.submit(lambda: (self.linger(2), self.bench.kill([server]),
+                                         self.bench.perdure("up"), self.linger(1)))
+            while not crash.done():
+                act()
+        crash.result()
 
     def append_outside(self):
         """Another program appends to the workers' file, while its server dies and returns."""
         self.bench.await_progress()
         lines = self.bench.record["outside"]
-        with ThreadPoolExecutor() as pool, self.bench.shared_file().open("ab", 0) as file:
-            crash = pool.submit(lambda: (self.linger(2), self.bench.kill(["storage-0"]),
-                                         self.bench.perdure("up"), self.linger(1)))
-            while not crash.done():
-                lines.append(f"outside {len(lines)}\n")
-                file.write(lines[-1].encode())
-                time.sleep(0.001)
-        crash.result()
+
+        def append():
+            lines.append(f"outside {len(lines)}\n")
+            file.write(lines[-1].encode())
+            time.sleep(0.001)
+        with self.bench.shared_file().open("ab", 0) as file:
+            self.amid_the_crash_of("storage-0", append)
 
     def pause(self):
         name = self.a_worker()

@@ -10,17 +10,23 @@ from collections import Counter, defaultdict
 # The promise that each kind of effect falls under.
 PROMISES = {"print": "output", "print_error": "output", "journal": "journals",
             "journal_file": "journals", "append": "once", "child": "once", "create": "once",
-            "transfer": "once", "flock": "locks", "lockf": "locks", "send": "sockets"}
+            "transfer": "once", "flock": "locks", "lockf": "locks", "send": "sockets",
+            "orphan": "children"}
 # The only errors that are right answers. The site's disks are never lost or full.
-ALLOWED = {"transfer": {"ECANCELED", "ENOLCK"}, "take": {"ETIMEDOUT"}, "dequeue": {"ETIMEDOUT"},
+ALLOWED = {"transfer": {"ECANCELED", "ENOLCK", "EALREADY", "EEXIST"},
+           "take": {"ETIMEDOUT"}, "dequeue": {"ETIMEDOUT"},
            "acquire": {"EAGAIN"}, "flock": {"EIO"}, "lockf": {"EIO"}, "send": {"ECONNRESET"},
            "claim": {"EAGAIN"}, "idle": {"ETIMEDOUT"}}
+# What a request must have had for that error. EALREADY is the workers' word for a repeated key.
+CAUSES = {"ECANCELED": "cancel", "ENOLCK": "token", "EALREADY": "key", "EEXIST": "key"}
 # Their errors leave the effect unknown, as they are made of several calls or leave the site.
 UNKNOWN = {"flock", "lockf", "send"}
 # The recorder's clock may be slewed against the site's.
 CLOCK_ERROR_S = 0.005
-# What a program outside the site appends to the workers' shared file.
+# What a program outside the site appends to the workers' files.
 OUTSIDE_LINE = re.compile(r"^outside \d+\n", re.MULTILINE)
+OUTSIDE_CENTS = 5
+DELIVERIES_MAX = 3
 
 
 def is_confirmed(ask, answer):
@@ -53,7 +59,8 @@ class Judge:
                 self.answers[event["answers"]].append(event)
         self.places = {place: [line[:16] for line in text.splitlines()]
                        for place, text in self.texts().items()}
-        self.places["transfer"] = [entry["memo"] for entry in record.get("entries", [])]
+        self.places["transfer"] = [entry["memo"] for entry in record.get("entries", [])
+                                   if not entry["memo"].startswith("outside ")]
         self.effects = Counter(stamp for stamps in self.places.values() for stamp in stamps)
         self.histories = self.find_histories()
         self.kept = {event["stamp"] for history in self.histories.values() for event in history}
@@ -105,7 +112,7 @@ class Judge:
                     yield "progress", f"no outcome: {event}"
         for stamp, answer in self.outcomes.items():
             ask, error = self.events[stamp], answer.get("error")
-            has_cause = ask.get({"ECANCELED": "cancel", "ENOLCK": "token"}.get(error, "op"))
+            has_cause = ask.get(CAUSES.get(error, "op"))
             if error and not (has_cause and error in ALLOWED.get(ask["op"], ())):
                 yield "progress", f"{error} for {ask}"
 
@@ -167,10 +174,12 @@ class Judge:
         """In every life, a result is what the final data says that it was."""
         truth, moved = {}, 0
         for entry in self.record["entries"]:
-            moved += self.events.get(entry["memo"], {}).get("cents", 0)
+            moved += self.events.get(entry["memo"], {}).get("cents", OUTSIDE_CENTS)
             truth[entry["memo"]] = [entry["id"], self.record["money"] - moved, moved]
         if self.record["balances"] != [self.record["money"] - moved, moved]:
             yield "once", f"the balances {self.record['balances']} do not follow from the transfers"
+        if self.record["openings"] != [["bank", self.record["money"]]]:
+            yield "once", f"the opening balances are {self.record['openings']}"
         for place, text in self.record["final"].items():
             end = 0
             for line in text.splitlines(keepends=True) if place.startswith("journal/") else []:
@@ -194,6 +203,14 @@ class Judge:
                 if held and answer and answer.get("value") != held:
                     yield "handles", f"a handle lost its file or its cursor: {answer}"
 
+    def check_overwrites(self):
+        for run in self.histories:
+            slots = {}
+            for ask, answer in self.asks("overwrite", run=run):
+                if answer and answer.get("value") != slots.get(ask["page"], ""):
+                    yield "order", f"a read missed the last write of {ask['page']}: {answer}"
+                slots[ask["page"]] = ask["stamp"]
+
     def check_queue(self):
         removed = Counter(self.record["queued"])
         removed.update(ask["job"] for ask, answer in self.asks("ack") if answer)
@@ -203,6 +220,7 @@ class Judge:
             if count > 1 or self.events.get(job, {}).get("op") != "enqueue":
                 yield "queues", f"the message {job} left the queue {count} times, or never came"
         yield from self.lost_messages(removed)
+        yield from self.wrongly_set_aside()
         takes = Counter(answer["value"] for _, answer in self.asks("take", "dequeue")
                         if answer and "value" in answer)
         takes.subtract(ask["job"] for ask, _ in self.asks("give_back"))
@@ -212,6 +230,17 @@ class Judge:
         for job, count in takes.items():
             if count > 1:
                 yield "queues", f"the message {job} was lent while another process held it"
+
+    def wrongly_set_aside(self):
+        """A message may be if its last taker closed the queue, or released it at its limit. So may
+        one for each run that was killed."""
+        left = {(ask["job"], ask["deliveries"]) for ask, _ in self.asks("give_back")
+                if not ask["releases"] or ask["deliveries"] == DELIVERIES_MAX}
+        others = sorted(self.record["set_aside"].items() - left)
+        killed = {event["run"] for event in self.events.values()
+                  if event.get("op") == "take"} - self.record["exits"].keys()
+        if len(others) > len(killed):
+            yield "queues", f"messages are set aside though no taker left them: {others}"
 
     def lost_messages(self, removed):
         """A killed run's consumer may have removed a message without living to see that."""
@@ -230,7 +259,7 @@ class Judge:
     def check_locks_and_leases(self):
         for place in ("flock", "lockf"):
             for number, line in enumerate(self.record["final"][place].splitlines()):
-                if line[16:].strip() != str(number):
+                if line[16:] not in (f"{number:15}", f"{number:015}"):
                     yield "locks", f"two held {place} at once: line {number} is {line!r}"
         tokens = [token for stamp in self.places["transfer"]
                   if (token := self.events.get(stamp, {}).get("token"))]

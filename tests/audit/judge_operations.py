@@ -7,7 +7,8 @@ found. All that the relay has done to the outside must lie on it.
 from collections import Counter
 from itertools import accumulate, pairwise
 
-from judge import PROMISES, UNKNOWN, Judge
+from judge import PROMISES, UNKNOWN
+from judge_mishaps import MishapsJudge
 
 # What a write to the output counts for, besides its bytes.
 FRAME_BYTES = 4
@@ -26,7 +27,7 @@ def release_of(event):
     return int(event["run"].split("+")[1])
 
 
-class OperationsJudge(Judge):
+class OperationsJudge(MishapsJudge):
     def __init__(self, record):
         super().__init__(record)
         self.lineages = {relay["name"]: self.lineage_of(relay["run"]) for relay in record["relays"]}

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bench import NODES, RELEASES, send_signal, until
-from faults import Faults
+from mishaps import Mishaps
 
 UPGRADES = {"upgrade": 5, "upgrade_fails_early": 2, "upgrade_fails_late": 1, "upgrade_paused": 1,
             "upgrade_in_a_hurry": 2, "upgrade_without_a_point": 1, "retain": 3, "core": 1}
@@ -17,7 +17,7 @@ WEIGHTS = UPGRADES | {"drain": 3, "rotate_key": 2, "replace_binary": 1, "resize"
 LONG_WATCH = ("--watch", 600)
 
 
-class Operations(Faults):
+class Operations(Mishaps):
     def a_relay(self):
         return self.chance.choice(list(self.bench.relays.runs))
 
@@ -74,8 +74,9 @@ class Operations(Faults):
 
     def give_release(self, names, fails, *options, **how):
         release = len(self.bench.record["faults"])
-        entry = self.amid_a_fault("upgrade", *names, *options, "--env", f"AUDIT_RELEASE={release}",
-                                  "--", *self.bench.relays.command(fails), within_s=0.5, **how)
+        entry = self.amid_a_fault("upgrade", *names, *options, "--skip-same", "--env",
+                                  f"AUDIT_RELEASE={release}", "--",
+                                  *self.bench.relays.command(fails), within_s=0.5, **how)
         entry.update(names=names, release=release, fails=fails)
         return entry
 
@@ -97,6 +98,11 @@ class Operations(Faults):
         name = self.give_a_bad_release("late")
         self.chance.choice([self.kill_site, lambda: None])()
         self.bench.relays.finish(name)
+        # It failed with a parcel in hand and a payment made, so only an operator can pass that on.
+        parcels = f"parcels-{name}"
+        until(lambda: self.bench.json("queue", "length", parcels).get("set_aside") == 1,
+              f"the parcel of {name} to be set aside")
+        self.bench.perdure("queue", "requeue", parcels, "--all")
         self.bench.relays.launch(name, "--replace")
         return [name]
 

@@ -29,6 +29,9 @@ class Recorder:
 
     def __init__(self, path):
         self.lives = []
+        self.ended = 0
+        # When each `perdure run` last asked for a journal write, or for the end of a relay's round.
+        self.progress = {}
         self.received = []
         self.selector = selectors.DefaultSelector()
         traces = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -67,12 +70,15 @@ class Recorder:
             now = time.time()
             text, extras, _, _ = connection.recvmsg(65536, 64)
             if not text:
+                self.ended += 1
                 return self.drop(connection)
             seconds, nanoseconds = struct.unpack("qq", extras[0][2])
             at = seconds + nanoseconds / 1e9
             # What was sent before the option was set is stamped only now, as it is read.
             life.append({**json.loads(text), "stamp": hashlib.sha256(text).hexdigest()[:16],
                          "at": at, "late": at >= now, "node": node})
+            if life[-1].get("op") in ("journal", "shred"):
+                self.progress[life[-1]["run"].split("+")[0]] = at
         self.selector.register(connection, selectors.EVENT_READ, read)
 
     def accept_peer(self, listener):

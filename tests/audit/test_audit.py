@@ -41,6 +41,10 @@ def mix_in_an_old_page(record):
     change(record, answered(record, "memory")[0][1]["stamp"], value=["", "0123456789abcdef"])
 
 
+def lose_an_overwrite(record):
+    change(record, answered(record, "overwrite")[0][1]["stamp"], value="a mixture")
+
+
 def restore_an_older_checkpoint(record):
     command = next(entry for entry in record["commands"] if entry["command"] == "checkpoint")
     first = next(event for event in events(record) if event["run"] == command["runs"][0])
@@ -123,6 +127,23 @@ def deliver_twice(record):
     record["queued"] += [answered(record, "enqueue")[0][0]["stamp"]] * 2
 
 
+def set_everything_aside(record):
+    record["set_aside"] = {event["stamp"]: 1 for event in events(record)
+                           if event.get("op") == "enqueue"}
+
+
+def set_released_jobs_aside(record):
+    jobs = {ask["stamp"] for ask, _ in answered(record, "journal")}
+    for event in events(record):
+        if event["stamp"] in jobs:
+            event.update(op="give_back", job=event["stamp"], releases=True, deliveries=1)
+    record["set_aside"] = dict.fromkeys(jobs, 1)
+
+
+def misstate_an_opening_balance(record):
+    record["openings"][0][1] += 1
+
+
 def lose_the_messages(record):
     record["queued"] = []
     for event in events(record):
@@ -146,23 +167,107 @@ def lose_a_signal(record):
     record["signals"].append([next(iter(record["exits"])), 0])
 
 
+def pay_a_key_twice(record):
+    for entry in record["entries"][:2]:
+        change(record, entry["memo"], key="7")
+
+
+def lose_a_commands_payment(record):
+    record["paid_outside"].append("7")
+
+
+def pay_a_job_twice(record):
+    for entry in record["entries"][:2]:
+        change(record, entry["memo"], job="7")
+
+
+def deliver_a_failed_job_again(record):
+    ask, answer = next(pair for pair in judge.Judge(record).asks("borrow")
+                       if pair[1] and " orphan " in pair[1]["value"][0])
+    record["lives"].append([{**ask, "stamp": "f" * 16},
+                            {**answer, "stamp": "e" * 16, "after": "f" * 16, "answers": "f" * 16}])
+
+
+def lose_a_failed_job(record):
+    record["chores"][0]["set_aside"].popitem()
+
+
+def end_a_child_with_its_parent(record):
+    record["final"]["orphan"] = ""
+
+
+def repeat_some_input(record):
+    (_, first), (_, second) = answered(record, "read")[:2]
+    change(record, second["stamp"], value=first["value"])
+
+
+def end_the_input_early(record):
+    for _, answer in answered(record, "read")[1:]:
+        change(record, answer["stamp"], value=[0, 0])
+
+
+def accept_another_input(record):
+    record["wrong_feeds"][0] = 0
+
+
+def change_a_pid(record):
+    answer = answered(record, "identity")[-1][1]
+    change(record, answer["stamp"], value=[*answer["value"][:2], 2])
+
+
+def share_a_host_name(record):
+    identities = {event["stamp"] for event in events(record) if event.get("op") == "identity"}
+    for event in events(record):
+        if event.get("answers") in identities:
+            event["value"][0] = "perdure"
+
+
+def sleep_through_a_deadline(record):
+    ask, answer = answered(record, "deadline")[0]
+    change(record, answer["stamp"], value=[ask["due_ns"] + 10**9, False, ask["due_ns"] + 10**9])
+
+
+def follow_the_folders_name(record):
+    change(record, answered(record, "move")[0][1]["stamp"], value="a decoy")
+
+
+def stay_frozen_after_a_down(record):
+    record["downs"][0]["end"] = max(event["at"] for event in events(record))
+
+
+def leave_a_purged_secret(record):
+    record["remains"] = ["node-0/store/blobs-1.data"]
+
+
+def call_a_dead_part_healthy(record):
+    record["health"][0]["named"] = []
+
+
 SPOILERS = {
     "journals": [lose_a_journal_write, tear_a_journal_write],
     "instant": [mix_in_an_old_page],
     "checkpoints": [restore_an_older_checkpoint],
     "history": [let_a_zombie_write],
-    "once": [transfer_twice, apply_a_cancelled_transfer, overwrite_an_outside_append],
+    "once": [misstate_an_opening_balance, transfer_twice, apply_a_cancelled_transfer,
+             overwrite_an_outside_append],
     "results": [give_another_result],
-    "handles": [reach_the_new_file],
-    "order": [reverse_the_appends],
+    "handles": [reach_the_new_file, follow_the_folders_name],
+    "order": [reverse_the_appends, lose_an_overwrite],
     "progress": [drop_a_call],
-    "time": [end_a_sleep_early, run_the_clock_fast, charge_an_outage],
+    "time": [end_a_sleep_early, run_the_clock_fast, charge_an_outage, sleep_through_a_deadline],
     "leases": [accept_an_expired_lease],
     "locks": [share_a_lock],
     "output": [print_twice, take_back_output],
-    "queues": [deliver_twice, lose_the_messages],
+    "queues": [deliver_twice, lose_the_messages, set_everything_aside, set_released_jobs_aside],
     "sockets": [send_twice],
-    "commands": [run_while_paused, signal_twice, lose_a_signal],
+    "commands": [run_while_paused, signal_twice, lose_a_signal, stay_frozen_after_a_down],
+    "payments": [pay_a_key_twice, lose_a_commands_payment],
+    "jobs": [pay_a_job_twice, deliver_a_failed_job_again, lose_a_failed_job],
+    "children": [end_a_child_with_its_parent],
+    "input": [repeat_some_input, end_the_input_early, accept_another_input],
+    "identity": [change_a_pid, share_a_host_name],
+    "purges": [leave_a_purged_secret],
+    "health": [call_a_dead_part_healthy],
 }
 
 
@@ -179,7 +284,8 @@ def holds_and_fails_when_spoiled(record, folder, spoilers_by_promise):
 def test_each_promise_holds_through_faults_and_fails_on_a_spoiled_record(tmp_path):
     """One test, so that a parallel pytest makes only one record."""
     kinds = ["kill_site", "kill_during_recovery", "freeze_node", "kill_program", "wipe_node",
-             "checkpoint", "pause", "replace"]
+             "checkpoint", "pause", "replace", "kill_parts", "fail_takers", "lose_feeder",
+             "interrupt_down"]
     record = audit.make_record(tmp_path / "run", seed=1, seconds=0, workers=3,
                                weights=dict.fromkeys(kinds, 1))
     holds_and_fails_when_spoiled(record, tmp_path / "run", SPOILERS)

@@ -11,11 +11,14 @@ import hashlib
 import json
 import os
 import random
+import select
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
+import zlib
 from functools import partial
 from pathlib import Path
 
@@ -25,11 +28,15 @@ RUN = os.environ["AUDIT_RUN"]
 # One `perdure run` of a relay has many programs, and may try one release more than once.
 if "AUDIT_RELEASE" in os.environ:
     RUN += f"+{os.environ['AUDIT_RELEASE']}+{os.urandom(4).hex()}"
+HOME = Path("/data/homes") / RUN
 PAGE = 4096
 PAGES = 256
+BULK_BYTES = 8 << 20
 LOCKED_LINE = 32
 TERM_S = 1.5
 LIBRARY = ctypes.CDLL(str(Path(perdure.__file__).with_name("libperdure.so")))
+LIBC = ctypes.CDLL(None)
+TFD_TIMER_ABSTIME = 1
 # Every choice is a fresh input, which a replay has to repeat.
 chance = random.SystemRandom()
 draining = threading.Event()
@@ -83,6 +90,19 @@ def write_line(op, descriptor, sync, largest=300):
     call(op, act, size=size, synced=sync)
 
 
+def overwrite(descriptor, at, size, stamp):
+    """Fills those bytes with a stamp, and gives the one that filled them before."""
+    old = os.pread(descriptor, size, at)
+    rest = stamp.encode() * (size // len(stamp))
+    while rest:
+        rest = rest[os.pwrite(descriptor, rest, at + size - len(rest)):]
+    return stamp_in(old, size)
+
+
+def stamp_in(old, size):
+    return old[:16].strip(b"\0").decode() if old == old[:16] * (size // 16) else "a mixture"
+
+
 class Clerk:
     """Each `do_` method is one kind of work."""
 
@@ -94,6 +114,8 @@ class Clerk:
         self.queue = perdure.Queue.open("queue-0", "jobs")
         self.memory = bytearray(PAGE * PAGES)
         self.private = os.open("/tmp/private", os.O_RDWR | os.O_CREAT)
+        self.slots = os.open(f"/data/slots-{RUN}", os.O_RDWR | os.O_CREAT)
+        self.timer, self.due_ns = LIBC.timerfd_create(time.CLOCK_REALTIME, os.O_CLOEXEC), 0
         self.held = None
         self.hold_another_file()
 
@@ -138,6 +160,31 @@ class Clerk:
         for stamp, transfer in started:
             finish(stamp, transfer.wait)
 
+    def do_keyed_transfer(self):
+        """All workers draw from the keys of the last ten seconds. A few ask for another amount."""
+        key = str(int(time.time() * 10) - chance.randrange(100))
+        cents = chance.choice([5] * 9 + [6])
+
+        def act(stamp):
+            paid = self.ledger.transfer_once(key, "bank", "shop", cents, stamp)
+            if paid.repeated:
+                note(repeats=paid.entry, key=key)
+                raise OSError(errno.EALREADY, "")
+            return paid[:3]
+        call("transfer", act, cents=cents, key=key)
+
+    def do_identity(self):
+        call("identity", lambda _: [socket.gethostname(), Path("/etc/machine-id").read_text(),
+                                    os.getpid()])
+
+    def do_move(self):
+        """The working folder and a decoy swap their names."""
+        def act(_):
+            for old, new in ("ac", "ba", "cb"):
+                os.rename(HOME / old, HOME / new)
+            return Path("owner").read_text()
+        call("move", act)
+
     def do_enqueue(self):
         call("enqueue", self.queue.enqueue)
 
@@ -158,6 +205,15 @@ class Clerk:
         seconds = chance.choice([0.01, 0.05, 0.4])
         call("sleep", lambda _: time.sleep(seconds), seconds=seconds)
 
+    def do_deadline(self):
+        """Looks at a timer for a time of day, between two readings of that clock."""
+        def act(_):
+            return [time.time_ns(), bool(select.select([self.timer], [], [], 0)[0]), time.time_ns()]
+        if not self.due_ns or call("deadline", act, due_ns=self.due_ns)[1]:
+            self.due_ns = time.time_ns() + 2 * 10**9
+            setting = (ctypes.c_int64 * 4)(0, 0, *divmod(self.due_ns, 10**9))
+            LIBC.timerfd_settime(self.timer, TFD_TIMER_ABSTIME, setting, None)
+
     def do_memory(self):
         """Swaps a stamp into one page of the heap and of /tmp, and shows what was there."""
         page = chance.randrange(PAGES)
@@ -169,6 +225,11 @@ class Clerk:
             os.pwrite(self.private, stamp.encode(), at)
             return [text.strip(b"\0").decode() for text in old]
         call("memory", act, page=page)
+
+    def do_overwrite(self):
+        """One of eight places of a mounted file, of 16 bytes to 256 KiB."""
+        size = 16 << 2 * chance.randrange(8)
+        call("overwrite", partial(overwrite, self.slots, size, size), page=f"slot {size}")
 
     def hold_another_file(self):
         """Leaves a handle to a file whose name now means another one."""
@@ -190,11 +251,30 @@ class Clerk:
         if chance.random() < 0.1:
             self.hold_another_file()
 
-    def run(self):
+    def run(self, between=lambda: None):
         kinds = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
+        # The bench waits for one of these after most faults.
+        kinds += [self.do_journal] * 3
         while not draining.is_set():
             chance.choice(kinds)()
             time.sleep(chance.random() * 0.01)
+            between()
+
+
+class LoneClerk(Clerk):
+    """For a program of one thread, whose stub serves its waits and starts. It makes long calls."""
+
+    def __init__(self):
+        super().__init__()
+        self.bulk = b""
+        self.bulk_file = os.open("/tmp/bulk", os.O_RDWR | os.O_CREAT)
+
+    def do_bulk(self):
+        def act(stamp):
+            old, self.bulk = self.bulk, stamp.encode() * (BULK_BYTES // len(stamp))
+            return [stamp_in(old, BULK_BYTES), overwrite(self.bulk_file, 0, BULK_BYTES, stamp)]
+        if chance.random() < 0.2:
+            call("memory", act, page="bulk")
 
 
 def consume():
@@ -210,13 +290,20 @@ def consume():
         def take(_):
             jobs.append(queue.take(seconds))
             return jobs[0].body.decode()
+
+        def give_back(_):
+            if releases:  # A close alone mostly sets it aside, so that nobody takes it again.
+                jobs[0].release()
+            queue.handle.close()
         body = call("take", take, seconds=seconds)
         time.sleep(chance.random() * 0.1)
         if body and chance.random() < 0.2:
-            call("give_back", lambda _: queue.handle.close(), job=body)
+            releases = jobs[0].id % 2 == 1
+            call("give_back", give_back, job=body, releases=releases, deliveries=jobs[0].deliveries)
             queue = perdure.Queue.open("queue-0", "jobs")
         elif body:
-            call("transfer", lambda stamp: ledger.transfer("bank", "shop", 1, stamp), cents=1)
+            call("transfer", lambda stamp: ledger.transfer("bank", "shop", 1, stamp), cents=1,
+                 job=body)
             call("ack", lambda _: jobs[0].ack(), job=body)
 
 
@@ -256,14 +343,33 @@ def pay_under_lease():
                      cents=2, token=lease.token)
 
 
-def main():
-    # A thread that dies must not go unnoticed.
-    threading.excepthook = lambda failure: (note(failure=repr(failure.exc_value)), os._exit(3))
-    awaited = {signal.SIGUSR1, signal.SIGTERM}
-    signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
-    note(mark="start")
+def read_input():
+    """Slowly, and the rest at once when it is told to end."""
+    def act(_):
+        piece = os.read(0, 1 << 20 if draining.is_set() else chance.randrange(1, 4000))
+        return [len(piece), zlib.crc32(piece)]
+    while call("read", act)[0]:
+        draining.wait(chance.random() * 0.3)
+
+
+def settle():
+    for name, owner in (("b", "a decoy"), ("a", RUN)):
+        (HOME / name).mkdir(parents=True)
+        (HOME / name / "owner").write_text(owner)
+    os.chdir(HOME / "a")
+
+
+def work_alone(awaited):
+    def take_signals():
+        while taken := signal.sigtimedwait(awaited, 0):
+            note(mark="signal") if taken.si_signo == signal.SIGUSR1 else draining.set()
+    LoneClerk().run(take_signals)
+    read_input()
+
+
+def work_in_threads(awaited):
     threads = [threading.Thread(target=work, name=work.__name__)
-               for work in (Clerk().run, consume, count_under_lock, pay_under_lease)]
+               for work in (Clerk().run, consume, count_under_lock, pay_under_lease, read_input)]
     for thread in threads:
         thread.start()
     while signal.sigwait(awaited) == signal.SIGUSR1:
@@ -271,6 +377,16 @@ def main():
     draining.set()
     for thread in threads:
         thread.join()
+
+
+def main():
+    # A thread that dies must not go unnoticed.
+    threading.excepthook = lambda failure: (note(failure=repr(failure.exc_value)), os._exit(3))
+    awaited = {signal.SIGUSR1, signal.SIGTERM}
+    signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
+    note(mark="start")
+    settle()
+    (work_alone if "alone" in sys.argv else work_in_threads)(awaited)
     note(mark="end")
 
 

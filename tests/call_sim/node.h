@@ -1,37 +1,20 @@
 #pragma once
 
 #include <csignal>
-#include <deque>
 
+#include "calls/client.h"
 #include "io/network.h"
-#include "process/life/facilities.h"
 #include "sim/machine.h"
-#include "tests/call_sim/program.h"
+#include "tests/call_sim/shard.h"
 
 namespace perdure::call_sim {
-
-/// A shard with one process, as store.h promises it: only the highest ballot commits, and its
-/// successor finds everything committed, and a prefix of the rest.
-struct Shard {
-  Shard(std::size_t number, Record& record);
-
-  std::size_t number;
-  Record& record;
-  Ballot ballot{1};
-  std::vector<store::Record> log;
-  std::size_t committed = 0;
-  /// Until then its owner cannot reach a quorum.
-  Instant stalled_until;
-  std::map<BlobId, std::string> blobs;
-  /// Its process has ended, and every server has let go of it.
-  bool has_said_farewell = false;
-  /// An image names its program by its place here.
-  std::deque<Program> snapshots;
-};
 
 class Tenure;
 
 /// The program of a machine that runs processes. All share its one call client.
+///
+/// What it is told to do with a shard that it does not have, or a process that cannot have that
+/// done just now, it ignores.
 class Node {
  public:
   Node(sim::Machine& machine, std::vector<io::Address> names);
@@ -41,12 +24,21 @@ class Node {
   void take_over(Shard& shard);
   /// Null unless this node has the shard's highest ballot.
   [[nodiscard]] const Program* program_of(const Shard& shard) const;
-  /// SIGTERM drains the shard's process, and SIGKILL ends it. One that is not here ignores both.
+  /// The process has ended under that ballot, and every server has let go of it.
+  [[nodiscard]] bool has_said_farewell(const Shard& shard) const;
+
+  /// SIGTERM drains the shard's process, and SIGKILL ends it.
   void signal(const Shard& shard, int number);
   /// As when the host kills it: its next life has the same ballot and connections.
   void lose_process(const Shard& shard);
+  void pause(const Shard& shard);
+  void resume(const Shard& shard);
+  /// A step towards a hand-over. True once the shard is at rest.
+  bool part(const Shard& shard);
 
  private:
+  [[nodiscard]] Tenure* find(const Shard& shard) const;
+
   io::Loop& loop_;
   std::unique_ptr<calls::Client> client_;
   std::map<std::size_t, std::unique_ptr<Tenure>> tenures_;

@@ -1,6 +1,7 @@
 #include "tests/call_sim/program.h"
 
 #include "base/hash.h"
+#include "base/invariant.h"
 
 namespace perdure::call_sim {
 namespace {
@@ -23,16 +24,19 @@ void note_outcome(const Issued& call, Record& record) {
 
 std::uint64_t Program::draw(std::uint64_t limit) { return (state_ = hash64(1, state_)) % limit; }
 
+void Program::perturb(std::uint64_t chance) { state_ = hash64(chance, state_); }
+
 void Program::exit() {
   has_exited_ = true;
   for (const auto& [id, call] : pending_) history_[call.index].is_abandoned = true;
 }
 
-void Program::step(outside::Outside& outside, Record& record) {
+void Program::step(outside::Outside& outside, Record& record, bool is_first_of_life) {
   outside_ = &outside;
   now_ = outside.read_clocks().running;
   state_ = hash64(now_.count(), state_);
-  for (const CallId id : outside.take_news()) take(id, record);
+  take_news(record, is_first_of_life);
+  take_acknowledgements(record);
   if (is_draining_) {
     for (const auto& [id, call] : pending_) {
       if (history_[call.index].may_wait()) outside.cancel(id);
@@ -42,17 +46,49 @@ void Program::step(outside::Outside& outside, Record& record) {
   if (now_ >= due_) {
     open_handles();
     for (auto count = draw(3) + 1; count > 0 && pending_.size() < pending_max; --count) act();
+    if (draw(4) == 0) write_journal();
     due_ = now_ + draw(400) * 1ms;
   }
   outside.wake_at(due_);
 }
 
+void Program::take_news(Record& record, bool is_first_of_life) {
+  const std::span<const CallId> announced = outside_->take_news();
+  std::vector<CallId> news;
+  for (const auto& [id, call] : pending_) {
+    if (outside_->answer(id) == nullptr && (call.has_timed_out || !outside_->timed_out(id)))
+      continue;
+    news.push_back(id);
+    if (!is_first_of_life && std::ranges::count(announced, id) == 0) {
+      record.violation("P9: nothing told of the end of {}", history_[call.index].tag);
+    }
+  }
+  for (const CallId id : news) take(id, record);
+}
+
+void Program::write_journal() {
+  const std::string line = next_tag() + "\n";
+  journal_ += line;
+  INVARIANT(outside_->append("journal", line).value() == journal_.size());
+  syncs_[outside_->sync_streams().value()] = journal_.size();
+}
+
+void Program::take_acknowledgements(Record& record) {
+  std::erase_if(syncs_, [&](const auto& sync) {
+    if (outside_->answer(sync.first) == nullptr) return false;
+    outside_->forget(sync.first);
+    record.acknowledge(number_, std::string_view(journal_).substr(0, sync.second));
+    return true;
+  });
+}
+
 void Program::take(CallId id, Record& record) {
   const auto found = pending_.find(id);
-  if (found == pending_.end()) return;
-  const auto [index, opens] = found->second;
+  const auto [index, opens, had_timed_out] = found->second;
   Issued& call = history_[index];
   if (outside_->answer(id) == nullptr) {
+    found->second.has_timed_out = true;
+    ++record.counts["a call timed out"];
     if (now_ - call.at < call_timeout) record.violation("P12: {} timed out early", call.tag);
     const bool sets_up = opens || call.code == PERDURE_OP_OPEN_ACCOUNT;
     if (!sets_up && (call.may_wait() || draw(4) == 0)) outside_->cancel(id);
@@ -134,7 +170,7 @@ void Program::issue(Role role, calls::Operation operation, std::optional<Role> o
   const Issued& call = history_.emplace_back(next_tag(), *slot.handle, slot.volume,
                                              operation.code(), now_, operation.lease_token());
   operation.set_tag(call.tag);
-  const CallId id = outside_->call(*slot.handle, std::move(operation)).value();
+  const CallId id = outside_->call(*slot.handle, operation).value();
   outside_->set_timeout(id, call_timeout);
   pending_[id] = {history_.size() - 1, opens};
 }

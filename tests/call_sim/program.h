@@ -15,8 +15,10 @@ class Program {
  public:
   explicit Program(std::size_t number) : number_(number), state_(number) {}
 
-  /// Takes in what has happened, and makes some calls.
-  void step(outside::Outside& outside, Record& record);
+  /// Takes in what has happened, and makes some calls. No news is owed for the time before a life.
+  void step(outside::Outside& outside, Record& record, bool is_first_of_life);
+  /// An input that no log holds.
+  void perturb(std::uint64_t chance);
   /// From its next step it starts nothing, and cancels what waits.
   void drain() { is_draining_ = true; }
 
@@ -26,7 +28,9 @@ class Program {
   [[nodiscard]] bool has_exited() const { return has_exited_; }
   [[nodiscard]] const std::vector<Issued>& history() const { return history_; }
   [[nodiscard]] std::uint64_t state() const { return state_; }
-  [[nodiscard]] bool is_idle() const { return pending_.empty() || has_exited_; }
+  [[nodiscard]] const std::string& journal() const { return journal_; }
+  [[nodiscard]] bool is_idle() const { return (pending_.empty() && syncs_.empty()) || has_exited_; }
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
 
  private:
   enum Role : std::uint8_t { ledger, queues, feed, jobs, role_count };
@@ -39,10 +43,14 @@ class Program {
     std::size_t index = 0;
     /// The slot that it fills.
     std::optional<Role> opens;
+    bool has_timed_out = false;
   };
 
   std::uint64_t draw(std::uint64_t limit);
+  void take_news(Record& record, bool is_first_of_life);
   void take(CallId id, Record& record);
+  void write_journal();
+  void take_acknowledgements(Record& record);
   void adopt(Role role, const outside::Answer& answer);
   void open_handles();
   void act();
@@ -63,6 +71,9 @@ class Program {
   std::int64_t token_ = 0;
   std::map<CallId, Pending> pending_;
   std::vector<Issued> history_;
+  std::string journal_;
+  /// How much of it each covers.
+  std::map<CallId, std::size_t> syncs_;
 };
 
 }  // namespace perdure::call_sim

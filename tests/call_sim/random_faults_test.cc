@@ -98,8 +98,12 @@ class Ordeal {
         {"takeover from a live owner", 5, [](Ordeal& it) { it.take_over(it.any_shard()); }},
         {"stalled log", 3,
          [](Ordeal& it) { it.any_shard().stalled_until = it.world_.clock.now() + it.any_span(); }},
-        {"process lost on its node", 4, [](Ordeal& it) { it.lose_process(); }},
-        {"process ended", 1, [](Ordeal& it) { it.signal(it.shards_.back(), SIGKILL); }},
+        {"process lost on its node", 4,
+         [](Ordeal& it) { it.tell_nodes(&Node::lose_process, it.any_shard()); }},
+        {"process paused", 1, [](Ordeal& it) { it.tell_nodes(&Node::pause, it.any_shard()); }},
+        {"hand-over", 2, [](Ordeal& it) { it.hand_over(it.any_shard()); }},
+        {"process ended", 1,
+         [](Ordeal& it) { it.tell_nodes(&Node::signal, it.shards_.back(), SIGKILL); }},
         {"name replica wiped", 1, [](Ordeal& it) { it.wipe_replica(); }},
         {"etcd wiped or old", 2, [](Ordeal& it) { it.roll_back_etcd(); }},
         {"etcd down", 1, [](Ordeal& it) { it.control_.available = false; }},
@@ -231,17 +235,27 @@ class Ordeal {
     if (hosts_[node].running()) nodes_[node]->take_over(shard);
   }
 
-  void lose_process() {
-    const Shard& shard = any_shard();
+  void hand_over(Shard& shard) {
+    if (world_.clock.run_until([&] { return any_node(&Node::part, shard); }, 3s)) {
+      ++record_.counts["a hand-over found its shard at rest"];
+    }
+    // Its owner has stopped it, so somebody must take it.
+    std::size_t heir = chance_.below(node_count);
+    for (std::size_t i = 0; i < node_count && !hosts_[heir].running(); ++i) heir = i;
+    if (hosts_[heir].running()) nodes_[heir]->take_over(shard);
+  }
+
+  void tell_nodes(auto order, const Shard& shard, auto... arguments) {
     for (std::size_t i = 0; i < node_count; ++i) {
-      if (hosts_[i].running()) nodes_[i]->lose_process(shard);
+      if (hosts_[i].running()) (nodes_[i]->*order)(shard, arguments...);
     }
   }
 
-  void signal(const Shard& shard, int number) {
+  bool any_node(auto question, const Shard& shard) {
     for (std::size_t i = 0; i < node_count; ++i) {
-      if (hosts_[i].running()) nodes_[i]->signal(shard, number);
+      if (hosts_[i].running() && (nodes_[i]->*question)(shard)) return true;
     }
+    return false;
   }
 
   /// Whether the loss of any one copy of the bindings would leave several.
@@ -278,6 +292,7 @@ class Ordeal {
     world_.fabric.heal();
     control_.available = true;
     std::ranges::for_each(servers_, mend_disk);
+    for (const Shard& shard : shards_) tell_nodes(&Node::resume, shard);
   }
 
   void attend_to_failure(ServerHost& server) {
@@ -328,6 +343,8 @@ class Ordeal {
     const Instant end = world_.clock.now() + deadline;
     for (; world_.clock.now() < end && record_.violations.empty(); world_.clock.run_for(50ms)) {
       start_stopped(100);
+      // A pause that was asked for may only now have its checkpoint.
+      for (const Shard& shard : shards_) tell_nodes(&Node::resume, shard);
       const auto is_there = [&](const Shard& shard) { return goal(shard, *program_of(shard)); };
       if (record_.violations.empty() && std::ranges::all_of(shards_, is_there)) return true;
     }
@@ -339,9 +356,9 @@ class Ordeal {
     start_stopped(100);
     if (!record_.violations.empty()) return;
     std::array<std::size_t, process_count> issued{};
-    for (const Shard& shard : shards_) issued[shard.number] = program_of(shard)->history().size();
+    for (const Shard& shard : shards_) issued[shard.number] = shard.issued_max;
     const auto uses_both_servers = [&](const Shard& shard, const Program& program) {
-      if (program.has_exited()) return shard.has_said_farewell;
+      if (program.has_exited()) return any_node(&Node::has_said_farewell, shard);
       std::set<std::string> volumes;
       for (const Issued& call : program.history() | std::views::drop(issued[shard.number])) {
         if (call.is_write() && call.outcome && call.outcome->error() == 0)
@@ -352,12 +369,21 @@ class Ordeal {
     if (!comes_to(uses_both_servers) && record_.violations.empty()) {
       return record_.violation("P10: a server stays out of reach");
     }
-    for (const Shard& shard : shards_) signal(shard, SIGTERM);
-    comes_to([](const Shard&, const Program& program) { return program.is_idle(); });
+    comes_to([&](const Shard& shard, const Program& program) {
+      if (program.is_draining() || program.has_exited()) return program.is_idle();
+      tell_nodes(&Node::signal, shard, SIGTERM);
+      return false;
+    });
     if (!record_.violations.empty()) return;
 
     std::vector<std::vector<Issued>> histories(process_count);
-    for (const Shard& shard : shards_) histories[shard.number] = program_of(shard)->history();
+    for (const Shard& shard : shards_) {
+      const Program& program = *program_of(shard);
+      histories[shard.number] = program.history();
+      if (!program.journal().starts_with(record_.journals[shard.number])) {
+        record_.violation("P1: {} ends without all of its journal", shard.process_name());
+      }
+    }
     for (ServerHost& server : servers_) {
       stop(server, true);
       server.save_volumes(false);
@@ -410,8 +436,10 @@ void run_seeds(Habits habits) {
   }
   for (const auto& [what, times] : totals) fmt::print("{:>12}  {}\n", times, what);
   if (seeds != nullptr) return;
-  for (const char* path : {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
-                           "a write was sent again whose outcome a lost life had seen"}) {
+  for (const char* path :
+       {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
+        "a program was pre-empted", "a hand-over found its shard at rest", "event: paused",
+        "a write was sent again whose outcome a lost life had seen"}) {
     EXPECT_GT(totals[path], 0) << path;
   }
 }

@@ -13,8 +13,8 @@ struct Effect {
 /// By tag.
 using Effects = std::map<std::string, Effect>;
 
-Duration real_time_of(const kit::AuditRow& row) {
-  return (row.wall_time - Duration(std::chrono::years(50)) + 10'000 * clock_step) % clock_step;
+Duration real_time_of(Duration wall_time) {
+  return (wall_time - Duration(std::chrono::years(50)) + 10'000 * clock_step) % clock_step;
 }
 
 /// Follows a volume's leases in real time.
@@ -23,8 +23,15 @@ class LeaseBook {
   explicit LeaseBook(Record& record) : record_(record) {}
 
   void add(const kit::AuditRow& row) {
-    const Duration now = real_time_of(row);
-    if (row.kind != kit::audit_kind::start) served_ += now - last_row_at_;
+    const Duration now = real_time_of(row.wall_time);
+    if (row.kind == kit::audit_kind::start) {
+      const auto found = record_.admissions.find(row.results.numbers(0));
+      admitted_at_ =
+          found == record_.admissions.end() ? Duration::max() : real_time_of(found->second);
+    } else {
+      if (row.kind == kit::audit_kind::write) admitted_at_ = std::min(admitted_at_, now);
+      served_ += now - std::clamp(admitted_at_, last_row_at_, now);
+    }
     last_row_at_ = now;
     if (row.kind == kit::audit_kind::lease_expired) ++record_.counts["a lease ran out"];
     if (row.kind == kit::audit_kind::end_process && row.process == holder_.first) token_ = 0;
@@ -44,7 +51,7 @@ class LeaseBook {
   [[nodiscard]] bool must_hold() const {
     return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
   }
-  /// The time between an incarnation's last row and the next start is the grace.
+  /// The time between an incarnation's last row and the next's admission is the grace.
   [[nodiscard]] bool must_be_over() const { return token_ == 0 || served_ >= lease_term; }
 
   void renew() {
@@ -83,6 +90,7 @@ class LeaseBook {
   std::pair<ProcessId, HandleId> holder_;
   Duration renewed_at_{};
   Duration last_row_at_{};
+  Duration admitted_at_{};
   /// Since the last renewal.
   Duration served_{};
 };
@@ -174,6 +182,15 @@ class HandleBook {
 };
 
 }  // namespace
+
+void Record::acknowledge(std::size_t process, std::string_view journal) {
+  std::string& known = journals[process];
+  if (journal.starts_with(known)) {
+    known = journal;
+  } else if (!known.starts_with(journal)) {
+    violation("P1: process {} has lost a journal write that was acknowledged", process);
+  }
+}
 
 void check_history(const std::vector<std::vector<Issued>>& histories, Record& record) {
   Effects effects;

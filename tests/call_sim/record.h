@@ -8,8 +8,8 @@
 #include "calls/protocol.h"
 #include "kit/audit.h"
 
-/// Production processes' gates, call tables and couriers, call clients, servers and name replicas,
-/// together under the simulator. Only the program, the shard's log and etcd are models.
+/// Production shards, processes and lives, call clients, servers and name replicas, together under
+/// the simulator. Only the kernel with its program, the shard's log and etcd are models.
 namespace perdure::call_sim {
 
 inline constexpr Duration lease_term = 600ms;
@@ -54,9 +54,15 @@ using Counts = std::map<std::string, std::uint64_t>;
 struct Record {
   /// By tag, the first outcome of each write that any life got.
   std::map<std::string, calls::Outcome> first_outcomes;
+  /// By process, the most of its journal that any life was told is durable.
+  std::map<std::size_t, std::string> journals;
   std::vector<Volume> volumes;
+  /// By its nonce, the wall time at which an incarnation of a server heard that it was admitted.
+  std::map<std::uint64_t, Duration> admissions;
   std::vector<std::string> violations;
   Counts counts;
+
+  void acknowledge(std::size_t process, std::string_view journal);
 
   template <typename... Args>
   void violation(fmt::format_string<Args...> format, Args&&... args) {

@@ -56,9 +56,19 @@ class Hesitant final : public kit::Service {
 
 struct ServerProgram {
   ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder, Habits habits,
-                std::optional<Error>& failure)
+                std::optional<Error>& failure, Record& record)
       : port(machine.network().listen({machine.host(), 1}).value()) {
     const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
+    const auto enrol = [&](const names::Registration& registration,
+                           names::Registrar::Events events) {
+      events.on_accepted = [&machine, &record, nonce = registration.nonce,
+                            tell = events.on_accepted] {
+        record.admissions[nonce] = machine.loop().wall_time();
+        tell();
+      };
+      return kit::register_with(machine.loop(), machine.network(), replica_addresses(),
+                                {{"node-0", 1}})(registration, std::move(events));
+    };
     const auto start = [&]() -> Result<> {
       kit::Program program = TRY(open(folder));
       if (habits.hesitates) {
@@ -68,8 +78,7 @@ struct ServerProgram {
                               {.name = name,
                                .audit = true,
                                .batches_on_loop = habits.batches_on_loop,
-                               .register_server = kit::register_with(
-                                   machine.loop(), machine.network(), replica_addresses()),
+                               .register_server = enrol,
                                .on_fatal = [&failure](const Error& error) { failure = error; }}));
       return {};
     };
@@ -131,7 +140,7 @@ ServerHost::ServerHost(sim::World& world, std::size_t number, std::string name, 
       folder_(folder_of(machine.host())),
       sqlite_(serve_sqlite_from(machine.disk(), folder_)) {}
 
-void ServerHost::start() { machine.start<ServerProgram>(name, folder_, habits, failure_); }
+void ServerHost::start() { machine.start<ServerProgram>(name, folder_, habits, failure_, record_); }
 
 void ServerHost::crash(bool power_cut) {
   machine.disk().freeze_after(0, nullptr);
@@ -160,6 +169,7 @@ void ServerHost::save_volumes(bool destroyed) {
   }
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): it is changed below.
 void ServerHost::rebind(sim::World& world, testing::ControlData& control, names::Entry known) {
   const sim::Latency none;
   sim::Loop loop(world.clock, world.chance, none);

@@ -11,14 +11,17 @@ namespace {
 
 std::map<Path, io::Disk*> disks;
 
+/// The index of a write-ahead log. It lasts while any connection has it.
+using Regions = std::deque<std::string>;
+std::map<std::pair<io::Disk*, std::string>, std::weak_ptr<Regions>> indexes;
+
 struct OpenFile : sqlite3_file {
   io::Disk* disk = nullptr;
   std::string name;
   std::shared_ptr<io::File> file;
   /// As on Linux, a journal's first sync also syncs its folder.
   bool syncs_folder = false;
-  /// The index of the write-ahead log, which is rebuilt by each connection.
-  std::deque<std::string> regions;
+  std::shared_ptr<Regions> regions;
 };
 
 OpenFile& self(sqlite3_file* file) { return *static_cast<OpenFile*>(file); }
@@ -55,7 +58,11 @@ Result<> sync(OpenFile& open) {
 }
 
 int map_region(sqlite3_file* file, int number, int size, int extend, void volatile** address) {
-  auto& regions = self(file).regions;
+  OpenFile& open = self(file);
+  std::weak_ptr<Regions>& shared = indexes[{open.disk, open.name}];
+  open.regions = shared.expired() ? std::make_shared<Regions>() : shared.lock();
+  shared = open.regions;
+  Regions& regions = *open.regions;
   while (extend != 0 && std::ssize(regions) <= number) regions.emplace_back(size, '\0');
   *address = number < std::ssize(regions) ? regions[number].data() : nullptr;
   return SQLITE_OK;
@@ -91,7 +98,7 @@ constexpr sqlite3_io_methods methods{
     .xShmBarrier = [](sqlite3_file*) {},
     .xShmUnmap =
         [](sqlite3_file* file, int) {
-          self(file).regions.clear();
+          self(file).regions.reset();
           return SQLITE_OK;
         },
 };

@@ -15,7 +15,12 @@ struct Blocking : ::testing::Test {
     server.reset();
     port = network->listen({"127.0.0.1", 0}).value();
     server = kit::serve(loop, *port, servers::open_queue(folder.path()).value(),
-                        {.name = "queue-0", .register_server = names.registrar()})
+                        {.name = "queue-0",
+                         .register_server = names.registrar(),
+                         .on_fatal =
+                             [this](const Error&) {
+                               if (on_fatal) on_fatal();
+                             }})
                  .value();
   }
 
@@ -29,6 +34,7 @@ struct Blocking : ::testing::Test {
   std::unique_ptr<io::Network> network =
       net::make_network(loop, {net::Key(random_bytes(net::Key::secret_bytes))});
   FakeNames names;
+  std::function<void()> on_fatal;
   std::unique_ptr<io::Port> port;
   std::unique_ptr<kit::Server> server;
   std::unique_ptr<calls::Client> client = calls::make_client(loop, *network, names.subscribe());
@@ -47,6 +53,80 @@ TEST_F(Blocking, CarriesOnAcrossARestartAndLeavesOnlyItsData) {
   EXPECT_EQ(count_rows(folder.path(), "waiting"), 1);
   EXPECT_EQ(count_rows(folder.path(), "kit_completions"), 0);
   EXPECT_EQ(count_rows(folder.path(), "kit_fences"), 0);
+}
+
+/// A node that is slow to save a position: `meanwhile` happens first.
+struct BlockingWithNode : Blocking {
+  BlockingWithNode() { tool.save_positions_on(*network, {node->address()}); }
+
+  void on_request(std::string_view bytes) {
+    calls::SaveRequest request;
+    request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    if (request.seen().incarnation() > 0) {
+      saved = request.seen().commit();
+      if (meanwhile) std::exchange(meanwhile, nullptr)();
+    }
+    calls::SaveReply reply;
+    reply.set_number(request.number());
+    reply.set_is_saved(true);
+    link->send(reply.SerializeAsString());
+  }
+
+  std::unique_ptr<io::Port> node = network->listen({"127.0.0.1", 0}).value();
+  std::unique_ptr<io::Link> link;
+  Hold serving = node->serve(std::string(calls::save_service), [this](auto accepted) {
+    link = std::move(accepted);
+    link->start({.on_message = std::bind_front(&BlockingWithNode::on_request, this),
+                 .on_close = [](const Error&) {}});
+  });
+  std::function<void()> meanwhile;
+  std::uint64_t saved = 0;
+  calls::BlockingClient tool{loop, *client, "tool"};
+};
+
+TEST_F(BlockingWithNode, AWriteSucceedsOnceItsPositionIsSavedThoughTheServerRestarts) {
+  const HandleId jobs = open_jobs(tool);
+  meanwhile = [&] { start_server(); };
+  const std::uint64_t before = saved;
+
+  EXPECT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_ENQUEUE, {}, {"one"})));
+  EXPECT_GT(saved, before);
+}
+
+TEST_F(BlockingWithNode, AWriteFailsIfACopyWasAdmittedBeforeItsPositionWasSaved) {
+  const HandleId jobs = open_jobs(tool);
+  const ScratchFolder copy;
+  std::filesystem::copy(folder.path(), copy.path());
+  meanwhile = [&] {
+    server.reset();
+    std::filesystem::remove_all(folder.path());
+    std::filesystem::copy(copy.path(), folder.path());
+    start_server();
+  };
+  on_fatal = [&] { tool.set_patience(0s); };
+
+  const auto outcome = tool.call(jobs, make_operation(PERDURE_OP_ENQUEUE, {}, {"one"}));
+
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("the change is not confirmed"));
+}
+
+TEST_F(BlockingWithNode, WhatAReadOrARefusalShowsIsSavedThoughItsWriterSavedNothing) {
+  const HandleId jobs = open_jobs(tool);
+  calls::BlockingClient writer(loop, *client, "writer");
+  const HandleId feed = open_jobs(writer);
+
+  ASSERT_TRUE(writer.call(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {"one"})));
+  EXPECT_THAT(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)).value(), HasNumbers(1, 0));
+  EXPECT_EQ(saved, client->last_seen("queue-0").commit());
+
+  ASSERT_TRUE(writer.call(feed, make_operation(PERDURE_OP_DEQUEUE)));
+  EXPECT_EQ(tool.call(jobs, make_operation(PERDURE_OP_DEQUEUE)).error().code, EAGAIN);
+  EXPECT_EQ(saved, client->last_seen("queue-0").commit());
+
+  saved = 0;
+  ASSERT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)));
+  EXPECT_EQ(saved, 0);
 }
 
 TEST_F(Blocking, TimerCancelsAWait) {

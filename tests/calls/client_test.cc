@@ -169,7 +169,8 @@ TEST_F(Client, OverloadedServerHoldsBackOnlyItsOwnCalls) {
   world.run_for(100ms);
   node.tap.lose_requests = false;
   ASSERT_EQ(node.tap.sent.size(), 1);
-  EXPECT_EQ(node.tap.sent[0].calls_size(), 256);
+  // Its first call, and the part of a credit of 256 that a backlog may use.
+  EXPECT_EQ(node.tap.sent[0].calls_size(), 1 + 224);
 
   life.attach(other.name);
 

@@ -218,6 +218,15 @@ TEST_F(Balancing, AFleetsStartMovesNothingThoughItTakesOneNodesCoresForAWhile) {
   EXPECT_EQ(run(200), 0);
 }
 
+TEST_F(Balancing, ASlowMachineWithCoresToSpareKeepsItsShards) {
+  make_site(10, 5);
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    use(shard, 0.1, owners[shard] == NodeId{0} ? 0.12 : 0.05);
+  }
+
+  EXPECT_EQ(run(300), 0);
+}
+
 TEST_F(Balancing, WithoutSizesShardsAreOnlyCounted) {
   make_site(10, 5);
   sizes[7] = {};

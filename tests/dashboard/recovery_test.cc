@@ -10,6 +10,7 @@ struct Claim {
   int ballot;
   int running;
   int resuming = 0;
+  bool inherited = false;
 };
 
 /// Two shards, which nodes 0 and 1 own at first, with 10 and 20 processes.
@@ -25,6 +26,7 @@ struct RecoveryTest : testing::Test {
       remote::Reply::OwnedShard& shard = *reply.add_shards();
       shard.set_shard(claim.shard);
       shard.set_ballot(claim.ballot);
+      shard.set_inherited(claim.inherited);
       shard.mutable_tally()->set_running(claim.running);
       shard.mutable_tally()->set_resuming(claim.resuming);
     }
@@ -112,6 +114,13 @@ TEST_F(RecoveryTest, APlannedMoveIsNoRecoveryButAShardThatStaysUnownedIs) {
   answer(1, {{0, 2, 10}});
   pass(2s);
   EXPECT_EQ(shown()["course"].back()["waiting"], 20);
+}
+
+TEST_F(RecoveryTest, ANodeThatIsStoppedJustAfterItsDrainIsNoLoss) {
+  lose(0, now);
+  answer(1, {{0, 2, 4, 6, true}, {1, 1, 20}});
+
+  EXPECT_TRUE(shown().is_null());
 }
 
 TEST_F(RecoveryTest, ALongOneKeepsABoundedCourseFromItsStartToItsEnd) {

@@ -11,29 +11,6 @@ namespace {
 
 using kit::external::outage;
 
-/// One server process, whose every restart is a new connection under the same claim.
-class Served : public ::testing::Test {
- protected:
-  explicit Served(Kind kind) : kind(kind), database(kind) {
-    must(server.restart());
-    handle = must(server.attach());
-    for (const calls::Operation& operation : subject.preparation) {
-      const kit::Outcome outcome = must(server.call(handle, operation));
-      if (outcome.has_opened()) handle = server.adopt(handle, outcome);
-    }
-  }
-
-  std::int64_t count() { return must(server.call(handle, subject.count)).numbers(0); }
-
-  const Kind kind;
-  ScratchDatabase database;
-  const conformance::Subject subject =
-      kind == Kind::postgres ? ledger_subject({}) : queue_subject({});
-  kit::external::Claim claim{Driver::server_name};
-  Driver server{[this] { return database.open(claim); }};
-  Handle handle;
-};
-
 struct Either : Served, ::testing::WithParamInterface<Kind> {
   Either() : Served(GetParam()) {}
 };
@@ -270,7 +247,8 @@ TEST_F(Redis, CommitThatCannotRunToItsEndWritesNothing) {
     must(server.restart());
   };
 
-  refuses({"CONFIG", "SET", "maxmemory", "1"}, {"CONFIG", "SET", "maxmemory", "0"});
+  refuses({"CONFIG", "SET", "min-replicas-to-write", "1"},
+          {"CONFIG", "SET", "min-replicas-to-write", "0"});
   refuses({"ACL", "SETUSER", "default", "-hdel"}, {"ACL", "SETUSER", "default", "+hdel"});
   refuses({"SET", "perdure:{subject}:counters", "x"}, {"DEL", "perdure:{subject}:counters"});
 

@@ -103,7 +103,9 @@ TEST_F(SameAnswers, LedgerOnPostgres) {
         add(draw(processes), transfer(draw(200), name(), name(), payload(64 << 10)));
       }
     }
-    // Last, since other handles' calls may pass one that waits for the batch's entries.
+    compare(batch);
+    // Behind its own process's entries alone, since other processes' calls may pass it.
+    std::erase_if(batch, [](const auto& call) { return call.first != 0; });
     add(0, make_operation(PERDURE_OP_ENTRIES, {draw(turn * 3 + 1), draw(250)},
                           {draw(2) == 0 ? name() : "", draw(2) == 0 ? "process-1" : ""}));
     compare(batch);

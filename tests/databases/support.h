@@ -99,4 +99,27 @@ inline conformance::Subject queue_subject(std::function<conformance::Open()> mak
       .refused = make_operation(PERDURE_OP_ACK, {1})};
 }
 
+/// One server process, whose every restart is a new connection under the same claim.
+class Served : public ::testing::Test {
+ protected:
+  explicit Served(Kind kind) : kind(kind), database(kind) {
+    must(server.restart());
+    handle = must(server.attach());
+    for (const calls::Operation& operation : subject.preparation) {
+      const kit::Outcome outcome = must(server.call(handle, operation));
+      if (outcome.has_opened()) handle = server.adopt(handle, outcome);
+    }
+  }
+
+  std::int64_t count() { return must(server.call(handle, subject.count)).numbers(0); }
+
+  const Kind kind;
+  ScratchDatabase database;
+  const conformance::Subject subject =
+      kind == Kind::postgres ? ledger_subject({}) : queue_subject({});
+  kit::external::Claim claim{Driver::server_name};
+  Driver server{[this] { return database.open(claim); }};
+  Handle handle;
+};
+
 }  // namespace perdure::testing

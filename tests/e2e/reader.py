@@ -15,7 +15,7 @@ from conftest import BUILD, DEFECT, PATIENCE_S, ROOT, kill_and_wait
 NOBODY = 65534
 # A reader who does not yet see what the page shows would repeat these.
 LOOKS = re.compile(r"perdure (ps|status|inspect|events|logs|journal|shard list|queue length"
-                   r"|ledger (balance|entries))\b")
+                   r"|queue list|ledger (balance|entries))\b")
 
 
 def blocks(text, language):

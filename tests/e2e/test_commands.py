@@ -175,9 +175,13 @@ def test_an_audit_of_a_process_covers_every_ledger_and_takes_a_pattern(empty_sit
 
     def audit(*options):
         return [(entry["server"], entry["process"])
-                for entry in site.json("ledger", "entries", "--process", *options)["entries"]]
+                for entry in site.json("ledger", "entries", "--process", *options)["entries"]
+                if entry["from"]]
 
     assert audit("pay-1") == [("ledger-1", "pay-1")]
+    assert [(entry["server"], entry["process"], entry["from"])
+            for entry in site.json("ledger", "entries", "--process", "pay-1")["entries"]] == [
+        ("ledger-1", "pay-1", None), ("ledger-1", "pay-1", "a")]
     assert audit("pay-*") == [("ledger-0", "pay-2"), ("ledger-1", "pay-1")]
     assert audit("pay-*", "--server", "ledger-0") == [("ledger-0", "pay-2")]
     assert site.run("ledger", "entries", "--process", "pay-1").stdout.startswith("LEDGER")

@@ -73,14 +73,14 @@ def test_gdb_shows_every_thread_and_the_data_although_the_files_are_gone(lone):
 
 def test_a_child_has_a_core_of_its_own(lone):
     start_stacks(lone)
-    assert "--pid 3: " in lone.run("core", "stacks").stdout
+    child = int(re.search(r"--pid (\d+): ", lone.run("core", "stacks").stdout)[1])
 
-    shown = debug(lone, ["stacks", "--pid", 3], "thread apply all bt", "p on_heap", "p shared")
+    shown = debug(lone, ["stacks", "--pid", child], "thread apply all bt", "p on_heap", "p shared")
 
     assert own_frames(shown) == [["in_child", "through_library", "main"]]
     assert values(shown) == ['"the child\'s"', '"from the child"']
-    assert (lone.work / "stacks.3.core").exists()
-    assert re.search(r"no process 9; it has 2 \(.*stacks\), 3 ",
+    assert (lone.work / f"stacks.{child}.core").exists()
+    assert re.search(rf"no process 9; it has {child - 1} \(.*stacks\), {child} ",
                      lone.refusal("core", "stacks", "--pid", 9))
 
 

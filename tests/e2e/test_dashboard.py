@@ -67,8 +67,8 @@ def test_the_overview_follows_a_site_through_an_outage(site, browser):
 
         # Two of four racks leave no quorum, so the recovery lasts until they return.
         site.kill("node-0", "node-1", "ledger-0")
-        browser.wait_for("#health", "Recovering", "1 server down", "2 nodes down")
-        browser.wait_for("#recovery", "under way", "Lost node-0, node-1")
+        browser.wait_for("#health", "No quorum", "1 server down", "2 nodes down")
+        browser.wait_for("#recovery", "no quorum", "Lost node-0, node-1")
         eventually(lambda: browser.texts(".node.down b") == ["node-0", "node-1"])
         assert browser.texts("[data-state=unowned] b") != ["0"]
         assert browser.texts("#processes .figure b") == ["33"]
@@ -115,7 +115,7 @@ def test_a_process_is_found_in_the_list_and_its_page_shows_text_as_text(lone, br
         browser.wait_for(".output", "later")
         lone.kill("storage-0")
         browser.wait_for(".title", "stuck", "storage-0")
-        browser.wait_for("#health", "1 stuck")
+        browser.wait_for("#health", "1 process stuck")
         assert [row["name"] for row in eventually(
             lambda: api(url, "processes?state=stuck")["rows"])] == ["talker"]
 

@@ -32,6 +32,26 @@ def kill_users(folder):
 
 
 @contextlib.contextmanager
+def new_loop_device(image):
+    """`mount -o loop` would reuse one. Another test's copy of the mount namespace may still hold
+    that, with the file system that a cut has stopped."""
+    made = subprocess.run(["/sbin/losetup", "--find", "--show", image],
+                          capture_output=True, text=True)
+    if made.returncode != 0:
+        pytest.skip("cannot make a loop device")
+    try:
+        yield made.stdout.strip()
+    finally:
+        subprocess.run(["/sbin/losetup", "--detach", made.stdout.strip()], check=True)
+
+
+@contextlib.contextmanager
+def powered(site, image):
+    with new_loop_device(image[-1]) as device, mounted(site, device) as disk:
+        yield disk
+
+
+@contextlib.contextmanager
 def mounted(site, *source):
     """Puts the site's folder on that file system, and kills all that uses it at the end."""
     disk = site.work / "disk"
@@ -98,7 +118,7 @@ def image(empty_site):
     (1, "control/*"), (3, "etcd-0/*.pem"), (3, "etcd-1/*/member"), (3, "node-2/*/log-*")])
 def test_a_site_whose_first_start_lost_power_starts_and_works(empty_site, image, nodes, milestone):
     site = empty_site
-    with mounted(site, *image) as disk, site.start("up", "--nodes", nodes) as up:
+    with powered(site, image) as disk, site.start("up", "--nodes", nodes) as up:
         while up.poll() is None and not any(disk.glob(f"site/{milestone}")):
             pass
         # A commit of the journal keeps new names, without the bytes that nobody has synced.
@@ -107,18 +127,18 @@ def test_a_site_whose_first_start_lost_power_starts_and_works(empty_site, image,
         cut_power(disk)
         up.kill()
 
-    with mounted(site, *image), paying(site.up(nodes=nodes), 3):
+    with powered(site, image), paying(site.up(nodes=nodes), 3):
         pass
 
 
 def test_power_cuts_during_checkpoints_and_journal_writes_lose_nothing(empty_site, image):
     site = empty_site
     with contextlib.ExitStack() as power:
-        disk = power.enter_context(mounted(site, *image))
+        disk = power.enter_context(powered(site, image))
         with paying(site.up(nodes=1), 200, "--checkpoint-every", 0.01):
             for turn in range(1, 6):
                 site.wait_for_lines("pay-0", turn * 30)
                 cut_power(disk)
                 power.close()
-                power.enter_context(mounted(site, *image))
+                power.enter_context(powered(site, image))
                 site.run("up")

@@ -73,7 +73,7 @@ def test_a_cpu_that_lacks_a_feature_is_named_and_the_checkpoint_is_kept(lone):
 
     lone.run("down")
     lone.run("up")
-    done = lone.run("resume", "picky", input="status\n")
+    done = lone.run("resume", "--rest", "picky", input="status\n")
     assert [line.split()[1] for line in done.stdout.splitlines()] == ["0", "1"]
 
 

@@ -114,6 +114,24 @@ def test_a_server_that_the_sites_file_lacks_gets_the_key_too(lone):
             server.kill()
 
 
+def test_a_thief_who_poses_as_a_part_never_gets_the_new_key(lone, make_site):
+    thief = copy_of(lone, make_site)
+    stolen = (thief.dir / "key").read_text()
+    command = [BUILD / "bin/docks-server", "--name", "docks-0"]
+    with subprocess.Popen(command, env=thief.env, stderr=subprocess.PIPE, text=True) as server:
+        try:
+            assert "registered" in server.stderr.readline()
+
+            assert "docks-0" in lone.run("key", "add").stderr
+            assert "docks-0" in lone.refusal("key", "use")
+            for step in ("use", "retire"):
+                lone.run("key", step, "--without", "docks-0")
+
+            assert (thief.dir / "key").read_text() == stolen and "key" in thief.refusal("ps")
+        finally:
+            server.kill()
+
+
 def test_a_crash_in_the_middle_of_each_step_loses_nothing(empty_site):
     site = start_bank(empty_site, 3)
     for step in ("add", "use", "retire"):
@@ -167,6 +185,9 @@ def test_machines_get_the_key_and_one_that_was_off_is_told_the_way_back(machines
 
     away.run("down", "--machine", "m3")
     assert "m3: none of its parts answers" in site.run("key", "add").stderr
+    assert "lacks key" in site.refusal("key", "use", "--without", "r3")
+    for other in machines[1:3]:
+        shutil.copy(site.dir / "key", other.dir)
     assert "m3: none of its parts answers" in machines[1].refusal("key", "use")
     machines[1].run("key", "use", "--without", "r3")
     assert "m3" in machines[2].refusal("key", "retire")
@@ -191,8 +212,11 @@ def test_a_machine_that_missed_two_steps_is_caught_up_by_the_last(machines):
     away.run("down", "--machine", "m2")
     site.run("key", "add")
     after_add = (site.dir / "key").read_text()
+    for other in (machines[1], machines[3]):
+        (other.dir / "key").write_text(after_add)
     site.run("key", "use", "--without", "m2")
     assert "the parts have started, but" in away.refusal("up", "--machine", "m2")
+    (away.dir / "key").write_text(after_add)
 
     site.run("key", "retire")
 

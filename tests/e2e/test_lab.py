@@ -12,6 +12,7 @@ from conftest import BUILD, ROOT
 REFERENCE = ROOT / "workloads" / "fenwick.toml"
 FIGURES = {"resume_s", "calls_per_s", "call_p50_ms", "call_p99_ms", "cpu_us_per_call",
            "false_timeouts", "failovers", "violations"}
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # The reference scenarios with shorter waits. Keys that are left out keep the reference's values.
 BRISK = """
@@ -52,6 +53,29 @@ steps = [
   { at_s = 16, do = "unpause" },
   { at_s = 18, do = "pause", what = "rack", count = 1 },
   { at_s = 25, do = "unpause" },
+]
+
+[scenario.stepped-clocks]
+warm_s = 5
+measure_s = 22
+steps = [
+  { at_s = 0, do = "step_clock", what = "machine", count = 8 },
+  { at_s = 3, do = "power_cut", what = "site" },
+  { at_s = 4, do = "power_on" },
+  { at_s = 8, do = "power_cut", what = "site" },
+  { at_s = 9, do = "power_on" },
+  { at_s = 13, do = "power_cut", what = "site" },
+  { at_s = 14, do = "power_on" },
+  { at_s = 18, do = "power_cut", what = "site" },
+  { at_s = 19, do = "power_on" },
+]
+
+[scenario.full-disks]       # for longer than a timeout may be late
+warm_s = 5
+measure_s = 14
+steps = [
+  { at_s = 0, do = "fill_disk", what = "servers", count = 8 },
+  { at_s = 12, do = "mend_disk" },
 ]
 
 [scenario.other-steps]
@@ -118,7 +142,8 @@ def passing_run(workload, *options):
 
 @pytest.mark.parametrize("scenario", [
     "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup", "frozen-racks",
-    pytest.param("other-steps", marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root")),
+    "stepped-clocks",
+    pytest.param("full-disks", marks=NEEDS_ROOT), pytest.param("other-steps", marks=NEEDS_ROOT),
 ])
 def test_every_promise_holds(tmp_path, scenario):
     workload = tmp_path / "brisk.toml"
@@ -129,14 +154,15 @@ def test_every_promise_holds(tmp_path, scenario):
 
     assert FIGURES <= result.keys()
     assert result["violations"] == 0
-    assert result["calls_per_s"] > 0
+    for figure in ("calls_per_s", "servers_cpu_us_per_call", "sleeps_per_call", "packets_per_call"):
+        assert result[figure] > 0
     assert json.loads(lab("check", out).stdout) == result
     assert (out / "plot.svg").exists()
     assert not (out / "machines").exists()
     shutil.rmtree(out)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@NEEDS_ROOT
 def test_every_promise_holds_in_a_short_random_mix(tmp_path):
     workload = tmp_path / "mix.toml"
     workload.write_text(MIX)

@@ -57,6 +57,8 @@ def test_the_rules_and_the_docs_name_what_the_parts_serve(lone):
         subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
     families = {name for page in pages for name in re.findall(r"# TYPE (\w+)", page)}
     series = {name for page in pages for name in re.findall(r"^\w+", page, re.M)}
+    # A healthy site has no sample of these two.
+    series |= families & {"perdure_urgent_problem", "perdure_minor_problem"}
     rules = (EXAMPLE / "alerts.yml").read_text()
     docs = (ROOT / "docs" / "monitoring.md").read_text()
     unit_tests = (ROOT / "tests" / "metrics" / "alerts.yml").read_text()

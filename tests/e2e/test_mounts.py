@@ -232,7 +232,7 @@ def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     content = random.Random(1).randbytes(3 << 20)
     on_server(site, "file").write_bytes(content)
     program = ("import mmap, os, sys, zlib; fd = os.open('file', os.O_RDONLY)\n"
-               "view = mmap.mmap(fd, 0, prot=mmap.PROT_READ); print('mapped', flush=True)\n"
+               "view = mmap.mmap(fd, 0, access=mmap.ACCESS_COPY); print('mapped', flush=True)\n"
                "while not os.path.exists('go'): __import__('time').sleep(0.05)\n"
                "sys.stdout.buffer.write(view)")
     site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--checkpoint-every", 0.1, "--",

@@ -24,7 +24,8 @@ def open_accounts(site, cents=10**9):
 
 
 def payments(site):
-    return [(entry["memo"], entry["cents"]) for entry in site.json("ledger", "entries")["entries"]]
+    return [(entry["memo"], entry["cents"]) for entry in site.json("ledger", "entries")["entries"]
+            if entry["from"]]
 
 
 def plan_across_crashes(site, name, text, *options):
@@ -102,11 +103,24 @@ def test_bad_jobs_are_rejected_unpaid_and_the_next_is_planned(site):
     assert site.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
 
 
-def test_a_job_that_cannot_be_paid_for_returns_to_the_queue(site):
+def test_a_job_whose_search_finds_no_plan_is_kept_for_an_operator(site):
+    open_accounts(site)
+    offer(site, "hard.vrp", "VEHICLES : 2\n" + TOWNS.read_text())
+    offer(site, "towns.vrp", TOWNS.read_text())
+
+    site.run("run", *GRANTS, "--", PLANNER, "--iterations=100", "--until-empty")
+
+    [kept] = site.json("queue", "list")["messages"]
+    assert kept["body"].endswith("hard.vrp") and "search for longer" in kept["reason"]
+    assert len(payments(site)) == 1
+
+
+def test_a_job_that_cannot_be_paid_for_is_set_aside(site):
     open_accounts(site, cents=1)
     offer(site, "towns.vrp", TOWNS.read_text())
 
     assert "holds only 1 cents" in site.refusal("run", *GRANTS, "--", PLANNER, "--iterations=100")
 
-    eventually(lambda: site.json("queue", "length", "jobs") == {"waiting": 1, "taken": 0})
+    eventually(lambda: site.json("queue", "length", "jobs")
+               == {"waiting": 0, "taken": 0, "set_aside": 1})
     assert payments(site) == []

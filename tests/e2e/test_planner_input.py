@@ -12,10 +12,10 @@ CLEAN = TOWNS.read_text()
 
 @pytest.fixture
 def attempt(tmp_path):
-    def run(text, *options):
+    def run(text, *options, iterations=2000):
         path = tmp_path / "job.vrp"
         path.write_bytes(text if isinstance(text, bytes) else text.encode())
-        return subprocess.run([PLANNER, path, "--iterations=2000", *options], text=True,
+        return subprocess.run([PLANNER, path, f"--iterations={iterations}", *options], text=True,
                               capture_output=True, timeout=120)
 
     return run
@@ -23,8 +23,8 @@ def attempt(tmp_path):
 
 @pytest.fixture
 def plan(attempt):
-    def run(text, *options):
-        result = attempt(text, *options)
+    def run(text, *options, **effort):
+        result = attempt(text, *options, **effort)
         assert result.returncode == 0, result.stderr
         return result.stdout
 
@@ -82,6 +82,46 @@ def test_every_layout_of_weights_gives_the_same_plan(plan, layout):
 def test_one_way_weights_decide_a_routes_direction(plan):
     solution = plan(explicit("FULL_MATRIX", [0, 9, 1, 1, 0, 9, 9, 1, 0], 3))
     assert solution == "Route #1: 2 1\nCost 3\n"
+
+
+@pytest.mark.parametrize("size, routes", [(5, 1), (20, 1), (20, 3), (61, 4)])
+@pytest.mark.parametrize("keys", ["", "DISTANCE: 200\n", "DISTANCE: 200\nVEHICLES: 4\n"])
+def test_the_one_plan_that_avoids_the_forbidden_arcs_is_found(plan, size, routes, keys):
+    order = random.Random(size).sample(range(1, size), size - 1)
+    allowed = {arc for first in range(routes) for stops in [order[first::routes]]
+               for arc in zip([0, *stops], [*stops, 0])}
+    weights = [10 if (one, other) in allowed else 10**6
+               for one in range(size) for other in range(size)]
+    assert stated_cost(plan(explicit("FULL_MATRIX", weights, size, 100, keys))) == 10 * len(allowed)
+
+
+@pytest.mark.parametrize("routes, is_two_way", [(1, False), (1, True), (4, False), (4, True)])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_plan_is_found_among_arcs_that_mislead(plan, routes, is_two_way, seed):
+    size, chance = 61, random.Random(seed)
+    order = chance.sample(range(1, size), size - 1)
+    allowed = {arc for first in range(routes) for stops in [order[first::routes]]
+               for arc in zip([0, *stops], [*stops, 0])}
+    allowed |= {tuple(chance.sample(range(size), 2)) for _ in range(size)}
+    allowed |= {arc[::-1] for arc in allowed if is_two_way}
+    weights = [10 if (one, other) in allowed else 10**6
+               for one in range(size) for other in range(size)]
+    solution = plan(explicit("FULL_MATRIX", weights, size, len(order) // routes,
+                             f"DISTANCE: 1000\nVEHICLES: {routes}\n"), iterations=20_000)
+
+    assert stated_cost(solution) == 10 * (len(order) + routes)
+    assert sorted(stop for stops in routes_of(solution) for stop in stops) == sorted(order)
+
+
+def test_a_stop_that_only_a_long_way_reaches_is_refused(attempt):
+    ring = [10 if other == (one + 1) % 5 else 10**6 for one in range(5) for other in range(5)]
+    refused = attempt(explicit("FULL_MATRIX", ring, 5, 100, "DISTANCE: 49\n"))
+    assert "over the DISTANCE of 49" in refused.stderr
+
+
+def test_a_plan_does_not_overwrite_its_job(attempt, tmp_path):
+    assert "would overwrite" in attempt(CLEAN, "-o", tmp_path / "job.vrp").stderr
+    assert (tmp_path / "job.vrp").read_text() == CLEAN
 
 
 def test_a_limit_on_vehicles_is_kept_though_it_costs_more(plan):

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import BUILD, PROGRAMS, eventually
+from conftest import BUILD, PROGRAMS, SANITIZED, eventually, kill_and_wait
 from crashes import MOUNT, await_life, crash, give, run_natively, survive_ten_crashes
 
 SMALL_PROGRAMS = ["children", "hello", "memory", "polling", "sharing", "signals", "sockets",
@@ -103,3 +103,20 @@ def test_no_signal_comes_before_the_calls_that_the_stub_had_answered(lone, last_
     status = lone.wait_for_state("cruncher", "exited")["exit_status"]
     assert lone.run("logs", "cruncher").stderr == ""
     assert status == 0 or last_call == "clock"
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer must be the first library")
+def test_a_kill_in_the_middle_of_a_replayed_call_is_no_divergence(empty_site):
+    site, order = empty_site, empty_site.work / "order"
+    site.run("up", "--nodes", 1, env={**site.env, "LD_PRELOAD": PROGRAMS / "kill_at_read.so",
+                                      "KILL_AT_READ": order})
+    script = "test -e /usr/fatal-$0; echo; sleep inf"
+    site.run("run", "--detach", "--name", "p", "--checkpoint-every", 1000,
+             "--", "sh", "-c", script, "path")
+    site.wait_for_lines("p", 1)
+
+    order.touch()
+    kill_and_wait([site.processes()["p"]["pid"]])
+    eventually(lambda: not order.exists(), "the second kill")
+
+    assert site.wait_for_state("p", "running", "parked")["state"] == "running"

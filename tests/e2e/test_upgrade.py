@@ -9,6 +9,7 @@ from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
 from payments import open_accounts
 
 RELAY = PROGRAMS / "relay"
+REPEAT = ("--watch", 0, "--skip-same")
 # Longer than any stall of a busy machine. A failure ends the watch at once.
 LONG_WATCH = ["--watch", PATIENCE_S]
 
@@ -61,7 +62,8 @@ def test_the_new_program_goes_on_with_the_streams_and_the_grants(lone, mode, opt
     names = start_paying(lone, mode, count=3, options=options)
     with lone.start("logs", "-f", "p-0") as follower:
         assert upgrade(lone, "v2", options=("--batch", 2, "--watch", 0.2)).stdout == "3 upgraded\n"
-        assert upgrade(lone, "v2").stdout == "0 upgraded, 3 had this program already\n"
+        assert upgrade(lone, "v2", options=REPEAT).stdout == (
+            "0 upgraded, 3 had this program already\n")
         assert len(lone.json("events", "--kind", "upgraded")["events"]) == 3
         wait_for_release(lone, names, "v2")
         assert releases_that_paid(lone, names) == [["v1", "v2"]] * 3
@@ -146,7 +148,8 @@ def test_paused_and_exited_processes_are_left_out_until_a_repeat(lone):
     assert (done.returncode, done.stdout) == (1, "1 upgraded, 1 had exited, 1 paused or parked\n")
     assert "p-0: it is paused" in done.stderr
     lone.run("resume", "--detach", "p-0")
-    assert upgrade(lone, "v2").stdout == "1 upgraded, 1 had this program already, 1 had exited\n"
+    assert upgrade(lone, "v2", options=REPEAT).stdout == (
+        "1 upgraded, 1 had this program already, 1 had exited\n")
     wait_for_release(lone, names[::2], "v2")
     assert releases_that_paid(lone, names[::2]) == [["v1", "v2"]] * 2
 

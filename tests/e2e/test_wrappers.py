@@ -45,7 +45,8 @@ def test_the_wrappers_cases_pass(site, language):
 
 def test_the_python_courier_pays_for_each_tour_once_across_crashes(site):
     def payments():
-        return [(paid["memo"], paid["cents"]) for paid in site.json("ledger", "entries")["entries"]]
+        return [(paid["memo"], paid["cents"]) for paid in site.json("ledger", "entries")["entries"]
+                if paid["from"]]
 
     site.run("ledger", "open", "customer", 10**9)
     site.run("ledger", "open", "carrier")

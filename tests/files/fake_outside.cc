@@ -62,10 +62,8 @@ Result<CallId> FakeOutside::attach(std::string_view, std::string_view folder) {
   return start({}, [this, folder = std::string(folder)] { return storage.attach(folder); });
 }
 
-Result<CallId> FakeOutside::call(HandleId handle, calls::Operation operation) {
-  return start(handle, [this, handle, operation = std::move(operation)] {
-    return storage.run(handle, operation);
-  });
+Result<CallId> FakeOutside::call(HandleId handle, const calls::Operation& operation) {
+  return start(handle, [this, handle, operation] { return storage.run(handle, operation); });
 }
 
 void FakeOutside::close(HandleId handle) {
@@ -98,6 +96,11 @@ Result<CallId> FakeOutside::sync_streams() {
     ++syncs;
     return outside::Answer{};
   });
+}
+
+Result<CallId> FakeOutside::yield() {
+  ++yields;
+  return start({}, [] { return outside::Answer{}; });
 }
 
 Result<CallId> FakeOutside::read_stream(std::string_view stream, std::uint64_t offset,

@@ -35,6 +35,7 @@ class FakeOutside : public outside::Outside {
   std::vector<std::string> reports;
   outside::Resumes resumes_so_far;
   std::size_t syncs = 0;
+  std::size_t yields = 0;
 
   outside::Clocks read_clocks() override { return last_clocks(); }
   Duration read_cpu_time() override { return {}; }
@@ -45,19 +46,25 @@ class FakeOutside : public outside::Outside {
   [[nodiscard]] outside::Resumes resumes() const override { return resumes_so_far; }
 
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
-  Result<CallId> call(HandleId handle, calls::Operation operation) override;
+  Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
   Result<CallId> ask_host(calls::Operation operation) override;
   Result<CallId> ask_network(calls::Operation) override { return fail(ENETUNREACH); }
   Result<CallId> read_input() override;
   Result<CallId> sync_streams() override;
+  Result<CallId> yield() override;
   Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
                              std::size_t size) override;
 
   [[nodiscard]] const outside::Answer* answer(CallId call) const override;
   void set_timeout(CallId, Duration) override {}
   [[nodiscard]] bool timed_out(CallId) const override { return false; }
-  [[nodiscard]] std::vector<CallId> take_news() override { return std::exchange(news_, {}); }
+  [[nodiscard]] std::span<const CallId> take_news() override {
+    return taken_news_ = std::exchange(news_, {});
+  }
   void cancel(CallId) override {}
+  [[nodiscard]] bool awaits_answer() const override {
+    return std::ranges::any_of(answers_, [this](const auto& one) { return !answer(one.first); });
+  }
   void forget(CallId call) override { INVARIANT(answers_.erase(call) == 1); }
   void close(HandleId handle) override;
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
@@ -83,6 +90,7 @@ class FakeOutside : public outside::Outside {
   std::map<HandleId, std::deque<Pending>> queues_;
   std::map<CallId, std::optional<outside::Answer>> answers_;
   std::vector<CallId> news_;
+  std::vector<CallId> taken_news_;
   std::map<FileId, Fd> pinned_;
 };
 

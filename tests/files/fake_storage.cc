@@ -5,10 +5,12 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <climits>
 #include <cstdio>
 #include <set>
 
 #include "host/entries.h"
+#include "host/paths.h"
 #include "perdure/ops.h"
 
 namespace perdure::testing {
@@ -16,6 +18,7 @@ namespace {
 
 using calls::Operation;
 using calls::Outcome;
+using Starts = std::array<FakeStorage::Start, 2>;
 
 /// Small, so that a listing takes several pages.
 constexpr std::size_t page_entries = 3;
@@ -43,22 +46,22 @@ bool follows_last_link(const Operation& operation) {
 
 int count_paths(std::uint32_t code) {
   const std::set<std::uint32_t> pathless{PERDURE_OP_READ, PERDURE_OP_WRITE, PERDURE_OP_APPEND,
-                                         PERDURE_OP_LIST, PERDURE_OP_SPACE};
+                                         PERDURE_OP_LIST, PERDURE_OP_SPACE, PERDURE_OP_ALLOCATE};
   if (pathless.contains(code)) return 0;
   return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
 }
 
-Result<> refuse_links(int fd, const Operation& operation, Outcome& outcome) {
+Result<> refuse_links(const Starts& starts, const Operation& operation, Outcome& outcome) {
   for (int which = 0; which < count_paths(operation.code()); ++which) {
     const std::string& path = operation.strings(which);
     INVARIANT(!path.starts_with('/') && !("/" + path + "/").contains("/../"));
     for (std::size_t end = 1; end <= path.size(); ++end) {
       if (end < path.size() ? path[end] != '/' : !follows_last_link(operation)) continue;
       std::error_code no_link;
-      const Path target =
-          std::filesystem::read_symlink(full_path(fd, path.substr(0, end)), no_link);
+      const Path target = std::filesystem::read_symlink(
+          full_path(starts.at(which).fd, path.substr(0, end)), no_link);
       if (no_link) continue;
-      outcome.add_numbers(static_cast<std::int64_t>(end));
+      outcome.add_numbers(static_cast<std::int64_t>(starts.at(which).size + end));
       outcome.add_numbers(which);
       outcome.add_strings(target.string());
       return fail(ELOOP);
@@ -92,6 +95,18 @@ void add_page(int fd, const std::string& after, Outcome& outcome) {
   }
 }
 
+Result<> locate(int folder, int fd, Outcome& outcome) {
+  const auto path_of = [](int open) {
+    return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", open)).string();
+  };
+  const std::string top = path_of(folder);
+  const std::string path = path_of(fd);
+  if (path.ends_with(" (deleted)")) return fail(ENOENT);
+  if (!host::is_within(path, top)) return fail(EXDEV);
+  outcome.add_strings(path.substr(std::min(path.size(), top.size() + 1)));
+  return {};
+}
+
 Result<> set_times(int fd, const Operation& operation) {
   const auto time = [&](int index) {
     const std::int64_t ns = operation.numbers(index);
@@ -100,12 +115,13 @@ Result<> set_times(int fd, const Operation& operation) {
   };
   const std::array times{time(1), time(2)};
   const std::string& path = operation.strings(0);
-  if (path.empty()) return check(::futimens(fd, times.data()));
-  return check(::utimensat(fd, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW));
+  return check(::utimensat(fd, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH));
 }
 
-Result<> change_names(int fd, const Operation& operation) {
-  const auto path = [&](int index) { return full_path(fd, operation.strings(index)); };
+Result<> change_names(const Starts& starts, const Operation& operation) {
+  const auto path = [&](int index) {
+    return full_path(starts.at(index).fd, operation.strings(index));
+  };
   const std::int64_t number = operation.numbers().empty() ? 0 : operation.numbers(0);
   switch (operation.code()) {
     case PERDURE_OP_TRUNCATE:
@@ -119,11 +135,12 @@ Result<> change_names(int fd, const Operation& operation) {
     case PERDURE_OP_SYMLINK:
       return check(::symlink(operation.strings(1).c_str(), path(0).c_str()));
     case PERDURE_OP_LINK:
-      return check(::link(path(0).c_str(), path(1).c_str()));
+      return check(::linkat(AT_FDCWD, path(0).c_str(), AT_FDCWD, path(1).c_str(),
+                            operation.strings(0).empty() ? AT_SYMLINK_FOLLOW : 0));
     case PERDURE_OP_SET_MODE:
       return check(::chmod(path(0).c_str(), number));
     case PERDURE_OP_SET_TIMES:
-      return set_times(fd, operation);
+      return set_times(starts[0].fd, operation);
     default:
       return fail(ENOSYS);
   }
@@ -136,8 +153,21 @@ Result<> FakeStorage::keep(int fd, outside::Answer& answer) {
   last_handle_ = last_handle_.next();
   handles_[last_handle_] = Fd(fd);
   answer.opened = last_handle_;
-  answer.outcome.mutable_opened();
-  return add_status(fd, "", answer.outcome);
+  TRY(add_status(fd, "", answer.outcome));
+  answer.outcome.mutable_opened()->set_object(answer.outcome.numbers(0));
+  return {};
+}
+
+Result<FakeStorage::Start> FakeStorage::take_start(int fd, std::string& path) const {
+  if (!path.starts_with("/@")) return Start{fd};
+  const std::uint64_t inode = std::stoull(path.substr(2));
+  const std::size_t size = std::min(path.find('/', 1), path.size() - 1) + 1;
+  path.erase(0, size);
+  for (const auto& [handle, open] : handles_) {
+    struct stat status{};
+    if (::fstat(open.get(), &status) == 0 && status.st_ino == inode) return Start{open.get(), size};
+  }
+  return fail(ENOENT);
 }
 
 outside::Answer FakeStorage::attach(std::string_view folder) {
@@ -155,9 +185,14 @@ outside::Answer FakeStorage::run(HandleId handle, const Operation& operation) {
   return answer;
 }
 
-Result<> FakeStorage::serve(int fd, const Operation& operation, outside::Answer& answer) {
+Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& answer) {
   Outcome& outcome = answer.outcome;
-  TRY(refuse_links(fd, operation, outcome));
+  Starts starts{Start{own_fd}};
+  for (int which = 0; which < count_paths(operation.code()); ++which) {
+    starts.at(which) = TRY(take_start(own_fd, *operation.mutable_strings(which)));
+  }
+  TRY(refuse_links(starts, operation, outcome));
+  const int fd = starts[0].fd;
   const std::int64_t size = ::lseek(fd, 0, SEEK_END);
   switch (operation.code()) {
     case PERDURE_OP_OPEN:
@@ -182,17 +217,23 @@ Result<> FakeStorage::serve(int fd, const Operation& operation, outside::Answer&
       add_page(fd, operation.strings(0), outcome);
       return {};
     case PERDURE_OP_READ_LINK: {
-      std::error_code error;
-      outcome.add_strings(
-          std::filesystem::read_symlink(full_path(fd, operation.strings(0)), error));
-      return error ? fail(error.value()) : Result<>{};
+      std::string target(PATH_MAX, '\0');
+      const ssize_t length =
+          ::readlinkat(fd, operation.strings(0).c_str(), target.data(), target.size());
+      if (length < 0) return fail(operation.strings(0).empty() ? EINVAL : errno);
+      outcome.add_strings(target.substr(0, length));
+      return {};
     }
+    case PERDURE_OP_LOCATE:
+      return locate(own_fd, fd, outcome);
+    case PERDURE_OP_ALLOCATE:
+      return check(::fallocate(fd, 0, operation.numbers(0), operation.numbers(1)));
     case PERDURE_OP_SPACE:
       outcome.add_numbers(1 << 30);
       outcome.add_numbers(1 << 29);
       return {};
     default:
-      return change_names(fd, operation);
+      return change_names(starts, operation);
   }
 }
 

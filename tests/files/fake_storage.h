@@ -23,8 +23,15 @@ class FakeStorage {
   void fail_writes_with(int error) { write_error_ = error; }
   [[nodiscard]] std::size_t open_handles() const { return handles_.size(); }
 
+  /// What a path is relative to, and how many of its bytes said so.
+  struct Start {
+    int fd = -1;
+    std::size_t size = 0;
+  };
+
  private:
-  Result<> serve(int fd, const calls::Operation& operation, outside::Answer& answer);
+  Result<Start> take_start(int fd, std::string& path) const;
+  Result<> serve(int own_fd, calls::Operation operation, outside::Answer& answer);
   Result<> keep(int fd, outside::Answer& answer);
 
   Path root_;

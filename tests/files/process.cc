@@ -50,7 +50,7 @@ void Process::answer_all() {
 std::size_t Process::checkpoint() {
   image::Snapshot snapshot;
   files::Saver saver(snapshot);
-  last_ = {life_->context.save(), life_->descriptors.save(saver), life_->memo.save(saver),
+  last_ = {life_->context.save(saver), life_->descriptors.save(saver), life_->memo.save(saver),
            life_->other_memo.save(saver), vfs().save(saver)};
 
   for (const BlobId id : snapshot.kept) INVARIANT(blobs_.contains(id));
@@ -71,7 +71,7 @@ void Process::crash() {
   life_ = std::make_unique<Life>(*this);
   files::Restorer restorer(last_.files, *this);
   vfs().restore(restorer).value();
-  life_->context = vfs().restore_context(last_.context);
+  life_->context = vfs().restore_context(last_.context, restorer).value();
   life_->descriptors.restore(last_.descriptors, restorer).value();
   life_->memo.restore(last_.memo, restorer).value();
   life_->other_memo.restore(last_.other_memo, restorer).value();

@@ -228,6 +228,74 @@ TEST_F(AddressSpaceTest, AnInterruptNeverStopsAClockReadInsideTheStubNorIsLost) 
   }
 }
 
+TEST_F(AddressSpaceTest, AnInterruptNeverStopsALibraryCallInsideTheStubNorIsLost) {
+  // 1: mov %r13, %rax; call *%r12; jmp 1b
+  load_code("\x4c\x89\xe8\x41\xff\xd4\xeb\xf8");
+  const Registers start{.r8 = 8,
+                        .r12 = PERDURE_ENTRY_ADDRESS,
+                        .r13 = PERDURE_SYS_TRACE,
+                        .r15 = 15,
+                        .rbx = 3,
+                        .rsp = map_pages(1) + page_bytes,
+                        .rip = registers().rip};
+  for (int round = 0; round < 300; ++round) {
+    registers() = start;
+    space->lend({}, {});
+    space->resume();
+    std::this_thread::sleep_for(1us * round);
+    space->interrupt();
+
+    ASSERT_EQ(await_stop().kind, Stop::Kind::interrupted);
+    const Registers& now = registers();
+    ASSERT_LT(now.rip, stub::code_address);
+    ASSERT_LE(start.rsp - now.rsp, 8);
+    ASSERT_EQ(std::tie(now.r8, now.r12, now.r13, now.r15, now.rbx),
+              std::tie(start.r8, start.r12, start.r13, start.r15, start.rbx));
+  }
+}
+
+// A replay may go the other way than the run that it repeats.
+TEST_F(AddressSpaceTest, ALibraryCallStopsAlikeByTheShortcutAndByASignal) {
+  // movq %rbx, %xmm3; call *%r12; movq %xmm3, %rbx; syscall
+  load_code("\x66\x48\x0f\x6e\xdb\x41\xff\xd4\x66\x48\x0f\x7e\xdb\x0f\x05");
+  const Registers start{.r9 = 9,
+                        .r12 = PERDURE_ENTRY_ADDRESS,
+                        .rbx = 0x1234,
+                        .rax = PERDURE_SYS_CANCEL,
+                        .rsp = map_pages(1) + page_bytes,
+                        .rip = registers().rip};
+  const auto run = [&](bool has_shortcut) {
+    registers() = start;
+    has_shortcut ? space->lend({}, {}) : void(space->end_loan());
+    space->resume();
+    EXPECT_EQ(await_stop().kind, Stop::Kind::system_call);
+    const Registers at_call = registers();
+    std::string vectors = space->vector_state();
+    constexpr std::size_t xmm3_offset = 160 + 3 * 16;
+    EXPECT_EQ(std::exchange(vectors[xmm3_offset], 0x56), 0x34);
+    EXPECT_TRUE(space->set_vector_state(vectors));
+    space->resume();
+    EXPECT_EQ(await_stop().kind, Stop::Kind::system_call);
+    EXPECT_EQ(registers().rbx, 0x1256);
+    return std::pair(at_call, registers());
+  };
+
+  EXPECT_TRUE(run(true) == run(false));
+}
+
+TEST_F(AddressSpaceTest, ABadAddressToResumeAtFaultsTheProgramAfterALibraryCall) {
+  registers() = {.rax = PERDURE_SYS_CANCEL, .rip = PERDURE_ENTRY_ADDRESS};
+  space->lend({}, {});
+  space->resume();
+  ASSERT_EQ(await_stop().kind, Stop::Kind::system_call);
+
+  registers().rip = 1ULL << 60;
+  space->resume();
+
+  EXPECT_EQ(await_stop().signal, SIGSEGV);
+  EXPECT_EQ(registers().rip, 1ULL << 60);
+}
+
 TEST_F(AddressSpaceTest, AnInterruptThatLosesTheRaceWithATrapIsForgotten) {
   load_code("\x0f\x05\x0f\x05");
   space->resume();

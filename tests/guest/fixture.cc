@@ -16,7 +16,7 @@ MappableFile GuestTest::pin(std::string_view bytes) {
   const int fd = pinned_.emplace_back(::memfd_create("pinned", MFD_CLOEXEC)).get();
   must(write_all(fd, bytes));
   const MappableFile file{FileId::random(), {fd, bytes.size()}};
-  shelf.files.emplace(file.id, file.content);
+  blob_store.files.emplace(file.id, file.content);
   return file;
 }
 
@@ -50,13 +50,13 @@ std::size_t GuestTest::checkpoint() {
   saved_vectors_ = space->vector_state();
   std::size_t bytes = 0;
   for (const auto& [id, blob] : snapshot.added) bytes += blob.size();
-  shelf.commit(std::move(snapshot));
+  blob_store.commit(std::move(snapshot));
   return bytes / page_bytes;
 }
 
 void GuestTest::crash_and_restore(const HostOptions& options) {
   space.reset();
-  space = must(AddressSpace::restore(*launcher, options, saved, shelf));
+  space = must(AddressSpace::restore(*launcher, options, saved, blob_store));
   space->registers() = saved_registers_;
   must(space->set_vector_state(saved_vectors_));
 }

@@ -9,7 +9,7 @@
 
 #include "base/file.h"
 #include "guest/address_space.h"
-#include "tests/image/fake_shelf.h"
+#include "tests/image/fake_blobs.h"
 
 namespace perdure::guest {
 
@@ -48,7 +48,7 @@ class GuestTest : public ::testing::Test {
   std::size_t checkpoint();
   void crash_and_restore(const HostOptions& options = {});
 
-  testing::FakeShelf shelf;
+  testing::FakeBlobs blob_store;
   std::unique_ptr<Launcher> launcher = must(Launcher::create());
   std::unique_ptr<AddressSpace> space = must(AddressSpace::create(*launcher, {}));
   std::string saved;

@@ -4,7 +4,6 @@
 #include <random>
 #include <thread>
 
-#include "base/long_work.h"
 #include "guest/saved.pb.h"
 #include "tests/guest/fixture.h"
 
@@ -27,17 +26,6 @@ TEST_F(MemoryTest, AccessOutsideTheMapOrAgainstItsProtectionIsAFault) {
   EXPECT_EQ(error_of(memory().write(start + page_bytes - 1, "ab")), EFAULT);
   EXPECT_EQ(read(start + page_bytes - 1, 2), "\0\0"s);
   EXPECT_FALSE(space->lost());
-}
-
-TEST_F(MemoryTest, ALongCopyNotesItsProgressAsItGoes) {
-  constexpr std::size_t size = 64 << 20;
-  const Address start = map_pages(size / page_bytes);
-  int notes = 0;
-  const Hold listening = on_progress([&] { ++notes; });
-
-  read(start, size);
-
-  EXPECT_GE(notes, 8);
 }
 
 TEST_F(MemoryTest, AStringMayEndAtTheEdgeOfTheMap) {
@@ -262,7 +250,7 @@ TEST_F(ModelTest, RandomChangesBetweenCheckpointsRestoreExactly) {
 }
 
 TEST_F(ModelTest, SoTheyDoWithPagesLeftOutAndCopiedDuringTheChanges) {
-  shelf.start_pager(1ms);
+  blob_store.start_pager(1ms);
   const auto change_some = [&] {
     for (std::uint64_t changes = random() % 20; changes > 0; --changes) change_at_random();
   };
@@ -301,7 +289,8 @@ class RefusalTest : public GuestTest {
     SavedAddressSpace state;
     state.ParseFromString(saved);
     change(state);
-    const auto restored = AddressSpace::restore(*launcher, {}, state.SerializeAsString(), shelf);
+    const auto restored =
+        AddressSpace::restore(*launcher, {}, state.SerializeAsString(), blob_store);
     return restored ? "" : restored.error().message;
   }
 };

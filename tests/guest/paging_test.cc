@@ -48,7 +48,7 @@ class PagingTest : public GuestTest {
   void restart(Duration quiet_time = 1h, const HostOptions& options = {}) {
     checkpoint();
     space.reset();
-    shelf.start_pager(quiet_time);
+    blob_store.start_pager(quiet_time);
     crash_and_restore(options);
   }
 
@@ -67,12 +67,12 @@ class PagingTest : public GuestTest {
 TEST_F(PagingTest, AColdPageIsReadOnlyWhenItIsTouchedAndIsThenNotDirty) {
   restart();
   EXPECT_LT(space->resident_bytes(), heap_bytes / 8);
-  EXPECT_EQ(shelf.part_reads, 0);
+  EXPECT_EQ(blob_store.part_reads, 0);
 
   EXPECT_EQ(load(page(700)), 701);
   EXPECT_EQ(must(memory().read_value<std::uint64_t>(page(1500))), 1501);
 
-  EXPECT_EQ(shelf.part_reads, 3) << "the two pages, and the code";
+  EXPECT_EQ(blob_store.part_reads, 3) << "the two pages, and the code";
   EXPECT_EQ(checkpoint(), 0);
 }
 
@@ -173,14 +173,14 @@ TEST_F(PagingTest, TheRestArrivesByItselfAndWritesAreStillTrackedAfterwards) {
 
 TEST_F(PagingTest, TheProgramWaitsWhileARottenBlobIsRepaired) {
   restart();
-  shelf.failures_left = 3;
+  blob_store.failures_left = 3;
 
   EXPECT_EQ(load(page(9)), 10);
 }
 
 TEST_F(PagingTest, ABlobThatStaysRottenLosesTheProcessAndIsNotLeftOutAgain) {
   restart();
-  shelf.failures_left = 1'000'000;
+  blob_store.failures_left = 1'000'000;
 
   EXPECT_EQ(load(page(9)), std::nullopt);
   EXPECT_TRUE(space->lost());
@@ -202,8 +202,38 @@ TEST_F(PagingTest, PagesThatAreOnlyReadAreRestoredAtOnce) {
 
   for (const std::uint64_t number : used) EXPECT_EQ(load(page(number)), number + 1);
 
-  EXPECT_EQ(shelf.part_reads, 0);
+  EXPECT_EQ(blob_store.part_reads, 0);
   EXPECT_LT(space->resident_bytes(), heap_bytes / 8);
+}
+
+TEST_F(PagingTest, ColdPagesThatAreStoredAgainAreNotTakenForUsed) {
+  prepared_checkpoint();
+  for (std::uint64_t number = 0; number < 400; ++number) must(memory().write(page(number), "x"));
+  for (Instant now; now < Instant(12s); now += 100ms) prepared_checkpoint(now);
+  ASSERT_LT(blob_store.blob_bytes(), heap_bytes + 100 * page_bytes);
+
+  restart();
+
+  EXPECT_LT(space->resident_bytes(), heap_bytes / 3);
+}
+
+TEST_F(PagingTest, AResumedProgramIsSurveyedAgainOnlyAfterAMinuteOrMore) {
+  const auto use_between = [&](Duration from, Duration until, std::uint64_t first) {
+    for (Instant now(from); now < Instant(until); now += 5s) {
+      prepared_checkpoint(now);
+      for (std::uint64_t number = first; number < first + 200; ++number) load(page(number));
+    }
+    return blob_store.blob_bytes() / page_bytes;
+  };
+  prepared_checkpoint();
+  use_between(5s, 25s, 0);
+  checkpoint();
+  crash_and_restore();
+  const std::size_t before = blob_store.blob_bytes() / page_bytes;
+
+  // Pages that a survey finds are stored again, with the working set.
+  EXPECT_EQ(use_between(100s, 160s, 1200), before);
+  EXPECT_GE(use_between(160s, 310s, 1200), before + 100);
 }
 
 TEST_F(PagingTest, AFileThatIsMovedOrGrownDuringACopyKeepsWhatWasWrittenOverIt) {
@@ -241,7 +271,7 @@ TEST_F(PagingTest, AProgramThatWritesWhileItIsCopiedIsSavedAsItLastStopped) {
   load_code(
       "\x69\xc0\x0d\x66\x19\x00\x05\x5f\xf3\x6e\x3c\x89\xc1\xc1\xe9\x09\x21\xf1\xfe\x04\x0f\xeb\xe9"s);
   space->registers().rdi = heap;
-  shelf.start_pager(0s);
+  blob_store.start_pager(0s);
   for (int round = 0; round < 24; ++round) {
     // For a while it writes everywhere, and then only to a part.
     space->registers().rsi = (round < 14 ? heap_bytes : heap_bytes / 16) - 1;

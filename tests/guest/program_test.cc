@@ -228,7 +228,7 @@ TEST_F(ProgramTest, AForkAndItsOriginalBothFinishAsOneWould) {
   run_a_little();
   const std::string before = output;
 
-  auto copy = must(space->fork(*launcher, {}, [&](FileId id) { return shelf.files.at(id); }));
+  auto copy = must(space->fork(*launcher, {}, [&](FileId id) { return blob_store.files.at(id); }));
 
   for (int each = 0; each < 2; ++each) {
     checkpoint();

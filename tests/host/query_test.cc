@@ -49,7 +49,7 @@ TEST_F(HostQuery, AHiddenFolderOrFileCannotBeReachedByAnyName) {
   fs::create_hard_link(folder / "key", folder / "twin");
   ASSERT_EQ(error_of(query_open, folder / "way/data"), 0);
 
-  viewer.hidden = {folder / "way", folder / "key"};
+  viewer.hidden = std::vector<Path>{folder / "way", folder / "key"};
 
   EXPECT_EQ(error_of(query_open, folder / "site/data"), EACCES);
   EXPECT_EQ(error_of(query_stat, folder / "way/data"), EACCES);
@@ -119,6 +119,17 @@ TEST_F(HostQuery, ALargeFolderIsListedInPages) {
 TEST_F(HostQuery, AMalformedQueryIsRefused) {
   EXPECT_EQ(answer({}, viewer).outcome.error(), EINVAL);
   EXPECT_EQ(error_of(query_stat, "relative"), EINVAL);
+}
+
+TEST_F(HostQuery, ItListsTheFolderOfLinksAgainOnlyAfterAChange) {
+  const Path links = private_links_in(folder);
+  const HiddenPaths hidden(std::vector{links});
+  EXPECT_EQ(hidden.current(), hidden.current());
+
+  ASSERT_TRUE(make_private(folder, folder / "first"));
+  EXPECT_EQ(hidden.current()->size(), 2);
+  ASSERT_TRUE(make_private(folder, folder / "second"));
+  EXPECT_EQ(hidden.current()->size(), 3);
 }
 
 }  // namespace

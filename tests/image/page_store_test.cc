@@ -6,7 +6,7 @@
 #include <random>
 
 #include "image/pages.pb.h"
-#include "tests/image/fake_shelf.h"
+#include "tests/image/fake_blobs.h"
 
 namespace perdure::image {
 namespace {
@@ -71,18 +71,18 @@ class PageStoreTest : public ::testing::Test {
     saved.Clear();
     memory.pages_read = 0;
     EXPECT_TRUE(store.save(ranges, memory, saved, snapshot));
-    shelf.commit(std::move(snapshot));
+    blob_store.commit(std::move(snapshot));
     return memory.pages_read;
   }
 
   void crash_and_restore() {
     const auto before = std::exchange(memory.values, {});
     store = PageStore();
-    ASSERT_TRUE(store.restore(saved, shelf, memory));
+    ASSERT_TRUE(store.restore(saved, blob_store, memory));
     ASSERT_TRUE(memory.values == before);
   }
 
-  [[nodiscard]] std::size_t stored_pages() const { return shelf.blob_bytes() / page_bytes; }
+  [[nodiscard]] std::size_t stored_pages() const { return blob_store.blob_bytes() / page_bytes; }
 
   [[nodiscard]] std::size_t pages_read_first() const {
     std::size_t count = 0;
@@ -96,7 +96,7 @@ class PageStoreTest : public ::testing::Test {
   std::set<Address> dirty;
   PageStore store;
   SavedPages saved;
-  testing::FakeShelf shelf;
+  testing::FakeBlobs blob_store;
 };
 
 TEST_F(PageStoreTest, ZerosAreStoredOnlyOverAFile) {
@@ -134,15 +134,34 @@ TEST_F(PageStoreTest, ScatteredWritesLeaveBlobsDeadPagesAndPausesBounded) {
     for (int i = 0; i < 40; ++i) set(random() % live, round + 1);
     ASSERT_LT(save(), 2 * blob_pages_max);
     ASSERT_LE(stored_pages(), live * 3 / 2 + 200);
-    ASSERT_LE(shelf.blobs.size(), 32);
+    ASSERT_LE(blob_store.blobs.size(), 32);
   }
+}
+
+TEST_F(PageStoreTest, AFrugalStoreCopiesLittleButWhatIsDirtyAndStaysBounded) {
+  constexpr std::size_t live = 400;
+  std::mt19937_64 random(2);
+  fill(live);
+  save();
+  store.set_effort(Effort::frugal);
+  std::size_t written = 0;
+  std::size_t copied = 0;
+  for (int round = 0; round < 300; ++round) {
+    for (int i = 0; i < 64; ++i) set(random() % live, round + 1);
+    written += dirty.size();
+    copied += save();
+    ASSERT_LE(stored_pages(), 4 * live + 100);
+  }
+
+  EXPECT_LT(copied, written * 6 / 5);
+  crash_and_restore();
 }
 
 TEST_F(PageStoreTest, SlowGrowthDoesNotLeaveABlobForEachSave) {
   for (int page = 0; page < 2000; ++page) {
     set(page, 1);
     save();
-    ASSERT_LE(shelf.blobs.size(), 20);
+    ASSERT_LE(blob_store.blobs.size(), 20);
   }
 }
 
@@ -150,13 +169,13 @@ TEST_F(PageStoreTest, ColdPagesAreLeftAloneAndTheWorkingSetIsGathered) {
   std::mt19937_64 random(3);
   fill(4096);
   save();
-  const auto first_blobs = shelf.blobs;
+  const auto first_blobs = blob_store.blobs;
   for (int round = 2; round <= 200; ++round) {
     for (int i = 0; i < 20; ++i) set(random() % 50 * 80, round);
     ASSERT_LE(save(), 100);
   }
 
-  for (const auto& [id, bytes] : first_blobs) EXPECT_TRUE(shelf.blobs.contains(id));
+  for (const auto& [id, bytes] : first_blobs) EXPECT_TRUE(blob_store.blobs.contains(id));
   EXPECT_LE(pages_read_first(), 50 * 3 / 2 + 16);
 }
 
@@ -175,6 +194,42 @@ TEST_F(PageStoreTest, AWorkingSetIsStoredLessThanTwiceAndReadLessThanTwiceAtAnyA
   }
 
   EXPECT_LT(copied, 2 * written);
+}
+
+TEST_F(PageStoreTest, PagesThatAreWrittenForEverySaveLeaveNoWasteBesideTheRest) {
+  constexpr std::size_t always = 100;
+  fill(2000);
+  save();
+  std::size_t copied = 0;
+  for (std::uint64_t round = 1; round <= 10; ++round) {
+    for (std::uint64_t page = 0; page < always; ++page) set(page, round);
+    for (std::uint64_t page = 0; page < 50; ++page) set(always + round * 50 + page, round);
+    copied = save();
+  }
+
+  EXPECT_EQ(copied, always + 50);
+  EXPECT_LE(pages_read_first(), 10 * 50 + 3 * always);
+  crash_and_restore();
+}
+
+TEST_F(PageStoreTest, TheSpaceThatAWorkingSetLeavesInColdBlobsIsReclaimedOnceAndSlowly) {
+  constexpr std::size_t live = 4096;
+  fill(live);
+  save();
+  for (std::uint64_t page = 0; page < live; page += 4) set(page, 1);
+  save();
+  for (int round = 0; round < 20; ++round) ASSERT_EQ(save(), 0);
+
+  std::size_t copied = 0;
+  for (int round = 0; round < 200; ++round) {
+    const std::size_t count = save();
+    ASSERT_LE(count, blob_pages_max);
+    copied += count;
+  }
+
+  EXPECT_EQ(stored_pages(), live);
+  EXPECT_EQ(copied, live * 3 / 4);
+  crash_and_restore();
 }
 
 TEST_F(PageStoreTest, PagesThatTheProgramHasStoppedUsingAreNoLongerReadFirst) {
@@ -205,9 +260,9 @@ TEST_F(PageStoreTest, SpaceFreedByUnmappingIsReclaimedALittleAtATime) {
 TEST_F(PageStoreTest, ABlobOfTheWrongSizeIsRefused) {
   fill(3);
   save();
-  shelf.blobs.begin()->second.pop_back();
+  blob_store.blobs.begin()->second.pop_back();
 
-  const Result<> restored = PageStore().restore(saved, shelf, memory);
+  const Result<> restored = PageStore().restore(saved, blob_store, memory);
 
   ASSERT_FALSE(restored);
   EXPECT_EQ(restored.error().code, EBADMSG);

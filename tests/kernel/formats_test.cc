@@ -17,7 +17,7 @@ class NewerCheckpoint : public ::testing::Test {
  protected:
   NewerCheckpoint() {
     image::Snapshot snapshot;
-    const auto made = Kernel::create(*launcher_, run_.outside, run_.spec, {}).value();
+    const auto made = Kernel::create(*launcher_, run_.outside, run_.spec, {}, {}).value();
     INVARIANT(saved.ParseFromString(made->save(snapshot).value()));
   }
 

@@ -40,7 +40,8 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
                                            small("time"), small("signals"), small("polling"),
                                            small("threads"), small("children"), small("identity"),
                                            small("sockets"), small("timers"), small("sharing"),
-                                           small("stopping"), small("stack")),
+                                           small("stopping"), small("stack"), small("limits"),
+                                           small("advice"), small("rules")),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(

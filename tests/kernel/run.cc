@@ -63,23 +63,26 @@ Run::Run(const std::vector<std::string>& command) : outside(folder.path(), 1) {
 }
 
 State Run::advance() {
-  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}));
+  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}, {id, old_emulation}));
   kernel_->wake();
   while (true) {
     switch (kernel_->state()) {
       case State::ready:
+        if (is_done && is_done()) return State::ready;
         crash_if_due();
         execute();
         break;
       case State::trapped:
         traps.push_back(kernel_->trap_fingerprint());
+        ++outside.step;
         // Neither time nor servers wait for a busy program to block.
         outside.elapse(trap_time);
         if (traps.size() % traps_per_answer == 0) outside.answer_one();
         kernel_->step();
         break;
       case State::blocked:
-        if (!outside.answer_one() && !outside.pass_time()) return State::blocked;
+        if (!outside.answer_one() && !(lets_time_pass && outside.pass_time()))
+          return State::blocked;
         crash_if_due();
         kernel_->wake();
         break;
@@ -105,10 +108,20 @@ void Run::execute() {
   kernel_->proceed();
   Hold timer;
   if (preempts) timer = loop_.after(5ms, [this] { kernel_->interrupt(); });
+  ++runs;
+  if (on_dozing) watch_for_doze();
   await_stop();
+  doze_timer_ = {};
   if (kernel_->state() != State::ready) return;
   if (!kernel_->wants_preemption() && !outside.answer_one()) outside.pass_time();
   if (kernel_->wants_preemption()) kernel_->preempt();
+}
+
+void Run::watch_for_doze() {
+  doze_timer_ = loop_.after(1ms, [this] {
+    if (kernel_->is_dozing() && on_dozing() && kernel_->rouse()) return loop_.stop();
+    watch_for_doze();
+  });
 }
 
 void Run::crash_if_due() {
@@ -118,6 +131,7 @@ void Run::crash_if_due() {
 void Run::crash() {
   image::Snapshot snapshot;
   const std::string saved = checked(kernel_->save(snapshot));
+  saved_bytes_max = std::max(saved_bytes_max, saved.size());
   kernel_.reset();
   std::erase_if(blobs_, [&](const auto& entry) { return !snapshot.kept.contains(entry.first); });
   for (auto& [id, bytes] : snapshot.added) blobs_[id] = std::move(bytes);
@@ -125,6 +139,15 @@ void Run::crash() {
   // A restored Outside has no news.
   std::ignore = outside.take_news();
   adopt(kernel::Kernel::restore(*launcher_, outside, spec, {}, saved, *this));
+}
+
+void Run::convert_when_asleep() {
+  old_emulation = true;
+  lets_time_pass = false;
+  advance();
+  kernel_->convert();
+  crash();
+  lets_time_pass = true;
 }
 
 void Run::adopt(Result<std::unique_ptr<kernel::Kernel>> made) {

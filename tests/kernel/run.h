@@ -40,20 +40,34 @@ class Run final : private image::Source {
   Outcome finish();
   /// Saves the kernel, destroys it, and carries on with a restored one.
   void crash();
+  /// Runs under the old emulation until the program sleeps, and then converts it and crashes.
+  void convert_when_asleep();
   [[nodiscard]] std::string stream(std::string_view name) {
     return outside.streams[std::string(name)];
   }
 
   ScratchFolder folder;
   TimedOutside outside;
-  /// It may be changed until the first `advance`, like the next two.
+  /// It may be changed until the first `advance`, like the next four.
   outside::Spec spec;
+  ProcessId id{};
+  bool old_emulation = false;
   /// Crashes at every Nth chance. 0 for never.
   std::size_t crash_every = 0;
   /// Interrupts a program that computes for long, lets time pass, and pre-empts it.
   bool preempts = false;
+  /// The most that the kernel's own state has taken at a crash, leaving out blobs.
+  std::size_t saved_bytes_max = 0;
+  /// If not, `advance` stops where only a sleep or a timeout could end a wait.
+  bool lets_time_pass = true;
   /// The fingerprint of each trap so far.
   std::vector<std::uint64_t> traps;
+  /// How often the program has been let run.
+  std::size_t runs = 0;
+  /// If set, `advance` stops once this is true of a program that is ready to run.
+  std::function<bool()> is_done;
+  /// If set, it is called each millisecond of a doze. The kernel is then roused if it returns true.
+  std::function<bool()> on_dozing;
 
   [[nodiscard]] kernel::Kernel& kernel() { return *kernel_; }
   /// Lets the kernel hear from the host.
@@ -62,6 +76,7 @@ class Run final : private image::Source {
  private:
   void adopt(Result<std::unique_ptr<kernel::Kernel>> made);
   void execute();
+  void watch_for_doze();
   void crash_if_due();
 
   Result<std::string> blob(BlobId id) override;
@@ -74,6 +89,7 @@ class Run final : private image::Source {
   std::map<BlobId, std::string> blobs_;
   std::set<FileId> files_;
   std::size_t chances_ = 0;
+  Hold doze_timer_;
 };
 
 }  // namespace perdure::testing

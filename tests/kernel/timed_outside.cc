@@ -14,6 +14,27 @@ bool TimedOutside::pass_time() {
   return true;
 }
 
+outside::LoanTerms TimedOutside::lend() {
+  if (lending == Lending::never || std::exchange(lent_at_step_, step) == step) return {};
+  if (lending == Lending::from_log) {
+    return log.contains(step) ? outside::LoanTerms{.replay = log.at(step).values}
+                              : outside::LoanTerms{};
+  }
+  offset_ = running_ - std::chrono::steady_clock::now().time_since_epoch();
+  return {.offsets = {{.running = offset_, .boot = offset_}},
+          .doze_until = running_ + 1h,
+          .next_call = CallId{calls_started() + 1}};
+}
+
+void TimedOutside::take_readings(std::span<std::int64_t> readings, bool, std::string_view) {
+  lent_at_step_ = step;
+  if (lending == Lending::afresh) {
+    const Duration now = std::chrono::steady_clock::now().time_since_epoch() + offset_;
+    log[step] = {{readings.begin(), readings.end()}, std::max(running_, now)};
+  }
+  running_ = log.at(step).running;
+}
+
 outside::Clocks TimedOutside::read_clocks() {
   running_ += 1us;
   return last_clocks();
@@ -29,7 +50,7 @@ Result<CallId> TimedOutside::attach(std::string_view server, std::string_view fo
   return FakeOutside::attach(server, folder);
 }
 
-Result<CallId> TimedOutside::call(HandleId handle, calls::Operation operation) {
+Result<CallId> TimedOutside::call(HandleId handle, const calls::Operation& operation) {
   if (operation.code() == echo) {
     return start(handle, [this, operation] {
       ++echoes;
@@ -39,7 +60,7 @@ Result<CallId> TimedOutside::call(HandleId handle, calls::Operation operation) {
       return answer;
     });
   }
-  if (operation.code() != hang) return FakeOutside::call(handle, std::move(operation));
+  if (operation.code() != hang) return FakeOutside::call(handle, operation);
   const CallId call = start(handle, [] {
     outside::Answer answer;
     answer.outcome.set_error(ECANCELED);
@@ -61,13 +82,14 @@ bool TimedOutside::timed_out(CallId call) const {
   return timeouts_.contains(call) && timeouts_.at(call) <= running_;
 }
 
-std::vector<CallId> TimedOutside::take_news() {
-  std::vector<CallId> news = FakeOutside::take_news();
-  for (const CallId call : std::exchange(cancelled_, {})) news.push_back(call);
+std::span<const CallId> TimedOutside::take_news() {
+  const std::span<const CallId> answered = FakeOutside::take_news();
+  all_news_.assign(answered.begin(), answered.end());
+  for (const CallId call : std::exchange(cancelled_, {})) all_news_.push_back(call);
   for (const auto& [call, at] : timeouts_) {
-    if (at <= running_) news.push_back(call);
+    if (at <= running_) all_news_.push_back(call);
   }
-  return news;
+  return all_news_;
 }
 
 void TimedOutside::cancel(CallId call) {

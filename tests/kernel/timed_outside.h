@@ -31,6 +31,20 @@ class TimedOutside final : public FakeOutside {
   std::size_t echoes = 0;
   std::function<std::uint64_t()> weigh;
 
+  /// What a stub noted in a run, and the running time after it.
+  struct Readings {
+    std::vector<std::int64_t> values;
+    Duration running{};
+  };
+  enum class Lending : std::uint8_t { never, afresh, from_log };
+  /// While the stub has a fresh loan, the clock runs as the host's does.
+  Lending lending = Lending::never;
+  /// By the count of traps before them, which is the caller's to keep.
+  std::map<std::size_t, Readings> log;
+  std::size_t step = 0;
+
+  outside::LoanTerms lend() override;
+  void take_readings(std::span<std::int64_t> readings, bool, std::string_view) override;
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override { return cpu_time_ += 1us; }
   std::uint64_t read_resident_bytes() override { return weigh(); }
@@ -38,21 +52,25 @@ class TimedOutside final : public FakeOutside {
   void wake_at(std::optional<Duration> deadline) override { wake_at_ = deadline; }
 
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
-  Result<CallId> call(HandleId handle, calls::Operation operation) override;
+  Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
   [[nodiscard]] const outside::Answer* answer(CallId call) const override;
   void set_timeout(CallId call, Duration allowance) override;
   [[nodiscard]] bool timed_out(CallId call) const override;
-  [[nodiscard]] std::vector<CallId> take_news() override;
+  [[nodiscard]] std::span<const CallId> take_news() override;
   void cancel(CallId call) override;
   void forget(CallId call) override;
 
  private:
   Duration running_ = 1s;
+  /// Of the latest loan.
+  Duration offset_{};
+  std::size_t lent_at_step_ = 0;
   Duration cpu_time_{};
   std::optional<Duration> wake_at_;
   std::map<CallId, Duration> timeouts_;
   std::set<CallId> hanging_;
   std::vector<CallId> cancelled_;
+  std::vector<CallId> all_news_;
 };
 
 }  // namespace perdure::testing

@@ -15,6 +15,7 @@ TEST_F(Disk, WritesThatArriveTogetherShareOneSync) {
 }
 
 TEST_F(Disk, ReadsSettlesNewBallotsAndIdlenessSyncNothing) {
+  world.run_for(6s);  // For the flush.
   Life resumed(node, life.next_life());
   const int before = fake_disk().syncs;
 
@@ -68,9 +69,9 @@ TEST_F(Disk, IncarnationThatCannotBeSyncedIsNotAnnounced) {
 
 TEST_F(Disk, NewerFormatIsRefused) {
   ledger.stop();
-  ledger.database()->run("UPDATE versions SET version = 2 WHERE owner = 'ledger'");
+  ledger.database()->run("UPDATE versions SET version = version + 1 WHERE owner = 'ledger'");
 
-  EXPECT_THAT(ledger.try_start().error().message, HasSubstr("format 2"));
+  EXPECT_THAT(ledger.try_start().error().message, HasSubstr("format 3"));
 }
 
 TEST_F(Disk, AuditListsEachWriteOnceWithItsValues) {

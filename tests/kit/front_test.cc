@@ -48,7 +48,9 @@ TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {
   connect(call_with_hello(2));
   slow.backlog = io::message_bytes_max;
   const auto from = [](std::uint64_t number) {
-    return ::testing::ElementsAre(::testing::Field(&Engine::Delivery::connection_number, number));
+    using ::testing::Field;
+    return ::testing::ElementsAre(
+        Field(&Arrival::header, Field(&Arrival::Header::connection_number, number)));
   };
   EXPECT_THAT(front.take(), from(2));
 
@@ -58,6 +60,14 @@ TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {
 
   EXPECT_EQ(wakes, 1);
   EXPECT_THAT(front.take(), from(1));
+}
+
+TEST_F(FrontTest, ClientThatIgnoresItsCreditIsRefused) {
+  FakeLink& greedy = connect(call_with_hello(1));
+  for (int count = 0; count < 2000; ++count) greedy.events.on_message(call_with_hello(1));
+
+  EXPECT_THAT(greedy.last_sent.refusal(), ::testing::HasSubstr("credit"));
+  EXPECT_TRUE(front.take().empty());
 }
 
 TEST_F(FrontTest, NothingRunsAfterGarbageOrWithoutAHello) {

@@ -23,6 +23,17 @@ TEST_F(Identity, HandleOutlivesRestartsWithNoReopening) {
   EXPECT_THAT(life.call(root, make_operation(PERDURE_OP_PROBE)), HasNumbers(3, 1));
 }
 
+TEST_F(Identity, AnOriginalGetsNoCallsWhileACopyIsCheckedAndAgainOnceThatIsRefused) {
+  const names::Entry original = world.names.entry(ledger.name);
+  const CallId call = life.start(root, transfer(30));
+
+  node.client->expect(ledger.name, original.volume(), original.position().incarnation() + 1);
+  world.run_for(1s);
+
+  EXPECT_EQ(balance_on_disk("b"), 0);
+  EXPECT_THAT(life.wait(call), Succeeds());
+}
+
 TEST_F(Identity, ClientsPositionStopsAnOldCopyForGood) {
   lose_a_transfer();
   ledger.restart();

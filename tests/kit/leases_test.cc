@@ -67,6 +67,21 @@ TEST_F(Leases, DowntimeDoesNotCountAndRestartsGiveNoFreshTerm) {
   EXPECT_GT(rival_tries().numbers(0), token);
 }
 
+TEST_F(Leases, AWaitForAdmissionDoesNotCount) {
+  world.run_for(3s);
+  world.names.frozen = true;
+  ledger.restart();
+  world.run_for(1min);
+  world.names.frozen = false;
+  world.names.last_registration.on_accepted();
+  world.run_for(6s);
+  EXPECT_NE(ledger.audit().back().kind, kit::audit_kind::lease_expired);
+
+  world.run_for(2s);
+
+  EXPECT_EQ(ledger.audit().back().kind, kit::audit_kind::lease_expired);
+}
+
 TEST_F(Leases, OnlyTheHolderReleases) {
   const auto release = make_operation(PERDURE_OP_LEASE_RELEASE, {token});
   EXPECT_THAT(rival.call(rival_root, release), FailsWith(ENOLCK));
@@ -88,6 +103,7 @@ TEST_F(Leases, CloseReleasesOnlyThatHandlesLeases) {
 
 TEST_F(Leases, EndOfProcessReleasesAndTheTicksStop) {
   life.wait(life.end(ledger.name));
+  world.run_for(6s);  // For the flush.
   const int before = fake_disk().syncs;
   world.run_for(5s);
 

@@ -63,14 +63,16 @@ TEST_F(Queue, EndOfTheTakerWakesAWaiter) {
   EXPECT_THAT(producer.wait(waiter), HasString("one"));
 }
 
-TEST_F(Queue, RebindReturnsTakenMessages) {
+TEST_F(Queue, RebindSetsTakenMessagesAside) {
   take();
 
   queue.rebind();
   queue.restart();
 
   feed = open_jobs(producer);
-  EXPECT_THAT(length(), HasNumbers(2, 0));
+  EXPECT_THAT(length(), HasNumbers(1, 0));
+  EXPECT_THAT(producer.wait(producer.start(feed, make_operation(PERDURE_OP_QUEUE_STATUS))),
+              HasNumbers(1, 0, 1, 3));
 }
 
 }  // namespace

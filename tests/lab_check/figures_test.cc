@@ -113,10 +113,16 @@ TEST(SlowCalls, AreListedByWhereTheyCameFromAndWent) {
     stage.sleep(actor, wait * millisecond);
     stage.deliver(actor, stage.serve(read, {{0}}));
   }
-  EXPECT_EQ(slow_calls_of(History(stage.evidence)),
-            "due_s\tslow_calls\tfrom_machines\tto_machines\tto_servers\n"
-            "0.00\t2\tmachine-0=2\tmachine-2=2\tstorage-0=2\n"
-            "0.25\t1\tmachine-0=1\tmachine-2=1\tstorage-0=1\n");
+  stage.evidence.run.stalls = {{"disk", {stage.now - (30 * millisecond), stage.now}, {"machine-2"}},
+                               {"cpu", {0, stage.now}, {"machine-1"}}};
+  const History history(stage.evidence);
+
+  EXPECT_EQ(slow_windows_of(history, 0).dump(),
+            R"({"count":2,"by_stalls":1,"machines":"machine-0=2"})");
+  EXPECT_EQ(slow_calls_of(history),
+            "due_s\tslow_calls\tfrom_machines\tto_machines\tto_servers\tduring_stalls\n"
+            "0.00\t2\tmachine-0=2\tmachine-2=2\tstorage-0=2\t\n"
+            "0.25\t1\tmachine-0=1\tmachine-2=1\tstorage-0=1\tmachine-2:disk=1\n");
 }
 
 /// One process, which offers 100 calls a second. Its rack is lost for 5 s, so it resumes on another

@@ -24,8 +24,9 @@ class FolderRig : public ::testing::Test {
   void SetUp() override { start(fail(EPERM, "not asked for")); }
 
   void start(const Result<Sandbox>& rights) {
-    std::vector<MachineSpec> specs{
-        {.name = "a", .has_dials = true}, {.name = "b", .keeps_old_disk = true}, {.name = "c"}};
+    std::vector<MachineSpec> specs{{.name = "a", .has_dials = true},
+                                   {.name = "b", .keeps_old_disk = true},
+                                   {.name = "c", .has_slow_disk = true}};
     for (MachineSpec& spec : specs) spec.returns_space = returns_space_;
     auto made = make_host_rig(rights, specs, scratch_.path() / "machines", PROGRAMS);
     ASSERT_TRUE(made) << made.error().message;
@@ -205,6 +206,83 @@ TEST_F(LongRig, AnOldDiskStillHoldsWhatWasFreedAfterItWasKept) {
   ASSERT_TRUE(rig_->machine(1).restore_old_disk());
   switch_on(1);
   EXPECT_EQ(shell(1, "ls; cksum old"), kept);
+}
+
+/// Only the least time is asserted, since a busy host makes everything slower still.
+template <typename Work>
+Duration time_of(const Work& work) {
+  const Instant began = Instant::clock::now();
+  work();
+  return Instant::clock::now() - began;
+}
+
+TEST_F(TrueRig, ASlowDiskHoldsUpWritebackAndStaysSlowThroughAPowerCut) {
+  const std::string sum = shell(2, "seq 150000 >file; cksum file");
+  ASSERT_TRUE(rig_->machine(2).set_speed({.disk = {.mib_per_s = 2}}));
+  EXPECT_GE(time_of([&] { shell(2, "sync -f ."); }), 400ms);
+  ASSERT_TRUE(rig_->cut_power({2}));
+  switch_on(2);
+  EXPECT_GE(time_of([&] { EXPECT_EQ(shell(2, "cksum file"), sum); }), 400ms);
+}
+
+TEST_F(TrueRig, AStalledDiskEndsNoSyncUntilItGoesOn) {
+  shell(2, "echo kept >file");
+  Machine& machine = rig_->machine(2);
+  ASSERT_TRUE(machine.set_speed({.disk = {.stalled = true}}));
+  const auto sync =
+      machine.prepare({{"sync", machine.folder() / "file"}}, scratch_.path() / "log").value();
+  sync->start();
+  EXPECT_EQ(sync->wait(500ms).error().code, ETIMEDOUT);
+  ASSERT_TRUE(machine.set_speed({}));
+  EXPECT_TRUE(sync->wait(60s));
+}
+
+TEST_F(TrueRig, APowerCutEndsAStall) {
+  shell(2, "echo safe >file; sync file .; echo new >other");
+  ASSERT_TRUE(rig_->machine(2).set_speed({.disk = {.stalled = true}}));
+  shell(2, "sync other &");
+  ASSERT_TRUE(rig_->cut_power({2}));
+  switch_on(2);
+  EXPECT_EQ(shell(2, "cat file"), "safe\n");
+}
+
+TEST_F(FolderRig, ASlowCpuStopsItsProcessesByTurnsAndWakesNoneThatIsPaused) {
+  const int victim = start_daemon(0);
+  ASSERT_TRUE(rig_->machine(0).set_speed({.cpu = 0.5}));
+  EXPECT_TRUE(becomes(victim, 'T'));
+  EXPECT_TRUE(becomes(victim, 'S'));
+  ASSERT_TRUE(rig_->pause({0}));
+  ASSERT_TRUE(becomes(victim, 'T'));
+  const auto times_run = [&] {
+    const std::string counts = read_file(fmt::format("/proc/{}/schedstat", victim)).value();
+    return counts.substr(counts.rfind(' '));
+  };
+  const std::string paused = times_run();
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(times_run(), paused);
+}
+
+TEST_F(TrueRig, ALossyLinkLosesOnlyItsOwnPackets) {
+  ASSERT_TRUE(rig_->machine(1).set_speed({.link = {.loss = 1}}));
+  EXPECT_EQ(knock_on(0, 1), "silence\n");
+  EXPECT_EQ(knock_on(0, 2), "reset\n");
+  ASSERT_TRUE(rig_->machine(1).set_speed({}));
+  EXPECT_EQ(knock_on(0, 1), "reset\n");
+}
+
+TEST_F(TrueRig, ASlowLinkIsSlowBothWaysAndAfterAPowerCut) {
+  shell(1, R"sh(mkfifo ready; /usr/bin/python3 -c "if True:
+    import socket
+    server = socket.create_server(('', 9))
+    open('ready', 'w').close()
+    client = server.accept()[0]
+    client.sendall(client.recv(250000, socket.MSG_WAITALL))" & cat ready)sh");
+  ASSERT_TRUE(rig_->machine(0).set_speed({.link = {.mbit_per_s = 4}}));
+  ASSERT_TRUE(rig_->cut_power({0}));
+  switch_on(0);
+  const char* echo = "exec 3<>/dev/tcp/$1/9; head -c 250000 /dev/zero >&3; wc -c <&3";
+  EXPECT_GE(time_of([&] { EXPECT_EQ(shell(0, echo, rig_->machine(1).host()), "250000\n"); }),
+            900ms);
 }
 
 TEST_F(TrueRig, AWipedDiskIsEmpty) {

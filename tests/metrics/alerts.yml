@@ -5,132 +5,39 @@ rule_files:
 tests:
   - interval: 1m
     input_series:
-      - {series: 'up{job="perdure", instance="node-0"}', values: 1x9 0x20}
-      - {series: 'up{job="other"}', values: 1x30}
+      - {series: 'perdure_healthy{job="perdure", instance="coordinator-0"}', values: 1x9 stale}
     alert_rule_test:
       - {alertname: PerdureNotMonitored, eval_time: 9m}
       - alertname: PerdureNotMonitored
         eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: 'No part of the site answers Prometheus.'}
+          - exp_labels: {severity: page, job: perdure}
+            exp_annotations:
+              summary: "No coordinator answers Prometheus, so nothing is known of the site's health."
   - interval: 1m
     input_series:
-      - {series: 'perdure_site_shards{instance="node-0"}', values: 16x30}
-      - {series: 'perdure_shards_owned{instance="node-0"}', values: 8x30}
-      - {series: 'perdure_shards_owned{instance="node-1"}', values: 8x9 stale}
+      - series: 'perdure_urgent_problem{instance="coordinator-0", problem="server-down", part="docks-0"}'
+        values: _ 1 stale _x6 1x20
+      - series: 'perdure_urgent_problem{instance="coordinator-1", problem="server-down", part="docks-0"}'
+        values: _x9 1x20
     alert_rule_test:
-      - {alertname: PerdureShardsWithoutOwner, eval_time: 9m}
-      - alertname: PerdureShardsWithoutOwner
+      - {alertname: PerdureUrgentProblem, eval_time: 1m}
+      - {alertname: PerdureUrgentProblem, eval_time: 3m}
+      - alertname: PerdureUrgentProblem
         eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: '8 shards have no owner, so their processes do not run.'}
+          - exp_labels: {severity: page, problem: server-down, part: docks-0}
+            exp_annotations: {summary: 'server-down at docks-0. See `perdure status`.'}
   - interval: 1m
     input_series:
-      - {series: 'up{job="perdure", kind="docks", instance="docks-0"}', values: 1 1 0 1x6 0x20}
-      - {series: 'up{job="perdure", kind="node", instance="node-0"}', values: 0x30}
+      - {series: 'perdure_minor_problem{instance="coordinator-0", problem="replicas-away"}', values: 1x20}
     alert_rule_test:
-      - {alertname: PerdureServerDown, eval_time: 3m}
-      - alertname: PerdureServerDown
-        eval_time: 13m
+      - {alertname: PerdureMinorProblem, eval_time: 4m}
+      - alertname: PerdureMinorProblem
+        eval_time: 6m
         exp_alerts:
-          - exp_labels: {severity: page, job: perdure, kind: docks, instance: docks-0}
-            exp_annotations: {summary: 'docks-0 is down, so calls to it wait.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_server_ready{instance="ledger-0"}', values: 1x9 0x20}
-    alert_rule_test:
-      - {alertname: PerdureServerNotReady, eval_time: 10m}
-      - alertname: PerdureServerNotReady
-        eval_time: 12m
-        exp_alerts:
-          - exp_labels: {severity: page, instance: ledger-0}
-            exp_annotations: {summary: 'ledger-0 waits for its database or for the name service.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_disk_failing{instance="node-0"}', values: 0x9 1x20}
-    alert_rule_test:
-      - {alertname: PerdureDiskFailing, eval_time: 9m}
-      - alertname: PerdureDiskFailing
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {severity: page, instance: node-0}
-            exp_annotations: {summary: 'node-0 cannot write to its disk.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_server_disk_full_total{instance="queue-0"}', values: 3x9 4x20}
-    alert_rule_test:
-      - {alertname: PerdureDiskFailing, eval_time: 9m}
-      - alertname: PerdureDiskFailing
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {severity: page, instance: queue-0}
-            exp_annotations: {summary: 'queue-0 cannot write to its disk.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_processes{state="running"}', values: 50x30}
-      - {series: 'perdure_processes{state="parked"}', values: 0x9 2x20}
-    alert_rule_test:
-      - {alertname: PerdureProcessesParked, eval_time: 9m}
-      - alertname: PerdureProcessesParked
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: '2 processes are parked until an operator acts.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_processes_stuck', values: 1x14 4x20}
-      - {series: 'perdure_processes{state="parked"}', values: 1x40}
-    alert_rule_test:
-      - {alertname: PerdureProcessesStuck, eval_time: 24m}
-      - alertname: PerdureProcessesStuck
-        eval_time: 26m
-        exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations: {summary: '3 processes are stuck.'}
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="perdure", kind="node", instance="node-0"}', values: 1 1 0 1x6 0x20}
-      - {series: 'up{job="perdure", kind="queue", instance="queue-0"}', values: 0x30}
-    alert_rule_test:
-      - {alertname: PerdurePartDown, eval_time: 3m}
-      - alertname: PerdurePartDown
-        eval_time: 13m
-        exp_alerts:
-          - exp_labels: {severity: ticket, job: perdure, kind: node, instance: node-0}
-            exp_annotations: {summary: 'node-0 is down.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_shards_degraded{instance="node-0"}', values: 0x9 8x20}
-    alert_rule_test:
-      - {alertname: PerdureShardsDegraded, eval_time: 19m}
-      - alertname: PerdureShardsDegraded
-        eval_time: 21m
-        exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations: {summary: '8 shards lack a replica, and a second loss could stop them.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_coordinator_elected{instance="coordinator-0"}', values: 1x9 0x20}
-      - {series: 'perdure_coordinator_elected{instance="coordinator-1"}', values: 0x30}
-    alert_rule_test:
-      - {alertname: PerdureNoCoordinator, eval_time: 14m}
-      - alertname: PerdureNoCoordinator
-        eval_time: 16m
-        exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations: {summary: 'No coordinator is elected, so nothing is repaired. Is etcd running?'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_checkpoints_overdue{instance="node-0"}', values: 0x9 3x20}
-    alert_rule_test:
-      - {alertname: PerdureCheckpointsOverdue, eval_time: 14m}
-      - alertname: PerdureCheckpointsOverdue
-        eval_time: 16m
-        exp_alerts:
-          - exp_labels: {severity: ticket, instance: node-0}
-            exp_annotations: {summary: 'node-0 is late with the checkpoints of 3 processes.'}
+          - exp_labels: {severity: ticket, problem: replicas-away}
+            exp_annotations: {summary: 'replicas-away at the site. See `perdure status`.'}
   - interval: 1m
     input_series:
       - {series: 'perdure_call_seconds_bucket{le="1"}', values: 0+1000x9 9900+900x20}
@@ -153,25 +60,3 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: ledger-0}
             exp_annotations: {summary: 'ledger-0 keeps restarting.'}
-  - interval: 1m
-    input_series:
-      - {series: 'perdure_disk_free_bytes{machine="machine-0"}', values: 11x9 9x20}
-      - {series: 'perdure_disk_size_bytes{machine="machine-0"}', values: 100x30}
-    alert_rule_test:
-      - {alertname: PerdureDiskFilling, eval_time: 9m}
-      - alertname: PerdureDiskFilling
-        eval_time: 16m
-        exp_alerts:
-          - exp_labels: {severity: ticket, machine: machine-0}
-            exp_annotations: {summary: 'A disk of machine-0 is over 90% full.'}
-  - interval: 1m
-    input_series:
-      - {series: 'process_open_fds{job="perdure", instance="node-0"}', values: 79x9 81x20}
-      - {series: 'process_max_fds{job="perdure", instance="node-0"}', values: 100x30}
-    alert_rule_test:
-      - {alertname: PerdureDescriptorsShort, eval_time: 9m}
-      - alertname: PerdureDescriptorsShort
-        eval_time: 16m
-        exp_alerts:
-          - exp_labels: {severity: ticket, job: perdure, instance: node-0}
-            exp_annotations: {summary: 'node-0 is near its limit on open files.'}

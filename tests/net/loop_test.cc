@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <csignal>
@@ -54,6 +56,57 @@ TEST(Loop, AWatchRunsUntilAllIsReadAndLeavesTheDescriptorAsItWas) {
 
   EXPECT_EQ(got, "abc");
   EXPECT_EQ(::fcntl(out.get(), F_GETFL), O_RDONLY);
+}
+
+TEST(Loop, APlainFileIsAlwaysReady) {
+  Loop loop;
+  const Fd file(::memfd_create("plain", 0));
+  int count = 0;
+  const Hold watch = loop.watch(file.get(), [&] {
+    if (++count == 3) loop.stop();
+  });
+
+  loop.run();
+
+  EXPECT_EQ(count, 3);
+}
+
+TEST(Loop, AnEventIsKeptAcrossAStopAndDroppedWithItsHold) {
+  Loop loop;
+  std::array<Fd, 3> bells;
+  std::array<Hold, 3> watches;
+  std::vector<std::size_t> rung;
+  for (std::size_t index = 0; index < bells.size(); ++index) {
+    bells[index] = Fd(::eventfd(1, 0));
+    watches[index] = loop.watch_eventfd(bells[index].get(), [&, index] {
+      rung.push_back(index);
+      watches[1] = {};
+      loop.stop();
+    });
+  }
+
+  loop.run();
+  EXPECT_THAT(rung, ElementsAre(0));
+  loop.run();
+  EXPECT_THAT(rung, ElementsAre(0, 2));
+}
+
+TEST(Loop, NoJobsEndIsMissedWhetherTheLoopIsAsleepOrNot) {
+  Loop loop;
+  const auto worker = loop.make_worker("test", 3);
+  constexpr int jobs = 5000;
+  int started = 0;
+  int finished = 0;
+  const std::function<void()> start = [&] {
+    if (++started > jobs) return;
+    worker->run([] {}, [&] { ++finished == jobs ? loop.stop() : start(); });
+  };
+  start();
+  start();
+
+  loop.run();
+
+  EXPECT_EQ(finished, jobs);
 }
 
 TEST(Loop, AWorkerWorksOffTheLoopAndFinishesOnItInOrder) {

@@ -127,6 +127,30 @@ TEST_F(Links, AMessageSentNowLeavesWhileItsLoopIsBusy) {
   until_heard.join();
 }
 
+TEST_F(Links, AMessageWaitsForCompanyUntilItsPatienceEnds) {
+  std::vector<std::string> echoes;
+  const auto link = server->dial(address, "echo/1");
+  link->start({.on_message =
+                   [&](std::string_view text) {
+                     echoes.emplace_back(text);
+                     if (text != "patient") loop.stop();
+                   },
+               .on_close = [](const Error&) {}});
+  link->send("first");
+  loop.run();
+
+  link->send_within("patient", 1h);
+  const Hold pause = loop.after(5ms, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_GT(link->backlog_bytes(), 0);
+  link->send_encoded([](std::string& out) { out += "company"; });
+  loop.run();
+  link->send_encoded([](std::string& out) { out += "alone"; }, 1ms);
+  loop.run();
+
+  EXPECT_THAT(echoes, ::testing::ElementsAre("first", "patient", "company", "alone"));
+}
+
 TEST_F(Links, AnUnknownServiceIsRefusedByName) {
   const Error error = echo({key_of('a')}, {"hello"}, "echo/2").error();
 
@@ -173,6 +197,25 @@ TEST_F(Links, ABacklogIsCountedUntilItHasDrained) {
   loop.run();
 
   EXPECT_EQ(link->backlog_bytes(), 0);
+}
+
+TEST_F(Links, OneWhoseBacklogPassesTheLimitIsClosedInALaterTurn) {
+  std::optional<Error> closed;
+  const auto link = server->dial(address, "echo/1");
+  link->start({.on_message = [&](std::string_view) { loop.stop(); },
+               .on_close =
+                   [&](const Error& error) {
+                     closed = error;
+                     loop.stop();
+                   }});
+  const std::string message(io::message_bytes_max, 'x');
+  for (int count = 0; count < 17; ++count) link->send(message);
+  EXPECT_EQ(link->backlog_bytes(), 0);
+  EXPECT_FALSE(closed);
+
+  loop.run();
+
+  EXPECT_EQ(closed.value().code, ENOBUFS);
 }
 
 TEST(KeyFile, IsMadeOnceAndSurvivesAnEditor) {

@@ -32,14 +32,9 @@ class AgainstOpenSsl : public ::testing::Test {
   }
 
   Result<std::string> read() {
-    std::string all;
-    for (bool more = true; more;) {
-      std::array<char, TlsStream::buffer_bytes_min> buffer{};
-      const TlsStream::Text text = TRY(stream->read(buffer));
-      all += text.bytes;
-      more = text.filled_buffer;
-    }
-    return all;
+    ByteQueue text;
+    TRY(stream->read(text));
+    return std::string(text.view());
   }
 
   /// What the peer would send, taken off the socket.

@@ -8,7 +8,7 @@ namespace perdure::node {
 namespace {
 
 struct Fleet {
-  explicit Fleet(sim::Machine& machine) : admission(machine.loop()) {
+  explicit Fleet(sim::Machine& machine) : admission(machine.loop(), [this] { return load; }) {
     for (int i = 0; i < 1000; ++i) {
       places.push_back(admission.apply(
           {.start = [this] { ++started; },
@@ -17,6 +17,7 @@ struct Fleet {
     }
   }
 
+  Admission::Load load;
   Admission admission;
   std::vector<Hold> places;
   int started = 0;
@@ -71,6 +72,43 @@ TEST_F(Starts, BigProcessesStartAFewAtATime) {
   finish_first_checkpoints(100, 1 << 30);
 
   EXPECT_EQ(fleet.started - 100, 4);
+}
+
+TEST_F(Starts, OnACongestedNodeAreAsManyAsItHasBeenStoring) {
+  fleet.load = {.capacity = 1 << 20, .is_congested = true};
+  finish_first_checkpoints(100, 100 << 10);
+
+  EXPECT_EQ(fleet.started - 100, 10);
+}
+
+TEST_F(Starts, OnQuickDisksAreAsManyAsCanBeSavedInThreeSeconds) {
+  fleet.load.capacity = 400 << 20;
+  world.clock.run_for(1ms);
+
+  EXPECT_GT(fleet.started, 100);
+  EXPECT_LE(fleet.started, 150);
+}
+
+TEST_F(Starts, YieldToLateCheckpointsButNotForEver) {
+  world.clock.run_for(1ms);
+  fleet.load.delay = 3s;
+  finish_first_checkpoints(12, 4 << 20);
+  world.clock.run_for(4s);
+  EXPECT_EQ(fleet.started, 12);
+
+  world.clock.run_for(10s);
+
+  EXPECT_GE(fleet.started, 12 + 11);
+}
+
+TEST_F(Starts, OnlyTrickleWhileCheckpointsAreVeryLate) {
+  world.clock.run_for(1ms);
+  fleet.load.delay = 20s;
+  finish_first_checkpoints(12, 4 << 20);
+
+  world.clock.run_for(42s);
+
+  EXPECT_EQ(fleet.started, 12 + 8);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "process/life/call_table.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "perdure/ops.h"
 
@@ -15,54 +15,79 @@ calls::Operation operation(std::uint32_t code) {
 
 class Calls : public ::testing::Test {
  protected:
-  HandleId attach() {
+  void answer(Call& call, const calls::Outcome& outcome) {
     Entry::Answered answered;
-    const CallId call =
+    answered.set_outcome(outcome.SerializeAsString());
+    table.answer(call, answered);
+  }
+
+  HandleId attach() {
+    Call& call =
         table.add(table.prepare(SavedCall::SERVER, "ledger-0", operation(PERDURE_OP_ATTACH)));
-    answered.set_call(call.value());
-    answered.mutable_outcome()->mutable_opened()->set_object(1);
-    table.answer(answered);
-    return *table.find(call)->answer->opened;
+    calls::Outcome outcome;
+    outcome.mutable_opened()->set_object(1);
+    answer(call, outcome);
+    return *call.answer.opened;
   }
 
   ProcessId process = ProcessId::random();
-  CallTable table{process, {}};
+  KnownServers servers;
+  CallTable table{process, servers, {}};
 };
 
 TEST_F(Calls, AWriteTakesASequenceNumberAndAReadNamesTheWriteBeforeIt) {
   const HandleId handle = attach();
 
-  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_BALANCE)).request->sequence(), 0);
-  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_TRANSFER)).request->sequence(), 1);
-  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_BALANCE)).request->sequence(), 1);
-  EXPECT_EQ(table.prepare_close(handle)->request->sequence(), 2);
+  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_BALANCE))->decode_request().sequence(), 0);
+  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_TRANSFER))->decode_request().sequence(), 1);
+  EXPECT_EQ(table.prepare(handle, operation(PERDURE_OP_BALANCE))->decode_request().sequence(), 1);
+  EXPECT_EQ(table.prepare_close(handle)->decode_request().sequence(), 2);
 }
 
 TEST_F(Calls, ARestoredTableKeepsItsRequestsAndIssuesTheSameNextOnes) {
   const HandleId handle = attach();
-  const CallId pending = table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER)));
+  const CallId pending = table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER))).id;
 
-  CallTable restored(process, table.save());
+  CallTable restored(process, servers, table.save());
 
-  EXPECT_EQ(restored.find(pending)->request->SerializeAsString(),
-            table.find(pending)->request->SerializeAsString());
-  const Call next = table.prepare(handle, operation(PERDURE_OP_TRANSFER));
-  EXPECT_EQ(restored.prepare(handle, operation(PERDURE_OP_TRANSFER)).fingerprint, next.fingerprint);
-  EXPECT_EQ(restored.add(next), table.add(next));
+  EXPECT_EQ(restored.find(pending)->request, table.find(pending)->request);
+  const Call& next = table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER)));
+  const Call& again = restored.add(restored.prepare(handle, operation(PERDURE_OP_TRANSFER)));
+  EXPECT_EQ(again.fingerprint, next.fingerprint);
+  EXPECT_EQ(again.id, next.id);
 }
 
 TEST_F(Calls, AStaleHandleRefusesLaterCallsWithAKnownOutcome) {
   const HandleId handle = attach();
-  Entry::Answered stale;
-  stale.set_call(table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER))).value());
-  stale.mutable_outcome()->set_error(ESTALE);
-  table.answer(stale);
+  answer(table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER))), calls::refusal(ESTALE));
 
-  const Call later = table.prepare(handle, operation(PERDURE_OP_TRANSFER));
+  const CallPtr later = table.prepare(handle, operation(PERDURE_OP_TRANSFER));
 
-  EXPECT_EQ(later.answer.value().outcome.error(), ESTALE);
-  EXPECT_FALSE(later.answer->outcome.effect_unknown());
+  EXPECT_TRUE(later->is_answered);
+  EXPECT_EQ(later->answer.outcome.error(), ESTALE);
+  EXPECT_FALSE(later->answer.outcome.effect_unknown());
   EXPECT_FALSE(table.prepare_close(handle));
+}
+
+TEST_F(Calls, ARecordThatIsUsedAgainKeepsNothingOfItsLastCall) {
+  const HandleId handle = attach();
+  Call* first =
+      &table.add(table.prepare(handle, calls::make_operation(PERDURE_OP_OPEN, {0}, {"x"})));
+  first->timed_out = first->forgotten = true;
+  calls::Outcome outcome = calls::success({1}, {"secret"});
+  outcome.mutable_opened()->set_object(2);
+  answer(*first, outcome);
+  table.erase(first->id);
+
+  Call& second = table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER)));
+
+  ASSERT_EQ(&second, first);
+  EXPECT_FALSE(second.is_answered || second.timed_out || second.forgotten ||
+               second.leaves_no_trace);
+  EXPECT_THAT(second.decode_request().operation().strings(), ::testing::IsEmpty());
+  answer(second, {});
+  EXPECT_EQ(second.answer.outcome.ByteSizeLong(), 0);
+  EXPECT_FALSE(second.answer.opened);
 }
 
 TEST_F(Calls, TooManyCallsAreRefusedBeforeTheyHaveANumber) {

@@ -5,6 +5,7 @@
 #include "process/life/emulation.h"
 #include "process/life/tape.h"
 #include "tests/process/memory_shard.h"
+#include "tests/process/read_histories.h"
 
 namespace perdure::process {
 namespace {
@@ -19,16 +20,16 @@ Entry appending(const std::string& bytes) {
   return entry;
 }
 
-class History : public ::testing::Test {
+class LoggedHistory : public ::testing::Test {
  protected:
   /// What the next owner would find if only the first `count` records survived.
-  std::unique_ptr<Dossier> recovered(std::size_t count) {
+  std::unique_ptr<History> recovered(std::size_t count) {
     const std::vector prefix(store.records.begin(), store.records.begin() + count);
-    return std::move(Dossier::read_all(log, prefix).value().at(0));
+    return std::move(read_histories(log, prefix).value().at(0));
   }
-  std::unique_ptr<Dossier> recovered() { return recovered(store.records.size()); }
-  static std::string journal_of(const Dossier& dossier) {
-    const Stream* stream = dossier.streams().find("j");
+  std::unique_ptr<History> recovered() { return recovered(store.records.size()); }
+  static std::string journal_of(const History& history) {
+    const Stream* stream = history.streams().find("j");
     return stream == nullptr ? "" : stream->tail();
   }
   void log_bytes(const std::string& bytes) {
@@ -40,85 +41,148 @@ class History : public ::testing::Test {
     checkpoint.set_next_batch(cut.next_batch);
     checkpoint.add_streams()->set_name("j");
     checkpoint.mutable_streams(0)->set_tail(journal);
-    recorder.on_checkpoint_appended(cut, dossier->append(checkpoint, {}));
+    recorder.on_checkpoint_appended(cut, history->append(checkpoint, {}));
   }
   void finish_turn() {
-    loop.post([this] { loop.stop(); });
+    io::Deferred stop(loop, [this] { loop.stop(); });
+    stop.schedule();
     loop.run();
   }
   Tape new_tape() {
-    return {loop, *dossier, recorder, {}, {.on_resumed = [] {}, .on_live = [] {}}};
+    Tape tape{loop, *history, recorder, {.on_resumed = [] {}, .on_live = [] {}}};
+    tape.restore({});
+    return tape;
   }
 
   net::Loop loop;
   testing::MemoryShard store;
   ShardLog log{store, ShardId{0}, Ballot{1}, {}};
-  std::unique_ptr<Dossier> dossier = Dossier::create(log, ProcessId::random(), {});
+  std::unique_ptr<History> history = History::create(log, ProcessId::random(), {});
   std::vector<std::uint64_t> committed;
   int checkpoints_needed = 0;
   Recorder recorder{loop,
-                    *dossier,
+                    *history,
                     {.on_committed = [this](Mark mark) { committed.push_back(mark.value()); },
                      .need_checkpoint = [this] { ++checkpoints_needed; }}};
 };
 
-TEST_F(History, BatchesLoggedWhileACheckpointIsWrittenSurviveItsTrim) {
+TEST_F(LoggedHistory, BatchesLoggedWhileACheckpointIsWrittenSurviveItsTrim) {
   log_bytes("a");
   const Recorder::Cut cut = recorder.cut();
   log_bytes("b");
   finish_checkpoint(cut, "a");
   log_bytes("c");
 
-  store.trim({}, dossier->oldest());
+  store.trim({}, history->oldest());
 
   EXPECT_EQ(store.records.size(), 3);
   EXPECT_EQ(journal_of(*recovered()), "abc");
 }
 
-TEST_F(History, ACrashAtAnyPointOfCarryingForwardLosesAndRepeatsNothing) {
+TEST_F(LoggedHistory, ACrashAtAnyPointOfCarryingForwardLosesAndRepeatsNothing) {
   log_bytes("a");
   log_bytes("b");
   const std::size_t before = store.records.size();
-  dossier->carry_forward();
+  history->carry_forward();
 
   for (std::size_t count = before; count <= store.records.size(); ++count) {
     EXPECT_EQ(journal_of(*recovered(count)), "ab");
   }
-  store.trim({}, dossier->oldest());
+  store.trim({}, history->oldest());
   EXPECT_EQ(store.records.size(), before);
   EXPECT_EQ(journal_of(*recovered()), "ab");
 }
 
-TEST_F(History, AMissingBatchIsReportedAndNotSkipped) {
+TEST_F(LoggedHistory, ACongestedLogHoldsUpOnlyAHeavyWriterAndOnlyUntilItsCommit) {
+  store.congested = true;
+  log_bytes("a");
+  EXPECT_FALSE(recorder.is_congested());
+  log_bytes(std::string(100'000, 'x'));
+  EXPECT_TRUE(recorder.is_congested());
+  store.congested = false;
+  EXPECT_FALSE(recorder.is_congested());
+  store.congested = true;
+  log.on_committed(log.appended());
+  EXPECT_FALSE(recorder.is_congested());
+}
+
+TEST_F(LoggedHistory, ALongLogIsDigestedInBoundedSteps) {
+  const std::string piece(10'000, 'x');
+  constexpr std::size_t pieces = 100;
+  for (std::size_t each = 0; each < pieces; ++each) log_bytes(piece);
+  HistoryReader reader;
+  for (const auto& [index, payload] : store.records) reader.read(index, payload);
+  std::size_t steps = 1;
+  while (!reader.digest()) ++steps;
+  EXPECT_GE(steps, pieces * piece.size() / (store::adoption_step_bytes + piece.size()));
+  EXPECT_EQ(journal_of(*reader.finish(log).value().at(0)).size(), pieces * piece.size());
+}
+
+TEST_F(LoggedHistory, ABatchThatTheDisksCannotTakeIsCommittedByACheckpoint) {
+  store.left.share_bytes = 1 << 20;
+  log.room().refresh();
+  const std::string large(1 << 19, 'x');
+  log_bytes("a");
+  log_bytes(large);
+  log_bytes("b");
+  finish_turn();
+
+  EXPECT_EQ(journal_of(*recovered()), "a");
+  EXPECT_EQ(checkpoints_needed, 1);
+  const Recorder::Cut cut = recorder.cut();
+  log_bytes("c");
+  finish_checkpoint(cut, "a" + large + "b");
+  log.on_committed(log.appended());
+  EXPECT_EQ(journal_of(*recovered()), "a" + large + "bc");
+  EXPECT_THAT(committed, ElementsAre(1, 3, 4));
+}
+
+TEST_F(LoggedHistory, NothingIsLoggedPastAHeldBatchThatTheDisksCannotTake) {
+  store.left.share_bytes = 1 << 20;
+  log.room().refresh();
+  recorder.break_replay();
+  const Recorder::Cut cut = recorder.cut();
+  log_bytes("a");
+  log_bytes(std::string(9 << 20, 'x'));
+  log_bytes("b");
+  finish_checkpoint(cut, "");
+  finish_turn();
+
+  EXPECT_EQ(journal_of(*recovered()), "a");
+  EXPECT_EQ(checkpoints_needed, 1);
+  EXPECT_FALSE(recorder.is_congested());
+}
+
+TEST_F(LoggedHistory, AMissingBatchIsReportedAndNotSkipped) {
   log_bytes("a");
   log_bytes("b");
   store.records.erase(store.records.begin() + 1);
 
-  EXPECT_THAT(Dossier::read_all(log, store.records).error().message, HasSubstr("lacks batch 0"));
+  EXPECT_THAT(read_histories(log, store.records).error().message, HasSubstr("lacks batch 0"));
 }
 
-TEST_F(History, ARecordInANewerFormatIsRefused) {
+TEST_F(LoggedHistory, ARecordInANewerFormatIsRefused) {
   Record record;
   record.set_version(record_version + 1);
   store.append({}, record.SerializeAsString(), {});
 
-  EXPECT_THAT(Dossier::read_all(log, store.records).error().message, HasSubstr("upgrade"));
+  EXPECT_THAT(read_histories(log, store.records).error().message, HasSubstr("upgrade"));
 }
 
-TEST_F(History, ALogWithNoCheckpointYetSaysWhichEmulationRecordedIt) {
+TEST_F(LoggedHistory, ALogWithNoCheckpointYetSaysWhichEmulationRecordedIt) {
   new_tape().catch_up();
   recorder.flush();
-  ASSERT_EQ(dossier->batches().front().batch->entries(0).started(), emulation_version);
+  ASSERT_EQ(history->batches().front().batch.decode().entries(0).started(), emulation_version);
   EXPECT_TRUE(check_formats(*recovered()));
 
   Batch newer;
   newer.add_entries()->set_started(emulation_version + 1);
-  const auto other = Dossier::create(log, ProcessId::random(), {});
+  const auto other = History::create(log, ProcessId::random(), {});
   other->append(newer);
   EXPECT_EQ(check_formats(*other).error().code, ENOTSUP);
 }
 
-TEST_F(History, ANewerImageOrBundleIsRefused) {
+TEST_F(LoggedHistory, ANewerImageOrBundleIsRefused) {
   Image image;
   image.set_emulation(emulation_version);
   EXPECT_TRUE(parse_image(image.SerializeAsString()));
@@ -128,10 +192,10 @@ TEST_F(History, ANewerImageOrBundleIsRefused) {
 
   Base base;
   base.mutable_spec()->mutable_bundles()->set_version(outside::bundles_version + 1);
-  EXPECT_EQ(check_formats(*Dossier::create(log, ProcessId::random(), base)).error().code, ENOTSUP);
+  EXPECT_EQ(check_formats(*History::create(log, ProcessId::random(), base)).error().code, ENOTSUP);
 }
 
-TEST_F(History, AfterAnUnrepeatableEventNothingIsCommittedBeforeACheckpoint) {
+TEST_F(LoggedHistory, AfterAnUnrepeatableEventNothingIsCommittedBeforeACheckpoint) {
   recorder.record(appending("a"));
   recorder.break_replay();
   recorder.record(appending("b"));
@@ -151,7 +215,7 @@ TEST_F(History, AfterAnUnrepeatableEventNothingIsCommittedBeforeACheckpoint) {
   EXPECT_EQ(journal_of(*recovered()), "abc");
 }
 
-TEST_F(History, AReplayGetsTheLoggedInputAndThenResumes) {
+TEST_F(LoggedHistory, AReplayGetsTheLoggedInputAndThenResumes) {
   Tape first = new_tape();
   first.begin_step(1);
   first.observe(Entry::kRandom, 4, [](Entry& entry) { entry.set_random("then"); });
@@ -168,7 +232,7 @@ TEST_F(History, AReplayGetsTheLoggedInputAndThenResumes) {
   EXPECT_GE(second.position().running_ns(), first.position().running_ns());
 }
 
-TEST_F(History, AReplayThatMakesAnotherRequestGetsNothingAndRecordsNothing) {
+TEST_F(LoggedHistory, AReplayThatMakesAnotherRequestGetsNothingAndRecordsNothing) {
   const auto send = [](Entry& entry) { entry.set_sending(""); };
   Tape first = new_tape();
   first.observe(Entry::kSending, 100, send);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "store/store.h"
+#include "tests/store/whole_log_owner.h"
 
 namespace perdure::testing {
 
@@ -11,12 +12,15 @@ class MemoryShard : public store::Store {
  public:
   std::vector<store::Record> records;
   std::map<BlobId, std::string> blobs;
+  store::Room left;
+  bool congested = false;
 
-  store::LogIndex append(ShardId, std::string payload, std::vector<BlobId>) override {
+  store::LogIndex append(ShardId, std::string_view payload, std::span<const BlobId>) override {
     last_ = last_.next();
-    records.push_back({last_, std::move(payload)});
+    records.push_back({last_, std::string(payload)});
     return last_;
   }
+  [[nodiscard]] bool is_congested(ShardId) const override { return congested; }
   void trim(ShardId, store::LogIndex keep_from) override {
     std::erase_if(records, [&](const store::Record& record) { return record.index < keep_from; });
   }
@@ -40,6 +44,7 @@ class MemoryShard : public store::Store {
     }
     return results;
   }
+  [[nodiscard]] store::Room room(ShardId) const override { return left; }
   [[nodiscard]] std::vector<store::ShardStatus> status() const override { return {}; }
 
  private:

@@ -67,18 +67,18 @@ TEST_F(Packing, ACheckpointTooLargeForOneJobNamesEveryBlobWithThoseReadFirstInFr
   net::Loop loop;
   const auto packer = loop.make_worker("pack", 1);
   ShardLog log{store, ShardId{0}, Ballot{1}, {}};
-  const auto dossier = Dossier::create(log, ProcessId::random(), {});
-  CheckpointWriter::Draft draft{.image = "small state"};
+  const auto history = History::create(log, ProcessId::random(), {});
+  CheckpointWriter::Draft draft{.serialise_image = [] { return "small state"; }};
   const std::string bytes = make_bytes(image::blob_bytes_max);
   for (int i = 0; i < 5; ++i) draft.snapshot.add_blob(bytes);
   const BlobId first = draft.snapshot.added[3].first;
   draft.snapshot.first.insert(first);
 
-  const CheckpointWriter writer(*packer, *dossier, std::move(draft),
+  const CheckpointWriter writer(*packer, *history, std::move(draft),
                                 [&](LogIndex) { loop.stop(); });
   loop.run();
 
-  const Checkpoint& checkpoint = dossier->checkpoint();
+  const Checkpoint& checkpoint = history->checkpoint();
   EXPECT_EQ(checkpoint.image_size(), 1);
   ASSERT_EQ(checkpoint.blobs_size(), 5);
   EXPECT_EQ(checkpoint.first_blobs(), 1);

@@ -4,6 +4,7 @@
 
 #include "calls/protocol.h"
 #include "sim/loop.h"
+#include "tests/calls/unconnected_client.h"
 
 namespace perdure::process {
 namespace {
@@ -11,31 +12,20 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-struct FakeClient final : calls::Client {
-  std::unique_ptr<calls::Session> open_session(calls::Caller, calls::Session::Events) override {
-    return nullptr;
-  }
-  void prepare(const std::string&) override {}
-  ServerState state_of(const std::string&) const override { return state; }
-  calls::Sighting last_seen(const std::string&) const override { return {}; }
-  void recall(const std::string&, const calls::Sighting&) override {}
-
-  ServerState state{.volume = "volume"};
-};
-
 class CallTimeouts : public ::testing::Test {
  protected:
+  CallTimeouts() { servers["server"].route.emplace(gate.make_route("server")); }
+
   /// With an allowance of 2 s, on handle 1. Nothing is committed at first.
   CallId start(std::uint32_t code, const std::string& volume = "volume") {
-    auto request = std::make_shared<calls::Request>();
-    request->set_handle(1);
-    request->mutable_capability()->set_volume(volume);
-    request->mutable_operation()->set_code(code);
-    const CallId id = table.add({.request = request, .allowance = 2s});
-    const bool is_write = table.find(id)->is_write();
-    is_write ? gate.admit_write(id, HandleId{1}, Mark{1}) : gate.admit_read(id, HandleId{1});
-    timeouts.start(id, is_write ? Mark{1} : Mark{});
-    return id;
+    CallPtr fresh = blank_call();
+    testing::set_request(*fresh, code, 1, table.calls().size() + 1, volume);
+    fresh->server = &servers["server"];
+    fresh->allowance = 2s;
+    Call& call = table.add(std::move(fresh));
+    gate.admit(call, *call.server->route, Mark{1});
+    timeouts.start(call, call.is_write() ? Mark{1} : Mark{});
+    return call.id;
   }
 
   void serve_others_for(Duration span) {
@@ -49,12 +39,13 @@ class CallTimeouts : public ::testing::Test {
   sim::Clock clock;
   sim::Latency latency;
   sim::Loop loop{clock, chance, latency};
-  FakeClient client;
-  CallTable table{ProcessId{}, {}};
-  Timeouts::Sent sent;
-  Gate gate{{.release = [this](CallId id) { sent[id] = loop.now(); }, .hurry = [] {}}};
+  testing::UnconnectedClient client{loop};
+  testing::NotingSender sender;
+  KnownServers servers;
+  CallTable table{ProcessId{}, servers, {}};
+  calls::Gate gate{loop, client, {}, sender, true};
   std::vector<CallId> expired;
-  Timeouts timeouts{loop, client, table, gate, sent, [this](CallId id) { expired.push_back(id); }};
+  Timeouts timeouts{loop, client, table, gate, [this](CallId id) { expired.push_back(id); }};
 };
 
 TEST_F(CallTimeouts, AReadBehindAnUncommittedWriteGetsItsWholeAllowanceAfterTheCommit) {
@@ -102,6 +93,17 @@ TEST_F(CallTimeouts, AWaitingCallAndThoseBehindItTimeOutOnABusyServer) {
   serve_others_for(2100ms);
 
   EXPECT_THAT(expired, ElementsAre(dequeue, behind));
+}
+
+TEST_F(CallTimeouts, ARefusedCallTimesOutThoughItsServerGetsThroughOthers) {
+  gate.on_committed(Mark{1});
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(10ms);
+  client.state.refused_at = clock.now();
+
+  serve_others_for(2100ms);
+
+  EXPECT_THAT(expired, ElementsAre(write));
 }
 
 TEST_F(CallTimeouts, ACallForAnotherVolumeIsInNoQueue) {

@@ -68,7 +68,7 @@ void open_gate() {
 
 /// Rings, having passed the turn to the node or not.
 void ring(bool passes_turn) {
-  shared().mailbox.stub_has_turn = passes_turn ? 0 : 1;
+  shared().mailbox.turn = passes_turn ? nodes_turn : stubs_turn;
   host_call(doorbell_call);
 }
 

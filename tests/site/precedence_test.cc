@@ -17,6 +17,7 @@ TEST(Precedence, IsNotPassedOnToWhatTheLoopStarts) {
     GTEST_SKIP() << "needs root";
   }
   const auto [loop, worker] = in_a_thread([&] {
+    ::setpriority(PRIO_PROCESS, 0, 0);
     EXPECT_TRUE(take_precedence());
     return std::pair(own_nice(), in_a_thread(own_nice));
   });
@@ -24,9 +25,18 @@ TEST(Precedence, IsNotPassedOnToWhatTheLoopStarts) {
   EXPECT_EQ(worker, 0);
 }
 
+TEST(Precedence, LeavesAPriorityThatTheOperatorChose) {
+  const auto try_it = [] {
+    ::setpriority(PRIO_PROCESS, 0, 19);
+    return !take_precedence() && own_nice() == 19;
+  };
+  EXPECT_TRUE(std::async(std::launch::async, try_it).get());
+}
+
 TEST(Precedence, IsRefusedToAnOrdinaryUser) {
   const auto try_it = [] {
     const rlimit none{};
+    ::setpriority(PRIO_PROCESS, 0, 0);
     ::setrlimit(RLIMIT_NICE, &none);
     std::ignore = ::setuid(65534);
     ::_exit(take_precedence() ? 0 : 3);

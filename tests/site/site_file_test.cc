@@ -52,6 +52,11 @@ TEST(SiteFile, ReadsTheSameWithCrlfAndAByteOrderMark) {
             format_site(parse_site(example, file).value()));
 }
 
+TEST(SiteFile, PassesOverTheDedicatedSettingOfTheFirstRelease) {
+  EXPECT_EQ(format_site(parse_site(edited("dir =", "dedicated = true\ndir ="), file).value()),
+            format_site(parse_site(example, file).value()));
+}
+
 TEST(SiteFile, AwkwardTextSurvivesWriting) {
   Site site = parse_site(example, file).value();
   site.machines[0].rack = "a \"rack\"\n\\ é";
@@ -72,6 +77,13 @@ TEST(SiteFile, EachMistakeIsNamedWithItsLine) {
       {"\\[roots", "[[machine]]\nname = 'b'\nrack = 'R '\n[roots", ":14: the rack 'R ' was 'r'"},
       {"rack = .*", "", "site.toml:4: 'rack' is missing"},
       {"10.0.0.1", "a b", "site.toml:7: 'host' must be"},
+      {"10.0.0.1", "10.0.0.1:11000", "site.toml:7: 'host' must be"},
+      {"10.0.0.1", "-", "site.toml:7: 'host' must be"},
+      {"\\.\\./key", "", "site.toml:2: 'key' is empty"},
+      {"/exports", "", "site.toml:13: 'storage-3' is empty"},
+      {"version = 1", "version = 1\npersonal = true", "a personal site is on one host"},
+      {"\\[roots", "[[machine]]\nname='b'\nrack='s'\nhost='localhost'\nport=1\nparts=[]\n[roots",
+       "a cannot reach b at localhost"},
       {"11000", "\"11000\"", "site.toml:8: 'port' must be a whole number"},
       {"11000", "70000", "site.toml:8: 'port' must be from 1 to 65535"},
       {"11000", "65534", "site.toml:10: etcd-0 needs port 65536"},

@@ -1,3 +1,6 @@
+#include <linux/fs.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -33,11 +36,48 @@ TEST_F(FailedSync, IsRedoneEvenIfTheServerStopsBeforeItHearsOfIt) {
   run_chores();
   failing_inode.wait(status.st_ino);
   // The cache drops what it could not write.
-  std::filesystem::resize_file(files() / "plan", 0);
+  lose_bytes("plan", "");
 
   restart();
 
   EXPECT_EQ(get("plan"), "ours");
+}
+
+// The disk is a loop device, and the file's block is a hole in its image, for which there is no
+// room.
+TEST_F(FailedSync, IsMendedEvenIfAnotherProgramTookTheErrorAndTheCacheLooksRight) {
+  const Hold unmount([&] {
+    kill();
+    for (const char* name : {"disk", "back"})
+      ::umount2((scratch_.path() / name).c_str(), MNT_DETACH);
+  });
+  if (!enter_new_mount_namespace() ||
+      !shell("mkdir back disk && mount -t tmpfs -o size=9M none back && "
+             "mkfs.ext4 -q -b 4096 -E lazy_itable_init=0 back/img 8M >/dev/null 2>&1 && "
+             "fallocate -l 8M back/img && mount -o loop back/img disk")) {
+    GTEST_SKIP() << "it needs root, loop devices and mkfs.ext4";
+  }
+  serve(scratch_.path() / "disk");
+  put("plan", std::string(4096, '.'));
+  {
+    const Fd theirs = open_file(files() / "plan", O_RDONLY).value();
+    int block = 0;
+    ASSERT_EQ(::syncfs(theirs.get()), 0);
+    ASSERT_EQ(::ioctl(theirs.get(), FIBMAP, &block), 0);
+    ASSERT_TRUE(shell(fmt::format(
+        "fallocate -p -o {} -l 4096 back/img && ! cat /dev/zero 2>/dev/null > back/fill",
+        block * 4096)));
+    call(open("plan"), PERDURE_OP_WRITE, {0}, {"ours"});
+    kill();
+    ASSERT_NE(::fdatasync(theirs.get()), 0);
+  }
+  ASSERT_TRUE(shell("rm back/fill"));
+
+  restart();
+  stop();
+
+  ASSERT_TRUE(shell("umount disk && mount -o loop back/img disk"));
+  EXPECT_EQ(get("plan").substr(0, 5), "ours.");
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 #include "tests/storage/fixture.h"
 
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <thread>
@@ -24,7 +27,7 @@ void StorageTest::restart() {
 
 Result<> StorageTest::try_restart() {
   program_.reset();
-  in_batch_ = false;
+  in_batch_ = holds_reply_ = false;
   program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
   begin();
   TRY(program_->service->start(*this));
@@ -38,10 +41,40 @@ void StorageTest::restart_forgetting_what_was_applied() {
   restart();
 }
 
+void StorageTest::stop() {
+  ASSERT_TRUE(program_->service->before_stop());
+  begin();
+  commit();
+  apply();
+  kill();
+}
+
 void StorageTest::begin() {
   if (std::exchange(in_batch_, true)) return;
   program_->backend->begin();
   program_->service->confirm(*this);
+  const kit::Call held{*this, holder_, "test", 1, last_call_.first, last_call_.second};
+  std::any progress = std::exchange(progress_, {});
+  while (holds_reply_ && program_->service->must_wait(held) && !HasFatalFailure()) idle();
+  progress_ = std::move(progress);
+  holds_reply_ = false;
+}
+
+void StorageTest::idle() {
+  commit();
+  apply();
+  std::this_thread::sleep_for(100us);
+  in_batch_ = true;
+  program_->backend->begin();
+  program_->service->confirm(*this);
+}
+
+bool StorageTest::would_wait(const Handle& handle, std::uint32_t code, Numbers numbers,
+                             Strings strings) {
+  const calls::Operation operation = calls::make_operation(code, numbers, strings);
+  progress_.reset();
+  return program_->service->must_wait(
+      {*this, {holder_.process, HandleId{2}}, "test", 1, handle, operation});
 }
 
 void StorageTest::commit() {
@@ -59,6 +92,7 @@ void StorageTest::apply() {
 void StorageTest::roll_back() {
   program_->backend->roll_back();
   program_->service->after_rollback();
+  holds_reply_ = false;
   in_batch_ = batch_has_ended_ = false;
 }
 
@@ -71,6 +105,8 @@ kit::Outcome StorageTest::perform(const Handle& handle, std::uint32_t code, Numb
     apply();
   }
   begin();
+  for (progress_.reset(); program_->service->must_wait(call) && !HasFatalFailure();) idle();
+  if (!holds_reply_) last_call_ = {handle, operation};
   program_->backend->begin_operation();
   const Result<kit::Outcome> result = program_->service->perform(call);
   kit::Outcome outcome = result ? *result : calls::refusal(result.error().code);
@@ -152,8 +188,33 @@ void StorageTest::put(const Path& path, std::string_view bytes) const {
   std::ofstream(files() / path) << bytes;
 }
 
+void StorageTest::lose_bytes(const Path& path, std::string_view left) const {
+  const auto time = std::filesystem::last_write_time(files() / path);
+  put(path, left);
+  std::filesystem::last_write_time(files() / path, time);
+}
+
 std::string StorageTest::get(const Path& path) const {
   return read_file(files() / path).value_or("ENOENT");
+}
+
+bool StorageTest::shell(std::string_view command) const {
+  const std::string line =
+      fmt::format("PATH=$PATH:/sbin; cd '{}' && {}", scratch_.path().string(), command);
+  return std::system(line.c_str()) == 0;
+}
+
+void wait_for_file_clock() {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch() + 1us;
+  for (timespec coarse{}; std::chrono::seconds(coarse.tv_sec) + Duration(coarse.tv_nsec) <= now;) {
+    std::this_thread::sleep_for(1ms);
+    ::clock_gettime(CLOCK_REALTIME_COARSE, &coarse);
+  }
+}
+
+bool enter_new_mount_namespace() {
+  return ::unshare(CLONE_NEWNS) == 0 &&
+         ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, "") == 0;
 }
 
 std::map<std::string, std::string> describe_tree(const Path& folder) {

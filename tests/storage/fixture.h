@@ -21,6 +21,10 @@ class StorageTest : public ::testing::Test, private kit::Context {
 
   /// Runs a call in the batch that is open, or in the next if it must follow a commit.
   kit::Outcome perform(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings);
+  /// Whether such a call would have to wait for another thread, which this may set to work. It
+  /// comes on a handle of its own, and starts no batch.
+  [[nodiscard]] bool would_wait(const Handle& handle, std::uint32_t code, Numbers numbers,
+                                Strings strings);
   void commit();
   void apply();
   void roll_back();
@@ -33,6 +37,10 @@ class StorageTest : public ::testing::Test, private kit::Context {
   Result<> try_restart();
   /// As after a power cut, for the server's own part. The test undoes what the files lose.
   void restart_forgetting_what_was_applied();
+  /// As after SIGTERM. Only a restart may follow.
+  void stop();
+  /// As after kill -9. The same goes for this.
+  void kill() { program_.reset(); }
   /// Runs the chores until none is left.
   void settle();
   void run_chores();
@@ -52,12 +60,18 @@ class StorageTest : public ::testing::Test, private kit::Context {
   [[nodiscard]] Path files() const { return root_path_.empty() ? folder() / "files" : root_path_; }
   /// As another program would.
   void put(const Path& path, std::string_view bytes) const;
+  /// As a failed disk would: it leaves these bytes, and the file's time as it was.
+  void lose_bytes(const Path& path, std::string_view left) const;
   [[nodiscard]] std::string get(const Path& path) const;
+  /// Runs a command in the scratch folder, and says whether it succeeded.
+  [[nodiscard]] bool shell(std::string_view command) const;
 
   ScratchFolder scratch_;
   Handle root_;
   /// The outcomes that replaced earlier ones. A success stands for "run it again".
   std::vector<kit::Outcome> overruled_;
+  std::vector<ProcessId> revoked_;
+  std::any progress_;
 
  private:
   [[nodiscard]] Duration wall_time() const override { return {}; }
@@ -66,25 +80,41 @@ class StorageTest : public ::testing::Test, private kit::Context {
   void wake_all(std::uint64_t /*object*/) override {}
   Result<std::uint64_t> stand(ProcessId /*process*/, Duration /*term*/) override { return 1; }
   [[nodiscard]] bool is_standing(ProcessId /*process*/) const override { return true; }
-  void revoke(ProcessId /*process*/) override {}
+  void revoke(ProcessId process) override { revoked_.push_back(process); }
   void note(std::string_view /*kind*/, const kit::Holder& /*holder*/, std::uint64_t /*object*/,
             const kit::Outcome& /*values*/) override {}
   void end_batch() override { batch_has_ended_ = true; }
-  void answer_later() override {}
+  void continue_later() override {}
+  std::any& progress() override { return progress_; }
+  std::function<void()> waker() override {
+    return [] {};
+  }
+  void answer_later() override { holds_reply_ = true; }
   void overrule(const kit::Holder& /*holder*/, std::uint64_t /*sequence*/,
                 const std::optional<kit::Outcome>& outcome) override {
     overruled_.push_back(outcome.value_or(kit::Outcome{}));
   }
   void halt(Error error) override { ADD_FAILURE() << error.message; }
+  /// Also runs batches until a reply that is held back could leave.
   void begin();
+  /// Ends the open batch, and begins the next a moment later.
+  void idle();
 
   Path root_path_;
   std::vector<Path> hidden_;
   std::optional<kit::Program> program_;
   const kit::Holder holder_{ProcessId::random(), HandleId{1}};
+  /// The last call, and whether its reply is held back.
+  std::pair<Handle, calls::Operation> last_call_;
+  bool holds_reply_ = false;
   bool in_batch_ = false;
   bool batch_has_ended_ = false;
 };
+
+/// Returns once a file that is changed would get a later time than any changed so far.
+void wait_for_file_clock();
+/// Gives every file a new cache epoch, as a reboot or a systemd unit does. It needs root.
+[[nodiscard]] bool enter_new_mount_namespace();
 
 /// Every name below `folder`, with its type, mode and contents, for comparing two trees.
 std::map<std::string, std::string> describe_tree(const Path& folder);

@@ -120,7 +120,8 @@ class LikeLinux : public StorageTest, public ::testing::WithParamInterface<int> 
     const std::string other = any_path();
     const std::string first = twin(one);
     const std::string second = twin(other);
-    const auto flags = static_cast<unsigned>(below(4) == 0 ? RENAME_NOREPLACE : 0);
+    const unsigned flags =
+        std::array<unsigned, 5>{0, 0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE}.at(below(5));
     switch (below(12)) {
       case 0:
         expect_same(::mkdir(first.c_str(), 0777), root_, PERDURE_OP_MAKE_FOLDER, {0777}, {one});

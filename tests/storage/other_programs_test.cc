@@ -53,6 +53,17 @@ TEST_F(MissingFile, GetsItsEditsWithNoCallAtAll) {
   EXPECT_EQ(get("disk/plan"), "acknowledged");
 }
 
+TEST_F(MissingFile, GetsItsEditsAtTheNextStartAndNeverAgain) {
+  kill();
+  fs::rename(away_, files() / "disk");
+  restart();
+  EXPECT_EQ(get("disk/plan"), "acknowledged");
+  settle();
+  lose_bytes("disk/plan", "");
+  restart_forgetting_what_was_applied();
+  EXPECT_EQ(get("disk/plan"), "");
+}
+
 class Overtaken : public StorageTest {
  protected:
   /// Lets another program act between a call's commit and its apply. Gives the final error.

@@ -228,6 +228,14 @@ TEST_F(Storage, FilesOfTwoFileSystemsNeverShareANumber) {
             call(root_, PERDURE_OP_STAT, {1}, {"b/plan"}).numbers(0));
 }
 
+TEST_F(Storage, AProgramCanBeRunOnceItIsClosedEvenInTheBatchOfItsLastWrite) {
+  const Handle script =
+      handle_of(call(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0755}, {"run"}));
+  perform(script, PERDURE_OP_APPEND, {}, {"#!/bin/sh\n"});
+  close(script);
+  EXPECT_TRUE(shell("server/files/run"));
+}
+
 TEST_F(Storage, NothingCanBeMadeInARemovedFolder) {
   serve("/");
   const std::string gone = (scratch_.path() / "gone").relative_path();

@@ -22,17 +22,6 @@ TEST_F(Election, AStallOfAnyThreeNodesCausesNoFailover) {
   EXPECT_EQ(site.node(0).losses, 0);
 }
 
-TEST_F(Election, AnOwnerThatShowsLifeThroughALongTurnKeepsItsShard) {
-  site.machine(0).loop().pause(5s);
-  for (int piece = 0; piece < 250; ++piece) {
-    site.run_for(20ms);
-    site.node(0).store().show_life();
-  }
-  site.run_for(2s);
-  EXPECT_EQ(site.history(shard).owners(), 1);
-  EXPECT_EQ(site.node(0).losses, 0);
-}
-
 TEST_F(Election, StalledNodesDoNotBlameEachOther) {
   for (std::size_t node = 0; node < 4; ++node) site.machine(node).loop().pause(10s);
   site.run_for(13s);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "store/store.h"
+#include "tests/store/whole_log_owner.h"
 
 namespace perdure::store::testing {
 

@@ -51,6 +51,7 @@ std::vector<std::string> Ordeal::run() {
   }
   expect_progress();
   expect_tombstones();
+  expect_erasure();
   // Each owner is handed its log once more, which checks all that was committed.
   for (std::size_t node = 0; node < nodes(); ++node) site_.machine(node).cut_power();
   expect_progress();
@@ -103,7 +104,9 @@ void Ordeal::use(TestNode& node, ShardId shard) {
                                                            : std::nullopt;
     return node.append(shard, chance_.below(chance_.percent(5) ? 5000 : 100), {}, patience);
   }
-  const PutHints hints{.urgency = choice % 2 == 0 ? Urgency::urgent : Urgency::background,
+  const PutHints hints{.urgency = choice % 2 == 0   ? Urgency::urgent
+                                  : choice % 4 == 1 ? Urgency::background
+                                                    : Urgency::bulk,
                        .may_exist = choice % 3 == 0};
   if (choice < 78) return node.append_blob(shard, {chance_.next(), chance_.below(3000)}, hints);
   if (choice < 82) return node.append_blob(shard, {chance_.below(5), 700}, hints);
@@ -135,6 +138,24 @@ void Ordeal::expect_tombstones() {
   if (site_.violations.empty() && !site_.run_until(are_all_there, 30s, 100ms)) {
     site_.violations.emplace_back("a former member stays without its tombstone");
   }
+}
+
+/// A secret that was never committed is in nobody's log, so no owner asks to have it erased.
+void Ordeal::expect_erasure() {
+  const ShardId shard{0};
+  const auto is_secret = [](const auto& record) { return record.second.ends_with(secret_text); };
+  const auto is_owned = [&] { return site_.owner_of(shard).has_value(); };
+  if (!site_.violations.empty() ||
+      std::ranges::none_of(site_.history(shard).committed(), is_secret)) {
+    return;
+  }
+  const auto is_erased = [&] {
+    if (is_owned()) site_.node(*site_.owner_of(shard)).trim(shard, 0);
+    return site_.files_with_secret().empty();
+  };
+  if (site_.run_until(is_erased, 30s, 1s)) return spdlog::info("a secret is erased");
+  site_.violations.push_back(
+      fmt::format("a secret is left in {}", fmt::join(site_.files_with_secret(), ", ")));
 }
 
 void Ordeal::expect_progress() {

@@ -36,6 +36,7 @@ class Ordeal {
   void inject();
   void expect_progress();
   void expect_tombstones();
+  void expect_erasure();
 
   // In ordeal_faults.cc.
   static std::span<const Fault> faults();
@@ -61,6 +62,8 @@ class Ordeal {
   bool delay_one_way(std::size_t node);
   bool slow_disk(std::size_t node);
   bool fill_disk(std::size_t node);
+  bool crowd_disk(std::size_t node);
+  bool tell_secret(std::size_t node);
   bool fail_syncs(std::size_t node);
   bool wipe_disk(std::size_t node);
   bool roll_back_disk(std::size_t node);
@@ -84,6 +87,7 @@ class Ordeal {
   /// Files of its log that have rotted since it last started.
   std::set<std::string> rotten_logs_;
   bool loaded_ = true;
+  bool has_told_secret_ = false;
 };
 
 }  // namespace perdure::store::testing

@@ -23,6 +23,8 @@ std::span<const Ordeal::Fault> Ordeal::faults() {
       {"delay one way", &Ordeal::delay_one_way},
       {"slow the disk", &Ordeal::slow_disk},
       {"fill or free the disk", &Ordeal::fill_disk},
+      {"leave little room on the disk", &Ordeal::crowd_disk},
+      {"write a secret", &Ordeal::tell_secret},
       {"fail syncs", &Ordeal::fail_syncs},
       {"wipe the disk", &Ordeal::wipe_disk},
       {"roll the disk back", &Ordeal::roll_back_disk},
@@ -120,11 +122,25 @@ bool Ordeal::delay_one_way(std::size_t node) {
 
 bool Ordeal::slow_disk(std::size_t node) {
   site_.machine(node).set_job_latency({100us, chance_.between(1ms, 200ms)});
+  site_.machine(node).set_disk_speed(chance_.percent(50) ? 0 : (100 + chance_.below(2000)) << 10);
   return true;
 }
 
 bool Ordeal::fill_disk(std::size_t node) {
   site_.machine(node).disk().set_full(chance_.percent(60));
+  return true;
+}
+
+bool Ordeal::crowd_disk(std::size_t node) {
+  sim::Disk& disk = site_.machine(node).disk();
+  disk.set_size(disk.used_bytes() + chance_.below(8 * site_.shape().log_file_bytes));
+  return true;
+}
+
+bool Ordeal::tell_secret(std::size_t /*node*/) {
+  const auto owner = site_.owner_of(ShardId{0});
+  if (!owner || std::exchange(has_told_secret_, true)) return false;
+  site_.node(*owner).append_secret(ShardId{0});
   return true;
 }
 
@@ -212,7 +228,7 @@ bool Ordeal::rot_log(std::size_t node) {
   sim::Disk& disk = site_.machine(node).disk();
   bool struck = false;
   for (const auto& [name, bytes] : disk.image()) {
-    if (name.starts_with("blobs-") || bytes.empty() || !disk.open(name) || !chance_.percent(40))
+    if (!name.starts_with("log-") || bytes.empty() || !disk.open(name) || !chance_.percent(40))
       continue;
     disk.flip_bit(name, chance_.below(bytes.size() / 512 + 1) * 512 + chance_.below(24));
     rotten_logs_.insert(name);
@@ -316,7 +332,9 @@ bool Ordeal::mend(std::size_t /*node*/) {
   for (std::size_t node = 0; node < nodes(); ++node) {
     sim::Machine& machine = site_.machine(node);
     machine.set_job_latency({100us, 1ms});
+    machine.set_disk_speed(0);
     machine.disk().set_full(false);
+    machine.disk().set_size(1ULL << 40);
     machine.disk().fail_syncs(0);
     start(node);
   }

@@ -89,10 +89,22 @@ TEST_F(Pushes, OfABigCheckpointLetASmallOnePassAndAreNotSentTwice) {
   EXPECT_LT(site.world.fabric.bytes_sent() - before, 3 * (81 << 20));
 }
 
-TEST_F(Pushes, OfMoreThanAReplicaHasRoomForAllArrive) {
+TEST_F(Pushes, InTheBackgroundOfMoreThanAReplicaHasRoomForAllArrive) {
   site.machine(3).set_job_latency({300ms, 300ms});
   std::vector<Hold> holds(30);
   for (std::uint64_t i = 0; i < 30; ++i) holds[i] = put({i, 3 << 20}, periodic);
+
+  // They wait for the slow replica, but all is done as soon as for urgent ones.
+  site.run_for(25s);
+
+  EXPECT_EQ(done, 30);
+  for (std::uint64_t i = 0; i < 30; ++i) EXPECT_EQ(copies({i, 3 << 20}), 4);
+}
+
+TEST_F(Pushes, OfMoreThanAReplicaHasRoomForAllArrive) {
+  site.machine(3).set_job_latency({300ms, 300ms});
+  std::vector<Hold> holds(30);
+  for (std::uint64_t i = 0; i < 30; ++i) holds[i] = put({i, 3 << 20}, {});
 
   ASSERT_TRUE(is_done_within(30, 10s));
   site.run_for(15s);

@@ -28,7 +28,7 @@ TEST_P(FixedSeeds, LoseNothingCommittedAndEndInOrder) {
   // Otherwise the faults have stopped biting.
   for (const char* path :
        {"shard # no longer owned: handed over to #", "shard # this node is no longer a member",
-        "a tombstone is invited again", "fault: wipe the disk #"}) {
+        "a tombstone is invited again", "fault: wipe the disk #", "a secret is erased"}) {
     EXPECT_TRUE(tally.counts().contains(path)) << path;
   }
 }

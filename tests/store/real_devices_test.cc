@@ -5,13 +5,14 @@
 #include "net/network.h"
 #include "store/open.h"
 #include "tests/base/scratch_folder.h"
+#include "tests/store/whole_log_owner.h"
 
 namespace perdure::store {
 namespace {
 
 constexpr ShardId shard{0};
 
-struct RealNode final : Owner {
+struct RealNode final : WholeLogOwner {
   void on_owned(ShardId, Ballot, std::vector<Record> records) override {
     owned = true;
     log.clear();
@@ -95,7 +96,7 @@ TEST_F(RealDevices, RecordsAndBlobsSurviveARestartWithOneNodeDarkAndOneDiskWiped
   Hold hold = first.store->put_blob(shard, id, blob, {}, [&] { stored = true; });
   run_until([&] { return stored; });
   first.store->append(shard, "route", {});
-  const LogIndex last = first.store->append(shard, "checkpoint", {id});
+  const LogIndex last = first.store->append(shard, "checkpoint", std::array{id});
   run_until([&] { return first.committed >= last; });
 
   for (std::size_t number = 0; number < nodes.size(); ++number) stop(number);

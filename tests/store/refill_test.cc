@@ -1,3 +1,4 @@
+#include "tests/store/blobs_on_disk.h"
 #include "tests/store/scenario.h"
 
 namespace perdure::store::testing {
@@ -60,6 +61,31 @@ TEST_F(Refill, KeepsToThePaceThoughTheLogsAreTrimmedPastItsStart) {
   cut_power({2});
   site.run_for(2s);
   EXPECT_GE(mebibytes_sent(), 128) << "at the pace, it takes 2.8 s more";
+}
+
+TEST_F(Refill, IsNotHeldUpByAPeerWithASlowDisk) {
+  site.machine(0).set_job_latency({1s, 1s});
+
+  site.run_for(8s);
+
+  EXPECT_GE(mebibytes_sent(), 128);
+}
+
+TEST_F(Refill, AfterDamageToTheLogFetchesOnlyTheBlobsThatAreDamagedToo) {
+  ASSERT_TRUE(settles());
+  cut_power({3});
+  for (const auto& [name, bytes] : disk(3).image()) {
+    if (name.starts_with("log-")) disk(3).flip_bit(name, 8);
+  }
+  const BlobId rotten{7, blob_bytes};
+  rot_blob_on(disk(3), rotten, 0);
+  sent_before = site.world.fabric.bytes_sent();
+
+  start({3});
+
+  ASSERT_TRUE(settles());
+  EXPECT_LT(mebibytes_sent(), 4);
+  EXPECT_EQ(read_blob_on(disk(3), rotten), content_of(rotten));
 }
 
 TEST_F(Refill, ThatEveryQuorumWaitsForGoesAtFullSpeed) {

@@ -18,11 +18,15 @@ std::string content_of(BlobId id) {
   std::string bytes(id.low, '\0');
   for (std::size_t at = 0; at < bytes.size(); ++at)
     bytes[at] = static_cast<char>(id.high + at % 251);
+  if (id == secret_blob) bytes.replace(0, secret_text.size(), secret_text);
   return bytes;
 }
 
 TestNode::TestNode(sim::Machine& machine, SimulatedSite& site, std::size_t number)
-    : site_(site), number_(number), port_(machine.network().listen(address_of(number)).value()) {
+    : site_(site),
+      number_(number),
+      port_(machine.network().listen(address_of(number)).value()),
+      turn_end_(machine.loop(), [this] { bytes_in_turn_ = 0; }) {
   auto opened = open(machine.loop(), machine.network(), *port_, machine.disk(),
                      site.options_of(number), *this);
   if (opened) {
@@ -41,8 +45,11 @@ bool TestNode::all_committed(ShardId shard) const {
 void TestNode::append(ShardId shard, std::size_t bytes, std::vector<BlobId> blobs,
                       std::optional<Duration> patience) {
   Tenure& tenure = tenures_.at(shard);
-  const std::string payload = fmt::format("{:<{}}", ++site_.records_made, bytes);
+  const bool is_secret = blobs == std::vector{secret_blob};
+  const std::string payload =
+      fmt::format("{:<{}}{}", ++site_.records_made, bytes, is_secret ? secret_text : "");
   const LogIndex index = store_->append(shard, payload, blobs);
+  if (is_secret) tenure.secret = index;
   if (patience) {
     store_->hurry(*patience);
     tenure.hurried[index] = site_.world.clock.now();
@@ -61,11 +68,17 @@ void TestNode::append_blob(ShardId shard, BlobId id, PutHints hints) {
   });
 }
 
+void TestNode::append_secret(ShardId shard) { append_blob(shard, secret_blob); }
+
 void TestNode::trim(ShardId shard, std::size_t records) {
   // As a real owner does, it first writes the record that makes the earlier ones needless.
   append(shard);
   Tenure& tenure = tenures_.at(shard);
   while (tenure.untrimmed.size() > records + 1) tenure.untrimmed.pop_front();
+  if (tenure.secret && *tenure.secret < tenure.untrimmed.front() && !tenure.has_asked_erasure) {
+    store_->erase(shard, tenure.secret->next());
+    tenure.has_asked_erasure = true;
+  }
   store_->trim(shard, tenure.untrimmed.front());
   site_.history(shard).on_trim(tenure.ballot, tenure.untrimmed.front(), tenure.untrimmed.back());
 }
@@ -75,6 +88,7 @@ void TestNode::forget(ShardId shard, std::size_t back) {
   const Tenure& tenure = tenures_.at(shard);
   if (tenure.untrimmed.size() < back + 2) return;
   const LogIndex record = tenure.untrimmed.rbegin()[static_cast<std::ptrdiff_t>(back) + 1];
+  if (record == tenure.secret) return;
   store_->forget(shard, {record});
   site_.history(shard).on_forget(tenure.ballot, record, tenure.untrimmed.back());
 }
@@ -98,6 +112,12 @@ void TestNode::check_blobs(ShardId shard, const Record& record) {
   }
 }
 
+void TestNode::on_read(std::string_view payload) {
+  bytes_in_turn_ += payload.size();
+  most_bytes_in_a_turn = std::max(most_bytes_in_a_turn, bytes_in_turn_);
+  turn_end_.schedule();
+}
+
 void TestNode::on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) {
   INVARIANT(!owns(shard));
   site_.history(shard).on_owned(ballot, log);
@@ -107,6 +127,7 @@ void TestNode::on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) {
   for (const Record& record : log) {
     check_blobs(shard, record);
     tenure.untrimmed.push_back(record.index);
+    if (record.payload.ends_with(secret_text)) tenure.secret = record.index;
   }
   for (const Record& record : site_.history(shard).forgotten_before(ballot)) {
     check_blobs(shard, record);
@@ -149,6 +170,7 @@ SimulatedSite::SimulatedSite(std::uint64_t seed, Shape shape)
 Options SimulatedSite::options_of(std::size_t node) const {
   Options options{.self = NodeId{node},
                   .log_file_bytes = shape_.log_file_bytes,
+                  .reserve_bytes = shape_.reserve * shape_.log_file_bytes,
                   .log_scrub_every = shape_.log_scrub_every};
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
     options.nodes[NodeId{each}] = address_of(each);
@@ -248,6 +270,21 @@ bool SimulatedSite::is_settled() {
     if (!is_proven(each, seen)) return false;
   }
   return true;
+}
+
+std::vector<std::string> SimulatedSite::files_with_secret() {
+  std::vector<std::string> found;
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    sim::Disk& disk = machine(each).disk();
+    sim::Disk::Image files = disk.image();
+    for (const std::string& name : disk.list().value_or(std::vector<std::string>{})) {
+      files[name] += disk.open(name).value()->read(0, SIZE_MAX).value();
+    }
+    for (const auto& [name, bytes] : files) {
+      if (bytes.contains(secret_text)) found.push_back(fmt::format("{}/{}", each, name));
+    }
+  }
+  return found;
 }
 
 bool SimulatedSite::run_until(const std::function<bool()>& done, Duration limit, Duration step) {

@@ -4,9 +4,11 @@
 #include <list>
 
 #include "coordinator/survey.h"
+#include "io/timer.h"
 #include "sim/machine.h"
 #include "store/open.h"
 #include "tests/store/history.h"
+#include "tests/store/whole_log_owner.h"
 
 namespace perdure::store::testing {
 
@@ -15,8 +17,11 @@ class SimulatedSite;
 /// The bytes that the tests give the blob `id`, whose low half is their size.
 std::string content_of(BlobId id);
 
+inline constexpr std::string_view secret_text = "open sesame";
+inline constexpr BlobId secret_blob{UINT64_MAX, 3000};
+
 /// A store with an Owner that reports all that it is told to the site's histories.
-class TestNode final : public Owner {
+class TestNode final : public WholeLogOwner {
  public:
   TestNode(sim::Machine& machine, SimulatedSite& site, std::size_t number);
   ~TestNode() override;
@@ -32,6 +37,9 @@ class TestNode final : public Owner {
               std::optional<Duration> patience = 0ms);
   /// Puts the blob, and then appends a record that names it.
   void append_blob(ShardId shard, BlobId id, PutHints hints = {.may_exist = true});
+  /// Puts a blob and appends a record that both hold `secret_text`, once in the site's life. Like a
+  /// purge, any owner that has the record asks for an erasure when it trims.
+  void append_secret(ShardId shard);
   /// Keeps only the last `records`.
   void trim(ShardId shard, std::size_t records);
   /// Forgets the record that is `back` before the last.
@@ -49,6 +57,8 @@ class TestNode final : public Owner {
   std::vector<Duration> commit_times;
   /// At the last `on_owned`.
   std::size_t records_handed = 0;
+  /// Of records that were read for an `on_owned`.
+  std::size_t most_bytes_in_a_turn = 0;
   int confirmations = 0;
   int losses = 0;
   bool recovering = false;
@@ -58,6 +68,8 @@ class TestNode final : public Owner {
   struct Tenure {
     Ballot ballot;
     std::deque<LogIndex> untrimmed;
+    std::optional<LogIndex> secret;
+    bool has_asked_erasure = false;
     std::deque<Record> uncommitted;
     std::map<LogIndex, Instant> hurried;
     std::map<std::uint64_t, Hold> puts;
@@ -65,6 +77,7 @@ class TestNode final : public Owner {
     Task part;
   };
 
+  void on_read(std::string_view payload) override;
   void check_blobs(ShardId shard, const Record& record);
 
   SimulatedSite& site_;
@@ -74,6 +87,8 @@ class TestNode final : public Owner {
   std::optional<Error> refusal_;
   std::map<ShardId, Tenure> tenures_;
   std::uint64_t puts_made_ = 0;
+  std::size_t bytes_in_turn_ = 0;
+  io::Deferred turn_end_;
 };
 
 /// Nodes under the simulator. `create_shards` puts shard S on nodes S, S + 1 and so on,
@@ -87,6 +102,8 @@ class SimulatedSite {
     Duration log_scrub_every = 10s;
     /// By shard, in place of the rule above.
     std::vector<ShardConfig> placement;
+    /// In files of the log.
+    std::uint64_t reserve = 4;
   };
 
   /// Starts the nodes.
@@ -114,6 +131,9 @@ class SimulatedSite {
   [[nodiscard]] bool is_proven(std::size_t node);
   /// Whether every node is proven, and every shard has an owner with nothing uncommitted.
   [[nodiscard]] bool is_settled();
+
+  /// The files that hold `secret_text`, as "NODE/NAME", whether or not that is synced.
+  [[nodiscard]] std::vector<std::string> files_with_secret();
 
   void run_for(Duration duration) { world.clock.run_for(duration); }
   /// Looks at `done` after each `step` of simulated time.

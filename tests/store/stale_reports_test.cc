@@ -86,8 +86,9 @@ class ReturningTombstone : public ::testing::Test {
   sim::Latency latency;
   sim::Loop loop{clock, chance, latency};
   sim::Disk disk{chance};
-  Shelf shelf{loop, std::make_unique<Pack>(disk), {}};
-  Log log{{.config = members(1, {0, 1, 2}), .promise = ballot}, shelf};
+  DiskRoom room{loop, disk, {.reserve_bytes = 0}};
+  BlobStore blob_store{loop, std::make_unique<Pack>(disk), room, {}};
+  Log log{{.config = members(1, {0, 1, 2}), .promise = ballot}, blob_store};
   store::Proof proof{NodeId{1}, removed_at};
 };
 

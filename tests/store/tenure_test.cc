@@ -4,6 +4,7 @@
 
 #include "sim/disk.h"
 #include "sim/loop.h"
+#include "tests/store/whole_log_owner.h"
 
 namespace perdure::store {
 namespace {
@@ -13,7 +14,7 @@ constexpr Ballot ours{300'000};
 constexpr Ballot later{400'001};
 
 /// The owner of a shard of four that has adopted two records, so its opening entry is the third.
-class Counting : public ::testing::Test, Owner {
+class Counting : public ::testing::Test, WholeLogOwner {
  protected:
   Counting() {
     roster.configure(log.config());
@@ -64,8 +65,9 @@ class Counting : public ::testing::Test, Owner {
   sim::Latency latency;
   sim::Loop loop{clock, chance, latency};
   sim::Disk disk{chance};
-  Shelf shelf{loop, std::make_unique<Pack>(disk), {}};
-  Log log{adopted_log(), shelf};
+  DiskRoom room{loop, disk, {.reserve_bytes = 0}};
+  BlobStore blob_store{loop, std::make_unique<Pack>(disk), room, {}};
+  Log log{adopted_log(), blob_store};
   std::uint64_t probe = 0;
   Tenure tenure{log, *this, probe};
   Roster roster;
@@ -121,12 +123,12 @@ TEST_F(Counting, ARecordIsForgottenOnlyOnceWhatReplacesItIsCommitted) {
   tenure.forget({LogIndex{2}});
   ASSERT_EQ(committed(), 3);
   EXPECT_FALSE(tenure.forget_due(roster));
-  EXPECT_EQ(log.at(2).payload, "route");
+  EXPECT_EQ(log.at(2).payload(), "route");
 
   for (const int node : {0, 1, 2}) amend(node, [](Report& report) { report.head = {ours, 4}; });
   ASSERT_EQ(committed(), 4);
   EXPECT_TRUE(tenure.forget_due(roster));
-  EXPECT_EQ(log.at(2).payload, "");
+  EXPECT_EQ(log.at(2).payload(), "");
 }
 
 TEST_F(Counting, ALogThatLacksWhatReplacesARecordKeepsIt) {
@@ -134,7 +136,7 @@ TEST_F(Counting, ALogThatLacksWhatReplacesARecordKeepsIt) {
   Position{ours, 4}.copy_to(forget.mutable_after());
   forget.add_indexes(2);
   log.forget(forget);
-  EXPECT_EQ(log.at(2).payload, "route");
+  EXPECT_EQ(log.at(2).payload(), "route");
 }
 
 TEST_F(Counting, ATrimNeverEndsOnAnEntryOfAnEarlierBallot) {

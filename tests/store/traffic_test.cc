@@ -120,14 +120,14 @@ TEST_F(Traffic, RecordsShareTheirPacketsAndSyncs) {
   EXPECT_LT(costs.p99, 7ms);
 }
 
-TEST_F(Traffic, PatientRecordsWaitLongerOnlyWhereCommitsAreSlow) {
+TEST_F(Traffic, PatientRecordsWaitNoLongerWhereCommitsAreSlow) {
   patience = 100ms;
-  EXPECT_LT(measure(1s).p99, 10ms);
+  EXPECT_LT(measure(1s).p99, 7ms);
   site.world.fabric.set_latency({2ms, 3ms});
   site.run_for(500ms);
   const Costs slow = measure(1s);
-  EXPECT_LT(slow.messages, 1.3);
-  EXPECT_LT(slow.p99, 20ms);
+  EXPECT_LT(slow.messages, 2.1);
+  EXPECT_LT(slow.p99, 11ms);
 }
 
 TEST_F(Traffic, AnImpatientRecordWaitsForNoOther) {

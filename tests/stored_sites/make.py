@@ -73,4 +73,5 @@ def main():
     print(f"{archive}: {archive.stat().st_size // 1024} KiB")
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -10,6 +10,7 @@
 #include "process/history/checkpoint_writer.h"
 #include "sim/machine.h"
 #include "store/open.h"
+#include "tests/process/read_histories.h"
 
 namespace perdure::process {
 namespace {
@@ -73,7 +74,7 @@ struct Reported {
 io::Address address_of(std::size_t node) { return {fmt::format("host-{}", node), 1}; }
 
 /// A node whose one process, in each round, writes to its journal and its memory, and is saved.
-class Node final : public store::Owner, image::Source {
+class Node final : public store::WholeLogOwner, image::Source {
  public:
   Node(sim::Machine& machine, const store::Options& options, Reported& reported)
       : loop_(machine.loop()),
@@ -86,17 +87,17 @@ class Node final : public store::Owner, image::Source {
 
   void on_owned(ShardId shard, Ballot ballot, std::vector<store::Record> records) override {
     log_.emplace(*store_, shard, ballot, records.empty() ? LogIndex{} : records.back().index);
-    auto dossiers = Dossier::read_all(*log_, records);
-    ASSERT_TRUE(dossiers) << dossiers.error().message;
-    dossier_ = dossiers->empty() ? Dossier::create(*log_, ProcessId{1, 1}, {})
-                                 : std::move(dossiers->front());
+    auto histories = read_histories(*log_, records);
+    ASSERT_TRUE(histories) << histories.error().message;
+    history_ = histories->empty() ? History::create(*log_, ProcessId{1, 1}, {})
+                                  : std::move(histories->front());
     restore();
     if (!::testing::Test::HasFailure()) run_round();
   }
   void on_committed(ShardId, LogIndex through) override { log_->on_committed(through); }
   void on_lost(ShardId) override {
     writer_.reset();
-    dossier_.reset();
+    history_.reset();
     log_.reset();
   }
   void on_quiesce(Task done) override { done(); }
@@ -105,7 +106,7 @@ class Node final : public store::Owner, image::Source {
 
   /// An owner has restored and checked the last checkpoint, or has made it.
   [[nodiscard]] bool is_done() const {
-    return dossier_ && dossier_->checkpoint().count() == round_count && log_->is_committed();
+    return history_ && history_->checkpoint().count() == round_count && log_->is_committed();
   }
 
   /// As a node does with processes that have been idle. Another one's batch goes first, and is too
@@ -115,7 +116,7 @@ class Node final : public store::Owner, image::Source {
     other.set_process(ProcessId{2, 2}.bytes());
     other.mutable_batch()->add_entries()->mutable_random()->resize(3 << 20);
     const LogIndex keep_from = log_->append(other, {});
-    dossier_->carry_forward();
+    history_->carry_forward();
     store_->trim(log_->shard(), keep_from);
   }
 
@@ -124,9 +125,9 @@ class Node final : public store::Owner, image::Source {
   Result<image::PinnedFile> file(FileId) override { return fail(ENOENT); }
 
   void restore() {
-    const Checkpoint& checkpoint = dossier_->checkpoint();
+    const Checkpoint& checkpoint = history_->checkpoint();
     EXPECT_GE(checkpoint.count(), reported_.checkpoints);
-    EXPECT_GE(dossier_->next_batch(), reported_.journal_writes);
+    EXPECT_GE(history_->next_batch(), reported_.journal_writes);
     memory_ = {};
     pages_ = {};
     image::SavedPages saved;
@@ -136,13 +137,13 @@ class Node final : public store::Owner, image::Source {
     const Result<> restored = pages_.restore(saved, *this, memory_);
     ASSERT_TRUE(restored) << restored.error().message;
     EXPECT_TRUE(memory_.bytes == Memory::after(checkpoint.count()).bytes) << "its pages are mixed";
-    EXPECT_TRUE(read_journal() == journal_after(dossier_->next_batch())) << "its journal is torn";
+    EXPECT_TRUE(read_journal() == journal_after(history_->next_batch())) << "its journal is torn";
     // What one owner has restored, no later one may lack.
-    reported_ = {checkpoint.count(), dossier_->next_batch()};
+    reported_ = {checkpoint.count(), history_->next_batch()};
   }
 
   std::string read_journal() {
-    const Stream* stream = dossier_->streams().find("journal");
+    const Stream* stream = history_->streams().find("journal");
     if (stream == nullptr) return {};
     std::string bytes;
     for (const auto& chunk : stream->chunks())
@@ -155,31 +156,31 @@ class Node final : public store::Owner, image::Source {
     Entry::Append& append = *batch.add_entries()->mutable_append();
     append.set_stream("journal");
     append.set_bytes(journal_after(round).substr(journal_after(round - 1).size()));
-    log_->when_committed(dossier_->append(std::move(batch)),
+    log_->when_committed(history_->append(batch),
                          [this, round] { reported_.journal_writes = round; });
   }
 
   void run_round() {
-    const std::uint64_t round = dossier_->checkpoint().count() + 1;
+    const std::uint64_t round = history_->checkpoint().count() + 1;
     if (round > round_count) return;
-    if (dossier_->next_batch() < round) write_journal(round);
+    if (history_->next_batch() < round) write_journal(round);
     CheckpointWriter::Draft draft;
     image::SavedPages saved;
     ASSERT_TRUE(pages_.save(memory_.run(round), memory_, saved, draft.snapshot));
-    draft.image = saved.SerializeAsString();
+    draft.serialise_image = [saved] { return saved.SerializeAsString(); };
     draft.checkpoint.set_count(round);
     draft.checkpoint.set_next_batch(round);
-    dossier_->streams().save(*draft.checkpoint.mutable_streams());
-    writer_ = std::make_unique<CheckpointWriter>(*packer_, *dossier_, std::move(draft),
+    history_->streams().save(*draft.checkpoint.mutable_streams());
+    writer_ = std::make_unique<CheckpointWriter>(*packer_, *history_, std::move(draft),
                                                  [this, round](LogIndex index) {
                                                    writer_.reset();
                                                    // As a node may, it trims before the checkpoint
                                                    // is committed.
-                                                   store_->trim(log_->shard(), dossier_->oldest());
+                                                   store_->trim(log_->shard(), history_->oldest());
                                                    log_->when_committed(index, [this, round] {
                                                      reported_.checkpoints = round;
                                                      pause_ = loop_.after(700ms, [this] {
-                                                       if (dossier_ && !writer_) run_round();
+                                                       if (history_ && !writer_) run_round();
                                                      });
                                                    });
                                                  });
@@ -191,7 +192,7 @@ class Node final : public store::Owner, image::Source {
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<store::Store> store_;
   std::optional<ShardLog> log_;
-  std::unique_ptr<Dossier> dossier_;
+  std::unique_ptr<History> history_;
   std::unique_ptr<CheckpointWriter> writer_;
   Memory memory_;
   image::PageStore pages_;
@@ -265,7 +266,7 @@ class Site {
 
   sim::World world_;
   Reported reported_;
-  store::Options options_{.log_file_bytes = 8 << 10};
+  store::Options options_{.log_file_bytes = 8 << 10, .reserve_bytes = 32 << 10};
   std::string create_;
   std::deque<sim::Machine> machines_;
   std::vector<Node*> nodes_;

@@ -4,68 +4,21 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 
 #include <atomic>
-#include <cstdlib>
 #include <thread>
 
 #include "kit/audit.h"
 #include "tests/kit/support/world.h"
+#include "tests/storage/loop_disk.h"
 
 namespace perdure::testing {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// What a cut keeps of the unsynced writes.
-enum class Keeps : std::uint8_t { everything, the_journal, nothing };
-
-class LoopDisk {
- public:
-  explicit LoopDisk(Path folder) : folder_(std::move(folder)) {}
-  LoopDisk(const LoopDisk&) = delete;
-  LoopDisk& operator=(const LoopDisk&) = delete;
-  ~LoopDisk() { ::umount2(folder_.c_str(), MNT_DETACH); }
-
-  [[nodiscard]] const Path& folder() const { return folder_; }
-
-  [[nodiscard]] bool make() {
-    const std::string command = fmt::format(
-        "PATH=$PATH:/sbin; mkdir '{0}' && mkfs.ext4 -q -b 4096 -I 256 '{0}.img' 32M >/dev/null && "
-        "mount -o loop '{0}.img' '{0}'",
-        folder_.string());
-    struct stat status{};
-    if (std::system(command.c_str()) != 0 || ::stat(folder_.c_str(), &status) != 0) return false;
-    device_ = fmt::format("/dev/loop{}", minor(status.st_dev));
-    keeps_device_ = open_file(device_, O_RDONLY).value();
-    return remount();
-  }
-
-  /// Forgets the cache. The journal then commits only when it is asked to.
-  [[nodiscard]] bool remount() const {
-    return ::umount(folder_.c_str()) == 0 && ::ioctl(keeps_device_.get(), BLKFLSBUF) == 0 &&
-           ::mount(device_.c_str(), folder_.c_str(), "ext4", 0, "commit=600") == 0;
-  }
-
-  void cut_power(Keeps keeps) const {
-    const Fd root = open_file(folder_, O_RDONLY).value();
-    if (keeps == Keeps::everything) ::syncfs(root.get());
-    // EXT4_IOC_SHUTDOWN, with or without a last commit of the journal.
-    std::uint32_t flags = keeps == Keeps::the_journal ? 1 : 2;
-    EXPECT_EQ(::ioctl(root.get(), _IOR('X', 125, std::uint32_t), &flags), 0);
-  }
-
- private:
-  Path folder_;
-  Path device_;
-  /// The loop device goes with its last user.
-  Fd keeps_device_;
-};
 
 /// Each name, with a file's mode and bytes, a link's target, or "folder".
 using Files = std::map<std::string, std::string>;
@@ -140,6 +93,10 @@ Script every_kind_of_change() {
       {0, make_operation(PERDURE_OP_REMOVE, {1}, {"out"}), {{"out", ""}}},
       {2, append("!"), {{"final", "600 last!"}}},
       {2, read, {}, "last!"},
+      {0,
+       make_operation(PERDURE_OP_RENAME, {RENAME_EXCHANGE}, {"latest", "final"}),
+       {{"latest", "600 last!"}, {"final", "-> plan"}}},
+      {2, append("?"), {{"latest", "600 last!?"}}},
   };
 }
 

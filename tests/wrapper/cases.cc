@@ -47,6 +47,39 @@ TEST(Queue, AJobReturnsUnlessItIsAcknowledged) {
   EXPECT_EQ(queue.length().value().waiting + queue.length().value().taken, 0);
 }
 
+TEST(Queue, AJobThatIsSetAsideCanBeListedAndRequeuedOrDiscarded) {
+  const Queue queue = open_queue("aside");
+  queue.limit_deliveries(2).value();
+  const std::int64_t first = queue.enqueue("first").value();
+  const std::int64_t second = queue.enqueue("second").value();
+  queue.take().value().release().value();
+  const perdure::Job job = queue.take().value();
+  EXPECT_EQ(std::pair(job.body(), job.deliveries()), std::pair(std::string("first"), 2L));
+  job.release().value();
+  queue.take().value().set_aside("no such carrier").value();
+
+  EXPECT_EQ(queue.list_set_aside(0, 1).value().size(), 1);
+  const perdure::SetAside last = queue.list_set_aside(first).value().at(0);
+  EXPECT_EQ(std::tie(last.id, last.deliveries, last.taker, last.reason, last.body),
+            std::tuple(second, 1, "cases", "no such carrier", "second"));
+  queue.discard(first).value();
+  queue.requeue(second).value();
+  EXPECT_EQ(error_of(queue.requeue(second)), ENOENT);
+  EXPECT_EQ(queue.take().value().body(), "second");
+  EXPECT_TRUE(queue.list_set_aside().value().empty());
+}
+
+TEST(Ledger, ATransferWithAKeyHappensOnce) {
+  const Ledger ledger = Ledger::open("ledger-0").value();
+  ledger.open_account("firm", 100).value();
+  ledger.open_account("driver").value();
+  const auto first = ledger.transfer_once("a-17", "firm", "driver", 30).value();
+  const auto again = ledger.start_transfer_once("a-17", "firm", "driver", 30).wait().value();
+  EXPECT_FALSE(first.repeated);
+  EXPECT_EQ(std::tie(again.entry, again.to_balance, again.repeated),
+            std::tuple(first.entry, 30, true));
+}
+
 TEST(Queue, ATakeThatTimedOutOrWasDroppedTakesNothingLater) {
   const Queue queue = open_queue("late");
   EXPECT_EQ(error_of(queue.take(10ms)), ETIMEDOUT);

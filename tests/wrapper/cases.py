@@ -39,6 +39,33 @@ class Cases(unittest.TestCase):
         queue.take().ack()
         self.assertEqual(queue.length(), (0, 0))
 
+    def test_a_job_that_is_set_aside_can_be_listed_and_requeued_or_discarded(self):
+        queue = open_queue("aside")
+        queue.limit_deliveries(2)
+        first, second = queue.enqueue("first"), queue.enqueue("second")
+        queue.take().release()
+        job = queue.take()
+        self.assertEqual((job.id, job.deliveries), (first, 2))
+        job.release()
+        queue.take().set_aside("no such carrier")
+
+        self.assertEqual([one.id for one in queue.list_set_aside(most=1)], [first])
+        self.assertEqual(queue.list_set_aside(after=first),
+                         [perdure.SetAside(second, b"second", 1, "cases", "no such carrier")])
+        queue.discard(first)
+        queue.requeue(second)
+        with self.refused(errno.ENOENT):
+            queue.requeue(second)
+        self.assertEqual((queue.take().body, queue.list_set_aside()), (b"second", []))
+
+    def test_a_transfer_with_a_key_happens_once(self):
+        ledger = Ledger.open("ledger-0")
+        ledger.open_account("firm", 100)
+        ledger.open_account("driver")
+        first = ledger.transfer_once("a-17", "firm", "driver", 30)
+        again = ledger.start_transfer_once("a-17", "firm", "driver", 30).wait()
+        self.assertEqual([first, again], [(first.entry, 70, 30, seen) for seen in (False, True)])
+
     def test_a_take_that_timed_out_or_was_dropped_takes_nothing_later(self):
         queue = open_queue("late")
         with self.refused(errno.ETIMEDOUT):

@@ -100,6 +100,18 @@ std::vector<UsageSample> steady_usage(const Run& run) {
   return samples;
 }
 
+/// How much a running total grew for each call of the steady span, leaving out `less`.
+std::optional<double> per_call(const Run& run, std::span<const Timing> timings, auto total,
+                               double factor = 1, double less = 0) {
+  const std::vector<UsageSample> usage = steady_usage(run);
+  if (usage.size() < 2) return std::nullopt;
+  const std::size_t calls = served_in(timings, {usage.front().time, usage.back().time});
+  if (calls == 0) return std::nullopt;
+  const double grown =
+      static_cast<double>(usage.back().*total) - static_cast<double>(usage.front().*total);
+  return factor * (grown - less) / static_cast<double>(calls);
+}
+
 /// All the CPU of nodes and processes, less the bursts that the workload itself asks for.
 std::optional<double> cpu_us_per_call(const History& history, std::span<const Timing> timings) {
   const std::vector<UsageSample> usage = steady_usage(history.run);
@@ -111,10 +123,16 @@ std::optional<double> cpu_us_per_call(const History& history, std::span<const Ti
       return node.step->has(trace::Step::burst) && span.from <= node.seen && node.seen < span.until;
     });
   }
-  const std::size_t calls = served_in(timings, span);
-  if (calls == 0) return std::nullopt;
   const double burst_s = static_cast<double>(bursts) * history.run.cpu_burst_ms / 1000;
-  return (usage.back().cpu_s - usage.front().cpu_s - burst_s) * 1e6 / static_cast<double>(calls);
+  return per_call(history.run, timings, &UsageSample::cpu_s, 1e6, burst_s);
+}
+
+std::optional<double> node_mb_per_s(const Run& run) {
+  const std::vector<UsageSample> usage = steady_usage(run);
+  if (usage.size() < 2 || usage.back().nodes == 0) return std::nullopt;
+  const auto bytes = usage.back().nodes_written_bytes - usage.front().nodes_written_bytes;
+  return static_cast<double>(bytes) / 1e6 / static_cast<double>(usage.back().nodes) /
+         to_seconds(usage.back().time - usage.front().time);
 }
 
 /// All the memory of nodes and processes, less the workload's heaps.
@@ -143,6 +161,15 @@ Json cpu_cores(const Run& run) {
           {"servers", cores(&UsageSample::servers_cpu_s)},
           {"lab", cores(&UsageSample::lab_cpu_s)},
           {"hosts", cores(&UsageSample::hosts_cpu_s)}};
+}
+
+/// How many of each kind the hosts noted under the load.
+Json stalls_of(const Run& run) {
+  std::map<std::string, int> counts;
+  for (const StallRecord& stall : run.stalls) {
+    if (overlap(stall.span, run.load.from, run.load.until) > 0) ++counts[stall.kind];
+  }
+  return counts;
 }
 
 /// For the names replica and the server that got the most segments.
@@ -184,6 +211,14 @@ std::optional<double> survivor_p99_ms(const History& history, const Measurements
   return quantile(latencies, 0.99);
 }
 
+Json noise_of(const Run& run, std::vector<double> latencies) {
+  std::vector<double> stalls = run.stalls_ms;
+  if (stalls.empty()) return {};
+  return {{"longest_stall_ms", rounded(quantile(stalls, 1))},
+          {"median_longest_stall_ms", rounded(quantile(stalls, 0.5))},
+          {"call_max_ms", rounded(quantile(latencies, 1))}};
+}
+
 struct Counts {
   std::uint64_t calls = 0;
   std::uint64_t timeouts = 0;
@@ -208,6 +243,7 @@ void count(const History& history, const Process& process, Counts& counts) {
     const Time from = node->seen - from_seconds(history.run.timeout_s);
     const std::uint32_t machine = process.lives[node->life].traced->machine;
     const bool reachable = !history.faults.was_down(call->issue->server, from, node->seen) &&
+                           !history.faults.was_stalled(call->issue->server, from, node->seen) &&
                            !history.faults.was_harmed(machine, from, node->seen);
     if (reachable) ++counts.false_timeouts;
   }
@@ -227,6 +263,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
   for (const Process& process : history.processes) count(history, process, counts);
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
+  const Time calm_from = measurements.resume ? measurements.resume->probed : run.steady.from;
   return {{"resume_s", total_of(measurements.resume)},
           {"rack_return_s", total_of(measurements.rack_return)},
           {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
@@ -234,6 +271,11 @@ Json figures_of(const History& history, const Measurements& measurements) {
           {"call_p99_ms", rounded(quantile(latencies, 0.99))},
           {"survivor_p99_ms", rounded(survivor_p99_ms(history, measurements))},
           {"cpu_us_per_call", rounded(cpu_us_per_call(history, measurements.timings))},
+          {"servers_cpu_us_per_call",
+           rounded(per_call(run, measurements.timings, &UsageSample::servers_cpu_s, 1e6))},
+          {"sleeps_per_call", rounded(per_call(run, measurements.timings, &UsageSample::sleeps))},
+          {"packets_per_call", rounded(per_call(run, measurements.timings, &UsageSample::packets))},
+          {"node_mb_per_s", rounded(node_mb_per_s(run))},
           {"added_kib_per_process", rounded(added_kib_per_process(history))},
           {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
           {"false_timeouts", counts.false_timeouts},
@@ -245,9 +287,12 @@ Json figures_of(const History& history, const Measurements& measurements) {
           {"resume", details_of(measurements.resume)},
           {"rack_return", details_of(measurements.rack_return)},
           {"moves", moves_of(history)},
+          {"noise", noise_of(run, latencies)},
           {"calls_in_flight", rounded(in_flight(measurements.timings, run.steady))},
           {"processes_per_machine", processes_per_machine(history)},
           {"cpu_cores", cpu_cores(run)},
+          {"slow_windows", slow_windows_of(history, calm_from)},
+          {"stalls", stalls_of(run)},
           {"arrivals", arrivals_of(run)}};
 }
 

@@ -38,6 +38,11 @@ Time overlap(Span span, Time from, Time until) {
   return std::max<Time>(0, std::min(span.until, until) - std::max(span.from, from));
 }
 
+bool is_slowdown(const FaultRecord& fault) {
+  return fault.kind == "slow_disk" || fault.kind == "stall_disk" || fault.kind == "slow_cpu" ||
+         fault.kind == "slow_link" || fault.kind == "lossy_link";
+}
+
 Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_end_(run.load.from) {
   for (const LaunchRecord& launch : run.launches) {
     launches_.emplace(launch.server, launch.time);
@@ -46,7 +51,9 @@ Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_en
   std::vector<FaultRecord> faults = run.faults;
   std::ranges::stable_sort(faults, {}, &FaultRecord::start);
   for (const FaultRecord& fault : faults) {
-    last_end_ = std::max(last_end_, fault.end == never ? fault.start : fault.end);
+    if (!is_slowdown(fault)) {
+      last_end_ = std::max(last_end_, fault.end == never ? fault.start : fault.end);
+    }
     for (const std::string& part : fault.parts) add_to_server(fault, part);
     for (std::size_t i = 0; i < run.machines.size(); ++i) {
       if (std::ranges::count(fault.machines, run.machines[i].name) == 0) continue;
@@ -63,6 +70,8 @@ void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
   if (!server) return;
   if (fault.kind == "wipe_disk" || fault.kind == "restore_old_disk") {
     disk_losses_[*server].push_back(fault.start);
+  } else if (fault.kind == "stall_disk") {
+    stalls_[*server].push_back({fault.start, fault.end});
   } else if (silences(fault)) {
     outages_[*server].push_back(
         {.span = {fault.start, fault.end}, .full = fault.kind == "fill_disk"});
@@ -94,6 +103,21 @@ bool Faults::was_full(trace::ServerId server, Time from, Time until) const {
   });
 }
 
+Time Faults::admissible_from(Time launch) const {
+  std::set<std::string_view> stopped;
+  Time first_back = never;
+  for (const FaultRecord& fault : run_.faults) {
+    if (fault.kind != "stop_servers" || !touches({fault.start, fault.end}, launch, launch))
+      continue;
+    for (const std::string& part : fault.parts) {
+      if (!part.starts_with("names-")) continue;
+      stopped.insert(part);
+      first_back = std::min(first_back, fault.end);
+    }
+  }
+  return !stopped.empty() && stopped.size() == run_.names_replicas ? first_back : launch;
+}
+
 Time Faults::next_power_cut(std::uint32_t machine, Time from) const {
   for (const Harm& harm : harms_[machine]) {
     if (harm.power_cut && harm.span.from >= from) return harm.span.from;
@@ -117,8 +141,19 @@ std::size_t Faults::racks_harmed(Time from, Time until) const {
 
 bool Faults::calm(Time from, Time until) const {
   return std::ranges::none_of(run_.faults, [&](const FaultRecord& fault) {
-    return fault.start <= until && from <= fault.end;
+    return !is_slowdown(fault) && fault.start <= until && from <= fault.end;
   });
+}
+
+bool Faults::slowed(Time from, Time until) const {
+  return std::ranges::any_of(run_.faults, [&](const FaultRecord& fault) {
+    return is_slowdown(fault) && fault.start <= until && from <= fault.end;
+  });
+}
+
+bool Faults::was_stalled(trace::ServerId server, Time from, Time until) const {
+  return std::ranges::any_of(lookup(stalls_, server),
+                             [&](Span stall) { return touches(stall, from, until); });
 }
 
 Time Faults::first_start() const {

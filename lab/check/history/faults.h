@@ -12,7 +12,11 @@ namespace perdure::lab::check {
 /// How much of `span` lies between `from` and `until`.
 [[nodiscard]] Time overlap(Span span, Time from, Time until);
 
-/// What the injected faults meant for each server and machine.
+/// Whether the fault left its victims working, only slowly.
+[[nodiscard]] bool is_slowdown(const FaultRecord& fault);
+
+/// What the injected faults meant for each server and machine. A slowdown is no outage and no harm,
+/// and moves no deadline: only `slowed` and `was_stalled` know of it.
 class Faults {
  public:
   struct Outage {
@@ -30,6 +34,9 @@ class Faults {
   /// Whether any outage touches the time from `from` to `until`, both included.
   [[nodiscard]] bool was_down(trace::ServerId server, Time from, Time until) const;
   [[nodiscard]] bool was_full(trace::ServerId server, Time from, Time until) const;
+  /// When a server that was launched then could first be admitted: at once, unless every names
+  /// replica had been stopped.
+  [[nodiscard]] Time admissible_from(Time launch) const;
   /// When its disk was wiped or replaced by an old one.
   [[nodiscard]] std::span<const Time> disk_losses(trace::ServerId server) const;
 
@@ -39,8 +46,12 @@ class Faults {
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
 
-  /// No fault at all touches this span.
+  /// No fault but a slowdown touches this span.
   [[nodiscard]] bool calm(Time from, Time until) const;
+  /// A slowdown does. That excuses a checkpoint's age, and nothing else.
+  [[nodiscard]] bool slowed(Time from, Time until) const;
+  /// Whether the server's disk stood still at any time in this span.
+  [[nodiscard]] bool was_stalled(trace::ServerId server, Time from, Time until) const;
   /// `never` in a run without faults.
   [[nodiscard]] Time first_start() const;
   /// When the last fault ended or the last server was launched, or else when the load began.
@@ -57,6 +68,7 @@ class Faults {
   const Run& run_;
   std::map<trace::ServerId, std::vector<Outage>> outages_;
   std::map<trace::ServerId, std::vector<Time>> disk_losses_;
+  std::map<trace::ServerId, std::vector<Span>> stalls_;
   std::multimap<std::string, Time> launches_;
   /// For each machine.
   std::vector<std::vector<Harm>> harms_;

@@ -16,7 +16,8 @@ Time age_max(const Run& run) { return from_seconds(2 * run.checkpoint_interval_s
 bool ran_free_of_faults(const History& history, const Life& life, Time until) {
   const Time limit = age_max(history.run);
   return std::max(life.caught_up, history.run.load.from) <= until - limit &&
-         until <= life.running.until && history.faults.calm(until - 2 * limit, until - 1);
+         until <= life.running.until && history.faults.calm(until - 2 * limit, until - 1) &&
+         !history.faults.slowed(until - 2 * limit, until - 1);
 }
 
 void check_against_claim(const History& history, const Process& process,
@@ -49,7 +50,8 @@ void check_restore_age(const History& history, const Process& process, const Lif
   if (first_redone >= messages.size()) return;
   Time crash = messages.back().time;
   for (const FaultRecord& fault : history.run.faults) {
-    if (fault.start > crashed.caught_up) crash = std::min(crash, fault.start);
+    if (!is_slowdown(fault) && fault.start > crashed.caught_up)
+      crash = std::min(crash, fault.start);
   }
   const Time age = crash - messages[first_redone].time;
   if (age > age_max(history.run) && ran_free_of_faults(history, crashed, crash)) {

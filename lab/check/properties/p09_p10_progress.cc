@@ -30,7 +30,9 @@ bool is_refusal(const Call& call) {
 Time unhindered_from(const History& history, const Process& process, const Call& call) {
   Time from = call.issued();
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
-    if (outage.span.from <= call.answered()) from = std::max(from, outage.span.until);
+    if (outage.span.from > call.answered()) continue;
+    const Time back = outage.span.until;
+    from = std::max(from, outage.crash ? history.faults.admissible_from(back) : back);
   }
   for (const Life& life : process.lives) {
     if (life.traced->opened <= call.answered()) from = std::max(from, life.traced->opened);
@@ -118,7 +120,11 @@ void check_reconnection(const History& history, const Process& process, Findings
       findings.add(p10, call, "was refused with {}", error_name(call.outcome->error));
     }
     if (!call.on_server() || !is_late(call, call.issued(), deadline)) continue;
-    if (history.faults.calm(call.issued() - deadline, call.answered())) continue;
+    // P9 has named it. A fault that comes later excuses nothing.
+    if (history.faults.calm(call.issued() - deadline, call.answered()) &&
+        is_late(call, std::max(call.issued(), history.faults.last_end()), deadline)) {
+      continue;
+    }
 
     const Time from = unhindered_from(history, process, call);
     if (from == never || !is_late(call, from, deadline)) continue;

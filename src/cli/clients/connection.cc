@@ -4,6 +4,7 @@
 
 #include "calls/make_client.h"
 #include "calls/protocol.h"
+#include "cli/wait_notice.h"
 
 namespace perdure::cli {
 namespace {
@@ -39,22 +40,29 @@ Result<> attach_chosen(Connection& connection, const site::Site& site, site::Kin
 }  // namespace
 
 Connection::Connection(const site::Context& context, std::vector<std::string> peers)
-    : client_(calls::make_client(*context.loop, *context.network,
+    : context_(context),
+      client_(calls::make_client(*context.loop, *context.network,
                                  context.site.addresses_of(site::Kind::names))),
       calls_(*context.loop, *client_, caller_name),
-      peers_(std::move(peers)) {}
+      peers_(std::move(peers)) {
+  calls_.save_positions_on(*context.network, context.site.addresses_of(site::Kind::node));
+}
 
 Result<> Connection::attach(const std::string& server, site::Kind kind) {
+  awaited_ = server + " to answer";
+  const WaitNotice notice(context_, awaited_);
   root_ = TRY(calls_.attach(server, name_of(kind)));
   return {};
 }
 
 Result<calls::Outcome> Connection::call(HandleId handle, std::uint32_t code, Numbers numbers,
                                         Strings strings) {
+  const WaitNotice notice(context_, awaited_);
   return calls_.call(handle, calls::make_operation(code, numbers, strings));
 }
 
 Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings strings) {
+  const WaitNotice notice(context_, awaited_);
   return calls_.open(root_, calls::make_operation(code, numbers, strings));
 }
 

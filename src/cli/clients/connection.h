@@ -27,6 +27,8 @@ class Connection {
   Result<HandleId> open(std::uint32_t code, Numbers numbers, Strings strings);
 
  private:
+  const site::Context& context_;
+  std::string awaited_;
   std::unique_ptr<calls::Client> client_;
   calls::BlockingClient calls_;
   HandleId root_;

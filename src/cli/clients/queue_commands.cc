@@ -1,11 +1,13 @@
-// queue enqueue, dequeue and length.
+// The commands of `perdure queue`.
 
+#include <fmt/chrono.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "cli/clients/connection.h"
+#include "cli/clients/dequeue.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "perdure/ops.h"
@@ -13,10 +15,19 @@
 namespace perdure::cli {
 namespace {
 
+using Json = nlohmann::ordered_json;
+
+/// How much of a body a table shows.
+constexpr std::size_t shown_bytes_max = 60;
+
 struct Options {
   std::string queue;
   std::string body;
+  std::vector<std::int64_t> ids;
+  std::optional<std::int64_t> limit;
   bool lines = false;
+  bool all = false;
+  bool taken = false;
   bool json = false;
 };
 
@@ -30,39 +41,117 @@ Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
   return {};
 }
 
-/// A take and an ack, so that a message that cannot be written out stays in the queue.
-Result<> dequeue(Connection& server, HandleId queue, const Options& options) {
-  const Result<calls::Outcome> taken = server.call(queue, PERDURE_OP_TAKE);
-  if (!taken && taken.error().code == EAGAIN) {
-    return fail(EAGAIN, "the queue '{}' is empty", options.queue);
-  }
-  const calls::Outcome message = TRY(taken);
-  std::string text = message.strings(0);
-  if (options.json) {
-    text = nlohmann::ordered_json{{"id", message.numbers(0)}, {"body", text}}.dump(
-        -1, ' ', false, nlohmann::json::error_handler_t::replace);
-  }
-  if (options.json || ::isatty(STDOUT_FILENO) == 1) text += '\n';
-  TRY(write_all(STDOUT_FILENO, text));
-  TRY(server.call(queue, PERDURE_OP_ACK, {message.numbers(0)}));
-  return {};
+std::string text_of(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+/// JSON holds only text, so any other body is also given in hex.
+Json with_body(Json fields, const std::string& body) {
+  fields["body"] = body;
+  if (Json::parse(text_of(body)) != body) fields["body_hex"] = to_hex(body);
+  return fields;
+}
+
+Result<> dequeue_one(Connection& server, HandleId queue, const Options& options) {
+  const Result<> done = dequeue(server, queue, [&](const calls::Outcome& message) {
+    const std::string& body = message.strings(0);
+    if (!options.json) return ::isatty(STDOUT_FILENO) == 1 ? body + '\n' : body;
+    return text_of(with_body({{"id", message.numbers(0)}}, body)) + '\n';
+  });
+  if (done || done.error().code != EAGAIN) return done;
+  return fail(EAGAIN, "the queue '{}' is empty", options.queue);
 }
 
 Result<> length(Connection& server, HandleId queue, const Options& options) {
-  const calls::Outcome counts = TRY(server.call(queue, PERDURE_OP_QUEUE_LENGTH));
+  const auto counts = TRY(server.call(queue, PERDURE_OP_QUEUE_STATUS)).numbers();
   if (options.json) {
-    print_json({{"waiting", counts.numbers(0)}, {"taken", counts.numbers(1)}});
+    Json shown{{"waiting", counts[0]}, {"taken", counts[1]}};
+    if (counts[2] > 0) shown["set_aside"] = counts[2];
+    print_json(shown);
   } else {
-    fmt::print("{} waiting, {} taken\n", counts.numbers(0), counts.numbers(1));
+    fmt::print("{} waiting, {} taken{}\n", counts[0], counts[1],
+               counts[2] == 0 ? "" : fmt::format(", {} set aside", counts[2]));
   }
   return {};
+}
+
+Result<> limit(Connection& server, HandleId queue, const Options& options) {
+  if (options.limit) TRY(server.call(queue, PERDURE_OP_LIMIT_DELIVERIES, {*options.limit}));
+  fmt::print("{}\n", TRY(server.call(queue, PERDURE_OP_QUEUE_STATUS)).numbers(3));
+  return {};
+}
+
+/// Each is the outcome of a PERDURE_OP_NEXT_MESSAGE.
+Result<std::vector<calls::Outcome>> find_messages(Connection& server, HandleId where, bool taken) {
+  std::vector<calls::Outcome> found;
+  for (std::int64_t after = 0;; after = found.back().numbers(0)) {
+    auto next = server.call(where, PERDURE_OP_NEXT_MESSAGE, {after, taken ? 1 : 0});
+    if (!next && next.error().code == ENOENT) return found;
+    found.push_back(TRY(std::move(next)));
+  }
+}
+
+/// `where` is a queue, or the root for all of them.
+Result<> list(Connection& server, HandleId where, const Options& options) {
+  std::map<std::string, HandleId> queues;
+  Json messages = Json::array();
+  std::vector<Row> rows{{"QUEUE", "ID", "DELIVERIES", "TAKER", "SINCE (UTC)", "REASON", "BODY"}};
+  for (const calls::Outcome& one : TRY(find_messages(server, where, options.taken))) {
+    const std::string& name = one.strings(2);
+    if (!queues.contains(name)) queues[name] = TRY(server.open(PERDURE_OP_OPEN_QUEUE, {}, {name}));
+    const auto peeked = server.call(queues[name], PERDURE_OP_PEEK, {one.numbers(0)});
+    if (!peeked && peeked.error().code == ENOENT) continue;
+    const std::string body = TRY(peeked).strings(0);
+    Json fields{{"queue", name},
+                {"id", one.numbers(0)},
+                {"deliveries", one.numbers(1)},
+                {"taker", one.strings(0)}};
+    if (!options.taken) fields.update({{"time_ns", one.numbers(2)}, {"reason", one.strings(1)}});
+    if (options.json) messages.push_back(with_body(std::move(fields), body));
+    // Quoted, so that no text in them can pass for another row.
+    rows.push_back(
+        {name, std::to_string(one.numbers(0)), std::to_string(one.numbers(1)), one.strings(0),
+         options.taken ? "-"
+                       : fmt::format("{:%F %T}", fmt::gmtime(one.numbers(2) / std::nano::den)),
+         options.taken ? "-" : text_of(one.strings(1)),
+         text_of(body.substr(0, shown_bytes_max)) + (body.size() > shown_bytes_max ? "..." : "")});
+  }
+  if (options.json) {
+    print_json({{"messages", std::move(messages)}});
+  } else {
+    print_table(rows);
+  }
+  return {};
+}
+
+Result<> show(Connection& server, HandleId queue, const Options& options) {
+  const calls::Outcome found = TRY(server.call(queue, PERDURE_OP_PEEK, {options.ids.front()}));
+  return write_all(STDOUT_FILENO, found.strings(0) + (::isatty(STDOUT_FILENO) == 1 ? "\n" : ""));
+}
+
+/// For a requeue or a discard. It prints each ID once that is done.
+auto for_each_chosen(std::uint32_t code) {
+  return [code](Connection& server, HandleId queue, const Options& options) -> Result<> {
+    if (options.all != options.ids.empty()) return fail(EINVAL, "give either IDs or --all");
+    std::vector<std::int64_t> ids = options.ids;
+    if (options.all) {
+      for (const auto& one : TRY(find_messages(server, queue, false)))
+        ids.push_back(one.numbers(0));
+    }
+    for (const std::int64_t id : ids) {
+      TRY(server.call(queue, code, {id, options.taken ? 1 : 0}));
+      TRY(write_all(STDOUT_FILENO, fmt::format("{}\n", id)));
+    }
+    return {};
+  };
 }
 
 }  // namespace
 
 void add_queue_commands(CLI::App& app) {
-  CLI::App& group = add_group(app, {"queue", "Add messages to a queue, or take them out",
-                                    "perdure queue enqueue jobs /plans/depot.vrp"});
+  CLI::App& group = add_group(
+      app, {"queue", "Add messages to a queue, take them out, or deal with those set aside",
+            "perdure queue enqueue jobs /plans/depot.vrp"});
   const auto options = std::make_shared<Options>();
   const auto add = [&](const Help& help, auto action) -> CLI::App& {
     CLI::App& command =
@@ -83,12 +172,46 @@ void add_queue_commands(CLI::App& app) {
                 "Make a message of each line that is not blank, trimmed");
   add({"dequeue", "Remove the oldest message and print it. Fails if there is none",
        "perdure queue dequeue jobs"},
-      dequeue)
+      dequeue_one)
       .add_flag("--json", options->json, "Print its ID and body as JSON");
-  add({"length", "Count the messages that wait, and those that are taken but not yet acknowledged",
+  add({"length", "Count the messages that wait, that are taken, and that are set aside",
        "perdure queue length jobs"},
       length)
       .add_flag("--json", options->json, "Print JSON");
+
+  CLI::App& lister = add_client_command(
+      group, site::Kind::queue,
+      {"list", "List the messages that are set aside, and why", "perdure queue list jobs"},
+      [options](Connection& server) -> Result<> {
+        if (options->queue.empty()) return list(server, server.root(), *options);
+        return list(server, TRY(server.open(PERDURE_OP_OPEN_QUEUE, {}, {options->queue})),
+                    *options);
+      });
+  lister.add_option("queue", options->queue, "Default: all of the server's");
+  lister.add_flag("--taken", options->taken, "List those that are taken instead, and by whom");
+  lister.add_flag("--json", options->json, "Print JSON, with whole bodies");
+  add({"show", "Print a message, and leave it where it is", "perdure queue show jobs 17"}, show)
+      .add_option("id", options->ids, "Its ID")
+      ->expected(1)
+      ->allow_extra_args(false)
+      ->required();
+
+  CLI::App& requeuer = add({"requeue", "Return messages that are set aside to their places",
+                            "perdure queue requeue jobs 17 18\nperdure queue requeue jobs --all"},
+                           for_each_chosen(PERDURE_OP_REQUEUE));
+  CLI::App& discarder = add(
+      {"discard", "Remove messages that are set aside, for good", "perdure queue discard jobs 17"},
+      for_each_chosen(PERDURE_OP_DISCARD));
+  for (CLI::App* command : {&requeuer, &discarder}) {
+    command->add_option("ids", options->ids, "Their IDs");
+    command->add_flag("--all", options->all, "All that are set aside");
+  }
+  requeuer.add_flag("--taken", options->taken, "Even if one is taken. Its taker's ack then fails")
+      ->excludes("--all");
+  add({"limit", "Show or set how often a message may be taken before it is set aside",
+       "perdure queue limit jobs 10"},
+      limit)
+      .add_option("deliveries", options->limit, "The new limit. A new queue's is 3");
 }
 
 }  // namespace perdure::cli

@@ -10,6 +10,7 @@
 
 #include "base/lifetime.h"
 #include "cli/clients/connection.h"
+#include "cli/clients/interruption.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "perdure/ops.h"
@@ -67,6 +68,21 @@ bool is_folder(Connection& storage, const Path& path) {
   return S_ISDIR(status_of(storage, path).value_or(Status{}).mode);
 }
 
+mode_t own_umask() {
+  const mode_t mask = ::umask(0);
+  ::umask(mask);
+  return mask;
+}
+
+/// As cp(1) chooses it, except that who cannot read the original gets no right to the copy.
+mode_t mode_of_copy(mode_t original, mode_t replaced) {
+  if (!S_ISREG(replaced)) return original & ACCESSPERMS & ~own_umask();
+  const mode_t group = (original & S_IRGRP) != 0 ? S_IRWXG : 0;
+  const mode_t others = (original & S_IROTH) != 0 ? S_IRWXO : 0;
+  const mode_t runs = (original & S_IXUSR) != 0 ? (replaced & 0444) >> 2 : 0;
+  return (replaced | runs) & (S_IRWXU | group | others);
+}
+
 Result<std::vector<Path>> paths_in(Connection& storage, const Path& path) {
   const HandleId folder = TRY(open_path(storage, path, O_RDONLY | O_DIRECTORY));
   std::vector<Path> paths;
@@ -115,6 +131,7 @@ Result<HandleId> open_to_read(Connection& storage, const Path& path) {
 
 Result<> download(Connection& storage, HandleId file, int fd, Progress* progress) {
   for (std::int64_t offset = 0;;) {
+    TRY(check_interruption());
     const calls::Outcome piece = TRY(storage.call(file, PERDURE_OP_READ, {offset, piece_bytes}));
     TRY(write_all(fd, piece.strings(0)));
     offset += std::ssize(piece.strings(0));
@@ -129,22 +146,25 @@ Result<> cat(Connection& storage, const Options& options) {
 }
 
 /// A file that is there stays until its successor is whole. It may be the very one that is served.
-Result<> fill_local(const Path& local, const std::function<Result<>(int fd)>& fill) {
+Result<> fill_local(const Path& local, mode_t original,
+                    const std::function<Result<>(int fd)>& fill) {
   struct stat old{};
   const bool replaces = ::stat(local.c_str(), &old) == 0 && S_ISREG(old.st_mode);
-  const Fd opened = TRY(open_file(local, O_WRONLY | O_CREAT, 0666));
+  const Fd opened = TRY(open_file(local, O_WRONLY | O_CREAT, original & ACCESSPERMS));
   if (!replaces) return fill(opened.get());
 
   std::error_code error;
   const Path real = std::filesystem::canonical(local, error);
   if (error) return fail(error.value(), "cannot find {}: {}", local.string(), error.message());
   const Path draft = real.parent_path() / (".get-" + ProcessId::random().hex());
+  defer_interruption();
   const Fd copy = TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
   const Hold tidy([&] { ::unlink(draft.c_str()); });
   TRY(fill(copy.get()));
   // Not every user or file system can set these.
-  std::ignore = ::fchown(copy.get(), old.st_uid, old.st_gid);
-  ::fchmod(copy.get(), old.st_mode & ACCESSPERMS);
+  std::ignore = ::fchown(copy.get(), old.st_uid, -1);
+  if (::fchown(copy.get(), -1, old.st_gid) != 0) old.st_mode &= ~S_IRWXG;
+  ::fchmod(copy.get(), mode_of_copy(original, old.st_mode));
   if (::fsync(copy.get()) != 0 || ::rename(draft.c_str(), real.c_str()) != 0) {
     return fail_errno("cannot save {}", local.string());
   }
@@ -154,10 +174,11 @@ Result<> fill_local(const Path& local, const std::function<Result<>(int fd)>& fi
 Result<> get(Connection& storage, const Options& options) {
   const Path path = from_root(options.path);
   const HandleId file = TRY(open_to_read(storage, path));
+  const auto mode = static_cast<mode_t>(TRY(storage.call(file, PERDURE_OP_STAT, {0})).numbers(1));
   std::error_code ignored;
   const bool into_folder = options.local.empty() || is_directory(options.local, ignored);
   Progress progress;
-  return fill_local(into_folder ? options.local / path.filename() : options.local,
+  return fill_local(into_folder ? options.local / path.filename() : options.local, mode,
                     [&](int fd) { return download(storage, file, fd, &progress); });
 }
 
@@ -165,6 +186,7 @@ Result<> upload(Connection& storage, int fd, HandleId file) {
   Progress progress;
   std::string piece(piece_bytes, '\0');
   for (std::int64_t offset = 0;;) {
+    TRY(await_input(fd));
     const ssize_t size = ::read(fd, piece.data(), piece.size());
     if (size < 0) return fail_errno("cannot read the local file");
     if (size == 0) return {};
@@ -184,14 +206,19 @@ Result<> put(Connection& storage, const Options& options) {
   }
   const Fd source = from_input ? Fd(::dup(STDIN_FILENO)) : TRY(open_file(options.local, O_RDONLY));
   struct stat local{};
-  const bool is_program = ::fstat(source.get(), &local) == 0 && (local.st_mode & S_IXUSR) != 0;
+  if (::fstat(source.get(), &local) != 0) return fail_errno("cannot read the local file");
+  // What comes from a pipe is a new file, as after the shell's `>`.
+  const mode_t mode = mode_of_copy(S_ISREG(local.st_mode) ? local.st_mode : DEFFILEMODE,
+                                   status_of(storage, path).value_or(Status{}).mode);
 
   const Path draft = path.parent_path() / (".put-" + ProcessId::random().hex());
+  defer_interruption();
   const HandleId file = TRY(about(
-      path, storage.open(PERDURE_OP_OPEN, {O_WRONLY | O_CREAT | O_EXCL, is_program ? 0755 : 0644},
-                         {draft.native()})));
+      path, storage.open(PERDURE_OP_OPEN, {O_WRONLY | O_CREAT | O_EXCL, mode}, {draft.native()})));
   const auto finish = [&]() -> Result<> {
     TRY(upload(storage, source.get(), file));
+    // Ctrl-C ends what feeds a pipe too, which must not pass for the end of the file.
+    TRY(check_interruption());
     TRY(storage.call(storage.root(), PERDURE_OP_RENAME, {0}, {draft.native(), path.native()}));
     return {};
   };
@@ -203,7 +230,7 @@ Result<> put(Connection& storage, const Options& options) {
 Result<> make_folder(Connection& storage, const Path& path, bool parents) {
   if (parents && is_folder(storage, path)) return {};
   if (parents && path.has_parent_path()) TRY(make_folder(storage, path.parent_path(), true));
-  TRY(on_path(storage, PERDURE_OP_MAKE_FOLDER, 0755, path));
+  TRY(on_path(storage, PERDURE_OP_MAKE_FOLDER, ACCESSPERMS & ~own_umask(), path));
   return {};
 }
 

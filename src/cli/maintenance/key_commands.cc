@@ -47,12 +47,9 @@ Result<int> take_step(const Options& options, Step step, std::string_view sequel
   progress.show("");
   fmt::print("{} running parts hold key {}. {}\n", outcome.parts, outcome.keys.text(), sequel);
   if (outcome.left_behind.empty()) return 0;
-  const std::string way_back =
-      outcome.keys.next.empty() && outcome.keys.previous.empty()
-          ? fmt::format("Copy {} over the key file on each", context.site.key_file.string())
-          : "Repeat this command when they are back";
-  fmt::print(stderr, "perdure: these were left behind:\n  {}\n{}.\n",
-             fmt::join(outcome.left_behind, "\n  "), way_back);
+  fmt::print(stderr,
+             "perdure: these do not hold that yet:\n  {}\nCopy {} over the key file on each.\n",
+             fmt::join(outcome.left_behind, "\n  "), context.site.key_file.string());
   return 0;
 }
 
@@ -106,7 +103,7 @@ void add_key_commands(CLI::App& app) {
         ->type_name("NAME");
     return command;
   };
-  add("add", "Make a new key, and have every part accept it", [options] {
+  add("add", "Add a new key to this machine's key file, for you to copy to the others", [options] {
     return options->undo ? take_step(*options, &Rotation::undo_add, "The new key is gone.")
                          : take_step(*options, &Rotation::add, "Next: `perdure key use`.");
   })->add_flag("--undo", options->undo, "Drop a new key that is not yet in use");

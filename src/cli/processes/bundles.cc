@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "host/private_links.h"
 #include "outside/uploads.h"
 #include "process/pins/pins.h"
 
@@ -36,16 +37,16 @@ std::unexpected<Error> too_large(std::string_view limit) {
 class Packer {
  public:
   Packer(int archive, const std::vector<Path>& hidden) : archive_(archive) {
-    for (const Path& path : hidden) {
+    for (const Path& path : host::follow_private_links(hidden)) {
       struct stat status{};
       if (::stat(path.c_str(), &status) == 0) hidden_.emplace(status.st_dev, status.st_ino);
     }
   }
 
-  Result<BundleEntry> add_root(const Path& folder) {
+  Result<BundleEntry> add_root(const Path& folder, bool may_be_file) {
     struct stat status{};
     if (::stat(folder.c_str(), &status) != 0) return cannot_bundle(folder, errno);
-    if (!S_ISDIR(status.st_mode)) return cannot_bundle(folder, ENOTDIR);
+    if (!S_ISDIR(status.st_mode) && !may_be_file) return cannot_bundle(folder, ENOTDIR);
     if (!is_wanted(status))
       return fail(EACCES, "{} is one of the site's own folders", folder.string());
     BundleEntry root = TRY(add(folder, status));
@@ -136,13 +137,14 @@ class Packer {
 
 }  // namespace
 
-Result<PackedBundles> pack_bundles(const std::vector<Path>& folders,
+Result<PackedBundles> pack_bundles(const std::vector<Path>& folders, const std::vector<Path>& files,
                                    const std::vector<Path>& hidden) {
   PackedBundles packed{Fd(::memfd_create("bundles", MFD_CLOEXEC))};
   if (!packed.archive) return fail_errno("cannot make room for the bundles");
   Packer packer(packed.archive.get(), hidden);
   outside::Bundles& description = packed.description;
-  for (const Path& folder : folders) *description.add_roots() = TRY(packer.add_root(folder));
+  for (const Path& folder : folders) *description.add_roots() = TRY(packer.add_root(folder, false));
+  for (const Path& file : files) *description.add_roots() = TRY(packer.add_root(file, true));
   description.set_version(outside::bundles_version);
   description.set_archive(TRY(process::identify(packed.archive.get())).bytes());
   description.set_archive_size(::lseek(packed.archive.get(), 0, SEEK_END));

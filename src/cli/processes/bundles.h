@@ -14,7 +14,7 @@ struct PackedBundles {
 
 /// Packs these absolute, normal folders into one archive, as outside/spec.proto describes it. The
 /// same trees give the same bytes. It leaves out `hidden`, and all but files, folders and links.
-Result<PackedBundles> pack_bundles(const std::vector<Path>& folders,
+Result<PackedBundles> pack_bundles(const std::vector<Path>& folders, const std::vector<Path>& files,
                                    const std::vector<Path>& hidden);
 
 }  // namespace perdure::cli

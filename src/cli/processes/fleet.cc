@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "cli/wait_notice.h"
+
 namespace perdure::cli {
 namespace {
 
@@ -41,9 +43,46 @@ Result<> Fleet::keep_waiting(const remote::Census& census, Duration waited) {
     return fail(ETIMEDOUT, "{} shards have no owner ({}); see `perdure status`",
                 census.shards_missing, census.trouble);
   }
-  if (waited > 1s && !is_patient_)
+  if (waited > 1s && !is_patient_) {
     progress_.show(fmt::format("waiting for the site: {}", census.trouble));
+  }
+  if (waited > long_wait) {
+    say("waiting for the site, where some shards have no owner; `perdure status` says why");
+  }
   return {};
+}
+
+Hold Fleet::watch(const std::string& name) {
+  const auto timer = std::make_shared<Hold>();
+  look_at(name, timer);
+  return Hold([timer] {});
+}
+
+void Fleet::look_at(const std::string& name, const std::shared_ptr<Hold>& timer) {
+  *timer = loop().after(long_wait, [this, name, weak = std::weak_ptr(timer)] {
+    remote::Request request = request_for(name);
+    request.mutable_inspect();
+    client_.ask(std::move(request), [this, name, weak](const Result<remote::Reply>& reply) {
+      const std::shared_ptr<Hold> timer = weak.lock();
+      if (!timer || !reply) return;
+      const remote::ProcessInfo& process = reply->process();
+      // The program may mean a deadlock, and a parked one ends the wait.
+      const remote::Stuck::Cause cause = process.stuck().cause();
+      if (process.has_stuck() && cause != remote::Stuck::deadlock &&
+          cause != remote::Stuck::parked) {
+        say(fmt::format("{}: {}", name, process.stuck().why()));
+      } else if (process.state() == remote::ProcessInfo::paused) {
+        say(fmt::format("{0} is paused, until `perdure resume {0}`", name));
+      }
+      look_at(name, timer);
+    });
+  });
+}
+
+void Fleet::say(const std::string& text) {
+  if (std::exchange(said_, text) == text) return;
+  progress_.show("");
+  fmt::print(stderr, "perdure: {}\n", text);
 }
 
 Result<remote::Reply> Fleet::ask(remote::Request request) {
@@ -56,16 +95,32 @@ std::vector<Result<remote::Reply>> Fleet::ask_all(std::vector<remote::Request> r
   std::vector<Result<remote::Reply>> replies(requests.size());
   std::size_t sent = 0;
   std::size_t answered = 0;
+  // By place: whether each request under way may wait for as long as its process runs.
+  std::map<std::size_t, std::pair<std::string, bool>> unanswered;
+  std::optional<WaitNotice> notice;
+  Hold watching;
+  const auto watch_oldest = [&] {
+    const auto& [name, is_open_ended] = unanswered.begin()->second;
+    if (is_open_ended) {
+      watching = watch(name);
+    } else {
+      notice.emplace(context_, fmt::format("the node of {} to finish with it", name));
+    }
+  };
   std::function<void()> send_next = [&] {
     const std::size_t place = sent++;
+    unanswered[place] = {requests[place].name(), requests[place].follow().wait()};
     client_.ask(std::move(requests[place]), [&, place](Result<remote::Reply> reply) {
       replies[place] = std::move(reply);
       if (++answered == requests.size()) return loop().stop();
       if (answered % 64 == 0) progress_.show(fmt::format("{} of {}", answered, requests.size()));
       if (sent < requests.size()) send_next();
+      unanswered.erase(place);
+      watch_oldest();
     });
   };
   while (sent < std::min(requests.size(), requests_in_flight_max)) send_next();
+  if (!unanswered.empty()) watch_oldest();
   while (answered < requests.size()) loop().run();
   progress_.show("");
   return replies;

@@ -25,6 +25,9 @@ class Fleet {
   /// From now on, waits out an outage of any length, unless a personal site has stopped.
   void be_patient() { is_patient_ = true; }
 
+  /// For a wait that may rightly be endless: says so whenever that process is held up by the site.
+  [[nodiscard]] Hold watch(const std::string& name);
+
   Result<remote::Reply> ask(remote::Request request);
   /// Many at once, with the replies in the requests' order.
   std::vector<Result<remote::Reply>> ask_all(std::vector<remote::Request> requests);
@@ -41,11 +44,15 @@ class Fleet {
 
  private:
   Result<> keep_waiting(const remote::Census& census, Duration waited);
+  void look_at(const std::string& name, const std::shared_ptr<Hold>& timer);
+  /// Prints it, unless it was the last thing said.
+  void say(const std::string& text);
 
   site::Context context_;
   remote::Client client_;
   Progress progress_;
   bool is_patient_ = false;
+  std::string said_;
 };
 
 /// A request about the process of this name.

@@ -1,6 +1,5 @@
 #include "cli/processes/follower.h"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -12,7 +11,7 @@ namespace {
 
 using remote::ProcessInfo;
 
-constexpr std::size_t input_piece_bytes = 512 << 10;
+constexpr Duration pause_max = 2s;
 
 }  // namespace
 
@@ -38,7 +37,9 @@ Result<ProcessInfo> Follower::run() {
     interrupts = fleet_.loop().on_signal(SIGINT, [this] { signal(SIGINT); });
   }
   if (mode_ != Mode::so_far) fleet_.be_patient();
+  if (mode_ == Mode::input_only) watch_site();
   std::signal(SIGPIPE, SIG_IGN);
+  const Hold watching = fleet_.watch(name_);
   ask();
   while (!result_) fleet_.loop().run();
   return *result_;
@@ -47,24 +48,43 @@ Result<ProcessInfo> Follower::run() {
 void Follower::ask() {
   remote::Request request = request_for(name_);
   remote::Request::Follow& follow = *request.mutable_follow();
-  follow.set_wait(mode_ != Mode::so_far);
-  follow.set_output_offset(output_offset_);
-  follow.set_known_reports(reports_);
-  follow.set_feeds(mode_ == Mode::foreground);
-  if (is_feeding_) follow.set_known_input_offset(*input_offset_);
+  const bool is_only_input = mode_ == Mode::input_only;
+  // A question that waits costs the node at each of the process's steps, and most never read.
+  follow.set_wait(is_only_input ? want_.has_value() : mode_ != Mode::so_far);
+  if (!is_only_input) follow.set_output_offset(output_offset_);
+  follow.set_known_reports(is_only_input ? UINT64_MAX : reports_);
+  follow.set_feeds(is_only_input || mode_ == Mode::foreground);
+  if (is_feeding_) follow.set_known_input_offset(want_->wanted_input_offset());
   question_.renew();
+  pause_timer_ = {};
   fleet_.client().ask(
-      std::move(request), question_.guard([this](const Result<remote::Reply>& reply) {
+      std::move(request),
+      question_.guard([this, is_only_input](const Result<remote::Reply>& reply) {
+        if (is_only_input && !reply && reply.error().code == ECONNREFUSED) return ask_later();
         const Result<bool> is_over = reply ? take(*reply) : std::unexpected(reply.error());
         if (!is_over) return finish(std::unexpected(is_over.error()));
         if (*is_over) return finish(reply->process());
-        ask();
+        const bool is_idle = !want_ || reply->process().state() == ProcessInfo::parked;
+        is_only_input&& is_idle ? ask_later() : ask();
       }));
 }
 
+void Follower::ask_later() {
+  pause_ = std::min(pause_ * 2, pause_max);
+  pause_timer_ = fleet_.loop().after(pause_, [this] { ask(); });
+}
+
+void Follower::watch_site() {
+  if (::access(fleet_.site().file.c_str(), F_OK) != 0 && errno == ENOENT) {
+    return finish(fail(ENOENT, "the site has been deleted"));
+  }
+  site_timer_ = fleet_.loop().after(pause_max, [this] { watch_site(); });
+}
+
 Result<bool> Follower::take(const remote::Reply& reply) {
-  if (origin_.empty()) origin_ = reply.process().origin();
-  if (reply.process().origin() != origin_) return fail(ESTALE, "{} has been replaced", name_);
+  const std::string origin = to_hex(reply.process().origin());
+  if (origin_.empty()) origin_ = origin;
+  if (origin != origin_) return fail(ESTALE, "{} has been replaced", name_);
   // After an upgrade, the reports are another process's.
   const bool is_another = std::exchange(process_id_, reply.process().id()) != reply.process().id();
   if (is_another && reports_ > 0) {
@@ -82,7 +102,12 @@ Result<bool> Follower::take(const remote::Reply& reply) {
     ++reports_;
     fmt::print(stderr, "perdure: {}: {}\n", name_, report);
   }
-  if (reply.has_wanted_input_offset()) feed(reply.wanted_input_offset());
+  if (reply.has_wanted_input_offset()) {
+    want_ = reply;
+    is_feeding_ = true;
+    feed();
+  }
+  if (mode_ == Mode::input_only) return reply.process().state() == ProcessInfo::exited;
   if (is_output_closed_ && mode_ != Mode::foreground) return true;
   const ProcessInfo::State state = reply.process().state();
   return output_offset_ >= reply.extent().end() &&
@@ -112,33 +137,23 @@ Result<> Follower::show(std::string_view bytes) {
   return {};
 }
 
-void Follower::feed(std::uint64_t offset) {
-  is_feeding_ = true;
-  // At the end of a pipe or file, reading again gives the end again. A terminal may give more.
-  if (std::exchange(input_offset_, offset) == offset && !input_.empty()) return send_input();
-  input_.clear();
-  // A file is always ready, and cannot be watched.
-  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  if (::poll(&input, 1, 0) != 0) return read_input();
-  input_watch_ = fleet_.loop().watch(STDIN_FILENO, [this] { read_input(); });
-}
-
-void Follower::read_input() {
+void Follower::feed() {
   input_watch_ = {};
-  input_.resize(input_piece_bytes);
-  const ssize_t got = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, input_.data(), input_.size()));
-  if (got < 0) return finish(fail_errno("cannot read standard input"));
-  input_.resize(got);
-  send_input();
-}
-
-void Follower::send_input() {
+  auto piece = input_.piece_for(*want_);
+  if (!piece) return finish(std::unexpected(std::move(piece).error()));
+  if (!*piece) {
+    input_watch_ = fleet_.loop().watch(STDIN_FILENO, [this] { feed(); });
+    return;
+  }
   remote::Request request = request_for(name_);
-  request.mutable_feed()->set_offset(*input_offset_);
-  request.mutable_feed()->set_bytes(input_);
+  *request.mutable_feed() = std::move(**piece);
+  const std::uint64_t offset = request.feed().offset();
   fleet_.client().ask(std::move(request),
-                      lifetime_.guard([this, offset = input_offset_](const auto&) {
-                        if (input_offset_ != offset || result_) return;
+                      lifetime_.guard([this, offset](const Result<remote::Reply>& reply) {
+                        if (want_->wanted_input_offset() != offset || result_) return;
+                        if (mode_ == Mode::input_only && reply && reply->has_extent()) {
+                          return finish(want_->process());
+                        }
                         // Should the process want this offset again, that is news.
                         is_feeding_ = false;
                         ask();
@@ -152,7 +167,7 @@ void Follower::signal(int number) {
 }
 
 void Follower::finish(Result<ProcessInfo> result) {
-  result_ = std::move(result);
+  if (!result_) result_ = std::move(result);
   fleet_.loop().stop();
 }
 

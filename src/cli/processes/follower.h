@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/processes/fleet.h"
+#include "cli/processes/input_feed.h"
 
 namespace perdure::cli {
 
@@ -18,10 +19,15 @@ class Follower {
     to_the_end,  ///< Until it exits or is parked.
     /// The same, as if the program ran here: it gets standard input, Ctrl-C and a closed pipe.
     foreground,
+    /// Only feeds it, until it or its input ends. It waits out a site that has stopped.
+    input_only,
   };
 
-  Follower(Fleet& fleet, std::string name, Mode mode)
-      : fleet_(fleet), name_(std::move(name)), mode_(mode) {}
+  Follower(Fleet& fleet, std::string name, Mode mode, InputFeed input = InputFeed())
+      : fleet_(fleet), name_(std::move(name)), mode_(mode), input_(std::move(input)) {}
+
+  /// Fails if the name has passed to a process of another origin, given in hex.
+  void expect(std::string origin) { origin_ = std::move(origin); }
 
   /// Returns how the process stood at the last.
   Result<remote::ProcessInfo> run();
@@ -30,9 +36,9 @@ class Follower {
   void ask();
   Result<bool> take(const remote::Reply& reply);
   Result<> show(std::string_view bytes);
-  void feed(std::uint64_t offset);
-  void read_input();
-  void send_input();
+  void ask_later();
+  void watch_site();
+  void feed();
   void signal(int number);
   void finish(Result<remote::ProcessInfo> result);
 
@@ -49,10 +55,13 @@ class Follower {
   bool is_output_closed_ = false;
   std::uint64_t reports_ = 0;
 
-  /// The latest piece of input, kept in case a crash loses it and it is asked for again.
-  std::optional<std::uint64_t> input_offset_;
-  std::string input_;
+  InputFeed input_;
+  /// The latest reply that asked for input.
+  std::optional<remote::Reply> want_;
   bool is_feeding_ = false;
+  Duration pause_ = 10ms;
+  Hold pause_timer_;
+  Hold site_timer_;
   Hold input_watch_;
   Lifetime lifetime_;
   /// Only the latest question's answer counts.

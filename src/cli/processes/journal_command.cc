@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <span>
@@ -6,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/processes/fleet.h"
+#include "cli/processes/growing_copy.h"
 
 namespace perdure::cli {
 namespace {
@@ -23,6 +25,8 @@ struct Journal {
   std::string process;
   remote::Extent extent;
 };
+
+using Sink = std::function<Result<>(std::string_view)>;
 
 Result<std::vector<Journal>> find_journals(Fleet& fleet, const Options& options) {
   std::vector<remote::Request> requests;
@@ -54,7 +58,8 @@ remote::Request read_request(const Journal& journal, std::uint64_t offset) {
 
 /// Copies at least what the journal held when it was found, and corrects its extent to match.
 /// `first` is the reply to a read at its start, if that has been made.
-Result<> copy(Fleet& fleet, Journal& journal, int fd, std::optional<remote::Reply> first = {}) {
+Result<> copy(Fleet& fleet, Journal& journal, const Sink& sink,
+              std::optional<remote::Reply> first = {}) {
   remote::Extent& extent = journal.extent;
   std::uint64_t offset = extent.start();
   while (offset < extent.end()) {
@@ -65,26 +70,32 @@ Result<> copy(Fleet& fleet, Journal& journal, int fd, std::optional<remote::Repl
       return fail(ERANGE, "journal {} of {} was trimmed while it was read; try again",
                   extent.stream(), journal.process);
     }
-    TRY(write_all(fd, reply.bytes()));
+    TRY(sink(reply.bytes()));
     offset += reply.bytes().size();
   }
   extent.set_end(offset);
   return {};
 }
 
-Result<> save(Fleet& fleet, Journal& journal, const Path& folder, remote::Reply first) {
-  std::error_code error;
-  std::filesystem::create_directories(folder / journal.process, error);
-  if (error)
-    return fail(error.value(), "cannot make a folder in {}: {}", folder.string(), error.message());
-  const Fd file = TRY(open_file(folder / journal.process / journal.extent.stream(),
-                                O_WRONLY | O_CREAT | O_TRUNC, 0666));
-  return copy(fleet, journal, file.get(), std::move(first));
+Result<> save(Fleet& fleet, Journal& journal, const Path& folder, const remote::Reply& first) {
+  const Path path = folder / journal.process / journal.extent.stream();
+  const auto fill = [&]() -> Result<> {
+    GrowingCopy file = TRY(GrowingCopy::open(path));
+    TRY(copy(fleet, journal, std::bind_front(&GrowingCopy::add, &file), first));
+    return file.finish();
+  };
+  const Result<> saved = fill();
+  if (saved || saved.error().code != EEXIST) return saved;
+  const Path kept = TRY(move_aside(path));
+  fmt::print(stderr, "perdure: the journal does not begin with {}, so that is kept as {}\n",
+             path.string(), kept.string());
+  return fill();
 }
 
 /// Most journals take one read, so those are made for many at once.
 Result<> save_all(Fleet& fleet, std::span<Journal> journals, const Path& folder) {
   constexpr std::uint64_t batch_bytes_max = 64 << 20;
+  TRY(make_folders(folder));
   while (!journals.empty()) {
     std::vector<remote::Request> requests;
     for (std::uint64_t bytes = 0; bytes < batch_bytes_max && requests.size() < journals.size();) {
@@ -97,6 +108,9 @@ Result<> save_all(Fleet& fleet, std::span<Journal> journals, const Path& folder)
       journals = journals.subspan(1);
     }
   }
+  // One sync for all, since the user may purge the journals next.
+  const Fd saved = TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
+  if (::syncfs(saved.get()) != 0) return fail_errno("cannot sync {}", folder.string());
   return {};
 }
 
@@ -129,7 +143,7 @@ Result<int> journal(const Options& options) {
                     fmt::format("{}==> {} {} <==\n", &one == journals.data() ? "" : "\n",
                                 one.process, one.extent.stream())));
     }
-    TRY(copy(fleet, one, STDOUT_FILENO));
+    TRY(copy(fleet, one, std::bind_front(write_all, STDOUT_FILENO)));
     if (one.extent.start() > 0) {
       fmt::print(stderr, "perdure: {}: the first {} bytes of journal {} are gone: {}\n",
                  one.process, one.extent.start(), one.extent.stream(),
@@ -155,8 +169,11 @@ void add_journal_command(CLI::App& app) {
                      "One journal; all if left out, each under a heading");
   command.add_flag("--list", options->list, "List the journals and their offsets, not their bytes");
   command.add_flag("--json", options->json, "The same, as a line of JSON for each");
-  command.add_option("--into", options->into, "Save each as FOLDER/PROCESS/JOURNAL")
-      ->type_name("FOLDER");
+  command
+      .add_option("--into", options->into,
+                  "Save each as FOLDER/PROCESS/JOURNAL. An earlier copy is added to, or renamed")
+      ->type_name("FOLDER")
+      ->excludes("--list");
 }
 
 }  // namespace perdure::cli

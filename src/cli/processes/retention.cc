@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/option_checks.h"
 #include "cli/processes/selection.h"
 
 namespace perdure::cli {
@@ -159,7 +160,8 @@ void add_retain_command(CLI::App& app) {
       .add_option_function<std::uint64_t>(
           "--disk", [options](std::uint64_t bytes) { options->change.set_disk_bytes_max(bytes); },
           "The most that its output and journals may hold")
-      ->transform(CLI::AsSizeValue(false));
+      ->transform(CLI::AsSizeValue(false))
+      ->check(at_least(1, "1 byte"));
   command.add_flag("-y,--yes", options->yes, "Go ahead with more than one process");
   command.add_flag("--json", options->json, "Print JSON");
 }

@@ -66,6 +66,7 @@ Result<> Rollout::ask_more() {
     Request::Upgrade& upgrade =
         *requests.emplace_back(request_for(waiting_.front())).mutable_upgrade();
     upgrade.set_process(ProcessId::random().bytes());
+    upgrade.set_even_if_same(pace_.even_if_same);
     upgrade.set_watch_ns(pace_.watch.count());
     *upgrade.mutable_program() = program_.spec;
   }
@@ -158,7 +159,7 @@ void Rollout::judge_failure(const ProcessInfo& process, const Turn& turn) {
 void Rollout::judge_without_turn(const ProcessInfo& process) {
   if (is_stopped(process)) {
     complain(process, fmt::format("it is {}, so it is left as it is; `perdure resume {}`, and "
-                                  "repeat this command",
+                                  "repeat this command with --skip-same",
                                   ProcessInfo::State_Name(process.state()), process.name()));
     ++tally_.stopped;
   } else if (process.state() >= ProcessInfo::exited) {

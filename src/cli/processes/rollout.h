@@ -23,6 +23,8 @@ class Rollout {
     Duration watch{};
     /// For each process to reach an upgrade point.
     std::optional<Duration> timeout;
+    /// It skips no process for having this program already.
+    bool even_if_same = false;
   };
 
   struct Tally {

@@ -6,11 +6,15 @@
 
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/option_checks.h"
+#include "cli/processes/folder_checks.h"
 #include "cli/processes/follower.h"
 #include "cli/processes/retention.h"
 #include "cli/processes/run_spec.h"
 #include "cli/processes/selection.h"
+#include "cli/processes/standard_input.h"
 #include "cli/processes/uploads.h"
+#include "cli/secrets.h"
 #include "outside/cores.h"
 #include "outside/variables.h"
 #include "remote/names.h"
@@ -20,10 +24,11 @@ namespace {
 
 using remote::ProcessInfo;
 using remote::Request;
+using Role = InputFeed::Role;
 
 struct RunOptions {
   site::Location location;
-  RunSpecOptions spec;
+  RunSpecOptions spec{.bundles_temporary_files = true};
   std::string name;
   std::optional<std::uint32_t> count;
   bool detach = false;
@@ -33,6 +38,13 @@ struct RunOptions {
 struct ResumeOptions {
   Selection selection;
   bool detach = false;
+  bool rest = false;
+};
+
+struct FeedOptions {
+  site::Location location;
+  std::string name;
+  bool rest = false;
 };
 
 /// The program's own name, and enough chance to tell its runs apart.
@@ -44,6 +56,8 @@ std::string invent_name(const std::string& program) {
 
 std::vector<Request> spawn_requests(const RunOptions& options, const outside::Spec& spec) {
   const std::string stem = options.name.empty() ? invent_name(spec.arguments(0)) : options.name;
+  outside::Spec given;
+  std::ignore = add_variables(given, options.spec);
   std::vector<Request> requests;
   for (std::uint32_t index = 0; index < options.count.value_or(1); ++index) {
     Request& request = requests.emplace_back(
@@ -53,14 +67,14 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
     spawn.set_replace(options.replace);
     outside::Spec& own = *spawn.mutable_spec() = spec;
     own.set_name(request.name());
-    own.set_has_input(!options.detach);
+    *spawn.mutable_given_variables() = given.environment();
     if (options.count) set_variable(own, fmt::format("PERDURE_INDEX={}", index));
   }
   return requests;
 }
 
-Result<int> stay_with(Fleet& fleet, const std::string& name) {
-  return exit_status_of(TRY(Follower(fleet, name, Follower::Mode::foreground).run()));
+Result<ProcessInfo> stay_with(Fleet& fleet, const std::string& name, Role role) {
+  return Follower(fleet, name, Follower::Mode::foreground, InputFeed(role)).run();
 }
 
 Result<int> run(const RunOptions& options) {
@@ -69,11 +83,27 @@ Result<int> run(const RunOptions& options) {
   Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(options.location)))));
   TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
   TRY(add_bundles(program, options.spec, fleet.site()));
+  TRY(check_folders(fleet.context(), program.spec, options.spec));
+  TRY(add_input(program, options.detach));
   const std::vector<Request> requests = spawn_requests(options, program.spec);
-  for (auto& reply : TRY(ask_with_program(fleet, program, requests))) TRY(std::move(reply));
+  TRY(remote::check_process_name(requests.back().name()));
+  std::string origin;
+  for (auto& reply : TRY(ask_with_program(fleet, program, requests))) {
+    origin = TRY(std::move(reply)).process().origin();
+  }
+  // A repeat finds the process that an earlier command started.
+  const bool is_starter = origin == requests.back().spawn().process();
+  const bool is_fed = program.spec.has_input() && !program.input;
 
   const std::string& name = requests.front().name();
   if (options.detach) {
+    if (requests.size() == 1 && (is_fed || (program.input && !is_starter))) {
+      TRY(feed_in_background(fleet.site(), name, is_starter ? origin : ""));
+    } else if (is_fed) {
+      fmt::print(stderr,
+                 "perdure: many processes cannot share this standard input, so any that reads it "
+                 "waits for `perdure feed`. Redirect it from a file, or from /dev/null\n");
+    }
     fmt::print("{}\n",
                requests.size() == 1 ? name : fmt::format("{} to {}", name, requests.back().name()));
     return 0;
@@ -81,7 +111,9 @@ Result<int> run(const RunOptions& options) {
   if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
     fmt::print(stderr, "perdure: running as {}\n", name);
   }
-  return stay_with(fleet, name);
+  const ProcessInfo last = TRY(stay_with(fleet, name, is_starter ? Role::starter : Role::whole));
+  if (program.input && is_starter) consume_input(last.input_bytes());
+  return exit_status_of(last);
 }
 
 /// The only process that has not finished, or else the last that has.
@@ -110,11 +142,25 @@ Result<int> resume(const ResumeOptions& options) {
                                              : TRY(fleet.expand(selection.patterns));
   const bool is_one =
       selection.patterns.empty() || selection.patterns == std::vector{names.front()};
+  if (options.rest && !is_one) return fail(EINVAL, "--rest is for one process, given by its name");
   if (options.detach || !is_one) return steer_each(fleet, names, Request::RESUME);
   const int status =
       ask_each(fleet, names, [](Request& request) { request.set_command(Request::RESUME); });
   if (status != 0) return status;
-  return stay_with(fleet, names.front());
+  return exit_status_of(
+      TRY(stay_with(fleet, names.front(), options.rest ? Role::rest : Role::whole)));
+}
+
+Result<int> feed(const FeedOptions& options) {
+  const std::string origin = std::getenv(starter_variable) ? std::getenv(starter_variable) : "";
+  Fleet fleet(TRY(open_site(options.location)));
+  Follower follower(fleet, options.name, Follower::Mode::input_only,
+                    InputFeed(options.rest     ? Role::rest
+                              : origin.empty() ? Role::whole
+                                               : Role::starter));
+  follower.expect(origin);
+  TRY(follower.run());
+  return 0;
 }
 
 /// Takes the end of the command line as it was typed. The parser itself would split "[a,b]" in two.
@@ -162,13 +208,15 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
            "Upload this tree and show it read-only at its own path, so that no node needs it");
   add_list("--grant", spec.grants, "SERVER",
            "Let it call this server, or those that match a pattern");
-  add_list("-e,--env", spec.environment, "NAME[=VALUE]", "Set a variable, or pass one on");
+  add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
   command.add_option("--workdir", spec.working_folder, "Its working folder");
   command.add_option("--memory", spec.memory_bytes, "The most that its memory and /tmp may hold")
       ->transform(CLI::AsSizeValue(false))
+      ->check(at_least(1 << 20, "1MiB"))
       ->default_str("8GiB");
   command.add_option("--disk", spec.disk_bytes, "The most that its output and journals may hold")
       ->transform(CLI::AsSizeValue(false))
+      ->check(at_least(1, "1 byte"))
       ->default_str("8GiB");
   add_retention_options(command, spec.retention);
   command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
@@ -197,6 +245,19 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   add_selection(again, resuming->selection)->required(false);
   again.add_flag("-d,--detach", resuming->detach,
                  "Do not show one process's output and wait for it");
+  constexpr const char* rest = "Standard input is only what follows all that it has read";
+  again.add_flag("--rest", resuming->rest, rest)->excludes("--detach");
+
+  const auto feeding = std::make_shared<FeedOptions>();
+  CLI::App& feeder = add_command(
+      app,
+      {"feed",
+       "Give a process that waits for standard input all of that again, and skip what it had",
+       "zcat orders.gz | perdure feed plan-7"},
+      [feeding] { return feed(*feeding); });
+  add_site_options(feeder, feeding->location);
+  feeder.add_option("name", feeding->name, "The process")->required();
+  feeder.add_flag("--rest", feeding->rest, rest);
 }
 
 }  // namespace perdure::cli

@@ -10,6 +10,8 @@
 
 #include "base/seconds.h"
 #include "cli/processes/bundles.h"
+#include "cli/processes/temporary_folders.h"
+#include "host/private_links.h"
 #include "outside/variables.h"
 #include "process/pins/pins.h"
 
@@ -90,6 +92,7 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
     }
     *spec.add_mounts() = std::move(mount);
   }
+  if (is_personal) mount_temporary_folders(spec);
   if (is_personal &&
       std::ranges::count(spec.mounts(), working_folder, &outside::Mount::path) == 0) {
     outside::Mount& here = *spec.add_mounts();
@@ -103,8 +106,10 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
 
 Result<> add_environment(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
   if (is_personal) {
-    for (char** variable = environ; *variable != nullptr; ++variable)
-      spec.add_environment(*variable);
+    for (char** variable = environ; *variable != nullptr; ++variable) {
+      // It has a host name of its own, which a shell would not look up if it had this.
+      if (!std::string_view(*variable).starts_with("HOSTNAME=")) spec.add_environment(*variable);
+    }
   } else {
     // An operator's own variables may hold secrets, and mean nothing on other machines.
     spec.add_environment(fmt::format("PATH={}", default_path));
@@ -135,7 +140,6 @@ Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bo
 }
 
 Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site) {
-  if (options.bundles.empty()) return {};
   std::vector<Path> folders;
   for (const std::string& given : options.bundles) {
     std::error_code error;
@@ -153,7 +157,14 @@ Result<> add_bundles(Program& program, const RunSpecOptions& options, const site
   for (const site::Machine& machine : site.machines) {
     std::ranges::move(site.private_paths(machine), std::back_inserter(hidden));
   }
-  PackedBundles packed = TRY(pack_bundles(folders, hidden));
+  std::vector<Path> files;
+  if (options.bundles_temporary_files) {
+    std::vector<Path> passed_over = host::follow_private_links(hidden);
+    passed_over.insert(passed_over.end(), folders.begin(), folders.end());
+    files = temporary_files_named(program.spec, std::move(passed_over));
+  }
+  if (folders.empty() && files.empty()) return {};
+  PackedBundles packed = TRY(pack_bundles(folders, files, hidden));
   program.bundles = std::move(packed.archive);
   *program.spec.mutable_bundles() = std::move(packed.description);
   return {};

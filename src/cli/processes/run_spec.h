@@ -16,6 +16,8 @@ struct RunSpecOptions {
   std::vector<std::string> command;
   std::vector<std::string> mounts;
   std::vector<std::string> bundles;
+  /// Also upload the files in /tmp and /var/tmp that the command names.
+  bool bundles_temporary_files = false;
   std::vector<std::string> grants;
   std::vector<std::string> environment;
   std::string working_folder;
@@ -32,7 +34,9 @@ struct Program {
   Fd file;
   /// The archive of its bundles, if it has any.
   Fd bundles;
-  /// All but the name and `has_input`.
+  /// Its standard input, if that is stored.
+  Fd input;
+  /// All but the name.
   outside::Spec spec;
 };
 

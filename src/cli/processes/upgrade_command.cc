@@ -1,11 +1,14 @@
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/seconds.h"
 #include "cli/commands.h"
 #include "cli/processes/rollout.h"
 #include "cli/processes/selection.h"
+#include "cli/secrets.h"
 
 namespace perdure::cli {
 namespace {
@@ -17,6 +20,8 @@ struct Options {
   std::size_t batch = Rollout::Pace{}.batch;
   double watch_s = 2;
   std::optional<double> timeout_s;
+  bool keep_bundles = false;
+  bool skip_same = false;
   bool cancel = false;
 };
 
@@ -48,6 +53,55 @@ Result<int> cancel(const Options& options) {
                   [](remote::Request& request) { request.set_withdraw_upgrade(true); });
 }
 
+/// Where the processes that have not exited see other files than the host's.
+struct Surroundings {
+  /// Each process's list of bundled folders.
+  std::set<std::vector<std::string>> bundles;
+  std::set<std::string> bundled_files;
+  std::set<std::string> mounts;
+};
+
+Result<Surroundings> surroundings_of(Fleet& fleet, const std::vector<std::string>& names) {
+  std::vector<remote::Request> requests;
+  for (const std::string& name : names) {
+    requests.emplace_back(request_for(name)).set_command(remote::Request::DESCRIBE);
+  }
+  Surroundings found;
+  for (auto& answer : fleet.ask_all(std::move(requests))) {
+    if (!answer && answer.error().code == ENOENT) continue;
+    const remote::Reply reply = TRY(std::move(answer));
+    if (reply.process().state() >= remote::ProcessInfo::exited) continue;
+    found.bundles.emplace(reply.bundles().begin(), reply.bundles().end());
+    found.bundled_files.insert(reply.bundled_files().begin(), reply.bundled_files().end());
+    found.mounts.insert(reply.mounts().begin(), reply.mounts().end());
+  }
+  return found;
+}
+
+/// With no --bundle, those that they have are packed again, since their code may be there. So are
+/// the temporary files that the command names, as for `run`.
+Result<> add_new_bundles(Fleet& fleet, Program& program, RunSpecOptions options,
+                         const std::vector<std::string>& names) {
+  constexpr const char* advice = "name the new bundles with --bundle, or add --keep-bundles";
+  const Surroundings old = TRY(surroundings_of(fleet, names));
+  const bool is_given = !options.bundles.empty();
+  if (!is_given && old.bundles.size() > 1) {
+    return fail(EINVAL, "these processes have different bundles; upgrade them apart, {}", advice);
+  }
+  if (!is_given && !old.bundles.empty()) options.bundles = *old.bundles.begin();
+  for (const std::string& word : options.command) {
+    if (!old.bundled_files.contains(word) || ::access(word.c_str(), R_OK) == 0) continue;
+    return fail_errno("cannot upload {} again, and --keep-bundles is not given", word);
+  }
+
+  options.bundles_temporary_files = true;
+  for (const std::string& path : old.mounts) program.spec.add_mounts()->set_path(path);
+  const Result<> added = add_bundles(program, options, fleet.site());
+  program.spec.clear_mounts();
+  if (added || is_given) return added;
+  return fail(added.error().code, "{}; {}", added.error().message, advice);
+}
+
 Result<int> upgrade(const Options& options) {
   if (options.selection.patterns.empty() || options.spec.command.empty() != options.cancel) {
     return fail(EINVAL,
@@ -58,7 +112,6 @@ Result<int> upgrade(const Options& options) {
   Program program = TRY(prepare_program(options.spec));
   Fleet fleet(TRY(open_site(options.selection.location)));
   TRY(add_variables(program.spec, options.spec));
-  TRY(add_bundles(program, options.spec, fleet.site()));
   const std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
   // So that a mistyped name stops it before any process is asked.
   std::vector<std::string> plain;
@@ -67,8 +120,10 @@ Result<int> upgrade(const Options& options) {
   });
   const auto describe = [](remote::Request& one) { one.set_command(remote::Request::DESCRIBE); };
   if (const int status = ask_each(fleet, plain, describe); status != 0) return status;
+  if (!options.keep_bundles) TRY(add_new_bundles(fleet, program, options.spec, names));
 
   Rollout::Pace pace{.batch = options.batch, .watch = from_seconds(options.watch_s)};
+  pace.even_if_same = !options.skip_same;
   if (options.timeout_s) pace.timeout = from_seconds(*options.timeout_s);
   const Rollout::Tally tally = TRY(Rollout(fleet, program, pace, names).run());
   fmt::print("{}\n", summary_of(tally));
@@ -107,11 +162,21 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
                             const char* text) {
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
   };
-  add_list("-e,--env", options->spec.environment, "NAME[=VALUE]", "Add or change a variable");
+  add_env_option(command, options->spec.environment, "Add or change a variable", typed);
   add_list("--grant", options->spec.grants, "SERVER", "Let it call this server too");
-  add_list("--bundle", options->spec.bundles, "DIR", "Upload this tree, in place of all it had");
-  command.add_flag("--cancel", options->cancel,
-                   "Withdraw the upgrades that an interrupted command left waiting");
+  add_list("--bundle", options->spec.bundles, "DIR",
+           "Upload this tree, in place of all it had. Default: the same folders again");
+  command
+      .add_flag("--keep-bundles", options->keep_bundles, "Leave its bundles as they were uploaded")
+      ->excludes("--bundle");
+  command.add_flag("--skip-same", options->skip_same,
+                   "Skip those whose executable, arguments, variables, grants and bundles would "
+                   "stay the same, as when repeating an interrupted upgrade");
+  command
+      .add_flag("--cancel", options->cancel,
+                "Withdraw the upgrades that an interrupted command left waiting")
+      ->excludes("--batch", "--watch", "--timeout", "--env", "--grant", "--bundle",
+                 "--keep-bundles", "--skip-same");
 }
 
 }  // namespace perdure::cli

@@ -52,6 +52,7 @@ Result<std::vector<Result<remote::Reply>>> ask_with_program(Fleet& fleet, const 
     if (again.empty()) return replies;
     TRY(upload(fleet, program.file, one_for_each_node));
     if (program.bundles) TRY(upload(fleet, program.bundles, one_for_each_node));
+    if (program.input) TRY(upload(fleet, program.input, one_for_each_node));
     open = std::move(again);
   }
   return fail(EIO, "{} kept changing while it was uploaded", program.spec.executable_path());

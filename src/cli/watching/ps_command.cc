@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/watching/duration_option.h"
 #include "cli/watching/stuck.h"
+#include "health/examiner.h"
 #include "remote/json.h"
 #include "remote/words.h"
 
@@ -92,19 +93,28 @@ Result<int> ps(const Options& options) {
     });
   }
 
+  const health::Problems problems =
+      options.stuck ? health::examine(fleet.context()) : health::Problems{};
+
   if (options.json) {
     Json answer{{"processes", Json::array()}, {"shards_missing", census.shards_missing}};
     for (const ProcessInfo& process : census.processes) answer["processes"] += json_of(process);
-    if (options.stuck) answer["shards_unknown"] = unknown;
+    if (options.stuck) {
+      answer["shards_unknown"] = unknown;
+      answer["problems"] = health::json_of(problems);
+    }
     print_json(answer);
   } else if (!options.stuck) {
     print_all(census.processes);
   } else if (!census.processes.empty()) {
     print_stuck(census.processes);
   } else if (unknown.empty()) {
-    fmt::print(stderr, "Nothing is stuck.\n");
+    fmt::print(stderr, "{}\n",
+               problems.empty() ? "Nothing is stuck."
+                                : "No process waits for long now, but the site is not healthy.");
   }
   std::fflush(stdout);
+  if (!options.json) fmt::print(stderr, "{}", health::text_of(problems));
   if (!unknown.empty()) {
     fmt::print(stderr,
                "perdure: no replica of shard {} answers, so any processes there are stuck, and "

@@ -1,6 +1,7 @@
 #include "control/etcd/gateway.h"
 
 #include <poll.h>
+#include <pthread.h>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -11,8 +12,10 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 #include <deque>
+#include <thread>
 
 #include "control/etcd/certificates.h"
+#include "net/inbox.h"
 
 namespace perdure::control {
 namespace {
@@ -33,7 +36,10 @@ constexpr int http_1_1 = 11;
 struct Job {
   std::string path;
   std::string body;
-  Done<std::string> done;
+  /// Those that were held when it was asked for.
+  net::Keys keys;
+  /// What the loop knows it by.
+  std::uint64_t number = 0;
 };
 
 struct Connection {
@@ -78,45 +84,55 @@ awaitable<Result<std::string>> exchange(Stream& stream, const Job& job) {
 
 }  // namespace
 
-/// Shared with its coroutines, which may outlast the Gateway by one request.
+/// The connections, which have a thread of their own so that the loop need not run Asio.
 class Gateway::Pool {
  public:
-  Pool(net::Loop& loop, const net::KeyRing& keys, std::vector<io::Address> members)
-      : context_(loop.asio()),
-        keys_(keys),
-        tls_keys_(keys.keys()),
-        tls_(make_tls(tls_keys_)),
+  Pool(Gateway& gateway, std::vector<io::Address> members)
+      : gateway_(gateway),
+        inbox_(gateway.loop_.inbox()),
         members_(std::move(members)),
-        preferred_(loop.random() % members_.size()) {}
+        preferred_(gateway.loop_.random() % members_.size()),
+        thread_([this] {
+          ::pthread_setname_np(::pthread_self(), "etcd-client");
+          context_.run();
+        }) {}
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
 
-  static void post(const std::shared_ptr<Pool>& pool, Job job) {
-    pool->waiting_.push_back(std::move(job));
-    if (pool->working_ == connections_max) return;
-    ++pool->working_;
-    asio::co_spawn(pool->context_, work(pool), asio::detached);
+  ~Pool() {
+    context_.stop();
+    thread_.join();
+    inbox_.withdraw(this);
   }
 
-  void abandon() {
-    abandoned_ = true;
-    waiting_.clear();
+  void post(Job job) {
+    asio::post(context_, [this, job = std::move(job)]() mutable {
+      waiting_.push_back(std::move(job));
+      if (working_ == connections_max) return;
+      ++working_;
+      asio::co_spawn(context_, work(), asio::detached);
+    });
   }
 
  private:
-  static awaitable<void> work(std::shared_ptr<Pool> pool) {
-    co_await asio::post(pool->context_, use_awaitable);
-    while (!pool->waiting_.empty()) {
-      Job job = std::move(pool->waiting_.front());
-      pool->waiting_.pop_front();
-      Result<std::string> reply = co_await pool->perform(job);
-      if (!pool->abandoned_) job.done(std::move(reply));
+  awaitable<void> work() {
+    while (!waiting_.empty()) {
+      const Job job = std::move(waiting_.front());
+      waiting_.pop_front();
+      Result<std::string> reply = co_await perform(job);
+      tell([this, number = job.number, reply = std::move(reply)]() mutable {
+        gateway_.awaited_.extract(number).mapped()(std::move(reply));
+      });
     }
-    --pool->working_;
+    --working_;
   }
+
+  void tell(Task task) { inbox_.post({.sender = this, .task = std::move(task)}); }
 
   awaitable<Result<std::string>> perform(const Job& job) {
     std::string trouble;
     for (std::size_t tried = 0; tried < members_.size(); ++tried) {
-      Connection connection = take_connection();
+      Connection connection = take_connection(job.keys);
       bool sent = false;
       try {
         if (!connection.stream) co_await connect(connection);
@@ -129,7 +145,9 @@ class Gateway::Pool {
         trouble = reply.error().message;
       } catch (const boost::system::system_error& error) {
         trouble = error.code().message();
-        if (error.code().category() == asio::error::get_ssl_category()) keys_.after_refusal();
+        if (error.code().category() == asio::error::get_ssl_category()) {
+          tell([this] { gateway_.keys_.after_refusal(); });
+        }
       }
       trouble = fmt::format("etcd at {}: {}", members_[connection.member].text(), trouble);
       give_up_on(connection.member);
@@ -138,10 +156,9 @@ class Gateway::Pool {
     co_return fail(EIO, "{}", trouble);
   }
 
-  Connection take_connection() {
-    keys_.before_dial();
-    if (tls_keys_ != keys_.keys()) {
-      tls_keys_ = keys_.keys();
+  Connection take_connection(const net::Keys& keys) {
+    if (!tls_ || tls_keys_ != keys) {
+      tls_keys_ = keys;
       tls_ = make_tls(tls_keys_);
     }
     std::erase_if(
@@ -157,7 +174,7 @@ class Gateway::Pool {
     const std::string port = std::to_string(address.port);
     asio::ip::tcp::resolver resolver(context_);
     const auto endpoints = co_await resolver.async_resolve(address.host, port, use_awaitable);
-    connection.stream = std::make_unique<Stream>(context_, tls_);
+    connection.stream = std::make_unique<Stream>(context_, *tls_);
     beast::tcp_stream& tcp = beast::get_lowest_layer(*connection.stream);
     tcp.expires_after(connect_time_max);
     co_await tcp.async_connect(endpoints, use_awaitable);
@@ -171,25 +188,41 @@ class Gateway::Pool {
     if (preferred_ == member) preferred_ = (member + 1) % members_.size();
   }
 
-  asio::io_context& context_;
-  net::KeyRing keys_;
+  /// Only for what is told to the loop.
+  Gateway& gateway_;
+  net::Inbox& inbox_;
+  asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> running_{context_.get_executor()};
+  /// What `tls_` was made from.
   net::Keys tls_keys_;
-  asio::ssl::context tls_;
+  std::optional<asio::ssl::context> tls_;
   std::vector<io::Address> members_;
+  /// The member that a new connection goes to.
   std::size_t preferred_;
   std::deque<Job> waiting_;
   std::vector<Connection> idle_;
+  /// How many coroutines are taking jobs.
   int working_ = 0;
-  bool abandoned_ = false;
+  std::thread thread_;
 };
 
-Gateway::Gateway(net::Loop& loop, const net::KeyRing& keys, std::vector<io::Address> members)
-    : pool_(std::make_shared<Pool>(loop, keys, std::move(members))) {}
+Gateway::Gateway(net::Loop& loop, net::KeyRing keys, std::vector<io::Address> members)
+    : loop_(loop),
+      keys_(std::move(keys)),
+      pool_(std::make_unique<Pool>(*this, std::move(members))) {}
 
-Gateway::~Gateway() { pool_->abandon(); }
+Gateway::~Gateway() = default;
 
 void Gateway::request(std::string path, std::string body, Done<std::string> done) {
-  Pool::post(pool_, {std::move(path), std::move(body), std::move(done)});
+  const std::uint64_t number = ++asked_;
+  awaited_.emplace(number, std::move(done));
+  // Reading the keys again may end links, so it waits for a callback of its own.
+  loop_.post([keys = keys_] { keys.before_dial(); });
+  loop_.post(
+      lifetime_.guard([this, job = Job{std::move(path), std::move(body), {}, number}]() mutable {
+        job.keys = keys_.keys();
+        pool_->post(std::move(job));
+      }));
 }
 
 }  // namespace perdure::control

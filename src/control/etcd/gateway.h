@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -15,7 +16,7 @@ namespace perdure::control {
 /// fails is left for the next. No request is sent twice.
 class Gateway {
  public:
-  Gateway(net::Loop& loop, const net::KeyRing& keys, std::vector<io::Address> members);
+  Gateway(net::Loop& loop, net::KeyRing keys, std::vector<io::Address> members);
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway();
@@ -25,7 +26,14 @@ class Gateway {
 
  private:
   class Pool;
-  std::shared_ptr<Pool> pool_;
+
+  net::Loop& loop_;
+  net::KeyRing keys_;
+  /// How many requests there have been, which numbers them.
+  std::uint64_t asked_ = 0;
+  std::map<std::uint64_t, Done<std::string>> awaited_;
+  std::unique_ptr<Pool> pool_;
+  Lifetime lifetime_;
 };
 
 }  // namespace perdure::control

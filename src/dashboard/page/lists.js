@@ -53,7 +53,7 @@ export const processes = {
 };
 
 export function serverTable(rows, isBrief = false) {
-  const kinds = { running: "running", down: "bad", unknown: "exited" };
+  const kinds = { running: "running", down: "bad", waiting: "bad", unknown: "exited" };
   const restart = (server) => server.restarted_ago_s != null && quiet(` · ${duration(server.restarted_ago_s)} ago`);
   return table([
     ["Name", (server) => server.name],

@@ -26,28 +26,9 @@ const parts = (counts) => shown.map((state) => [state, counts[state]]);
 const key = (kind, ...text) => html("span", { class: "key" }, html("i", { class: kind }), text);
 
 /** What is wrong, the worst first, as [class, headline, detail]. */
-export function problems(site) {
-  if (!site.has_looked) return [];
-  const counts = tally(site.shards);
-  const down = site.nodes.filter((node) => !node.up);
-  const unowned = site.shards.filter((shard) => !shard.owned).length;
-  const serversDown = site.servers.up == null ? 0 : site.servers.total - site.servers.up;
-  const controlDown = site.control.filter((part) => !part.up).map((part) => part.name);
-  if (down.length === site.nodes.length) {
-    return [["bad", "No node answers", `${down[0].name}: ${down[0].trouble}. \`perdure up\` starts a site.`]];
-  }
-  return [
-    site.recovery?.over === false && ["bad", "Recovering", unowned > 0 && site.trouble],
-    unowned === 0 && site.nodes.some((node) => node.up && node.trouble) && ["bad", "A disk fails", site.trouble],
-    serversDown > 0 && ["bad", `${counted(serversDown, "server")} down`],
-    down.length > 0 && ["warn", `${counted(down.length, "node")} down`, site.repair],
-    counts.parked > 0 && ["warn", `${count(counts.parked)} parked`],
-    counts.stuck > counts.parked && ["warn", `${count(counts.stuck)} stuck`],
-    controlDown.length > 0 && ["warn", controlDown.length > 1 ? `${controlDown.length} control parts down`
-                                                              : `${controlDown[0]} down`],
-    site.control.some((part) => part.lacks_etcd) && ["warn", "etcd does not answer"],
-  ].filter(Boolean);
-}
+export const problems = (site) =>
+  site.problems.map(({ urgent, headline, details, advice }) =>
+    [urgent ? "bad" : "warn", headline, `${headline}. ${advice} (${details.join("; ")})`]);
 
 function processCard(site) {
   const counts = tally(site.shards);
@@ -78,7 +59,7 @@ function chartCards({ history }) {
       timeline("Checkpoint age", history, [["checkpoint_age_s", "first"]], duration, 10))];
 }
 
-function recoveryCard({ recovery }) {
+function recoveryCard({ recovery, problems }) {
   if (!recovery) return html("div", { hidden: "" });
   const { back, resuming, waiting } = recovery.course.at(-1);
   const lost = recovery.lost.length > 4 ? counted(recovery.lost.length, "node") : recovery.lost.join(", ");
@@ -89,7 +70,8 @@ function recoveryCard({ recovery }) {
     html("div", { class: "recovery" },
       html("div", {},
         html("div", { class: "figure" }, html("b", {}, duration(recovery.took_s)),
-          recovery.over ? badge("good", "recovered") : badge("bad", "under way")),
+          recovery.over ? badge("good", "recovered")
+            : badge("bad", problems.some(({ problem }) => ["no-quorum", "site-down"].includes(problem)) ? "no quorum" : "under way")),
         html("p", {}, lost && `Lost ${lost}. `, recovery.over
           ? `${all} in ${counted(recovery.shards, "shard")} came back.`
           : `${count(back)} of ${all} are back, and ${recovery.shards_unowned} of ` +
@@ -107,7 +89,8 @@ function shardBar(shard) {
 }
 
 function nodeTile(node, shards, hasLooked) {
-  const isDown = hasLooked && !node.up;
+  const isOff = hasLooked && !node.up;
+  const isDown = isOff && !node.drained;
   const details = [node.machine, node.trouble,
                    node.cores != null && `${node.cores.toFixed(2)} cores for the node itself`,
                    node.disk_free_bytes != null && `${size(node.disk_free_bytes)} of disk free`];
@@ -115,7 +98,7 @@ function nodeTile(node, shards, hasLooked) {
                      href: route("processes", { node: node.name }), title: details.filter(Boolean).join("\n") },
     html("div", { class: "node-head" }, html("b", {}, node.name),
       node.drained && badge("paused", "drained"),
-      isDown ? badge("bad", "down") : node.trouble ? badge("bad", "disk fails")
+      isDown ? badge("bad", "down") : isOff ? badge("exited", "off") : node.trouble ? badge("bad", "disk fails")
         : quiet(`${count(tally(shards).all)} proc · ${node.calls_per_s == null ? none : count(node.calls_per_s)}/s`)),
     html("div", { class: "shards" }, shards.map(shardBar)));
 }

@@ -1,6 +1,8 @@
 #include "files/mounts/mount.h"
 
 #include <linux/magic.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -11,9 +13,19 @@
 namespace perdure::files {
 namespace {
 
-constexpr int flags_for_server = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_DIRECTORY | O_NOFOLLOW;
+constexpr int flags_for_server =
+    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_DIRECTORY | O_NOFOLLOW | O_PATH;
 /// Programs size their buffers by this, and each read is a round trip.
 constexpr std::uint32_t block_bytes = 128 << 10;
+
+// Places among the numbers that PERDURE_OP_STAT adds if the owner's bits do not tell the rights.
+constexpr int owner_index = 7;
+constexpr int group_index = 8;
+constexpr int refusals_index = 9;
+
+bool tells_rights(const calls::Outcome& status) {
+  return status.numbers_size() >= refusals_index + 3;
+}
 
 /// Mounts of one server share a device, so that programs can tell when two paths are one file.
 std::uint64_t device_of(const outside::Spec& spec, int index) {
@@ -82,12 +94,49 @@ Result<const calls::Outcome*> Mount::ask_file(Memo& memo, HandleId handle,
 }
 
 Mount::Route Mount::route_to(Place& place, bool may_use_anchor) const {
-  const auto* folder = dynamic_cast<MountedFile*>(place.anchor.get());
-  const bool anchored = may_use_anchor && folder != nullptr && &folder->mount() == this;
-  const std::size_t mount_size = spec().path() == "/" ? 0 : spec().path().size();
-  const std::size_t skipped = (anchored ? place.anchor_size : mount_size) + 1;
-  return {&place, anchored ? std::optional(folder->handle()) : std::nullopt,
-          std::string_view(place.path).substr(std::min(skipped, place.path.size()))};
+  const auto* anchor = dynamic_cast<MountedFile*>(place.anchor.get());
+  const auto after = [&](std::size_t size) {
+    return place.path.substr(std::min(size + 1, place.path.size()));
+  };
+  if (anchor != nullptr && &anchor->mount() == this) {
+    const std::string rest = after(place.anchor_size);
+    // A file's handle cannot open it with more rights than it has itself.
+    if (may_use_anchor && anchor->is_folder()) return {&place, anchor->handle(), rest};
+    if (!services_.is_old_emulation()) {
+      return {&place, std::nullopt, anchor->own_path() + (rest.empty() ? "" : "/") + rest};
+    }
+  }
+  return {&place, std::nullopt, after(spec().path() == "/" ? 0 : spec().path().size())};
+}
+
+Result<const calls::Outcome*> Mount::ask_folder(Memo& memo, const calls::Operation& operation) {
+  const calls::Outcome* outcome = TRY(ask_root(memo, operation)).outcome;
+  if (outcome->error() != 0) return fail(error_in(*outcome));
+  return outcome;
+}
+
+Result<FileRef> Mount::create(Memo& memo, std::string_view path) {
+  constexpr int flags = O_WRONLY | O_CREAT | O_EXCL;
+  const Reply reply =
+      TRY(ask_root(memo, make_operation(PERDURE_OP_OPEN, {flags, S_IRUSR | S_IWUSR}, {path})));
+  if (reply.outcome->error() != 0) return fail(error_in(*reply.outcome));
+  return file_from(memo, reply, flags, fmt::format("{}/{}", spec().path(), path));
+}
+
+Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, int flags, std::string path) {
+  const Status status = TRY(status_from(*reply.outcome));
+  if (!reply.outcome->has_opened()) return fail(EIO);
+  return std::make_shared<MountedFile>(Opening{services_, flags, std::move(path), status}, *this,
+                                       memo.take_handle(reply.key),
+                                       reply.outcome->opened().object());
+}
+
+Result<std::string> Mount::locate(Memo& memo, const MountedFile& file) {
+  const calls::Outcome& outcome =
+      *TRY(ask_folder(memo, make_operation(PERDURE_OP_LOCATE, {}, {file.own_path()})));
+  if (outcome.strings().empty()) return fail(EIO);
+  const std::string& rest = outcome.strings(0);
+  return spec().path() + (rest.empty() || spec().path() == "/" ? "" : "/") + rest;
 }
 
 Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
@@ -111,7 +160,7 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
     return fail(EIO);
   }
   if (at_end && !route.place->follow) return fail(ELOOP);
-  return route.place->through_link(route.place->path.size() - route.path.size() + size,
+  return route.place->through_link(route.place->path.size() - (route.path.size() - size),
                                    outcome.strings(0));
 }
 
@@ -129,13 +178,30 @@ Result<Status> Mount::status_from(const calls::Outcome& outcome) const {
   Status status = TRY(parse_status(outcome));
   status.device = device_;
   status.block_size = block_bytes;
+  if (tells_rights(outcome) && outcome.numbers(owner_index) >= 0) {
+    // The program does not own it, even if the server's host gives its owner the same number.
+    const auto owner = static_cast<std::uint32_t>(outcome.numbers(owner_index));
+    status.uid = owner == services_.spec.uid() ? 0 : owner;
+    status.gid = outcome.numbers(group_index);
+  }
   return status;
 }
 
-Result<Status> Mount::stat(Place& place) {
+Result<Mount::Reply> Mount::ask_status(Place& place) {
   const Route route = route_to(place);
-  const auto stat = make_operation(PERDURE_OP_STAT, {place.follow ? 1 : 0}, {route.path});
-  return status_from(*TRY(ask({route}, stat)).outcome);
+  return ask({route}, make_operation(PERDURE_OP_STAT, {place.follow ? 1 : 0}, {route.path}));
+}
+
+Result<Status> Mount::stat(Place& place) { return status_from(*TRY(ask_status(place)).outcome); }
+
+Result<> Mount::access(Place& place, int mode) {
+  const calls::Outcome& status = *TRY(ask_status(place)).outcome;
+  if (!tells_rights(status)) return check_owner_access(TRY(status_from(status)), mode);
+  for (int index = refusals_index; const int how : {R_OK, W_OK, X_OK}) {
+    const auto refusal = static_cast<int>(status.numbers(index++));
+    if ((mode & how) != 0 && refusal != 0) return fail(refusal);
+  }
+  return {};
 }
 
 Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
@@ -143,19 +209,20 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     TRY(stat(place));
     return fail(EOPNOTSUPP);
   }
+  // A server would leave these bits out of a new file.
+  if ((mode & (S_ISUID | S_ISGID)) != 0 && !services_.is_old_emulation()) {
+    const Result<Status> existing = stat(place);
+    if (!existing && existing.error().code == ENOENT) return fail(EPERM);
+    TRY(existing);
+  }
   const Route route = route_to(place);
   const Reply reply = TRY(ask(
       {route}, make_operation(PERDURE_OP_OPEN, {flags & flags_for_server, mode}, {route.path})));
-  const Status status = TRY(status_from(*reply.outcome));
-  if (!reply.outcome->has_opened()) return fail(EIO);
-  return std::make_shared<MountedFile>(Opening{services_, flags, place.path, status}, *this,
-                                       place.caller.memo.take_handle(reply.key),
-                                       reply.outcome->opened().object());
+  return file_from(place.caller.memo, reply, flags, place.path);
 }
 
 Result<Space> Mount::space(Memo& memo) {
-  const calls::Outcome& outcome = *TRY(ask_root(memo, make_operation(PERDURE_OP_SPACE))).outcome;
-  if (outcome.error() != 0) return fail(error_in(outcome));
+  const calls::Outcome& outcome = *TRY(ask_folder(memo, make_operation(PERDURE_OP_SPACE)));
   if (outcome.numbers_size() < 2) return fail(EIO);
   return Space{NFS_SUPER_MAGIC, static_cast<std::uint64_t>(outcome.numbers(0)),
                static_cast<std::uint64_t>(outcome.numbers(1))};

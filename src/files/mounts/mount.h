@@ -11,6 +11,8 @@
 
 namespace perdure::files {
 
+class MountedFile;
+
 /// A folder of a storage server. Nothing is cached: every operation is a call, made after the
 /// image's earlier writes have been answered.
 class Mount final : public FileSystem {
@@ -19,12 +21,19 @@ class Mount final : public FileSystem {
   Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index);
 
   [[nodiscard]] int index() const { return index_; }
+  [[nodiscard]] const outside::Mount& spec() const { return services_.spec.mounts(index_); }
   [[nodiscard]] WriteBehind& writes() const { return writes_; }
   [[nodiscard]] ServerLocks& locks() const { return locks_; }
 
   /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
   Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
   [[nodiscard]] Result<Status> status_from(const calls::Outcome& outcome) const;
+  /// These two take paths from the mount's own folder, and fail at a link.
+  Result<const calls::Outcome*> ask_folder(Memo& memo, const calls::Operation& operation);
+  /// A new file that only its owner may use, open for writing. Call it until it succeeds once.
+  Result<FileRef> create(Memo& memo, std::string_view path);
+  /// Its present path. Fails as PERDURE_OP_LOCATE does.
+  Result<std::string> locate(Memo& memo, const MountedFile& file);
   /// The calls that make a change to the file at `path`.
   [[nodiscard]] static std::vector<calls::Operation> operations_for(const Change& change,
                                                                     std::string_view path,
@@ -34,8 +43,10 @@ class Mount final : public FileSystem {
   void restore(const SavedVfs::Mount& saved);
 
   Result<Status> stat(Place& place) override;
+  Result<> access(Place& place, int mode) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
   Result<Space> space(Memo& memo) override;
+  [[nodiscard]] bool holds_objects() const override { return true; }
   Result<std::string> read_link(Place& place) override;
   Result<> change(Place& place, const Change& change) override;
   Result<> make_folder(Place& place, std::uint32_t mode) override;
@@ -50,21 +61,22 @@ class Mount final : public FileSystem {
     Place* place;
     /// An open folder, or else the root.
     std::optional<HandleId> start;
-    std::string_view path;
+    std::string path;
   };
   struct Reply {
     Key key;
     const calls::Outcome* outcome;
   };
 
-  [[nodiscard]] const outside::Mount& spec() const { return services_.spec.mounts(index_); }
   [[nodiscard]] Route route_to(Place& place, bool may_use_anchor = true) const;
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
+  Result<Reply> ask_status(Place& place);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
   Result<HandleId> attached_root();
+  Result<FileRef> file_from(Memo& memo, const Reply& reply, int flags, std::string path);
 
   Services& services_;
   WriteBehind& writes_;

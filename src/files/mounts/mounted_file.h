@@ -23,10 +23,15 @@ class MountedFile final : public NamedFile {
 
   [[nodiscard]] Mount& mount() const { return mount_; }
   [[nodiscard]] HandleId handle() const { return handle_; }
+  /// The path by which its server knows it, wherever it is.
+  [[nodiscard]] std::string own_path() const { return fmt::format("/@{}", object_); }
 
+  [[nodiscard]] bool anchors_paths() const override { return true; }
+  Result<> refresh_path(Memo& memo) override;
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   Result<Status> stat(Memo& memo) override;
   Result<> change(Memo& memo, const Change& change) override;
+  Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
   Result<> sync(Memo& memo) override;
   Result<> flush(Memo& memo) override;
   Result<> lock(Memo& memo, int operation) override;
@@ -34,6 +39,7 @@ class MountedFile final : public NamedFile {
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
   [[nodiscard]] std::uint64_t lock_domain() const override;
   [[nodiscard]] Mapping mapping() const override;
+  [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override;
 
  private:

@@ -68,7 +68,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
     operation.add_numbers(lock.pid);
     // Giving up a lock needs no token, which is how a program gets over a loss.
     if (!unlocks) stamp(operation);
-    return services_.outside.call(owner.handle, std::move(operation));
+    return services_.outside.call(owner.handle, operation);
   }));
   if (!unlocks) {
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
@@ -104,7 +104,7 @@ Result<> ServerLocks::wait_for_releases(Memo& memo) {
 
 Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
   stamp(operation);
-  return services_.outside.call(handle, std::move(operation));
+  return services_.outside.call(handle, operation);
 }
 
 Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {

@@ -27,15 +27,15 @@ Result<> WriteBehind::wait_for_room(std::size_t size) {
   return {};
 }
 
-Result<> WriteBehind::start(Target target, calls::Operation write, bool moves_cursor) {
+Result<> WriteBehind::start(Target target, const calls::Operation& write, bool moves_cursor) {
   if (join(target.handle, write, moves_cursor)) return {};
   const std::size_t size = write.strings(0).size();
   const auto is_its_own = [&](const Write& other) { return other.target.handle == target.handle; };
   const bool may_grow =
       size < joined_bytes_max && std::ranges::count_if(in_flight_, is_its_own) >= burst_writes;
   const std::uint64_t sequel = may_grow ? shape_of(write, moves_cursor, size) : 0;
-  const Result<CallId> call = may_grow ? outside_.call_soon(target.handle, std::move(write))
-                                       : outside_.call(target.handle, std::move(write));
+  const Result<CallId> call =
+      may_grow ? outside_.call_soon(target.handle, write) : outside_.call(target.handle, write);
   if (!call && call.error().code == EAGAIN) return blocked();
   in_flight_.push_back({TRY(call), target, size, moves_cursor, sequel});
   writers_.try_emplace(target.handle);

@@ -35,7 +35,7 @@ class WriteBehind {
   /// Call `wait_for_room` first.
   /// In a burst it joins the handle's last write, if it carries on from that and that has not left.
   /// If `moves_cursor`, it is an append whose end `take_cursor` will give.
-  Result<> start(Target target, calls::Operation write, bool moves_cursor);
+  Result<> start(Target target, const calls::Operation& write, bool moves_cursor);
 
   /// The call of the newest write in flight, or 0.
   [[nodiscard]] CallId newest() const;

@@ -1,6 +1,7 @@
 #include "files/private/archive.h"
 
 #include "files/tree/status.h"
+#include "io/loop_lock.h"
 
 namespace perdure::files {
 namespace {
@@ -38,6 +39,7 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
   Inode inode{restore_status(saved.status()), Content(std::move(chunks))};
   for (const SavedInodes::Name& name : saved.names()) inode.names[name.name()] = name.inode();
   inode.linkable = saved.linkable();
+  inode.could_not_move = saved.could_not_move();
   if (saved.has_window()) inode.window = saved.window();
   return inode;
 }
@@ -54,6 +56,7 @@ SavedPrivate Archive::save(Inodes& inodes, image::Snapshot& snapshot) {
   }
 
   pack_unsaved_chunks(inodes.all(), snapshot);
+  if (io::is_job_cancelled()) return {};
   std::string description = describe(inodes).SerializeAsString();
   last_.Clear();
   if (description.size() <= in_place_bytes_max) {
@@ -93,7 +96,7 @@ void Archive::pack_unsaved_chunks(InodeMap& inodes, image::Snapshot& snapshot) {
     for (const auto& [chunk, offset] : std::exchange(members, {})) chunk->saved = {id, offset};
   };
   for_each_chunk(inodes, [&](Content::Chunk& chunk) {
-    if (chunk.saved) return;
+    if (chunk.saved || io::is_job_cancelled()) return;
     if (pack.size() + chunk.bytes.size() > pack_bytes_max) seal();
     members.emplace_back(&chunk, pack.size());
     pack.append(chunk.bytes);
@@ -113,6 +116,7 @@ SavedInodes Archive::describe(Inodes& inodes) const {
     SavedInodes::Inode& saved_inode = *saved.add_inodes();
     *saved_inode.mutable_status() = save_status(inode.status);
     saved_inode.set_linkable(inode.linkable);
+    saved_inode.set_could_not_move(inode.could_not_move);
     if (inode.window) saved_inode.set_window(*inode.window);
     for (const auto& [name, child] : inode.names) {
       SavedInodes::Name& saved_name = *saved_inode.add_names();

@@ -30,6 +30,9 @@ class Content {
 
   Content() = default;
   explicit Content(Chunks chunks);
+  Content(Content&&) = default;
+  Content& operator=(Content&&) = default;
+  ~Content() { cut(0); }
 
   [[nodiscard]] std::string read(std::uint64_t offset, std::size_t size) const;
   /// How much `held_bytes` would rise with such a write.

@@ -16,6 +16,11 @@ std::uint64_t links_per_name(const Inode& inode) { return S_ISDIR(inode.status.m
 
 void stamp(Inode& inode, Duration now) { inode.status.modified = inode.status.changed = now; }
 
+void drop_set_ids(Status& file, const Services& services) {
+  if (!services.is_old_emulation())
+    file.mode &= ~(S_ISUID | ((file.mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
+
 }  // namespace
 
 Inodes::Inodes(Services& services, Vfs::MemoryGauge memory_bytes)
@@ -72,6 +77,11 @@ void Inodes::unlink(Inode& folder, std::string_view name, Duration now) {
   ++revision_;
 }
 
+void Inodes::note_could_not_move(Inode& inode) {
+  inode.could_not_move = true;
+  ++revision_;
+}
+
 void Inodes::collect(Inode& inode) {
   if (inode.status.links > 0 || inode.opens > 0) return;
   held_bytes_ -= inode.content.held_bytes();
@@ -91,9 +101,11 @@ std::string Inodes::read(const Inode& inode, std::uint64_t offset, std::size_t s
 }
 
 Result<> Inodes::write(Inode& inode, std::uint64_t offset, std::string_view bytes) {
+  if (inode.could_not_move && inode.status.links == 0) return fail(ESTALE);
   if (offset > (inode.window ? window_bytes : INT64_MAX) - bytes.size()) return fail(EFBIG);
   if (inode.window) {
     shared_pages_.store(*inode.window + offset, bytes);
+    if (offset + bytes.size() > inode.status.size) shared_pages_.note_resize();
   } else {
     const std::uint64_t growth = inode.content.growth(offset, bytes.size());
     if (growth > 0 && growth > free_bytes(growth)) return fail(ENOSPC);
@@ -101,6 +113,7 @@ Result<> Inodes::write(Inode& inode, std::uint64_t offset, std::string_view byte
     held_bytes_ += growth;
   }
   inode.status.size = std::max(inode.status.size, offset + bytes.size());
+  drop_set_ids(inode.status, services_);
   stamp(inode, services_.now());
   ++revision_;
   return {};
@@ -115,11 +128,13 @@ Result<> Inodes::change(Inode& inode, const Change& change) {
       if (*change.size > window_bytes) return fail(EFBIG);
       const std::uint64_t kept = std::min(status.size, *change.size);
       shared_pages_.clear({*inode.window + kept, *inode.window + window_bytes});
+      shared_pages_.note_resize();
     }
     held_bytes_ -= inode.content.held_bytes();
     inode.content.cut(*change.size);
     held_bytes_ += inode.content.held_bytes();
     status.size = *change.size;
+    drop_set_ids(status, services_);
     status.modified = now;
   }
   if (change.mode) status.mode = (status.mode & S_IFMT) | (*change.mode & ALLPERMS);

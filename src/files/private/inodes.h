@@ -28,6 +28,9 @@ struct Inode {
   std::map<std::string, std::uint64_t, std::less<>> names;
   /// It was opened with O_TMPFILE, and may be given its first name.
   bool linkable = false;
+  /// A rename that Linux would have made gave EXDEV. If it loses its name it has been moved by
+  /// copying, and further writes would never reach the copy.
+  bool could_not_move = false;
 
   // The open files keep these, so they are not saved.
   std::size_t opens = 0;
@@ -57,6 +60,7 @@ class Inodes {
   void link(Inode& folder, std::string_view name, Inode& inode, Duration now);
   /// Takes the name away. Follow it with `link` or `collect`.
   void unlink(Inode& folder, std::string_view name, Duration now);
+  void note_could_not_move(Inode& inode);
   /// Frees the inode if it has no name and is not open.
   void collect(Inode& inode);
 

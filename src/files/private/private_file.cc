@@ -63,6 +63,31 @@ Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at)
 
 Result<> PrivateFile::change(Memo&, const Change& change) { return inodes_.change(inode_, change); }
 
+/// Writes each piece over itself, so that it is counted against the image's memory.
+Result<> PrivateFile::allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) {
+  if (memo.progress() == 0) {
+    const std::uint64_t wanted =
+        size - std::min(size, inode_.window ? inode_.status.size : inode_.content.held_bytes());
+    if (wanted > 0 && wanted > inodes_.free_bytes(wanted)) return fail(ENOSPC);
+  }
+  while (memo.progress() < size) {
+    TRY(memo.pace());
+    const std::uint64_t start = offset + memo.progress();
+    const std::size_t piece = std::min<std::uint64_t>(size - memo.progress(), piece_bytes_max);
+    std::string bytes = TRY(read_at(memo, start, piece));
+    bytes.resize(piece);
+    // Other threads may be storing into a shared file's bytes.
+    const std::size_t kept =
+        inode_.window ? std::min<std::uint64_t>(
+                            piece, inode_.status.size - std::min(inode_.status.size, start))
+                      : 0;
+    if (kept < piece)
+      TRY(inodes_.write(inode_, start + kept, std::string_view(bytes).substr(kept)));
+    memo.advance(piece);
+  }
+  return {};
+}
+
 Result<> PrivateFile::lock(Memo&, int operation) {
   // As in Linux, a lock that is converted is given up first.
   set_lock(0);
@@ -101,7 +126,8 @@ Mapping PrivateFile::mapping() const {
 }
 
 std::optional<std::uint64_t> PrivateFile::named_pipe() const {
-  return S_ISFIFO(inode_.status.mode) ? std::optional(inode_.status.inode) : std::nullopt;
+  if (!S_ISFIFO(inode_.status.mode) || (flags() & O_PATH) != 0) return std::nullopt;
+  return inode_.status.inode;
 }
 
 std::string_view PrivateFile::kind() const { return private_kind; }

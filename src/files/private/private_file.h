@@ -19,10 +19,13 @@ class PrivateFile final : public NamedFile {
 
   [[nodiscard]] Inode& inode() const { return inode_; }
 
+  /// One with no name may never have had a path in its file system.
+  [[nodiscard]] bool anchors_paths() const override { return is_folder() || !path().removed(); }
   Result<FileRef> reopen(int flags) override;
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   Result<Status> stat(Memo&) override { return inode_.status; }
   Result<> change(Memo& memo, const Change& change) override;
+  Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
   Result<> lock(Memo& memo, int operation) override;
   Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;

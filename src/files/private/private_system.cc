@@ -5,6 +5,7 @@
 
 #include <climits>
 #include <cstdio>
+#include <deque>
 
 #include "files/private/private_file.h"
 #include "files/private/record_locks.h"
@@ -19,6 +20,7 @@ bool is_folder(const Inode& inode) { return S_ISDIR(inode.status.mode); }
 std::string target_of(const Inode& link) { return link.content.read(0, link.status.size); }
 
 Result<> check_may_edit(const Inode& folder) {
+  if (folder.status.links == 0) return fail(ENOENT);
   return check_owner_access(folder.status, W_OK | X_OK);
 }
 
@@ -46,6 +48,12 @@ void PrivateSystem::prepare_folder(std::string_view path, std::uint32_t mode) {
   }
 }
 
+Inode& PrivateSystem::prepared_folder(std::string_view path) {
+  Inode* folder = &inodes_.root();
+  for (const std::string_view name : host::split(path, '/')) folder = inodes_.child(*folder, name);
+  return *folder;
+}
+
 SavedPrivate PrivateSystem::save(image::Snapshot& snapshot) {
   SavedPrivate saved = archive_.save(inodes_, snapshot);
   saved.clear_shared_pages();
@@ -63,7 +71,12 @@ Result<> PrivateSystem::restore(const SavedPrivate& saved, Restorer& restorer) {
 Result<PrivateSystem::Slot> PrivateSystem::find(Place& place) {
   Slot slot{.inode = &inodes_.root()};
   std::size_t size = 0;
-  for (const std::string_view name : host::split(place.path, '/')) {
+  if (const auto* anchor = dynamic_cast<PrivateFile*>(place.anchor.get());
+      anchor != nullptr && !services_.is_old_emulation()) {
+    slot.inode = &anchor->inode();
+    size = place.anchor_size;
+  }
+  for (const std::string_view name : host::split(std::string_view(place.path).substr(size), '/')) {
     if (slot.inode == nullptr) return fail(ENOENT);
     if (!is_folder(*slot.inode)) return fail(ENOTDIR);
     TRY(check_owner_access(slot.inode->status, X_OK));
@@ -122,7 +135,9 @@ Result<FileRef> PrivateSystem::open(Place& place, int flags, std::uint32_t mode)
     TRY(check_may_edit(*inode));
     return open_unnamed(fmt::format("{}/#{}", place.path, inodes_.next_number()), flags, mode);
   }
-  return PrivateFile::open({services_, flags, place.path, inode->status}, inodes_, *inode);
+  const bool is_removed = inode->status.links == 0 && place.anchor && !services_.is_old_emulation();
+  return PrivateFile::open({services_, flags, place.path, inode->status, is_removed}, inodes_,
+                           *inode);
 }
 
 Result<Space> PrivateSystem::space(Memo&) {
@@ -178,6 +193,10 @@ Result<> PrivateSystem::rename(Place& from, Place& to, unsigned flags) {
   if (host::is_within(from.path, to.path)) return fail(exchanges ? EINVAL : ENOTEMPTY);
   TRY(check_may_edit(*source.folder));
   TRY(check_may_edit(*target.folder));
+  // Its ".." would be rewritten.
+  if (is_folder(*source.inode) && source.folder != target.folder && !services_.is_old_emulation()) {
+    TRY(check_owner_access(source.inode->status, W_OK));
+  }
   if (target.inode != nullptr && !exchanges) {
     TRY(check_removable(*target.inode, is_folder(*source.inode)));
   }

@@ -17,6 +17,9 @@ class PrivateSystem final : public FileSystem {
   /// Before the process starts: makes the folder and those above it.
   void prepare_folder(std::string_view path, std::uint32_t mode);
   Result<FileRef> open_unnamed(std::string path, int flags, std::uint32_t mode);
+  [[nodiscard]] Inodes& inodes() { return inodes_; }
+  /// One that `prepare_folder` has made, and that cannot be removed.
+  [[nodiscard]] Inode& prepared_folder(std::string_view path);
   [[nodiscard]] std::uint64_t held_bytes() const { return inodes_.held_bytes(); }
   [[nodiscard]] image::SharedPages& shared_pages() { return inodes_.shared_pages(); }
 
@@ -26,6 +29,7 @@ class PrivateSystem final : public FileSystem {
   Result<Status> stat(Place& place) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
   Result<Space> space(Memo& memo) override;
+  [[nodiscard]] bool holds_objects() const override { return true; }
   Result<std::string> read_link(Place& place) override;
   Result<> change(Place& place, const Change& change) override;
   Result<> make_folder(Place& place, std::uint32_t mode) override;

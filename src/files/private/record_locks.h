@@ -24,6 +24,7 @@ class RecordLocks final : public File {
   /// Replaces whatever is held in that range. The caller has found no conflict.
   Result<> set(const LockRange& lock);
 
+  [[nodiscard]] LockRanges held_locks() const override { return locks_; }
   [[nodiscard]] std::string_view kind() const override;
   [[nodiscard]] std::string save(Saver& saver) const override;
 

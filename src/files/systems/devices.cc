@@ -107,6 +107,9 @@ class Resumed final : public File {
   }
 
   int poll() override { return outside_.resumes().count > seen_ ? POLLIN | POLLRDNORM : 0; }
+  [[nodiscard]] std::optional<std::uint64_t> edges(int) const override {
+    return outside_.resumes().count;
+  }
   Result<Status> stat(Memo&) override { return device_status(resumed_path); }
   [[nodiscard]] std::string name() const override { return std::string(resumed_path); }
   [[nodiscard]] std::string_view kind() const override { return resumed_kind; }

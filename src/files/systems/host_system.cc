@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "files/systems/kernel_tree.h"
+#include "files/tree/fixed_file.h"
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
 #include "host/query.h"
@@ -15,17 +17,44 @@ constexpr std::string_view host_kind = "host";
 /// The size is made up, since the real one differs between nodes. `df` would skip a size of 0.
 constexpr Space read_only_space{.magic = SQUASHFS_MAGIC, .bytes = 1 << 30, .read_only = true};
 
+/// Of an open file that is not pinned, as host/identity.h has them. 0 if they are not known.
+struct Identity {
+  std::uint64_t file = 0;
+  std::uint64_t machine = 0;
+};
+
+/// The first `size` bytes of a path stand for an open file.
+struct Start {
+  std::size_t size = 0;
+  Identity identity;
+};
+
 Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uint32_t query,
                                         std::string_view path, bool follow, int argument,
-                                        std::string_view after) {
-  return memo.ask(Key("host", query, path, follow, argument, after), [&] {
+                                        std::string_view after, Start start) {
+  const bool has_start = start.identity.file != 0 && !services.is_old_emulation();
+  Key key("host", query, path, follow, argument, after);
+  if (has_start) key = Key("from", key.value(), start.identity.file);
+  return memo.ask(key, [&] {
     std::string covered;
     for (const std::string_view point : services.mounts.points()) {
       covered.append(point).push_back('\0');
     }
-    return services.outside.ask_host(
-        make_operation(query, {follow ? 1 : 0, argument}, {path, covered, after}));
+    calls::Operation operation =
+        make_operation(query, {follow ? 1 : 0, argument}, {path, covered, after});
+    if (has_start) {
+      for (const std::uint64_t number : {start.size, start.identity.file, start.identity.machine}) {
+        operation.add_numbers(static_cast<std::int64_t>(number));
+      }
+    }
+    return services.outside.ask_host(std::move(operation));
   });
+}
+
+Identity identity_in(const calls::Outcome& outcome) {
+  if (outcome.numbers_size() < 12) return {};
+  return {static_cast<std::uint64_t>(outcome.numbers(10)),
+          static_cast<std::uint64_t>(outcome.numbers(11))};
 }
 
 Result<Status> parse_host_status(const calls::Outcome& outcome) {
@@ -37,13 +66,42 @@ Result<Status> parse_host_status(const calls::Outcome& outcome) {
   return status;
 }
 
-/// A pinned file, or else a folder of the host.
+/// What a process is shown ahead of the host's own bytes. So its host name resolves, both ways, to
+/// the address that Debian gives a machine with no fixed one.
+std::string preface_of(const Services& services, std::string_view path, const Status& status) {
+  if (path != "/etc/hosts" || !S_ISREG(status.mode) || services.kernel_tree == nullptr ||
+      services.is_old_emulation()) {
+    return "";
+  }
+  return fmt::format("127.0.1.1\t{}\n", services.kernel_tree->host_name());
+}
+
+/// A pinned file, or else a folder of the host or whatever was opened there with O_PATH.
 class HostFile final : public NamedFile {
  public:
-  HostFile(Opening opening, std::optional<FileId> pinned)
-      : NamedFile(std::move(opening)), pinned_(pinned) {}
+  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {})
+      : NamedFile(std::move(opening)), pinned_(pinned), identity_(pinned ? Identity{} : identity) {}
+
+  [[nodiscard]] Identity identity() const { return identity_; }
+  [[nodiscard]] bool anchors_paths() const override { return identity_.file != 0; }
+
+  Result<> refresh_path(Memo& memo) override {
+    if (!anchors_paths() || services().mounts.is_above_a_point(path().text())) return {};
+    const calls::Outcome& outcome = TRY(ask(memo, host::query_stat, ""))->outcome;
+    const bool is_found = outcome.error() == 0 && !outcome.strings().empty();
+    if (is_found || outcome.error() == ENOENT)
+      set_path(is_found ? outcome.strings(0) : path().text(), !is_found);
+    return outcome.error() == ENOENT ? fail(EXDEV) : Result<>{};
+  }
 
   [[nodiscard]] std::string_view kind() const override { return host_kind; }
+  Result<FileRef> reopen(int flags) override {
+    if (services().is_old_emulation()) return NamedFile::reopen(flags);
+    TRY(check_existing(first_status(), flags));
+    if ((access_needed(flags) & W_OK) != 0) return fail(is_uploaded() ? ETXTBSY : EROFS);
+    return std::make_shared<HostFile>(Opening{services(), flags, path().text(), first_status()},
+                                      pinned_);
+  }
   [[nodiscard]] Mapping mapping() const override {
     return pinned_ ? Mapping{Mapping::Kind::pinned, *pinned_} : Mapping{};
   }
@@ -56,58 +114,79 @@ class HostFile final : public NamedFile {
   }
 
   Result<Page> list(Memo& memo, const std::string& after) override {
-    const outside::Answer* answer =
-        TRY(ask_host(services(), memo, host::query_list, path().text(), true, 0, after));
-    return parse_page(*TRY(outcome_of(*answer)));
+    return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
+  }
+
+  Result<const outside::Answer*> ask(Memo& memo, std::uint32_t query, std::string_view after) {
+    const std::string& text = path().text();
+    return ask_host(services(), memo, query, text, is_folder(), 0, after, {text.size(), identity_});
   }
 
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
+    saved.set_identity(identity_.file);
+    saved.set_machine(identity_.machine);
     if (!pinned_) return;
     saved.set_pinned(pinned_->bytes());
     saver.snapshot().keep_file(*pinned_);
   }
 
   std::optional<FileId> pinned_;
+  Identity identity_;
 };
 
 }  // namespace
 
 void HostSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, host_kind, [](Opening opening, const auto& saved) {
-    return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()));
+    return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()),
+                                      Identity{saved.identity(), saved.machine()});
   });
 }
 
 Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query, int argument) {
-  const outside::Answer* answer =
-      TRY(ask_host(services_, place.caller.memo, query, place.path, place.follow, argument, ""));
+  const auto* anchor = dynamic_cast<HostFile*>(place.anchor.get());
+  const Start start{place.anchor_size, anchor != nullptr ? anchor->identity() : Identity{}};
+  const outside::Answer* answer = TRY(
+      ask_host(services_, place.caller.memo, query, place.path, place.follow, argument, "", start));
   const calls::Outcome& outcome = answer->outcome;
   if (outcome.error() == EXDEV && !outcome.strings().empty()) {
     return place.through_link(place.path.size(), outcome.strings(0));
   }
   if (TRY(outcome_of(*answer))->strings().empty()) return fail(EIO);
+  if (place.path != outcome.strings(0)) place.anchor = nullptr;
   place.path = outcome.strings(0);
   return answer;
 }
 
 Result<Status> HostSystem::stat(Place& place) {
-  return parse_host_status(TRY(ask(place, host::query_stat))->outcome);
+  Status status = TRY(parse_host_status(TRY(ask(place, host::query_stat))->outcome));
+  status.size += preface_of(services_, place.path, status).size();
+  return status;
 }
 
 Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   if (writes(flags)) return refuse_to_write(place, flags);
-  const auto answer = ask(place, host::query_open);
+  const bool is_bare = (flags & O_PATH) != 0;
+  const auto answer = ask(place, is_bare ? host::query_stat : host::query_open);
   if (!answer && answer.error().code == ENOENT && (flags & O_CREAT) != 0) return fail(EROFS);
 
   Status status = TRY(parse_host_status(TRY(answer)->outcome));
   TRY(check_existing(status, flags));
   const std::optional<FileId> pinned = (*answer)->pinned;
-  if (!S_ISDIR(status.mode)) {
+  if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
     // The file may have changed between the host's stat and its pinning.
-    status.size = services_.outside.pinned(*pinned).size;
+    const image::PinnedFile file = services_.outside.pinned(*pinned);
+    status.size = file.size;
+    if (std::string text = preface_of(services_, place.path, status); !text.empty()) {
+      text += TRY(read_at(file.fd, 0, file.size));
+      status.size = text.size();
+      return std::make_shared<FixedFile>(Opening{services_, flags, place.path, status},
+                                         std::move(text));
+    }
   }
-  return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, pinned);
+  return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, pinned,
+                                    identity_in((*answer)->outcome));
 }
 
 Result<Space> HostSystem::space(Memo&) { return read_only_space; }

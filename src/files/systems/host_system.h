@@ -15,6 +15,7 @@ class HostSystem final : public FileSystem {
   Result<Status> stat(Place& place) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
   Result<Space> space(Memo& memo) override;
+  [[nodiscard]] bool holds_objects() const override { return true; }
   Result<> access(Place& place, int mode) override;
   Result<std::string> read_link(Place& place) override;
 

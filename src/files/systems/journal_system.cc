@@ -47,6 +47,7 @@ class JournalFile final : public NamedFile {
   Result<> change(Memo&, const Change&) override { return fail(EPERM); }
   Result<> sync(Memo& memo) override { return sync_streams(outside(), memo); }
   [[nodiscard]] bool lockable() const override { return false; }
+  [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override { return journal_kind; }
 
  private:

@@ -7,6 +7,8 @@
 #include <charconv>
 
 #include "files/systems/devices.h"
+#include "files/systems/kernel_file.h"
+#include "files/systems/kernel_tree.h"
 #include "files/systems/made_up_texts.h"
 #include "files/tree/fixed_file.h"
 #include "files/tree/status.h"
@@ -48,20 +50,31 @@ struct MadeUpSystem::Node {
   /// Its path, with `own_folder` in place of the caller's number.
   std::string key;
   MadeUpNode made_up;
-  /// For a link in /proc/self/fd.
+  /// For a link to an open file, such as those in /proc/self/fd.
   FileRef descriptor;
+  /// If this is set, `made_up` has only the type.
+  std::optional<KernelTree::Node> of_kernel;
 
   [[nodiscard]] Status status() const {
     if (made_up.type == S_IFCHR) return device_status(key);
     const std::uint32_t rights = made_up.type == S_IFLNK   ? 0777
                                  : made_up.type == S_IFDIR ? 0555
                                                            : 0444;
-    return made_up_status(made_up_device, key, made_up.type | rights);
+    Status status = made_up_status(made_up_device, key, made_up.type | rights);
+    if (of_kernel) status.size = of_kernel->size;
+    return status;
   }
 };
 
-Result<MadeUpSystem::Node> MadeUpSystem::describe(const Caller& caller,
-                                                  const std::string& key) const {
+Result<MadeUpSystem::Node> MadeUpSystem::describe(const Caller& caller, std::string key) const {
+  const bool is_kernels = !host::is_within(key, "/dev") && !host::is_within(key, "/perdure");
+  if (is_kernels && services_.kernel_tree != nullptr && !services_.is_old_emulation()) {
+    std::optional<KernelTree::Node> found = services_.kernel_tree->find(key);
+    if (!found) return fail(ENOENT);
+    return Node{key, {found->type}, found->open_file, found};
+  }
+  if (key == own_folder) return fail(ENOENT);
+  if (key == fmt::format("/proc/{}", caller.process.pid())) key = own_folder;
   if (const std::optional<int> number = descriptor_named(key)) {
     const Result<FileRef> file = caller.file(*number);
     if (!file) return fail(ENOENT);
@@ -74,18 +87,20 @@ Result<MadeUpSystem::Node> MadeUpSystem::describe(const Caller& caller,
 
 /// Sets `place.open_file` if the path ends at an open file that has no path of its own.
 Result<MadeUpSystem::Node> MadeUpSystem::find(Place& place) const {
-  const std::string own_path = fmt::format("/proc/{}", place.caller.process.pid());
   Node node{"", {S_IFDIR}};
   std::size_t size = 0;
   for (const std::string_view name : host::split(place.path, '/')) {
     if (node.made_up.type != S_IFDIR) return fail(ENOTDIR);
     size += 1 + name.size();
-    std::string key = fmt::format("{}/{}", node.key, name);
-    if (key == own_folder) return fail(ENOENT);
-    node = TRY(describe(place.caller, key == own_path ? std::string(own_folder) : key));
+    node = TRY(describe(place.caller, fmt::format("{}/{}", node.key, name)));
 
     if (node.made_up.type != S_IFLNK || (size == place.path.size() && !place.follow)) continue;
-    if (!node.descriptor || has_path(*node.descriptor)) {
+    const auto named = services_.is_old_emulation()
+                           ? nullptr
+                           : std::dynamic_pointer_cast<NamedFile>(node.descriptor);
+    if (named && named->anchors_paths()) return place.through_link(size, named);
+    const bool is_pinned = named && named->mapping().kind == Mapping::Kind::pinned;
+    if (!node.descriptor || (has_path(*node.descriptor) && !is_pinned)) {
       return place.through_link(size, text_of(place.caller, node));
     }
     place.open_file = node.descriptor;
@@ -95,6 +110,7 @@ Result<MadeUpSystem::Node> MadeUpSystem::find(Place& place) const {
 
 std::string MadeUpSystem::text_of(const Caller& caller, const Node& node) const {
   if (node.descriptor) return node.descriptor->name();
+  if (node.of_kernel) return node.of_kernel->text();
   if (node.made_up.type == S_IFDIR) return entries_of(caller, node);
   return node.made_up.text(
       {caller, services_.spec, services_.outside, services_.memory_bytes_max()});
@@ -136,6 +152,8 @@ Result<FileRef> MadeUpSystem::open(Place& place, int flags, std::uint32_t) {
   TRY(check_existing(status, flags));
   TRY(check_owner_access(status, access_needed(flags)));
   if (node.made_up.type == S_IFCHR) return open_device(services_, node.key, flags);
+  if (node.of_kernel)
+    return std::make_shared<KernelFile>(Opening{services_, flags, place.path, status});
   return std::make_shared<FixedFile>(Opening{services_, flags, place.path, status},
                                      text_of(place.caller, node));
 }
@@ -145,6 +163,9 @@ Result<Space> MadeUpSystem::space(Memo&) { return Space{.magic = PROC_SUPER_MAGI
 Result<std::string> MadeUpSystem::read_link(Place& place) {
   const Node node = TRY(find(place));
   if (node.made_up.type != S_IFLNK) return fail(EINVAL);
+  if (node.descriptor && !services_.is_old_emulation()) {
+    return current_name(*node.descriptor, place.caller.memo);
+  }
   return text_of(place.caller, node);
 }
 

@@ -7,7 +7,7 @@
 
 namespace perdure::files {
 
-/// /proc, /sys, /dev and /perdure. They show the process and nothing of the host.
+/// /proc, /sys, /dev and /perdure. They show the image and nothing of the host.
 class MadeUpSystem final : public FileSystem {
  public:
   explicit MadeUpSystem(Services& services) : services_(services) {}
@@ -22,7 +22,7 @@ class MadeUpSystem final : public FileSystem {
   struct Node;
 
   Result<Node> find(Place& place) const;
-  [[nodiscard]] Result<Node> describe(const Caller& caller, const std::string& key) const;
+  [[nodiscard]] Result<Node> describe(const Caller& caller, std::string key) const;
   [[nodiscard]] std::string text_of(const Caller& caller, const Node& node) const;
   [[nodiscard]] static std::string entries_of(const Caller& caller, const Node& folder);
 

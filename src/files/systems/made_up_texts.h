@@ -29,7 +29,8 @@ struct MadeUpNode {
   std::function<std::string(const Facts&)> text;
 };
 
-/// Everything in /proc, /sys, /dev and /perdure by its path, except the links to descriptors.
+/// Everything in /dev and /perdure by its path. It also has the old emulation's /proc and /sys,
+/// except the links to descriptors.
 [[nodiscard]] const std::map<std::string, MadeUpNode, std::less<>>& made_up_nodes();
 
 }  // namespace perdure::files

@@ -24,7 +24,11 @@ std::string pipe_name(std::string_view stream) {
 class Input final : public File {
  public:
   Input(Services& services, const SavedInput& saved)
-      : File(O_RDONLY), services_(services), buffered_(saved.buffered()), ended_(saved.ended()) {
+      : File(O_RDONLY),
+        services_(services),
+        buffered_(saved.buffered()),
+        ended_(saved.ended()),
+        arrivals_(saved.arrivals()) {
     if (saved.call() != 0) call_ = CallId{saved.call()};
   }
   Input(const Input&) = delete;
@@ -45,6 +49,8 @@ class Input final : public File {
     return unread().empty() ? POLLHUP : POLLIN | POLLRDNORM;
   }
 
+  [[nodiscard]] std::optional<std::uint64_t> edges(int) const override { return arrivals_; }
+
   [[nodiscard]] bool has_arrival() const override {
     return call_ && services_.outside.answer(*call_) != nullptr;
   }
@@ -59,6 +65,7 @@ class Input final : public File {
     saved.set_buffered(std::string(unread()));
     saved.set_call(call_.value_or(CallId{}).value());
     saved.set_ended(ended_);
+    saved.set_arrivals(arrivals_);
     return saved.SerializeAsString();
   }
 
@@ -83,6 +90,7 @@ class Input final : public File {
     if (answer == nullptr) return false;
     buffered_ = answer->outcome.strings().empty() ? "" : answer->outcome.strings(0);
     consumed_ = 0;
+    ++arrivals_;
     ended_ = buffered_.empty();
     outside.forget(*std::exchange(call_, std::nullopt));
     return true;
@@ -93,6 +101,7 @@ class Input final : public File {
   std::size_t consumed_ = 0;
   std::optional<CallId> call_;
   bool ended_;
+  std::uint64_t arrivals_;
 };
 
 class Output final : public File {
@@ -106,6 +115,8 @@ class Output final : public File {
   }
   Result<> sync(Memo& memo) override { return sync_streams(outside_, memo); }
   int poll() override { return POLLOUT | POLLWRNORM; }
+  /// It is never full.
+  [[nodiscard]] std::optional<std::uint64_t> edges(int) const override { return 0; }
   Result<Status> stat(Memo&) override { return stream_status(stream_); }
   [[nodiscard]] std::string name() const override { return pipe_name(stream_); }
   [[nodiscard]] std::string_view kind() const override { return output_kind; }

@@ -12,6 +12,12 @@ std::unexpected<Error> Place::through_link(std::size_t size, std::string_view ta
   return fail(redirected_code);
 }
 
+std::unexpected<Error> Place::through_link(std::size_t size,
+                                           const std::shared_ptr<NamedFile>& target) {
+  TRY(walk.replace_link(size, target));
+  return fail(redirected_code);
+}
+
 Result<> FileSystem::access(Place& place, int mode) {
   return check_owner_access(TRY(stat(place)), mode);
 }

@@ -6,10 +6,12 @@
 #include "files/caller.h"
 #include "files/file.h"
 #include "files/vfs.h"
+#include "host/entries.h"
 
 namespace perdure::files {
 
 class FileSystem;
+class NamedFile;
 class Walk;
 
 /// The path turned out to lead elsewhere, and the operation must start again from there.
@@ -25,14 +27,19 @@ struct Place {
   std::string path;
   /// Whether a link at its end is followed.
   bool follow = true;
-  /// The open folder that the first `anchor_size` bytes of the path stand for, if any.
+  /// The open file that the first `anchor_size` bytes of the path stand for, if any.
   FileRef anchor;
   std::size_t anchor_size = 0;
   /// Set by `stat` if the path leads through /proc/self/fd to a file that has no path.
   FileRef open_file;
+  /// What is being made here is asked for as mkstemp(3) and mkdtemp(3) ask.
+  bool is_temporary = false;
 
   /// A file system returns this if the first `size` bytes of the path name a link.
   [[nodiscard]] std::unexpected<Error> through_link(std::size_t size, std::string_view target);
+  /// The same for a link that leads to an open file, if that anchors paths.
+  [[nodiscard]] std::unexpected<Error> through_link(std::size_t size,
+                                                    const std::shared_ptr<NamedFile>& target);
 };
 
 /// Serves a part of the tree. It follows no link into another part: see Place::through_link.
@@ -45,6 +52,10 @@ class FileSystem {
   /// The umask has been applied to `mode`.
   virtual Result<FileRef> open(Place& place, int flags, std::uint32_t mode) = 0;
   virtual Result<Space> space(Memo& memo) = 0;
+  /// True if `open` takes O_PATH, and then gives a file that anchors paths.
+  [[nodiscard]] virtual bool holds_objects() const { return false; }
+  /// What a listing of the open folder at this path shows besides the folder's own entries.
+  [[nodiscard]] virtual std::vector<host::Entry> extra_entries(std::string_view) { return {}; }
   virtual Result<> access(Place& place, int mode);
   virtual Result<std::string> read_link(Place& place);
 

@@ -3,6 +3,7 @@
 #include <dirent.h>
 
 #include "base/invariant.h"
+#include "files/tree/file_system.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
 
@@ -35,7 +36,7 @@ bool MountTable::is_above_a_point(std::string_view path) const {
 
 std::vector<host::Entry> MountTable::entries_in(std::string_view folder) const {
   const std::string prefix = with_final_slash(folder);
-  std::vector<host::Entry> entries;
+  std::vector<host::Entry> entries = system_at(folder).extra_entries(folder);
   for (auto point = points_.upper_bound(prefix);
        point != points_.end() && point->first.starts_with(prefix); ++point) {
     const std::size_t end = point->first.find('/', prefix.size());

@@ -23,7 +23,7 @@ class MountTable {
   [[nodiscard]] bool is_point(std::string_view path) const { return points_.contains(path); }
   /// Such a folder exists, whatever its own file system says.
   [[nodiscard]] bool is_above_a_point(std::string_view path) const;
-  /// The names in `folder` that are mount points or lie above one.
+  /// The names in `folder` that are mount points, lie above one, or are its FileSystem's extras.
   [[nodiscard]] std::vector<host::Entry> entries_in(std::string_view folder) const;
   /// Every mount point but the root.
   [[nodiscard]] std::vector<std::string_view> points() const;

@@ -13,13 +13,40 @@ NamedFile::NamedFile(Opening opening)
     : File(opening.flags),
       services_(opening.services),
       path_(services_.paths, std::move(opening.path), opening.removed),
-      status_(opening.status) {}
+      status_(opening.status) {
+  // Linux does not count the descriptor that memfd_create(2) gives, so that it can be run.
+  if (writable() && !path_.text().starts_with(memfd_prefix)) services_.writers.insert(this);
+}
+
+NamedFile::~NamedFile() {
+  services_.writers.erase(this);
+  services_.programs.erase(this);
+}
+
+bool NamedFile::is(const Status& status) const {
+  return status_.device == status.device && status_.inode == status.inode;
+}
+
+void NamedFile::note_running() {
+  if (anchors_paths() || status_.device == private_device) services_.programs.insert(this);
+}
+
+bool NamedFile::is_being_written() const {
+  return std::ranges::any_of(services_.writers,
+                             [&](const NamedFile* writer) { return writer->is(status_); });
+}
 
 bool NamedFile::is_folder() const { return S_ISDIR(status_.mode); }
 
+bool NamedFile::is_uploaded() const {
+  return status_.device == bundle_device || status_.device == executable_device;
+}
+
 Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
   if (!is_folder()) return fail(ENOTDIR);
-  if (path_.removed()) return fail(ENOENT);
+  // Another may have moved it, and what was removed at its path was then something else.
+  const bool knows_better = anchors_paths() && status_.device != private_device;
+  if (path_.removed() && (!knows_better || services_.is_old_emulation())) return fail(ENOENT);
   if (!listing_) listing_ = std::make_unique<Listing>();
   return listing_->peek([&](const std::string& after) { return list(memo, after); }, status_.inode,
                         [&] { return services_.mounts.entries_in(path_.text()); });
@@ -77,6 +104,14 @@ Result<std::uint64_t> NamedFile::bytes_ready(Memo& memo) {
 
 std::string NamedFile::name() const {
   return path_.removed() ? path_.text() + " (deleted)" : path_.text();
+}
+
+Result<std::string> current_name(File& file, Memo& memo) {
+  if (auto* named = dynamic_cast<NamedFile*>(&file)) {
+    const Result<> found = named->refresh_path(memo);
+    if (!found && found.error().code != EXDEV) return std::unexpected(found.error());
+  }
+  return file.name();
 }
 
 Result<std::string> NamedFile::read_in_pieces(std::uint64_t offset, std::size_t size,

@@ -12,6 +12,9 @@
 
 namespace perdure::files {
 
+/// How the path of a file from memfd_create(2) starts.
+inline constexpr std::string_view memfd_prefix = "/memfd:";
+
 /// What every file system knows of a file that it has opened.
 struct Opening {
   Services& services;
@@ -26,9 +29,28 @@ struct Opening {
 class NamedFile : public File {
  public:
   explicit NamedFile(Opening opening);
+  NamedFile(const NamedFile&) = delete;
+  NamedFile& operator=(const NamedFile&) = delete;
+  ~NamedFile() override;
 
   [[nodiscard]] const TrackedPath& path() const { return path_; }
   [[nodiscard]] bool is_folder() const;
+  /// As it was when the file was opened.
+  [[nodiscard]] const Status& first_status() const { return status_; }
+  /// It is the program, or in a bundle, and so nobody can change it.
+  [[nodiscard]] bool is_uploaded() const;
+  [[nodiscard]] bool is(const Status& status) const;
+
+  /// Its file system can start a path from it, wherever it has been moved.
+  [[nodiscard]] virtual bool anchors_paths() const { return false; }
+  /// Brings `path` up to date with what others have renamed and removed. EXDEV if it is no longer
+  /// anywhere in the tree, and `path` then counts as removed.
+  virtual Result<> refresh_path(Memo&) { return {}; }
+
+  /// A process runs it from now on, and until it is closed.
+  void note_running();
+  /// By any of the image's open files.
+  [[nodiscard]] bool is_being_written() const;
 
   /// Of a folder: the entry at the cursor, or null at the end.
   Result<const host::Entry*> peek_entry(Memo& memo);
@@ -36,7 +58,7 @@ class NamedFile : public File {
   [[nodiscard]] const host::Entry* entry_at_hand() const { return listing_->at_hand(); }
   /// Moves past that entry, and returns the new cursor.
   std::uint64_t skip_entry();
-  /// Opens it afresh although its path has gone, as /proc/self/fd does.
+  /// Opens it afresh without its path, as /proc/self/fd does.
   virtual Result<FileRef> reopen(int flags);
 
   [[nodiscard]] bool seekable() const final { return true; }
@@ -69,9 +91,10 @@ class NamedFile : public File {
                                             const AskPiece& ask);
 
   [[nodiscard]] Services& services() const { return services_; }
-  /// As it was when the file was opened.
-  [[nodiscard]] const Status& first_status() const { return status_; }
   [[nodiscard]] std::uint64_t cursor() const { return cursor_; }
+  void set_path(std::string text, bool removed) {
+    path_ = TrackedPath(services_.paths, std::move(text), removed);
+  }
   void set_cursor(std::uint64_t cursor) { cursor_ = cursor; }
 
  private:
@@ -85,6 +108,9 @@ class NamedFile : public File {
   /// Null until a folder is read or sought in.
   std::unique_ptr<Listing> listing_;
 };
+
+/// What /proc/self/fd shows for the file now.
+Result<std::string> current_name(File& file, Memo& memo);
 
 /// The most that one call to a server or a stream moves.
 inline constexpr std::size_t piece_bytes_max = 1 << 20;

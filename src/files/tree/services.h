@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "files/tracked_path.h"
@@ -9,16 +10,28 @@
 
 namespace perdure::files {
 
+class KernelTree;
+class NamedFile;
+
 /// What all of one image's file systems and files share.
 struct Services {
   outside::Outside& outside;
   const outside::Spec& spec;
   PathTracker paths;
   MountTable mounts;
+  /// The files that are open for writing, and those that could be but are being run. They see to
+  /// these themselves. Only ask whether any is of some kind, since their order is the host's.
+  std::set<const NamedFile*> writers;
+  std::set<const NamedFile*> programs;
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
+  /// The kernel sets these two, through the Vfs.
+  KernelTree* kernel_tree = nullptr;
+  bool old_emulation = false;
 
+  /// All that a program or Outside can see must be as in release 0.1.0. Ask afresh each time.
+  [[nodiscard]] bool is_old_emulation() const { return old_emulation; }
   /// Good enough to stamp a file with.
   [[nodiscard]] Duration now() const { return outside.last_clocks().wall; }
   /// The Spec's limit, or 1 GiB if it gives none.

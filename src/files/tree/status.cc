@@ -27,12 +27,16 @@ Result<> check_owner_access(const Status& status, int mode) {
 }
 
 int access_needed(int flags) {
+  if ((flags & O_PATH) != 0) return 0;
   const int access = flags & O_ACCMODE;
   return (access != O_WRONLY ? R_OK : 0) |
          (access != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
 }
 
 Result<> check_existing(const Status& status, int flags) {
+  if ((flags & O_PATH) != 0) {
+    return (flags & O_DIRECTORY) != 0 && !S_ISDIR(status.mode) ? fail(ENOTDIR) : Result<>{};
+  }
   if ((flags & O_CREAT) != 0 && (flags & O_EXCL) != 0) return fail(EEXIST);
   if (S_ISDIR(status.mode)) {
     if ((flags & O_CREAT) != 0 || (access_needed(flags) & W_OK) != 0) return fail(EISDIR);

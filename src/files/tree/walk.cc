@@ -23,8 +23,9 @@ std::size_t size_of_parent(std::string_view path) { return path.empty() ? 0 : pa
 
 }  // namespace
 
-Walk::Walk(const MountTable& mounts, const Caller& caller, std::string_view purpose, PathAt path)
-    : mounts_(mounts),
+Walk::Walk(const Services& services, const Caller& caller, std::string_view purpose, PathAt path)
+    : services_(services),
+      mounts_(services.mounts),
       caller_(caller),
       key_("walk", purpose, path.text, path.folder, path.follow),
       given_(path) {
@@ -57,21 +58,49 @@ std::string_view Walk::last_name() const {
 }
 
 Result<> Walk::start() {
-  if (given_.text.empty()) return fail(ENOENT);
+  if (given_.text.empty() && !given_.may_be_empty) return fail(ENOENT);
   if (!given_.text.starts_with('/')) {
-    const TrackedPath* base = &caller_.context.working_folder;
+    const Context& context = caller_.context;
     if (given_.folder != AT_FDCWD) {
-      const auto* folder = dynamic_cast<NamedFile*>(TRY(caller_.file(given_.folder)).get());
-      if (folder == nullptr || !folder->is_folder()) return fail(ENOTDIR);
-      base = &folder->path();
+      TRY(start_from(TRY(caller_.file(given_.folder))));
+    } else if (context.folder && !services_.is_old_emulation()) {
+      TRY(start_from(context.folder));
+      // Another thread may change the working folder before the next run.
+      if (anchor_ > 0) caller_.memo.hold(key_, context.folder);
+    } else {
+      if (context.working_folder.removed()) return fail(ENOENT);
+      append(context.working_folder.text());
     }
-    if (base->removed()) return fail(ENOENT);
-    append(base->text());
     settled_ = path_.size();
-    anchor_ = given_.folder != AT_FDCWD ? path_.size() : 0;
   }
   append(given_.text);
   started_ = true;
+  return {};
+}
+
+Result<> Walk::start_from(const FileRef& file) {
+  const auto* named = dynamic_cast<const NamedFile*>(file.get());
+  if (named == nullptr || !(named->is_folder() || given_.text.empty())) return fail(ENOTDIR);
+  const bool is_old = services_.is_old_emulation();
+  if (named->path().removed() && (is_old || !named->anchors_paths())) return fail(ENOENT);
+  append(named->path().text());
+  if (is_old || named->anchors_paths()) anchor_ = path_.size();
+  return {};
+}
+
+Result<FileRef> Walk::anchor() const {
+  if (FileRef held = caller_.memo.held(key_)) return held;
+  return caller_.file(given_.folder);
+}
+
+Result<> Walk::drop_anchor() {
+  auto& file = dynamic_cast<NamedFile&>(*TRY(anchor()));
+  const Result<> found = file.refresh_path(caller_.memo);
+  if (!found) return found.error().code == EXDEV ? fail(ENOENT) : found;
+  const std::string rest = std::exchange(path_, {}).substr(std::exchange(anchor_, 0));
+  append(file.path().text());
+  settled_ = path_.size();
+  path_.append(rest);
   return {};
 }
 
@@ -100,13 +129,24 @@ Result<> Walk::replace_link(std::size_t size, std::string_view target) {
   return {};
 }
 
+Result<> Walk::replace_link(std::size_t size, const std::shared_ptr<NamedFile>& target) {
+  if (++links_ > host::links_max) return fail(ELOOP);
+  const std::string rest = std::exchange(path_, {}).substr(size);
+  if (!rest.empty() && !target->is_folder()) return fail(ENOTDIR);
+  append(target->path().text());
+  settled_ = anchor_ = path_.size();
+  path_.append(rest);
+  caller_.memo.hold(key_, target);
+  return {};
+}
+
 Result<Place> Walk::place_of(std::size_t size, bool follow) {
   if (path_.size() >= PATH_MAX) return fail(ENAMETOOLONG);
   std::string path = size == 0 ? "/" : path_.substr(0, size);
   FileSystem& system = mounts_.system_at(path);
   Place place{caller_, *this, system, std::move(path), follow};
   if (anchor_ > 0 && anchor_ <= size) {
-    place.anchor = TRY(caller_.file(given_.folder));
+    place.anchor = TRY(anchor());
     place.anchor_size = anchor_;
   }
   return place;
@@ -130,6 +170,10 @@ Result<Place> Walk::locate() {
   for (std::size_t dots = 0; (dots = find_dots(path_)) != std::string::npos;) {
     if (dots > settled_) {
       TRY(settle(dots));
+      continue;
+    }
+    if (anchor_ > 0 && dots == anchor_ && !services_.is_old_emulation()) {
+      TRY(drop_anchor());
       continue;
     }
     const std::size_t parent = size_of_parent(std::string_view(path_).substr(0, dots));

@@ -5,7 +5,8 @@
 #include <type_traits>
 
 #include "files/tree/file_system.h"
-#include "files/tree/mount_table.h"
+#include "files/tree/named_file.h"
+#include "files/tree/services.h"
 
 namespace perdure::files {
 
@@ -18,7 +19,7 @@ namespace perdure::files {
 class Walk {
  public:
   /// `purpose` tells this walk from others of the same system call.
-  Walk(const MountTable& mounts, const Caller& caller, std::string_view purpose, PathAt path);
+  Walk(const Services& services, const Caller& caller, std::string_view purpose, PathAt path);
   Walk(const Walk&) = delete;
   Walk& operator=(const Walk&) = delete;
   /// Notes its progress in the memo.
@@ -45,6 +46,8 @@ class Walk {
 
   /// The first `size` bytes of the path name a link.
   Result<> replace_link(std::size_t size, std::string_view target);
+  /// They name a link to this open file, which anchors paths.
+  Result<> replace_link(std::size_t size, const std::shared_ptr<NamedFile>& target);
 
   /// The path was given with a final slash or dot.
   [[nodiscard]] bool wants_folder() const;
@@ -53,6 +56,11 @@ class Walk {
 
  private:
   Result<> start();
+  Result<> start_from(const FileRef& file);
+  /// The open file that the first `anchor_` bytes stand for.
+  [[nodiscard]] Result<FileRef> anchor() const;
+  /// Before ".." leaves that file: puts in its present path.
+  Result<> drop_anchor();
   void append(std::string_view text);
   [[nodiscard]] Result<Place> place_of(std::size_t size, bool follow);
   /// One step toward making the first `size` bytes a folder's path without links.
@@ -60,6 +68,7 @@ class Walk {
   /// Forgets what was known of the path beyond `size`.
   void unsettle(std::size_t size);
 
+  const Services& services_;
   const MountTable& mounts_;
   const Caller& caller_;
   const Key key_;
@@ -70,7 +79,8 @@ class Walk {
   std::string path_;
   /// This many bytes of it are known to name a folder, without links.
   std::size_t settled_ = 0;
-  /// This many bytes of it stand for the descriptor that it started from, or 0.
+  /// This many bytes of it stand for the open file that it started from, or 0. Those bytes may be
+  /// out of date.
   std::size_t anchor_ = 0;
   int links_ = 0;
 };

@@ -8,24 +8,26 @@
 #include "kernel/objects/objects.pb.h"
 
 namespace perdure::kernel {
-namespace {
 
-/// Absent for a file that keeps no count. It reports for as long as it is ready, and so loses no
-/// edge.
-std::optional<std::uint64_t> changes_of(const files::File& file) {
-  const auto* source = dynamic_cast<const EdgeSource*>(&file);
+std::optional<std::uint64_t> Epoll::Watch::changes(const File& watched) const {
+  if (counts_edges) {
+    if (const auto edges = watched.edges(static_cast<int>(event.events))) return edges;
+  }
+  const auto* source = dynamic_cast<const EdgeSource*>(&watched);
   return source != nullptr ? std::optional(source->changes()) : std::nullopt;
 }
 
-}  // namespace
-
 std::uint32_t Epoll::Watch::due_events() const {
   const files::FileRef watched = file.lock();
-  if (!watched || spent || (reported_at && reported_at == changes_of(*watched))) return 0;
-  return watched->poll() & (event.events | EPOLLERR | EPOLLHUP);
+  if (!watched || spent) return 0;
+  if (!counts_edges && reported_at && reported_at == changes(*watched)) return 0;
+  // Some files learn of an arrival only by being polled.
+  const std::uint32_t ready = watched->poll() & (event.events | EPOLLERR | EPOLLHUP);
+  return counts_edges && reported_at && reported_at == changes(*watched) ? 0 : ready;
 }
 
-Result<> Epoll::add(int descriptor, const files::FileRef& file, epoll_event event) {
+Result<> Epoll::add(int descriptor, const files::FileRef& file, epoll_event event,
+                    bool counts_edges) {
   if (file->seekable()) return fail(EPERM);
   if (file.get() == this) return fail(EINVAL);
   sweep(descriptor);
@@ -34,14 +36,16 @@ Result<> Epoll::add(int descriptor, const files::FileRef& file, epoll_event even
     if (nested_ || inner->watches_an_epoll()) return fail(ELOOP);
     inner->nested_ = true;
   }
-  append({descriptor, file, event});
+  append({descriptor, file, event, counts_edges});
   return {};
 }
 
-Result<> Epoll::modify(int descriptor, const files::FileRef& file, epoll_event event) {
+Result<> Epoll::modify(int descriptor, const files::FileRef& file, epoll_event event,
+                       bool counts_edges) {
   const auto watch = find(descriptor, file);
   if (watch == watches_.end()) return fail(ENOENT);
-  *watch = {descriptor, file, event};
+  if (counts_edges && (watch->event.events & EPOLLEXCLUSIVE) != 0) return fail(EINVAL);
+  *watch = {descriptor, file, event, counts_edges};
   return {};
 }
 
@@ -53,15 +57,19 @@ Result<> Epoll::remove(int descriptor, const files::FileRef& file) {
   return {};
 }
 
-std::vector<epoll_event> Epoll::take(std::size_t count) {
+std::vector<epoll_event> Epoll::take(std::size_t count, bool has_slept) {
   std::vector<epoll_event> events;
   std::list<Watch> reported;
   for (auto next = watches_.begin(); next != watches_.end() && events.size() < count;) {
     const auto watch = next++;
     const std::uint32_t due = watch->due_events();
     if (due == 0) continue;
+    if (has_slept && watch->gave_way_at &&
+        watch->gave_way_at == watch->changes(*watch->file.lock()))
+      continue;
     events.push_back({due, watch->event.data});
-    if ((watch->event.events & EPOLLET) != 0) watch->reported_at = changes_of(*watch->file.lock());
+    if ((watch->event.events & EPOLLET) != 0)
+      watch->reported_at = watch->changes(*watch->file.lock());
     watch->spent = (watch->event.events & EPOLLONESHOT) != 0;
     reported.splice(reported.end(), watches_, watch);
   }
@@ -69,8 +77,31 @@ std::vector<epoll_event> Epoll::take(std::size_t count) {
   return events;
 }
 
+void Epoll::give_way_to(const Epoll& woken) {
+  for (const Watch& theirs : woken.watches_) {
+    const files::FileRef file = theirs.file.lock();
+    if (!theirs.is_exclusive() || !file || (file->poll() & theirs.event.events) == 0) continue;
+    for (Watch& own : watches_) {
+      const bool is_same = own.file.lock() == file && own.event.events == theirs.event.events;
+      if (is_same && own.is_exclusive()) own.gave_way_at = own.changes(*file);
+    }
+  }
+}
+
 int Epoll::poll() {
   return std::ranges::any_of(watches_, &Watch::due_events) ? POLLIN | POLLRDNORM : 0;
+}
+
+std::optional<std::uint64_t> Epoll::edges(int) const {
+  std::uint64_t sum = 0;
+  for (const Watch& watch : watches_) {
+    const files::FileRef watched = watch.file.lock();
+    if (!watched || watch.spent) continue;
+    const std::optional<std::uint64_t> changes = watch.changes(*watched);
+    if (!changes) return std::nullopt;
+    sum += hash64(*changes, hash64(watch.event.events, watch.descriptor));
+  }
+  return sum;
 }
 
 std::list<Epoll::Watch>::iterator Epoll::find(int descriptor, const files::FileRef& file) {
@@ -81,6 +112,7 @@ std::list<Epoll::Watch>::iterator Epoll::find(int descriptor, const files::FileR
 }
 
 Epoll::Watch& Epoll::append(Watch watch) {
+  has_had_exclusive_watch_ |= (watch.event.events & EPOLLEXCLUSIVE) != 0;
   const auto added = watches_.insert(watches_.end(), std::move(watch));
   by_descriptor_.emplace(added->descriptor, added);
   return *added;
@@ -115,7 +147,9 @@ std::string Epoll::save(files::Saver& saver) const {
     entry.set_events(watch.event.events);
     entry.set_data(watch.event.data.u64);
     if (watch.reported_at) entry.set_reported_at(*watch.reported_at);
+    if (watch.gave_way_at) entry.set_gave_way_at(*watch.gave_way_at);
     entry.set_spent(watch.spent);
+    entry.set_counts_edges(watch.counts_edges);
   }
   return saved.SerializeAsString();
 }
@@ -126,11 +160,13 @@ void Epoll::add_kind(files::Restorer& restorer) {
     auto epoll = std::make_shared<Epoll>();
     epoll->nested_ = saved.nested();
     for (const SavedEpoll::Watch& entry : saved.watches()) {
-      Watch& watch = epoll->append({entry.number()});
+      Watch& watch = epoll->append(
+          {.descriptor = entry.number(), .event = {entry.events(), {.u64 = entry.data()}}});
       watch.file = TRY(restorer.file(entry.file()));
-      watch.event = {entry.events(), {.u64 = entry.data()}};
+      if (entry.has_gave_way_at()) watch.gave_way_at = entry.gave_way_at();
       if (entry.has_reported_at()) watch.reported_at = entry.reported_at();
       watch.spent = entry.spent();
+      watch.counts_edges = entry.counts_edges();
     }
     return epoll;
   });

@@ -27,6 +27,7 @@ Result<std::string> EventCounter::read(files::Memo&, std::size_t size, files::Of
   if (size < sizeof taken) return fail(EINVAL);
   if (state_.count() == 0) return not_ready();
   set_count(state_.count() - taken);
+  state_.mutable_edges()->set_output(state_.edges().output() + 1);
   return std::string(reinterpret_cast<const char*>(&taken), sizeof taken);
 }
 
@@ -37,6 +38,7 @@ Result<std::size_t> EventCounter::write(files::Memo&, std::string_view bytes, fi
   if (added > count_max) return fail(EINVAL);
   if (added > count_max - state_.count()) return not_ready();
   set_count(state_.count() + added);
+  state_.mutable_edges()->set_input(state_.edges().input() + 1);
   return sizeof added;
 }
 

@@ -18,6 +18,9 @@ class EventCounter final : public files::File, public EdgeSource {
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   int poll() override;
+  [[nodiscard]] std::optional<std::uint64_t> edges(int events) const override {
+    return edges_among(changes(), state_.edges(), events);
+  }
   [[nodiscard]] std::uint64_t changes() const override { return state_.changes(); }
   [[nodiscard]] std::string_view kind() const override { return "eventfd"; }
   [[nodiscard]] std::string save(files::Saver& saver) const override;

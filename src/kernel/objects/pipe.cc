@@ -71,7 +71,9 @@ Result<std::pair<files::FileRef, files::FileRef>> PipeEnd::make_pipe(const Sysca
   return std::pair{reader, open(pipe, O_WRONLY | (flags & O_NONBLOCK))};
 }
 
-Result<files::FileRef> PipeEnd::open_named(const Syscall& call, std::uint64_t inode, int flags) {
+Result<files::FileRef> PipeEnd::open_named(const Syscall& call, const files::FileRef& node,
+                                           int flags) {
+  const std::uint64_t inode = *node->named_pipe();
   files::Memo& memo = call.thread().memo;
   const files::Key key("pipe end");
   if (!memo.held(key)) {
@@ -80,7 +82,9 @@ Result<files::FileRef> PipeEnd::open_named(const Syscall& call, std::uint64_t in
                                                 : TRY(Pipe::make(all, inode, true));
     flags &= O_ACCMODE | O_NONBLOCK;
     if (flags == (O_WRONLY | O_NONBLOCK) && pipe->readers == 0) return fail(ENXIO);
-    memo.hold(key, open(pipe, flags));
+    const std::shared_ptr<PipeEnd> opened = open(pipe, flags);
+    if (!call.is_old_emulation()) opened->node_ = node;
+    memo.hold(key, opened);
   }
   auto end = std::dynamic_pointer_cast<PipeEnd>(memo.held(key));
   if ((flags & O_NONBLOCK) == 0 && !end->has_met_peer()) return files::waiting();
@@ -90,10 +94,19 @@ Result<files::FileRef> PipeEnd::open_named(const Syscall& call, std::uint64_t in
 std::shared_ptr<PipeEnd> PipeEnd::open(const std::shared_ptr<Pipe>& pipe, int flags) {
   auto end = std::make_shared<PipeEnd>(pipe, flags);
   SavedPipe& state = pipe->change();
+  state.mutable_edges()->set_silent(state.edges().silent() + 1);
   if (end->readable()) state.set_readers_ever(state.readers_ever() + 1);
   if (end->writable()) state.set_writers_ever(state.writers_ever() + 1);
   end->peers_missed_ =
       end->readable() ? state.writers_ever() - pipe->writers : state.readers_ever() - pipe->readers;
+  return end;
+}
+
+files::FileRef PipeEnd::reopen(int flags) const {
+  const std::shared_ptr<PipeEnd> end = open(pipe_, flags & (O_ACCMODE | O_NONBLOCK));
+  end->node_ = node_;
+  // Unlike a named pipe, it does not wait for a peer that has gone.
+  end->peers_missed_ = peers_missed_;
   return end;
 }
 
@@ -107,6 +120,7 @@ void PipeEnd::add_kinds(files::Restorer& restorer, Pipes& pipes) {
     if (!pipe) return fail(EBADMSG, "a pipe in the checkpoint is damaged");
     auto end = std::make_shared<PipeEnd>(std::move(pipe), file.flags());
     end->peers_missed_ = saved.peers_missed();
+    if (saved.has_node()) end->node_ = TRY(restorer.file(saved.node()));
     return end;
   });
 }
@@ -119,7 +133,8 @@ PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags) : File(flags), pipe_(std
 PipeEnd::~PipeEnd() {
   if (readable()) --pipe_->readers;
   if (writable()) --pipe_->writers;
-  pipe_->change();
+  SavedEdges& edges = *pipe_->change().mutable_edges();
+  if (pipe_->readers > 0 && pipe_->writers > 0) edges.set_silent(edges.silent() + 1);
 }
 
 bool PipeEnd::has_met_peer() const {
@@ -144,7 +159,16 @@ Result<std::string> PipeEnd::peek(std::size_t size) const {
 
 Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset) {
   std::string bytes = TRY(peek(size));
-  if (!bytes.empty()) pipe_->change().mutable_bytes()->erase(0, size);
+  if (bytes.empty()) return bytes;
+  const bool was_full = pipe_->room() < PIPE_BUF;
+  SavedPipe& state = pipe_->change();
+  state.mutable_bytes()->erase(0, size);
+  SavedEdges& edges = *state.mutable_edges();
+  if (was_full) {
+    edges.set_output(edges.output() + 1);
+  } else {
+    edges.set_silent(edges.silent() + 1);
+  }
   return bytes;
 }
 
@@ -155,12 +179,25 @@ Result<std::size_t> PipeEnd::write(files::Memo&, std::string_view bytes, files::
   const std::size_t least = bytes.size() <= PIPE_BUF ? bytes.size() : 1;
   if (pipe_->room() < least) return not_ready();
   const std::size_t taken = std::min(bytes.size(), pipe_->room());
-  pipe_->change().mutable_bytes()->append(bytes.substr(0, taken));
+  SavedPipe& state = pipe_->change();
+  state.mutable_bytes()->append(bytes.substr(0, taken));
+  state.mutable_edges()->set_input(state.edges().input() + 1);
   return taken;
 }
 
-Result<files::Status> PipeEnd::stat(files::Memo&) {
+Result<files::Status> PipeEnd::stat(files::Memo& memo) {
+  if (node_) return node_->stat(memo);
   return files::Status{.inode = pipe_->state().inode(), .mode = S_IFIFO | S_IRUSR | S_IWUSR};
+}
+
+Result<> PipeEnd::change(files::Memo& memo, const files::Change& change) {
+  return node_ ? node_->change(memo, change) : File::change(memo, change);
+}
+
+std::optional<std::uint64_t> PipeEnd::edges(int events) const {
+  if (!readable()) events &= ~(POLLIN | POLLRDNORM);
+  if (!writable()) events &= ~(POLLOUT | POLLWRNORM);
+  return edges_among(changes(), pipe_->state().edges(), events);
 }
 
 int PipeEnd::poll() {
@@ -176,12 +213,15 @@ Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return pipe_->state()
 
 std::uint64_t PipeEnd::changes() const { return pipe_->state().changes(); }
 
-std::string PipeEnd::name() const { return fmt::format("pipe:[{}]", pipe_->state().inode()); }
+std::string PipeEnd::name() const {
+  return node_ ? node_->name() : fmt::format("pipe:[{}]", pipe_->state().inode());
+}
 
 std::string PipeEnd::save(files::Saver& saver) const {
   SavedPipeEnd saved;
   saved.set_pipe(saver.add(*pipe_));
   saved.set_peers_missed(peers_missed_);
+  if (node_) saved.set_node(saver.add(*node_));
   return saved.SerializeAsString();
 }
 

@@ -34,23 +34,30 @@ class PipeEnd final : public files::File, public EdgeSource {
   static Result<std::pair<files::FileRef, files::FileRef>> make_pipe(const Syscall& call,
                                                                      int flags);
   /// open(2) of a named pipe. It waits for the other end, as fifo(7) says.
-  static Result<files::FileRef> open_named(const Syscall& call, std::uint64_t inode, int flags);
+  static Result<files::FileRef> open_named(const Syscall& call, const files::FileRef& node,
+                                           int flags);
   static void add_kinds(files::Restorer& restorer, Pipes& pipes);
 
   PipeEnd(std::shared_ptr<Pipe> pipe, int flags);
   ~PipeEnd() override;
 
+  /// Another end of the same pipe, with flags of its own.
+  [[nodiscard]] files::FileRef reopen(int flags) const;
+
   [[nodiscard]] std::size_t capacity() const;
   /// F_SETPIPE_SZ, which rounds up to a power of two.
   Result<> set_capacity(std::size_t size);
 
+  [[nodiscard]] bool shares_pipe_with(const PipeEnd& other) const { return pipe_ == other.pipe_; }
   /// What `read` would give, without taking it.
   [[nodiscard]] Result<std::string> peek(std::size_t size) const;
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   Result<files::Status> stat(files::Memo& memo) override;
+  Result<> change(files::Memo& memo, const files::Change& change) override;
   int poll() override;
+  [[nodiscard]] std::optional<std::uint64_t> edges(int events) const override;
   Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
   [[nodiscard]] std::uint64_t changes() const override;
   [[nodiscard]] std::string name() const override;
@@ -64,6 +71,8 @@ class PipeEnd final : public files::File, public EdgeSource {
   [[nodiscard]] bool has_met_peer() const;
 
   std::shared_ptr<Pipe> pipe_;
+  /// Of a named pipe: the file in the tree, whose status it shows.
+  files::FileRef node_;
   /// The other ends that had come and gone before this one was opened.
   std::uint64_t peers_missed_ = 0;
 };

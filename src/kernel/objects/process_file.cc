@@ -16,8 +16,12 @@ void ProcessFile::add_kind(files::Restorer& restorer, System& system) {
 Result<int> ProcessFile::process_behind(const Syscall& call, int descriptor) {
   const files::FileRef file = TRY(call.caller().file(descriptor));
   if (const auto* own = dynamic_cast<const ProcessFile*>(file.get())) return own->process_;
-  // A process's folder in /proc serves too. Only the caller's own exists.
-  if (file->name() == fmt::format("/proc/{}", call.process().id)) return call.process().id;
+  // A process's folder in /proc serves too.
+  const std::string name = file->name();
+  for (const auto& [id, process] : call.system().processes()) {
+    const bool is_shown = id == call.process().id || !call.is_old_emulation();
+    if (is_shown && name == fmt::format("/proc/{}", id)) return id;
+  }
   return fail(EBADF);
 }
 

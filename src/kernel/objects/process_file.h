@@ -18,6 +18,8 @@ class ProcessFile final : public files::File {
       : File(O_RDWR | (flags & O_NONBLOCK)), system_(system), process_(process) {}
 
   int poll() override;
+  /// It becomes ready only once.
+  [[nodiscard]] std::optional<std::uint64_t> edges(int) const override { return 0; }
   [[nodiscard]] std::string_view kind() const override { return "pidfd"; }
   [[nodiscard]] std::string save(files::Saver& saver) const override;
 

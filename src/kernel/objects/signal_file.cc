@@ -34,7 +34,9 @@ signalfd_siginfo flatten(const siginfo_t& info) {
 void SignalFile::add_kind(files::Restorer& restorer, System& system) {
   restorer.add_kind("signalfd", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedSignalFile>(file.state()));
-    return std::make_shared<SignalFile>(system, saved.wanted(), file.flags());
+    auto restored = std::make_shared<SignalFile>(system, saved.wanted(), file.flags());
+    restored->reads_ = saved.reads();
+    return restored;
   });
 }
 
@@ -47,6 +49,7 @@ Result<std::string> SignalFile::read(files::Memo&, std::size_t size, files::Offs
     bytes += to_bytes(flatten(*info));
   }
   if (bytes.empty()) return not_ready();
+  ++reads_;
   return bytes;
 }
 
@@ -54,9 +57,14 @@ int SignalFile::poll() {
   return (pending_signals(*system_.calling_thread) & wanted_) != 0 ? POLLIN | POLLRDNORM : 0;
 }
 
+std::optional<std::uint64_t> SignalFile::edges(int) const {
+  return hash64(pending_signals(*system_.calling_thread) & wanted_, reads_);
+}
+
 std::string SignalFile::save(files::Saver&) const {
   SavedSignalFile saved;
   saved.set_wanted(wanted_);
+  saved.set_reads(reads_);
   return saved.SerializeAsString();
 }
 

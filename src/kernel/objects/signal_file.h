@@ -21,12 +21,14 @@ class SignalFile final : public files::File {
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   int poll() override;
+  [[nodiscard]] std::optional<std::uint64_t> edges(int) const override;
   [[nodiscard]] std::string_view kind() const override { return "signalfd"; }
   [[nodiscard]] std::string save(files::Saver& saver) const override;
 
  private:
   System& system_;
   SignalSet wanted_;
+  std::uint64_t reads_ = 0;
 };
 
 }  // namespace perdure::kernel

@@ -26,6 +26,8 @@ class Socket : public files::File, public EdgeSource {
     std::string address;
     /// SCM_RIGHTS. Only an AF_UNIX socket is given any.
     std::vector<files::FileRef> files;
+    /// MSG_MORE. Only a TCP socket heeds it.
+    bool has_more = false;
   };
 
   /// SO_RCVTIMEO and SO_SNDTIMEO, in running time; zero for none. The subclass saves them.
@@ -59,7 +61,7 @@ class Socket : public files::File, public EdgeSource {
 
   /// For any option but the timeouts, SO_TYPE and SO_DOMAIN. ENOPROTOOPT if it is unknown.
   virtual Result<std::string> option(int level, int name) = 0;
-  virtual Result<> set_option(int level, int name, std::string_view value) = 0;
+  virtual Result<> set_option(const Syscall& call, int level, int name, std::string_view value) = 0;
 
   Timeouts timeouts;
 };

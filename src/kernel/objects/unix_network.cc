@@ -3,6 +3,13 @@
 #include <utility>
 
 namespace perdure::kernel {
+namespace {
+
+/// Linux's, for a new connection on the loopback device.
+constexpr std::size_t segment_bytes = 32 << 10;
+constexpr Duration cork_time_max = 200ms;
+
+}  // namespace
 
 UnixNetwork::~UnixNetwork() {
   while (!endpoints_.empty()) close(endpoints_.begin()->first);
@@ -21,10 +28,12 @@ void UnixNetwork::close(std::uint64_t id) {
   auto closed = endpoints_.extract(id);
   if (closed.empty()) return;
   UnixEndpoint& endpoint = closed.mapped();
+  uncork(endpoint);
   for (const Socket::Message& message : endpoint.inbox) count_out(endpoint, message);
 
   UnixEndpoint* peer = find(endpoint.state.peer());
   if (peer == nullptr || endpoint.state.type() == SOCK_DGRAM) return;
+  uncork(*peer);
   peer->state.set_input_shut(true);
   peer->state.set_output_shut(true);
   if (!endpoint.inbox.empty()) peer->state.set_error(ECONNRESET);
@@ -37,8 +46,12 @@ UnixEndpoint* UnixNetwork::find(std::uint64_t id) {
 }
 
 UnixEndpoint* UnixNetwork::bound_to(std::string_view place) {
+  return bound_to([&](std::string_view other) { return other == place; });
+}
+
+UnixEndpoint* UnixNetwork::bound_to(const std::function<bool(std::string_view)>& is_wanted) {
   for (auto& [id, endpoint] : endpoints_) {
-    if (endpoint.state.place() == place) return &endpoint;
+    if (is_wanted(endpoint.state.place())) return &endpoint;
   }
   return nullptr;
 }
@@ -46,8 +59,53 @@ UnixEndpoint* UnixNetwork::bound_to(std::string_view place) {
 Result<> UnixNetwork::deliver(UnixEndpoint& target, Socket::Message message) {
   if (files_in_flight_ + message.files.size() > files_in_flight_max) return fail(ETOOMANYREFS);
   if (bytes_in_flight_ + message.bytes.size() > bytes_in_flight_max) return fail(ENOBUFS);
+  uncork(target);
+  append(target, std::move(message));
+  return {};
+}
+
+Result<> UnixNetwork::cork(UnixEndpoint& target, std::string_view bytes, Duration now) {
+  if (bytes_in_flight_ + bytes.size() > bytes_in_flight_max) return fail(ENOBUFS);
+  if (corked_.insert(target.state.id()).second) {
+    target.state.set_corked_until_ns((now + cork_time_max).count());
+  }
+  std::string& held = target.state.mutable_corked()->append(bytes);
+  const std::size_t whole = held.size() - held.size() % segment_bytes;
+  bytes_in_flight_ += bytes.size() - whole;
+  if (whole > 0) append(target, {held.substr(0, whole)});
+  held.erase(0, whole);
+  if (held.empty()) corked_.erase(target.state.id());
+  return {};
+}
+
+void UnixNetwork::uncork(UnixEndpoint& target) {
+  if (corked_.erase(target.state.id()) == 0) return;
+  bytes_in_flight_ -= target.state.corked().size();
+  append(target, {std::exchange(*target.state.mutable_corked(), {})});
+}
+
+bool UnixNetwork::uncork_due(Duration now) {
+  const std::size_t before = corked_.size();
+  for (auto next = corked_.begin(); next != corked_.end();) {
+    UnixEndpoint& endpoint = endpoints_.at(*next++);
+    if (endpoint.state.corked_until_ns() <= now.count()) uncork(endpoint);
+  }
+  return corked_.size() < before;
+}
+
+std::optional<Duration> UnixNetwork::next_uncorking() const {
+  std::optional<Duration> next;
+  for (const std::uint64_t id : corked_) {
+    const Duration until(endpoints_.at(id).state.corked_until_ns());
+    next = std::min(until, next.value_or(until));
+  }
+  return next;
+}
+
+void UnixNetwork::append(UnixEndpoint& target, Socket::Message message) {
   count_in(target, message);
   target.note_change();
+  target.state.mutable_edges()->set_input(target.state.edges().input() + 1);
   const bool continues = target.state.type() == SOCK_STREAM && message.files.empty() &&
                          !target.inbox.empty() && target.inbox.back().files.empty();
   if (continues) {
@@ -55,7 +113,6 @@ Result<> UnixNetwork::deliver(UnixEndpoint& target, Socket::Message message) {
   } else {
     target.inbox.push_back(std::move(message));
   }
-  return {};
 }
 
 Socket::Message UnixNetwork::take(UnixEndpoint& endpoint, std::size_t size) {
@@ -65,7 +122,10 @@ Socket::Message UnixNetwork::take(UnixEndpoint& endpoint, std::size_t size) {
   if (first.bytes.empty()) endpoint.inbox.pop_front();
   count_out(endpoint, taken);
   // Its peer may be waiting for room.
-  if (UnixEndpoint* peer = find(endpoint.state.peer())) peer->note_change();
+  if (UnixEndpoint* peer = find(endpoint.state.peer())) {
+    peer->note_change();
+    peer->state.mutable_edges()->set_output(peer->state.edges().output() + 1);
+  }
   return taken;
 }
 
@@ -102,6 +162,8 @@ Result<> UnixNetwork::restore(const SavedUnixNetwork& saved, files::Restorer& re
   for (const auto& entry : saved.endpoints()) endpoints_[entry.state().id()].state = entry.state();
   for (const auto& entry : saved.endpoints()) {
     UnixEndpoint& endpoint = endpoints_.at(entry.state().id());
+    if (!endpoint.state.corked().empty()) corked_.insert(endpoint.state.id());
+    bytes_in_flight_ += endpoint.state.corked().size();
     for (const SavedUnixNetwork::Message& waiting : entry.inbox()) {
       Socket::Message message{waiting.bytes(), waiting.address()};
       for (const auto index : waiting.files()) message.files.push_back(TRY(restorer.file(index)));

@@ -2,9 +2,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
+#include "base/time.h"
 #include "files/saving.h"
 #include "kernel/objects/objects.pb.h"
 #include "kernel/objects/socket.h"
@@ -29,7 +33,8 @@ struct UnixEndpoint {
 
   void note_change() { state.set_changes(state.changes() + 1); }
   [[nodiscard]] std::size_t room() const {
-    return inbox.size() < socket_messages_max ? socket_bytes_max - inbox_bytes : 0;
+    const std::size_t used = inbox_bytes + state.corked().size();
+    return inbox.size() < socket_messages_max ? socket_bytes_max - used : 0;
   }
 };
 
@@ -45,12 +50,20 @@ class UnixNetwork {
   /// It lasts until `close`.
   UnixEndpoint& open(int type, int process);
   void close(std::uint64_t id);
-  /// These two give null if there is none.
+  /// These three give null if there is none.
   [[nodiscard]] UnixEndpoint* find(std::uint64_t id);
   [[nodiscard]] UnixEndpoint* bound_to(std::string_view place);
+  [[nodiscard]] UnixEndpoint* bound_to(const std::function<bool(std::string_view)>& is_wanted);
 
   /// The caller has checked that there is room.
   Result<> deliver(UnixEndpoint& target, Socket::Message message);
+  /// The same for a stream that stands in for TCP, whose sender expects to add more. What does not
+  /// fill a segment is held back until the next `deliver` or `uncork`, or for 200 ms from `now`.
+  Result<> cork(UnixEndpoint& target, std::string_view bytes, Duration now);
+  void uncork(UnixEndpoint& target);
+  /// Uncorks those whose time is up. True if there were any.
+  bool uncork_due(Duration now);
+  [[nodiscard]] std::optional<Duration> next_uncorking() const;
   /// Takes up to `size` bytes of the first message, and its files.
   Socket::Message take(UnixEndpoint& endpoint, std::size_t size);
 
@@ -58,11 +71,14 @@ class UnixNetwork {
   Result<> restore(const SavedUnixNetwork& saved, files::Restorer& restorer);
 
  private:
+  void append(UnixEndpoint& target, Socket::Message message);
   /// These two keep the counts. The first is for a message that enters the endpoint's inbox.
   void count_in(UnixEndpoint& endpoint, const Socket::Message& message);
   void count_out(UnixEndpoint& endpoint, const Socket::Message& message);
 
   std::map<std::uint64_t, UnixEndpoint> endpoints_;
+  /// The endpoints for which bytes are held back.
+  std::set<std::uint64_t> corked_;
   std::uint64_t last_id_ = 0;
   std::size_t files_in_flight_ = 0;
   std::size_t bytes_in_flight_ = 0;

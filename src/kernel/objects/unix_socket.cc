@@ -6,8 +6,10 @@
 
 #include <algorithm>
 
+#include "files/tree/status.h"
 #include "kernel/bytes.h"
 #include "kernel/syscall.h"
+#include "kernel/syscalls/files/arguments.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
@@ -32,6 +34,8 @@ Result<std::string> place_of(const Syscall& call, const std::string& name) {
   if (name.empty()) return fail(EINVAL);
   if (is_abstract(name)) return name;
   const files::Status status = TRY(call.vfs().stat(call.caller(), {name}));
+  if (!call.is_old_emulation() && S_ISSOCK(status.mode))
+    TRY(files::check_owner_access(status, W_OK));
   if (!S_ISSOCK(status.mode)) return fail(ECONNREFUSED);
   return fmt::format("{}:{}", status.device, status.inode);
 }
@@ -79,6 +83,11 @@ UnixSocket::UnixSocket(System& system, UnixEndpoint& endpoint, int flags)
       endpoint_(endpoint),
       id_(endpoint.state.id()) {}
 
+void UnixSocket::reset_peer() {
+  const UnixEndpoint* own = network_.find(id_);
+  if (own != nullptr && peer() != nullptr) peer()->state.set_error(ECONNRESET);
+}
+
 Result<> UnixSocket::bind(const Syscall& call, std::string_view address) {
   std::string name = TRY(name_in(address));
   if (!state().address().empty()) return fail(EINVAL);
@@ -90,8 +99,7 @@ Result<> UnixSocket::bind(const Syscall& call, std::string_view address) {
     state().set_address(unnamed() + name);
     return {};
   }
-  const Result<files::Status> made =
-      call.vfs().make_special(call.caller(), {name}, S_IFSOCK | ACCESSPERMS);
+  const Result<files::Status> made = make_special(call, {name}, S_IFSOCK | ACCESSPERMS);
   if (!made) return made.error().code == EEXIST ? fail(EADDRINUSE) : std::unexpected(made.error());
   state().set_place(fmt::format("{}:{}", made->device, made->inode));
   state().set_address(unnamed() + name + '\0');
@@ -106,14 +114,25 @@ Result<> UnixSocket::listen(const Syscall& call, int backlog) {
   return {};
 }
 
+Result<> UnixSocket::check_is_heard_by(const UnixEndpoint& target) const {
+  const std::uint64_t its_peer = target.state.peer();
+  return its_peer == 0 || its_peer == id_ || system_.is_old_emulation() ? Result<>{} : fail(EPERM);
+}
+
 Result<UnixEndpoint*> UnixSocket::look_up(const Syscall& call, std::string_view address) const {
   UnixEndpoint* target = network_.bound_to(TRY(place_of(call, TRY(name_in(address)))));
   if (target == nullptr) return fail(ECONNREFUSED);
   if (target->state.type() != type()) return fail(EPROTOTYPE);
+  if (type() == SOCK_DGRAM) TRY(check_is_heard_by(*target));
   return target;
 }
 
 Result<> UnixSocket::connect(const Syscall& call, std::string_view address) {
+  if (type() == SOCK_DGRAM && leading<sa_family_t>(address) == AF_UNSPEC &&
+      !call.is_old_emulation()) {
+    state().clear_peer();
+    return {};
+  }
   UnixEndpoint& target = *TRY(look_up(call, address));
   if (type() == SOCK_DGRAM) {
     point_at(endpoint_, target);
@@ -148,6 +167,7 @@ Result<> UnixSocket::shut_down(const Syscall&, bool input, bool output) {
     if (its_output) endpoint.state.set_output_shut(true);
     endpoint.note_change();
   };
+  if (output) uncork();
   shut(endpoint_, input, output);
   if (peer() != nullptr && type() != SOCK_DGRAM) shut(*peer(), output, input);
   return {};
@@ -180,8 +200,18 @@ Result<std::size_t> UnixSocket::write(files::Memo&, std::string_view bytes, file
   return send_to(*TRY(connected_peer()), {std::string(bytes.substr(0, socket_bytes_max + 1))});
 }
 
-Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message) {
+Result<std::size_t> UnixSocket::write_corked(std::string_view bytes) {
+  return send_to(*TRY(connected_peer()), {std::string(bytes.substr(0, socket_bytes_max))},
+                 !system_.is_old_emulation());
+}
+
+void UnixSocket::uncork() {
+  if (peer() != nullptr) network_.uncork(*peer());
+}
+
+Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message, bool is_corked) {
   if (state().output_shut() || target.state.input_shut()) return fail(EPIPE);
+  if (type() == SOCK_DGRAM) TRY(check_is_heard_by(target));
   if (type() == SOCK_STREAM) {
     if (message.bytes.empty()) return 0;
     message.bytes.resize(std::min(message.bytes.size(), target.room()));
@@ -190,7 +220,8 @@ Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message) {
   if (size > socket_bytes_max) return fail(EMSGSIZE);
   if (target.room() < std::max<std::size_t>(size, 1)) return not_ready();
   message.address = state().address();
-  TRY(network_.deliver(target, std::move(message)));
+  TRY(is_corked ? network_.cork(target, message.bytes, system_.outside().read_clocks().running)
+                : network_.deliver(target, std::move(message)));
   return size;
 }
 
@@ -231,9 +262,10 @@ Result<std::string> UnixSocket::option(int level, int name) {
     case SO_ACCEPTCONN:
       return to_bytes<int>(state().has_backlog() ? 1 : 0);
     case SO_PROTOCOL:
+      return to_bytes(0);
     case SO_REUSEADDR:
     case SO_KEEPALIVE:
-      return to_bytes(0);
+      return to_bytes<int>((state().switches() >> name) & 1);
     case SO_SNDBUF:
     case SO_RCVBUF:
       return to_bytes<int>(socket_bytes_max);
@@ -244,11 +276,16 @@ Result<std::string> UnixSocket::option(int level, int name) {
   }
 }
 
-Result<> UnixSocket::set_option(int level, int name, std::string_view) {
+Result<> UnixSocket::set_option(const Syscall& call, int level, int name, std::string_view value) {
   if (level != SOL_SOCKET) return fail(EOPNOTSUPP);
   // A buffer's size is a hint, and the others mean nothing to this family.
   constexpr std::array harmless{SO_SNDBUF, SO_RCVBUF, SO_REUSEADDR, SO_KEEPALIVE, SO_LINGER};
   if (std::ranges::count(harmless, name) == 0) return fail(ENOPROTOOPT);
+  if (call.is_old_emulation()) return {};
+  const std::optional<int> number = leading<int>(value);
+  if (!number) return fail(EINVAL);
+  const std::uint64_t bit = std::uint64_t{1} << name;
+  state().set_switches(*number != 0 ? state().switches() | bit : state().switches() & ~bit);
   return {};
 }
 
@@ -273,6 +310,10 @@ Result<std::uint64_t> UnixSocket::bytes_ready(files::Memo&) {
 }
 
 std::uint64_t UnixSocket::changes() const { return state().changes(); }
+
+std::optional<std::uint64_t> UnixSocket::edges(int events) const {
+  return edges_among(changes(), state().edges(), events);
+}
 
 std::string UnixSocket::name() const { return fmt::format("socket:[{}]", id_); }
 

@@ -24,6 +24,12 @@ class UnixSocket final : public Socket {
   UnixSocket(System& system, UnixEndpoint& endpoint, int flags);
   ~UnixSocket() override { network_.close(id_); }
 
+  /// Has the peer get ECONNRESET, once this socket is closed.
+  void reset_peer();
+  /// Like `write`, but as UnixNetwork::cork has it.
+  Result<std::size_t> write_corked(std::string_view bytes);
+  void uncork();
+
   [[nodiscard]] int family() const override { return AF_UNIX; }
   [[nodiscard]] int type() const override { return state().type(); }
   Result<> bind(const Syscall& call, std::string_view address) override;
@@ -36,12 +42,13 @@ class UnixSocket final : public Socket {
   Result<std::size_t> send(const Syscall& call, const Message& message) override;
   Result<Message> receive(const Syscall& call, std::size_t size, bool peek) override;
   Result<std::string> option(int level, int name) override;
-  Result<> set_option(int level, int name, std::string_view value) override;
+  Result<> set_option(const Syscall& call, int level, int name, std::string_view value) override;
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   Result<files::Status> stat(files::Memo& memo) override;
   int poll() override;
+  [[nodiscard]] std::optional<std::uint64_t> edges(int events) const override;
   Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
   [[nodiscard]] std::uint64_t changes() const override;
   [[nodiscard]] std::string name() const override;
@@ -51,9 +58,11 @@ class UnixSocket final : public Socket {
  private:
   [[nodiscard]] SavedUnixEndpoint& state() const { return endpoint_.state; }
   [[nodiscard]] UnixEndpoint* peer() const { return network_.find(state().peer()); }
+  /// A datagram socket that is connected takes messages from its peer alone.
+  Result<> check_is_heard_by(const UnixEndpoint& target) const;
   [[nodiscard]] Result<UnixEndpoint*> look_up(const Syscall& call, std::string_view address) const;
   [[nodiscard]] Result<UnixEndpoint*> connected_peer() const;
-  Result<std::size_t> send_to(UnixEndpoint& target, Message message);
+  Result<std::size_t> send_to(UnixEndpoint& target, Message message, bool is_corked = false);
   Result<Message> next_message(std::size_t size, bool peek);
   [[nodiscard]] int take_error();
 

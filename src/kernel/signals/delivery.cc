@@ -22,7 +22,7 @@ SignalSet due_signals(const Thread& thread, Disposition wanted) {
   return due;
 }
 
-void run_handler(Thread& thread, const siginfo_t& info) {
+void run_handler(const System& system, Thread& thread, const siginfo_t& info) {
   const int signal = info.si_signo;
   const SignalAction action = thread.process.action(signal);
   const SignalSet mask_afterwards = std::exchange(thread.mask_to_restore, {}).value_or(thread.mask);
@@ -35,7 +35,9 @@ void run_handler(Thread& thread, const siginfo_t& info) {
   }
   thread.mask |= action.mask;
   if ((action.flags & SA_NODEFER) == 0) thread.mask |= signal_bit(signal);
-  if ((action.flags & SA_RESETHAND) != 0) thread.process.actions.erase(signal);
+  if ((action.flags & SA_RESETHAND) == 0) return;
+  thread.process.actions[signal].handler = SignalAction::by_default;
+  if (system.is_old_emulation()) thread.process.actions.erase(signal);
 }
 
 }  // namespace
@@ -98,7 +100,7 @@ bool deliver_signals(System& system, Thread& thread) {
     if (thread.progress) return acted;
 
     if (const auto caught = take_signal(thread, due_signals(thread, Disposition::handle))) {
-      run_handler(thread, *caught);
+      run_handler(system, thread, *caught);
       acted = true;
     } else if (thread.mask_to_restore) {
       thread.mask = *std::exchange(thread.mask_to_restore, {});

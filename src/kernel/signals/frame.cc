@@ -82,6 +82,8 @@ Result<> enter_handler(Thread& thread, const siginfo_t& info, const SignalAction
       align_down(vector_state_at - sizeof(Frame), call_alignment) - sizeof(Address);
   if ((switches || nested) && frame_at < stack.base) return fail(EFAULT);
 
+  grow_stack_to(thread, frame_at);
+
   Frame frame{};
   frame.return_address = action.restorer;
   frame.context.mask = mask_afterwards;

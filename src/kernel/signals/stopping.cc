@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <set>
 
 #include "kernel/exit.h"
 #include "kernel/signals/sending.h"
@@ -10,13 +11,18 @@
 namespace perdure::kernel {
 namespace {
 
-/// No shell is left that could continue such a group.
+/// Its parent is outside its group, as a shell is that could continue that.
+bool is_controlled(System& system, const Process& member) {
+  const Process* parent = system.find_process(member.parent);
+  return parent != nullptr && parent->group != member.group && parent->session == member.session;
+}
+
 bool is_orphaned(System& system, int group) {
   return std::ranges::none_of(system.processes(), [&](const auto& entry) {
     const Process& member = entry.second;
-    const Process* parent = system.find_process(member.parent);
-    return member.group == group && parent != nullptr && parent->group != group &&
-           parent->session == member.session;
+    if (member.group != group || !is_controlled(system, member)) return false;
+    return system.is_old_emulation() ||
+           (!member.wait_status && !system.find_process(member.parent)->wait_status);
   });
 }
 
@@ -34,6 +40,27 @@ void stop_process(System& system, Process& process, int signal) {
   discard_signals(system, process, signal_bit(SIGCONT));
   process.stopped = true;
   tell_parent(system, process, W_STOPCODE(signal));
+}
+
+void hang_up_stopped_groups(System& system, const Process& ended) {
+  if (system.is_old_emulation()) return;
+  std::set<int> let_go;
+  for (const auto& [id, each] : system.processes()) {
+    const bool is_its_own = id == ended.id || each.parent == ended.id;
+    if (is_its_own && is_controlled(system, each)) let_go.insert(each.group);
+  }
+  std::set<int> stopped;
+  for (const auto& [id, each] : system.processes()) {
+    if (each.stopped && let_go.contains(each.group) && is_orphaned(system, each.group)) {
+      stopped.insert(each.group);
+    }
+  }
+  for (auto& [id, each] : system.processes()) {
+    if (!stopped.contains(each.group)) continue;
+    for (const int signal : {SIGHUP, SIGCONT}) {
+      std::ignore = send_signal(system, each, signal_from_kernel(signal));
+    }
+  }
 }
 
 void continue_process(System& system, Process& process) {

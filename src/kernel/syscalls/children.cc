@@ -5,8 +5,10 @@
 #include <sys/wait.h>
 
 #include "kernel/exit.h"
+#include "kernel/limits.h"
 #include "kernel/objects/process_file.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/usage.h"
 #include "kernel/waiting.h"
 
 namespace perdure::kernel {
@@ -46,7 +48,10 @@ Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
   child.descriptors = parent.descriptors;
   child.actions = parent.actions;
   child.limits = parent.limits;
-  child.nice = parent.nice;
+  if (!call.is_old_emulation()) start_limits(child);
+  child.nice = call.thread().nice;
+  child.dumpable = parent.dumpable;
+  child.started_at = call.outside().last_clocks().boot;
   child.exit_signal = exit_signal;
   child.holds_parent = (flags & CLONE_VFORK) != 0;
   return &child;
@@ -58,6 +63,9 @@ Thread& copy_thread(const Syscall& call, int id, Process& process) {
   Thread& thread = call.system().add_thread(id, process);
   thread.name = original.name;
   thread.mask = original.mask;
+  thread.nice = original.nice;
+  thread.cores = original.cores;
+  thread.timer_slack_ns = thread.first_timer_slack_ns = original.timer_slack_ns;
   if (&process != &original.process) thread.signal_stack = original.signal_stack;
   thread.vector_state = original.process.space->vector_state_of(original);
   thread.registers = original.registers;
@@ -77,7 +85,8 @@ Reply sys_clone(Syscall& call, std::uint32_t flags, Address stack, Address id_fo
   System& system = call.system();
   if (call.thread().memo.note(vfork_child) != nullptr) return wait_for_vfork_child(call, 0);
   const bool is_thread = (flags & thread_flags) == thread_flags;
-  if ((flags & ~other_known_flags & ~(is_thread ? thread_flags : 0)) != 0) {
+  const bool holds_for_thread = is_thread && (flags & CLONE_VFORK) != 0 && !call.is_old_emulation();
+  if ((flags & ~other_known_flags & ~(is_thread ? thread_flags : 0)) != 0 || holds_for_thread) {
     return call.unsupported(fmt::format("clone flags {:#x}", flags), EINVAL);
   }
   if ((flags & CLONE_SETTLS) != 0 && tls >= segment_base_limit) return fail(EPERM);
@@ -114,12 +123,29 @@ std::optional<int> status_to_report(const Process& child, int options) {
   return (options & needed) != 0 ? child.unreported_change : std::nullopt;
 }
 
+/// Those of both calls.
+constexpr int wait_options = WNOHANG | WSTOPPED | WCONTINUED | __WNOTHREAD | __WALL | __WCLONE;
+
+/// A child that does not send SIGCHLD is waited for only by those who ask for such.
+bool is_of_kind(const Syscall& call, const Process& child, int options) {
+  if (call.is_old_emulation() || (options & __WALL) != 0) return true;
+  return (child.exit_signal != SIGCHLD) == ((options & __WCLONE) != 0);
+}
+
 /// Under WNOHANG it may name no child. `id` 0 with P_PGID is the caller's own group.
 Result<Report> await_child(const Syscall& call, idtype_t type, int id, int options) {
+  if (!call.is_old_emulation()) {
+    if ((options & ~(wait_options | WEXITED | WNOWAIT)) != 0) return fail(EINVAL);
+    if ((type == P_PID && id <= 0) || (type == P_PGID && id < 0)) return fail(EINVAL);
+    if ((options & __WNOTHREAD) != 0 && call.system().threads_of(call.process()).size() > 1) {
+      return call.unsupported("__WNOTHREAD in a process with threads", EINVAL);
+    }
+  }
   if (type == P_PGID && id == 0) id = call.process().group;
   bool any = false;
   for (auto& [child_id, child] : call.system().processes()) {
-    if (child.parent != call.process().id || child.reaped) continue;
+    if (child.parent != call.process().id || child.reaped || !is_of_kind(call, child, options))
+      continue;
     if ((type == P_PID && child_id != id) || (type == P_PGID && child.group != id)) continue;
     if (const auto status = status_to_report(child, options)) return Report{&child, *status};
     any = true;
@@ -131,13 +157,18 @@ Result<Report> await_child(const Syscall& call, idtype_t type, int id, int optio
 
 /// Gives the child's usage, and unless WNOWAIT is set, makes sure that it is not reported again.
 Result<> take_report(const Syscall& call, Process& child, int options, Address usage) {
-  const Duration cpu_time = child.cpu_time + child.children_cpu_time;
+  const CpuTime cpu_time = child.cpu_time + child.children_cpu_time;
+  const std::uint64_t peak_bytes = std::max(child.peak_bytes, child.children_peak_bytes);
   if ((options & WNOWAIT) == 0) {
     child.unreported_change.reset();
     child.reaped = child.wait_status.has_value();
-    if (child.reaped) call.process().children_cpu_time += cpu_time;
   }
-  return call.write_if_asked(usage, rusage{.ru_utime = to_timeval(cpu_time)});
+  if (child.reaped) {
+    Process& parent = call.process();
+    parent.children_cpu_time = parent.children_cpu_time + cpu_time;
+    parent.children_peak_bytes = std::max(parent.children_peak_bytes, peak_bytes);
+  }
+  return call.write_if_asked(usage, to_rusage(cpu_time, peak_bytes));
 }
 
 Reply sys_wait4(Syscall& call, int id, Address status, int options, Address usage) {
@@ -152,14 +183,18 @@ Reply sys_wait4(Syscall& call, int id, Address status, int options, Address usag
 }
 
 Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Address usage) {
+  bool is_impatient = false;
   if (type == P_PIDFD) {
     type = P_PID;
+    is_impatient = (TRY(call.caller().file(id))->flags() & O_NONBLOCK) != 0 &&
+                   (options & WNOHANG) == 0 && !call.is_old_emulation();
     id = TRY(ProcessFile::process_behind(call, id));
   }
   if (type != P_ALL && type != P_PID && type != P_PGID) return fail(EINVAL);
   if ((options & (WEXITED | WSTOPPED | WCONTINUED)) == 0) return fail(EINVAL);
-  const auto [child, wait_status] =
-      TRY(await_child(call, static_cast<idtype_t>(type), id, options));
+  const auto [child, wait_status] = TRY(
+      await_child(call, static_cast<idtype_t>(type), id, options | (is_impatient ? WNOHANG : 0)));
+  if (child == nullptr && is_impatient) return fail(EAGAIN);
   if (child != nullptr) TRY(take_report(call, *child, options, usage));
   TRY(call.write_if_asked(
       info, child != nullptr ? child_changed(call.system(), *child, wait_status) : siginfo_t{}));
@@ -168,7 +203,10 @@ Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Add
 
 Reply sys_pidfd_open(Syscall& call, int id, int flags) {
   if (id <= 0 || (flags & ~O_NONBLOCK) != 0) return fail(EINVAL);
-  if (call.system().find_process(id) == nullptr) return fail(ESRCH);
+  if (call.system().find_process(id) == nullptr) {
+    const bool is_thread = call.system().find_thread(id) != nullptr && !call.is_old_emulation();
+    return fail(is_thread ? EINVAL : ESRCH);
+  }
   const auto file = std::make_shared<ProcessFile>(call.system(), id, flags);
   return TRY(call.process().descriptors.add(file, true));
 }

@@ -4,7 +4,11 @@
 
 #include <sys/syscall.h>
 
+#include <climits>
+
 #include "kernel/syscalls/families.h"
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/buffers.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
 
@@ -27,25 +31,62 @@ Reply sys_epoll_create(Syscall& call, int size) {
   return sys_epoll_create1(call, 0);
 }
 
+Result<> check_watch(const files::File& epoll, const files::File& file, int operation,
+                     std::uint32_t events) {
+  if ((file.flags() & O_PATH) != 0) return fail(EBADF);
+  if (file.seekable()) return fail(EPERM);
+  if (&file == &epoll) return fail(EINVAL);
+  constexpr std::uint32_t with_exclusive =
+      EPOLLEXCLUSIVE | EPOLLIN | EPOLLOUT | EPOLLERR | EPOLLHUP | EPOLLWAKEUP | EPOLLET;
+  const bool may_be_exclusive = operation == EPOLL_CTL_ADD && (events & ~with_exclusive) == 0 &&
+                                dynamic_cast<const Epoll*>(&file) == nullptr;
+  if ((events & EPOLLEXCLUSIVE) != 0 && !may_be_exclusive) return fail(EINVAL);
+  return {};
+}
+
 Reply sys_epoll_ctl(Syscall& call, int descriptor, int operation, int watched, Address event_at) {
   const auto epoll = TRY(epoll_of(call, descriptor));
   const files::FileRef file = TRY(call.process().descriptors.get(watched));
-  if (operation == EPOLL_CTL_DEL) {
-    TRY(epoll->remove(watched, file));
-    return 0;
+  const bool removes = operation == EPOLL_CTL_DEL;
+  if (!removes && operation != EPOLL_CTL_ADD && operation != EPOLL_CTL_MOD) return fail(EINVAL);
+  const auto event = removes ? epoll_event{} : TRY(call.read<epoll_event>(event_at));
+  const bool is_new = !call.is_old_emulation();
+  if (is_new) TRY(check_watch(*epoll, *file, operation, event.events));
+  if (removes) return zero_or_error(epoll->remove(watched, file));
+  if (operation == EPOLL_CTL_MOD) return zero_or_error(epoll->modify(watched, file, event, is_new));
+  const Result<> added = epoll->add(watched, file, event, is_new);
+  if (!added && added.error().code == ELOOP)
+    return call.unsupported("epolls nested two deep", ELOOP);
+  return zero_or_error(added);
+}
+
+void wake_no_others(System& system, const Epoll& woken) {
+  for (const auto& [id, process] : system.processes()) {
+    for (const auto& [number, entry] : process.descriptors.entries()) {
+      auto* other = dynamic_cast<Epoll*>(entry.file.get());
+      if (other != nullptr && other != &woken) other->give_way_to(woken);
+    }
   }
-  if (operation != EPOLL_CTL_ADD && operation != EPOLL_CTL_MOD) return fail(EINVAL);
-  const auto event = TRY(call.read<epoll_event>(event_at));
-  TRY(operation == EPOLL_CTL_ADD ? epoll->add(watched, file, event)
-                                 : epoll->modify(watched, file, event));
-  return 0;
 }
 
 Reply wait_for_events(const Syscall& call, int descriptor, Address events_at, int capacity,
                       Timeout timeout) {
-  if (capacity <= 0) return fail(EINVAL);
-  const std::vector<epoll_event> events = TRY(epoll_of(call, descriptor))->take(capacity);
-  if (events.empty()) TRY(Wait(call).time_out_or_block(timeout));
+  constexpr std::size_t event_bytes = sizeof(epoll_event);
+  if (capacity <= 0 ||
+      (std::cmp_greater(capacity, INT_MAX / event_bytes) && !call.is_old_emulation())) {
+    return fail(EINVAL);
+  }
+  const std::shared_ptr<Epoll> epoll = TRY(epoll_of(call, descriptor));
+  const std::size_t room =
+      TRY(writable_bytes(call, events_at, capacity * event_bytes, 0)) / event_bytes;
+  if (room == 0 && epoll->poll() != 0) return fail(EFAULT);
+  const bool has_slept = call.thread().progress->repeated_attempt;
+  const std::vector<epoll_event> events = epoll->take(room, has_slept);
+  if (events.empty()) {
+    TRY(Wait(call).time_out_or_block(timeout));
+  } else if (has_slept && epoll->has_had_exclusive_watch()) {
+    wake_no_others(call.system(), *epoll);
+  }
   TRY(call.write_array(events_at, events));
   return events.size();
 }

@@ -22,7 +22,7 @@ Reply wait(const Syscall& call, Address word, std::uint32_t expected, Address ti
     const Timeout timeout = TRY(read_timeout(call, timeout_at));
     if (TRY(call.read<std::uint32_t>(word)) != expected) return fail(EAGAIN);
     if (timeout && clock) {
-      TRY(wait.limit_until(*clock, *timeout));
+      wait.limit_on(*clock, *timeout, true);
     } else {
       wait.limit_to(timeout);
     }
@@ -60,11 +60,28 @@ int requeue(const Syscall& call, Address from, int wake_count, int move_count, A
   return count;
 }
 
+/// Linux looks up the page of a futex that other processes may share.
+Result<> check_word(const Syscall& call, Address word, int operation) {
+  if (word % sizeof(std::uint32_t) != 0) return fail(EINVAL);
+  if ((operation & FUTEX_PRIVATE_FLAG) != 0 || call.is_old_emulation()) return {};
+  if (call.process().space->memory().accessible(word, 1, PROT_READ) == 0) return fail(EFAULT);
+  return {};
+}
+
 /// The fourth argument is a timeout's address or a count, as the operation has it.
 Reply sys_futex(Syscall& call, Address word, int operation, int value, std::uint64_t fourth,
                 Address other_word, std::uint32_t last) {
-  if (word % sizeof(std::uint32_t) != 0) return fail(EINVAL);
+  // The page of a word that has been waited on may have gone since.
+  if (!call.thread().progress->repeated_attempt) TRY(check_word(call, word, operation));
   const int command = operation & FUTEX_CMD_MASK;
+  if (!call.is_old_emulation()) {
+    const bool is_requeue = command == FUTEX_REQUEUE || command == FUTEX_CMP_REQUEUE;
+    if ((operation & FUTEX_CLOCK_REALTIME) != 0 && command != FUTEX_WAIT_BITSET) {
+      return call.unsupported(fmt::format("futex operation {} on the wall clock", command));
+    }
+    if (is_requeue && (value < 0 || static_cast<int>(fourth) < 0)) return fail(EINVAL);
+    if (is_requeue) TRY(check_word(call, other_word, operation));
+  }
   const bool has_bits = command == FUTEX_WAIT_BITSET || command == FUTEX_WAKE_BITSET;
   const std::uint32_t bits = has_bits ? last : any_futex_bits;
   if (bits == 0) return fail(EINVAL);

@@ -1,6 +1,7 @@
 // Who a thread is: its IDs, user, name and limits.
 
 #include <asm/prctl.h>
+#include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -8,6 +9,7 @@
 #include <array>
 
 #include "kernel/exec.h"
+#include "kernel/limits.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 
@@ -16,31 +18,66 @@ namespace {
 
 constexpr std::uint32_t unchanged_id = -1;
 
-/// 0 is the caller.
+/// 0 is the caller. The ID of any of its threads names a process too.
 Result<Process*> process_of(const Syscall& call, int id) {
-  Process* process = id == 0 ? &call.process() : call.system().find_process(id);
-  if (process == nullptr) return fail(ESRCH);
-  return process;
+  if (Process* process = id == 0 ? &call.process() : call.system().find_process(id)) return process;
+  Thread* thread = call.system().find_thread(id);
+  if (thread == nullptr || call.is_old_emulation()) return fail(ESRCH);
+  return &thread->process;
+}
+
+bool is_init(const Syscall& call, int id) {
+  return id == init_process_id && !call.is_old_emulation();
+}
+
+/// Any of its members, or null.
+const Process* find_group(const Syscall& call, int group) {
+  for (const auto& [id, process] : call.system().processes()) {
+    if (process.group == group && !process.reaped) return &process;
+  }
+  return nullptr;
 }
 
 Reply sys_getpid(Syscall& call) { return call.process().id; }
 Reply sys_gettid(Syscall& call) { return call.thread().id; }
 Reply sys_getppid(Syscall& call) { return call.process().parent; }
 Reply sys_getpgrp(Syscall& call) { return call.process().group; }
-Reply sys_getpgid(Syscall& call, int id) { return TRY(process_of(call, id))->group; }
-Reply sys_getsid(Syscall& call, int id) { return TRY(process_of(call, id))->session; }
+Reply sys_getpgid(Syscall& call, int id) {
+  return is_init(call, id) ? id : TRY(process_of(call, id))->group;
+}
+Reply sys_getsid(Syscall& call, int id) {
+  return is_init(call, id) ? id : TRY(process_of(call, id))->session;
+}
+
+Result<> check_may_join(const Syscall& call, const Process& process, int group) {
+  const Process& caller = call.process();
+  if (process.session != caller.session) return fail(EPERM);
+  if (&process != &caller && process.has_executed) return fail(EACCES);
+  // The first process leads the first group, so that setpgid(0, 0) changes nothing and succeeds.
+  const bool is_first = &process == call.system().first_process() && group == process.id;
+  if (process.session == process.id && !is_first) return fail(EPERM);
+  const Process* member = find_group(call, group);
+  if (group != process.id && (member == nullptr || member->session != caller.session)) {
+    return fail(EPERM);
+  }
+  return {};
+}
 
 Reply sys_setpgid(Syscall& call, int id, int group) {
   if (group < 0) return fail(EINVAL);
   Process& process = *TRY(process_of(call, id));
+  if (id != 0 && id != process.id) return fail(EINVAL);
   if (&process != &call.process() && process.parent != call.process().id) return fail(ESRCH);
-  process.group = group == 0 ? process.id : group;
+  if (group == 0) group = process.id;
+  if (!call.is_old_emulation()) TRY(check_may_join(call, process, group));
+  process.group = group;
   return 0;
 }
 
 Reply sys_setsid(Syscall& call) {
   Process& process = call.process();
   if (process.group == process.id) return fail(EPERM);
+  if (!call.is_old_emulation() && find_group(call, process.id) != nullptr) return fail(EPERM);
   return process.session = process.group = process.id;
 }
 
@@ -63,6 +100,8 @@ Reply get_ids(Syscall& call, Address real, Address effective, Address saved) {
 template <Credential credential, typename... Ids>
 Reply set_ids(Syscall& call, Ids... ids) {
   const std::uint32_t own = (call.system().spec().*credential)();
+  if (sizeof...(ids) == 1 && ((ids == unchanged_id) && ...) && !call.is_old_emulation())
+    return fail(EINVAL);
   if (((ids != own && ids != unchanged_id) || ...)) return fail(EPERM);
   return 0;
 }
@@ -73,8 +112,6 @@ Reply sys_getgroups(Syscall& call, int capacity, Address groups) {
   return 1;
 }
 
-/// Of the limits that a program sets, only those on descriptors, the stack and threads are
-/// enforced.
 Reply sys_prlimit(Syscall& call, int id, int resource, Address limit_at, Address old_at) {
   if (resource < 0 || resource >= RLIM_NLIMITS) return fail(EINVAL);
   Process& process = *TRY(process_of(call, id));
@@ -83,39 +120,59 @@ Reply sys_prlimit(Syscall& call, int id, int resource, Address limit_at, Address
     const auto limit = TRY(call.read<rlimit>(limit_at));
     if (limit.rlim_cur > limit.rlim_max) return fail(EINVAL);
     if (limit.rlim_max > old.rlim_max) return fail(EPERM);
-    process.limits[resource] = limit;
-    if (resource == RLIMIT_NOFILE) process.descriptors.set_limit(static_cast<int>(limit.rlim_cur));
-    if (resource == RLIMIT_STACK && process.space) process.space->grow_stack(limit.rlim_cur);
+    set_limit(call.system(), process, resource, limit);
   }
   TRY(call.write_if_asked(old_at, old));
   return 0;
 }
 
 Reply sys_getrlimit(Syscall& call, int resource, Address limit) {
+  if (limit == 0 && !call.is_old_emulation()) return fail(EFAULT);
   return sys_prlimit(call, 0, resource, 0, limit);
 }
 
 Reply sys_setrlimit(Syscall& call, int resource, Address limit) {
+  if (limit == 0 && !call.is_old_emulation()) return fail(EFAULT);
   return sys_prlimit(call, 0, resource, limit, 0);
 }
 
-/// A group's or user's priority is taken to be the caller's.
-Result<Process*> priority_holder(const Syscall& call, int which, int id) {
+/// Where the priorities that a call names are kept.
+Result<std::vector<int*>> priorities_of(const Syscall& call, int which, int id) {
   if (which < PRIO_PROCESS || which > PRIO_USER) return fail(EINVAL);
-  if (which != PRIO_PROCESS) return &call.process();
-  const Thread* thread = call.system().find_thread(id);
-  return thread != nullptr ? &thread->process : process_of(call, id);
+  const bool is_old = call.is_old_emulation();
+  // The old emulation kept one for each process, and took any group or user for the caller.
+  if (is_old && which != PRIO_PROCESS) id = 0;
+  const Thread* named = id == 0 ? &call.thread() : call.system().find_thread(id);
+  const auto is_named = [&](const Process& process, int thread) {
+    if (is_old) return process.id == (named != nullptr ? named->process.id : id);
+    if (which == PRIO_PROCESS) return thread == (id == 0 ? call.thread().id : id);
+    if (which == PRIO_PGRP) return process.group == (id == 0 ? call.process().group : id);
+    return id == 0 || std::cmp_equal(id, call.system().spec().uid());
+  };
+  std::vector<int*> found;
+  for (auto& [each, process] : call.system().processes()) {
+    if (!process.reaped && is_named(process, each)) found.push_back(&process.nice);
+  }
+  for (auto& [each, thread] : call.system().threads()) {
+    if (is_named(thread.process, each)) found.push_back(&thread.nice);
+  }
+  if (found.empty()) return fail(ESRCH);
+  return found;
 }
 
 Reply sys_getpriority(Syscall& call, int which, int id) {
-  return PRIO_MAX - TRY(priority_holder(call, which, id))->nice;
+  int lowest = PRIO_MAX;
+  for (const int* nice : TRY(priorities_of(call, which, id))) lowest = std::min(lowest, *nice);
+  return PRIO_MAX - lowest;
 }
 
-Reply sys_setpriority(Syscall& call, int which, int id, int nice) {
-  Process& process = *TRY(priority_holder(call, which, id));
-  if (nice < process.nice) return fail(EACCES);
-  process.nice = std::min(nice, PRIO_MAX - 1);
-  return 0;
+Reply sys_setpriority(Syscall& call, int which, int id, int wanted) {
+  Reply reply = 0;
+  for (int* nice : TRY(priorities_of(call, which, id))) {
+    if (wanted < *nice) reply = fail(EACCES);
+    *nice = std::clamp(wanted, *nice, PRIO_MAX - 1);
+  }
+  return reply;
 }
 
 Reply set_name(const Syscall& call, Address address) {
@@ -127,7 +184,44 @@ Reply set_name(const Syscall& call, Address address) {
   return 0;
 }
 
+/// The options that the old emulation got wrong or lacked. Absent for any other.
+std::optional<Reply> newer_prctl(const Syscall& call, int option, std::uint64_t argument) {
+  constexpr std::uint64_t default_timer_slack_ns = 50'000;
+  Process& process = call.process();
+  Thread& thread = call.thread();
+  switch (option) {
+    case PR_SET_TIMERSLACK:
+      thread.timer_slack_ns = argument != 0 ? argument : thread.first_timer_slack_ns;
+      return 0;
+    case PR_GET_TIMERSLACK:
+      return thread.timer_slack_ns != 0 ? thread.timer_slack_ns : default_timer_slack_ns;
+    case PR_GET_DUMPABLE:
+      return process.dumpable ? 1 : 0;
+    case PR_SET_DUMPABLE:
+      if (argument > 1) return fail(EINVAL);
+      process.dumpable = argument == 1;
+      return 0;
+    case PR_SET_NO_NEW_PRIVS:
+      return argument == 1 ? Reply(0) : fail(EINVAL);
+    case PR_CAPBSET_READ:
+      return argument <= CAP_LAST_CAP ? Reply(0) : fail(EINVAL);
+    case PR_SET_PDEATHSIG:
+      if (argument > signal_max) return fail(EINVAL);
+      process.parent_death_signal = static_cast<int>(argument);
+      return 0;
+    case PR_GET_PDEATHSIG:
+      return call.write(argument, process.parent_death_signal) ? Reply(0) : fail(EFAULT);
+    default:
+      return std::nullopt;
+  }
+}
+
 Reply sys_prctl(Syscall& call, int option, std::uint64_t argument) {
+  if (!call.is_old_emulation()) {
+    if (const std::optional<Reply> reply = newer_prctl(call, option, argument)) return *reply;
+  } else if (option == PR_SET_DUMPABLE) {
+    call.process().dumpable = argument != 0;
+  }
   switch (option) {
     case PR_SET_NAME:
       return set_name(call, argument);
@@ -165,6 +259,9 @@ Reply sys_arch_prctl(Syscall& call, int option, Address address) {
     case ARCH_GET_GS:
       TRY(call.write(address, option == ARCH_GET_FS ? registers.fs_base : registers.gs_base));
       return 0;
+    case ARCH_GET_CPUID:
+    case ARCH_SET_CPUID:
+      return call.unsupported("arch_prctl for cpuid", EINVAL);
     default:
       return fail(EINVAL);
   }

@@ -9,6 +9,7 @@
 #include "kernel/exec.h"
 #include "kernel/executable.h"
 #include "kernel/exit.h"
+#include "kernel/file_content.h"
 #include "kernel/syscalls/families.h"
 
 namespace perdure::kernel {
@@ -33,6 +34,8 @@ Result<std::vector<std::string>> read_words(const Syscall& call, Address list) {
 
 Reply sys_execveat(Syscall& call, int folder, Address path_at, Address arguments,
                    Address environment, int flags) {
+  // The arguments went with the old program.
+  if (is_loading(call)) return finish_executing(call);
   if ((flags & ~(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW)) != 0) return fail(EINVAL);
   std::string path = TRY(call.read_string(path_at, PATH_MAX));
   if (path.empty() && (flags & AT_EMPTY_PATH) == 0) return fail(ENOENT);

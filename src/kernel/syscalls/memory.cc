@@ -3,8 +3,12 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "files/tree/named_file.h"
 #include "kernel/file_content.h"
+#include "kernel/file_mappings.h"
+#include "kernel/limits.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/syscalls/memory/pages.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
@@ -16,26 +20,24 @@ using guest::Range;
 
 constexpr int all_rights = PROT_READ | PROT_WRITE | PROT_EXEC;
 
-Space& space_of(const Syscall& call) { return *call.process().space; }
-guest::Memory& memory_of(const Syscall& call) { return space_of(call).memory(); }
-
-/// The whole pages of a program's address and size.
-Result<Range> pages_of(Address address, std::uint64_t size) {
-  if (address % page_bytes != 0) return fail(EINVAL);
-  if (size > guest::user_range.end || address > guest::user_range.end) return fail(ENOMEM);
-  return Range{address, address + page_ceil(size)};
-}
-
-Result<Range> mapped_pages_of(const Syscall& call, Address address, std::uint64_t size) {
-  const Range range = TRY(pages_of(address, size));
-  if (size != 0 && !memory_of(call).layout().is_mapped(range)) return fail(ENOMEM);
-  return range;
+/// What the limits make of a new mapping.
+Result<> check_own_limits(const Syscall& call, const guest::Mapping& mapping, bool is_shared) {
+  const bool replaces = mapping.placement == guest::Placement::fixed;
+  const Result<Range> range = pages_of(replaces ? mapping.address : 0, mapping.size);
+  // The mapping itself will fail.
+  if (!range) return {};
+  std::uint64_t bytes = range->size();
+  if (replaces) {
+    for (const auto& region : memory_of(call).layout().within(*range)) bytes -= region.range.size();
+  }
+  const bool is_data = !is_shared && (mapping.protection & PROT_WRITE) != 0;
+  return check_mapping_limits(call, bytes, is_data ? bytes : 0);
 }
 
 /// A program that passes MAP_NORESERVE does not mean to touch it all.
 Result<> check_limit(const Syscall& call, const guest::Mapping& mapping, int flags) {
   if ((flags & MAP_NORESERVE) != 0) return {};
-  if (!Space::is_charged(mapping.protection, mapping.file.has_value())) return {};
+  if (!guest::is_charged(mapping.protection, mapping.file.has_value())) return {};
   const bool replaces = mapping.placement == guest::Placement::fixed;
   const Range range = TRY(pages_of(replaces ? mapping.address : 0, mapping.size));
   const std::uint64_t freed = replaces ? space_of(call).charged_bytes(range) : 0;
@@ -74,17 +76,37 @@ Reply map_unpinned(const Syscall& call, guest::Mapping mapping, const files::Fil
                    int flags) {
   if (is_shared(flags)) {
     Reply reply = map_shared(call, mapping, file);
+    if (reply && !call.is_old_emulation()) {
+      const Range pages = TRY(pages_of(*reply, mapping.size));
+      space_of(call).notes.marked(Mark::ends_with_file).add(pages);
+      follow_file_ends(call, space_of(call), pages);
+      // No store is seen, so the file counts as changed from the time that one could be made.
+      if ((mapping.protection & PROT_WRITE) != 0) {
+        TRY(file->change(call.thread().memo, {.modified = call.outside().last_clocks().wall}));
+      }
+    }
     if (reply || reply.error().code != ENODEV) return reply;
-    // A copy would neither reach the file nor show the program's own writes to it.
+    // A copy would never reach the file.
     if (file->writable()) {
       return call.unsupported("MAP_SHARED of a mounted file that is open for writing", ENODEV);
     }
+    TRY(check_unchanging(call, *file));
   }
-  const std::uint64_t offset = std::exchange(mapping.offset, 0);
-  const std::string bytes =
-      TRY(read_content(call, *file, files::Key("mapped"), offset, page_ceil(mapping.size)));
-  TRY(call.system().check_memory_for(bytes.size()));
-  return TRY(space_of(call).map_copy(mapping, bytes));
+  return map_by_copying(call, mapping, file);
+}
+
+Reply map_pinned(const Syscall& call, guest::Mapping mapping, files::File& file, int flags) {
+  const files::Mapping source = file.mapping();
+  const std::uint64_t offset = mapping.offset;
+  mapping.file = {source.file, call.outside().pinned(source.file)};
+  mapping.offset += source.offset;
+  const Address start = TRY(map(call, mapping, flags));
+  if (source.kind == files::Mapping::Kind::part) {
+    // The next file of the archive follows it.
+    const std::uint64_t size = TRY(file.stat(call.thread().memo)).size;
+    TRY(end_mapping(call, mapping, start, size - std::min(size, offset)));
+  }
+  return start;
 }
 
 Reply map_file(const Syscall& call, guest::Mapping mapping, const files::FileRef& file, int flags) {
@@ -97,9 +119,8 @@ Reply map_file(const Syscall& call, guest::Mapping mapping, const files::FileRef
       return map_anonymous(call, mapping, flags);
     case files::Mapping::Kind::pinned:
     case files::Mapping::Kind::part:
-      mapping.file = {source.file, call.outside().pinned(source.file)};
-      mapping.offset += source.offset;
-      return map(call, mapping, flags);
+      if (is_shared(flags)) TRY(check_unchanging(call, *file));
+      return map_pinned(call, mapping, *file, flags);
     case files::Mapping::Kind::copy:
       return map_unpinned(call, mapping, file, flags);
     case files::Mapping::Kind::none:
@@ -114,18 +135,59 @@ guest::Placement placement_of(int flags) {
   return (flags & MAP_32BIT) != 0 ? guest::Placement::low : guest::Placement::anywhere;
 }
 
+Result<> check_flags(const Syscall& call, int flags) {
+  // All but MAP_SYNC, which only persistent memory has. The last are the size of a huge page.
+  constexpr int known_flags = MAP_TYPE | MAP_FIXED | MAP_ANONYMOUS | MAP_32BIT | MAP_GROWSDOWN |
+                              MAP_DENYWRITE | MAP_EXECUTABLE | MAP_LOCKED | MAP_NORESERVE |
+                              MAP_POPULATE | MAP_NONBLOCK | MAP_STACK | MAP_FIXED_NOREPLACE |
+                              static_cast<int>(0x3fU << MAP_HUGE_SHIFT);
+  const bool is_anonymous = (flags & MAP_ANONYMOUS) != 0;
+  if ((flags & MAP_TYPE) == MAP_SHARED_VALIDATE) {
+    if (is_anonymous) return fail(EINVAL);
+    if ((flags & ~known_flags) != 0) return fail(EOPNOTSUPP);
+  }
+  if ((flags & MAP_GROWSDOWN) != 0 && (is_shared(flags) || !is_anonymous)) return fail(EINVAL);
+  if ((flags & MAP_LOCKED) != 0) return call.unsupported("MAP_LOCKED", EPERM);
+  return {};
+}
+
+void mark_file(Space& space, Range range, const files::File& file, int protection, int flags) {
+  if (is_shared(flags) && !file.writable()) space.notes.marked(Mark::never_writable).add(range);
+  const auto* named = dynamic_cast<const files::NamedFile*>(&file);
+  if (named == nullptr || file.mapping().kind != files::Mapping::Kind::copy) return;
+  if (is_shared(flags) ? !named->path().removed() : (protection & PROT_WRITE) == 0) {
+    space.notes.marked(Mark::file_bytes).add(range);
+  }
+}
+
 Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protection, int flags,
                int descriptor, std::uint64_t offset) {
+  const bool is_new = !call.is_old_emulation();
+  const bool has_file = (flags & MAP_ANONYMOUS) == 0;
+  if (offset % page_bytes != 0) return fail(EINVAL);
+  if (is_new && has_file && (TRY(call.caller().file(descriptor))->flags() & O_PATH) != 0)
+    return fail(EBADF);
   const int type = flags & MAP_TYPE;
   const bool shared = type == MAP_SHARED || type == MAP_SHARED_VALIDATE;
-  if (size == 0 || offset % page_bytes != 0 || (!shared && type != MAP_PRIVATE))
-    return fail(EINVAL);
+  if (size == 0 || (!shared && type != MAP_PRIVATE)) return fail(EINVAL);
   if ((flags & MAP_HUGETLB) != 0) return fail(ENOMEM);
+  if (is_new) TRY(check_flags(call, flags));
 
   guest::Mapping mapping{address, size, protection & all_rights, placement_of(flags)};
-  if ((flags & MAP_ANONYMOUS) != 0) return map_anonymous(call, mapping, flags);
+  if (!is_loading(call)) TRY(check_own_limits(call, mapping, shared));
   mapping.offset = offset;
-  return map_file(call, mapping, TRY(call.caller().file(descriptor)), flags);
+  const files::FileRef file = has_file ? TRY(call.caller().file(descriptor)) : nullptr;
+  const Address start =
+      TRY(file ? map_file(call, mapping, file, flags) : map_anonymous(call, mapping, flags));
+  const Range range{start, start + page_ceil(size)};
+  if (file) {
+    mark_file(space_of(call), range, *file, protection, flags);
+    space_of(call).notes.origins.add(range, *file, offset);
+  }
+  if (is_new && (flags & MAP_GROWSDOWN) != 0)
+    space_of(call).notes.marked(Mark::grows_down).add(range);
+  call.system().lender.withdraw_usage();
+  return start;
 }
 
 Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
@@ -133,34 +195,74 @@ Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
   return 0;
 }
 
+/// PROT_GROWSDOWN: where the stack that holds the address starts.
+Result<Address> start_of_stack(const Syscall& call, Address address) {
+  const MemoryNotes& notes = space_of(call).notes;
+  const guest::Region* region = memory_of(call).layout().find(address);
+  if (region == nullptr) return fail(ENOMEM);
+  if (address >= notes.stack.start) return std::max(region->range.start, notes.stack.start);
+  if (!notes.marked(Mark::grows_down).contains(address)) return fail(EINVAL);
+  return notes.marked(Mark::grows_down)
+      .within({region->range.start, address + page_bytes})
+      .back()
+      .start;
+}
+
 Reply sys_mprotect(Syscall& call, Address address, std::uint64_t size, int protection) {
+  Range range = TRY(pages_of(address, size));
+  const bool is_new = !call.is_old_emulation();
+  if (is_new && (protection & PROT_GROWSDOWN) != 0 && size > 0)
+    range.start = TRY(start_of_stack(call, address));
   protection &= ~PROT_GROWSDOWN;
+  MemoryNotes& notes = space_of(call).notes;
+  const bool is_writable = (protection & PROT_WRITE) != 0;
+  if (is_new && is_writable && !notes.marked(Mark::never_writable).within(range).empty())
+    return fail(EACCES);
+
+  const std::vector<guest::Region> regions = memory_of(call).layout().within(range);
   std::uint64_t added = 0;
-  for (const auto& region : memory_of(call).layout().within(TRY(pages_of(address, size)))) {
+  std::uint64_t added_data = 0;
+  for (const guest::Region& region : regions) {
     const bool has_file = region.file.has_value();
-    if (Space::is_charged(protection, has_file) &&
-        !Space::is_charged(region.protection, has_file)) {
+    if (guest::is_charged(protection, has_file) && !region.is_charged()) {
       added += region.range.size();
     }
+    if (is_writable && !region.is_shared() && !region.is_data()) added_data += region.range.size();
   }
+  TRY(check_mapping_limits(call, 0, added_data));
   TRY(call.system().check_memory_for(added));
-  TRY(memory_of(call).protect(address, size, protection));
+  TRY(memory_of(call).protect(range.start, range.size(), protection));
+  for (const guest::Region& region : regions) {
+    if (is_writable && !region.is_shared()) notes.marked(Mark::file_bytes).remove(region.range);
+  }
   return 0;
 }
 
 Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::uint64_t new_size,
                  int flags, Address new_address) {
   const guest::Region* region = memory_of(call).layout().find(address);
-  if (region != nullptr && new_size > old_size &&
-      Space::is_charged(region->protection, region->file.has_value())) {
-    TRY(call.system().check_memory_for(new_size - old_size));
+  if (region != nullptr && new_size > old_size) {
+    const std::uint64_t more = new_size - old_size;
+    TRY(check_mapping_limits(call, more, region->is_data() ? more : 0));
+    if (region->is_charged()) TRY(call.system().check_memory_for(more));
   }
-  return TRY(space_of(call).remap(address, old_size, new_size, flags, new_address));
+  if ((flags & MREMAP_DONTUNMAP) != 0) return call.unsupported("MREMAP_DONTUNMAP", EINVAL);
+  if (old_size == 0 && region != nullptr && region->is_shared()) {
+    return call.unsupported("mremap to duplicate a shared mapping", EINVAL);
+  }
+  const bool has_end = space_of(call).notes.marked(Mark::ends_with_file).contains(address);
+  if (has_end) lift_file_ends(call, pages_of(address, old_size).value_or(Range{}));
+  const Result<Address> moved =
+      space_of(call).remap(address, old_size, new_size, flags, new_address);
+  if (has_end) follow_file_ends(call);
+  return TRY(moved);
 }
 
 Result<> move_heap_end(const Syscall& call, Address from, Address to) {
   if (to == from) return {};
   if (to < from) return space_of(call).unmap(to, from - to);
+  TRY(check_mapping_limits(call, to - from, to - from));
+  call.system().lender.withdraw_usage();
   TRY(map(call, {from, to - from, PROT_READ | PROT_WRITE, guest::Placement::fixed_if_free}, 0));
   return {};
 }
@@ -175,66 +277,6 @@ Reply sys_brk(Syscall& call, Address end) {
   return heap.end;
 }
 
-/// A file's pages go back to its bytes, which a copy has lost if it can
-/// have been written.
-Reply discard(const Syscall& call, Address address, std::uint64_t size) {
-  const Range range = TRY(pages_of(address, size));
-  if (size == 0) return 0;
-  const MemoryNotes& notes = space_of(call).notes;
-  RangeSet rest;
-  rest.add(range);
-  for (const Range copied : notes.copied.within(range)) {
-    for (const guest::Region& region : memory_of(call).layout().within(copied)) {
-      if ((region.protection & PROT_WRITE) == 0) continue;
-      return call.unsupported("MADV_DONTNEED of a writable mapping of a file", EINVAL);
-    }
-    rest.remove(copied);
-  }
-  for (const Range part : rest.within(range)) TRY(memory_of(call).discard(part.start, part.size()));
-  return 0;
-}
-
-Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice) {
-  switch (advice) {
-    case MADV_DONTNEED:
-      return discard(call, address, size);
-    // Hints, which a kernel may ignore.
-    case MADV_NORMAL:
-    case MADV_RANDOM:
-    case MADV_SEQUENTIAL:
-    case MADV_WILLNEED:
-    case MADV_FREE:
-    case MADV_DONTFORK:
-    case MADV_DOFORK:
-    case MADV_HUGEPAGE:
-    case MADV_NOHUGEPAGE:
-    case MADV_DONTDUMP:
-    case MADV_DODUMP:
-    case MADV_COLD:
-    case MADV_PAGEOUT:
-      TRY(mapped_pages_of(call, address, size));
-      return 0;
-    default:
-      return fail(EINVAL);
-  }
-}
-
-/// A shared mapping is its file's very bytes, so there is nothing to write back.
-Reply sys_msync(Syscall& call, Address address, std::uint64_t size) {
-  TRY(mapped_pages_of(call, address, size));
-  return 0;
-}
-
-/// Whether a page is in the host's memory differs between lives, so all are said to be.
-Reply sys_mincore(Syscall& call, Address address, std::uint64_t size, Address answer) {
-  const std::uint64_t pages = TRY(mapped_pages_of(call, address, size)).size() / page_bytes;
-  const std::string resident(page_bytes, 1);
-  for (std::uint64_t done = 0; done < pages; done += resident.size()) {
-    TRY(call.write_bytes(answer + done, std::string_view(resident).substr(0, pages - done)));
-  }
-  return 0;
-}
-
 }  // namespace
 
 void add_memory_calls(Table& table) {
@@ -243,19 +285,7 @@ void add_memory_calls(Table& table) {
   table.add(SYS_munmap, "munmap", sys_munmap);
   table.add(SYS_mprotect, "mprotect", sys_mprotect);
   table.add(SYS_mremap, "mremap", sys_mremap);
-  table.add(SYS_madvise, "madvise", sys_madvise);
-  table.add(SYS_msync, "msync", sys_msync);
-  table.add(SYS_mincore, "mincore", sys_mincore);
-  // Programs lock pages to keep secrets off the disk, which a checkpoint would not honour.
-  table.add_constant(SYS_mlock, "mlock", -EPERM);
-  table.add_constant(SYS_mlock2, "mlock2", -EPERM);
-  table.add_constant(SYS_mlockall, "mlockall", -EPERM);
-  table.add_constant(SYS_munlock, "munlock", 0);
-  table.add_constant(SYS_munlockall, "munlockall", 0);
-  // As on a machine without protection keys or NUMA.
-  table.add_constant(SYS_pkey_alloc, "pkey_alloc", -ENOSPC);
-  table.add_constant(SYS_mbind, "mbind", -ENOSYS);
-  table.add_constant(SYS_get_mempolicy, "get_mempolicy", -ENOSYS);
+  add_advice_calls(table);
 }
 
 }  // namespace perdure::kernel

@@ -8,6 +8,7 @@
 
 #include "kernel/objects/handle.h"
 #include "kernel/result_batch.h"
+#include "kernel/start_request.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
@@ -38,46 +39,6 @@ Reply sys_attach_start(Syscall& call, Address server_at) {
   const CallId id = TRY(call.outside().attach(server, ""));
   requests.add(id, {.owner = call.process().id});
   return id.value();
-}
-
-Result<std::string> read_bytes(const Syscall& call, perdure_bytes bytes) {
-  return call.read_bytes(reinterpret_cast<Address>(bytes.data), bytes.size);
-}
-
-bool belongs_to_runtime(std::uint32_t code) {
-  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS;
-}
-
-Result<calls::Operation> read_operation(const Syscall& call, const perdure_request& request) {
-  if (belongs_to_runtime(request.code) || request.number_count > PERDURE_NUMBERS_MAX ||
-      request.string_count > PERDURE_STRINGS_MAX || request.tag.size > PERDURE_TAG_MAX) {
-    return fail(EINVAL);
-  }
-  calls::Operation operation;
-  operation.set_code(request.code);
-  operation.mutable_numbers()->Add(request.numbers, request.numbers + request.number_count);
-  std::size_t room = PERDURE_BYTES_MAX;
-  for (const perdure_bytes& bytes : std::span(request.strings, request.string_count)) {
-    if (bytes.size > room) return fail(EMSGSIZE);
-    room -= bytes.size;
-    std::string text = TRY(read_bytes(call, bytes));
-    operation.add_strings(std::move(text));
-  }
-  operation.set_tag(TRY(read_bytes(call, request.tag)));
-  operation.set_lease_token(request.lease_token);
-  return operation;
-}
-
-Result<CallId> start_request(const Syscall& call, const perdure_request& request) {
-  const files::FileRef file = TRY(call.process().descriptors.get(request.handle));
-  const auto* handle = dynamic_cast<const Handle*>(file.get());
-  if (handle == nullptr) return fail(EBADF);
-  calls::Operation operation = TRY(read_operation(call, request));
-  Requests& requests = call.system().requests();
-  if (requests.full()) return fail(EAGAIN);
-  const CallId id = TRY(call.outside().call(handle->id(), std::move(operation)));
-  requests.add(id, {call.process().id, handle->id(), std::max(Duration{request.timeout_ns}, 0ns)});
-  return id;
 }
 
 /// No call may start whose number the program would never learn.
@@ -172,7 +133,7 @@ Result<> wait_in_collect(const Syscall& call, std::int64_t deadline_ns, Address 
     if (call.outside().resumes().count > seen) return {};
   }
   const Wait wait(call);
-  if (deadline_ns >= 0) TRY(wait.limit_until(CLOCK_MONOTONIC, Duration{deadline_ns}));
+  if (deadline_ns >= 0) wait.limit_on(CLOCK_MONOTONIC, Duration{deadline_ns}, true);
   if (wait.expired()) return {};
   return waiting_through_signals();
 }

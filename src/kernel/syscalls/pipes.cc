@@ -16,6 +16,7 @@ static_assert(EFD_NONBLOCK == O_NONBLOCK && EFD_CLOEXEC == O_CLOEXEC);
 constexpr int open_flags = O_NONBLOCK | O_CLOEXEC;
 
 Reply sys_pipe2(Syscall& call, Address numbers, int flags) {
+  if ((flags & O_DIRECT) != 0) return call.unsupported("O_DIRECT on a pipe or socket", EINVAL);
   if ((flags & ~open_flags) != 0) return fail(EINVAL);
   const auto [reader, writer] = TRY(PipeEnd::make_pipe(call, flags));
   return open_pair(call, reader, writer, numbers, flags);

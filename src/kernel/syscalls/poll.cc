@@ -32,7 +32,8 @@ Reply poll_descriptors(const Syscall& call, Address entries_at, std::uint32_t co
     entry.revents = 0;
     if (entry.fd < 0) continue;
     const Result<files::FileRef> file = descriptors.get(entry.fd);
-    entry.revents = file ? (*file)->poll() & (entry.events | POLLERR | POLLHUP) : POLLNVAL;
+    const bool is_open = file && (((*file)->flags() & O_PATH) == 0 || call.is_old_emulation());
+    entry.revents = is_open ? (*file)->poll() & (entry.events | POLLERR | POLLHUP) : POLLNVAL;
     if (entry.revents != 0) ++ready;
   }
   if (ready == 0) TRY(Wait(call).time_out_or_block(timeout));
@@ -81,7 +82,11 @@ Result<int> keep_ready(const Syscall& call, DescriptorSet& set, int count) {
 Reply select_descriptors(const Syscall& call, int count, Address to_read, Address to_write,
                          Address urgent, Timeout timeout) {
   if (count < 0) return fail(EINVAL);
-  count = std::min(count, call.process().descriptors.limit());
+  const files::DescriptorTable& descriptors = call.process().descriptors;
+  // Some may have been opened before the limit was lowered.
+  const bool has_any = !descriptors.entries().empty() && !call.is_old_emulation();
+  const int end = has_any ? descriptors.entries().rbegin()->first + 1 : 0;
+  count = std::min(count, std::max(descriptors.limit(), end));
   std::array sets{DescriptorSet{to_read, POLLIN | POLLHUP | POLLERR},
                   DescriptorSet{to_write, POLLOUT | POLLERR}, DescriptorSet{urgent, POLLPRI}};
   int ready = 0;
@@ -95,8 +100,10 @@ Reply sys_select(Syscall& call, int count, Address to_read, Address to_write, Ad
                  Address timeout_at) {
   Timeout timeout;
   if (timeout_at != 0) {
-    const auto time = TRY(call.read<timeval>(timeout_at));
-    timeout = TRY(to_duration(time));
+    auto time = TRY(call.read<timeval>(timeout_at));
+    const long carried = call.is_old_emulation() ? 0 : std::max(time.tv_usec / (1s / 1us), 0L);
+    time.tv_usec -= carried * (1s / 1us);
+    timeout = TRY(to_duration(time)) + TRY(to_duration(timeval{carried, 0}));
   }
   return tell_time_left(call, select_descriptors(call, count, to_read, to_write, urgent, timeout),
                         timeout_at, to_timeval);

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "kernel/limits.h"
 #include "kernel/objects/process_file.h"
 #include "kernel/objects/signal_file.h"
 #include "kernel/signals/delivery.h"
@@ -13,6 +14,11 @@
 namespace perdure::kernel {
 namespace {
 
+/// Linux clears the others, which is how a program learns what it lacks. The last two are
+/// SA_RESTORER and SA_EXPOSE_TAGBITS.
+constexpr std::uint64_t action_flags = SA_NOCLDSTOP | SA_NOCLDWAIT | SA_SIGINFO | SA_ONSTACK |
+                                       SA_RESTART | SA_NODEFER | SA_RESETHAND | 0x0400'0000 | 0x800;
+
 Reply sys_sigaction(Syscall& call, int signal, Address action_at, Address old_at,
                     std::size_t set_size) {
   if (!is_signal(signal) || set_size != sizeof(SignalSet)) return fail(EINVAL);
@@ -22,6 +28,7 @@ Reply sys_sigaction(Syscall& call, int signal, Address action_at, Address old_at
     if ((signal_bit(signal) & uncatchable_signals) != 0) return fail(EINVAL);
     auto action = TRY(call.read<SignalAction>(action_at));
     action.mask &= ~uncatchable_signals;
+    if (!call.is_old_emulation()) action.flags &= action_flags;
     process.actions[signal] = action;
     if (disposition(process, signal) == Disposition::ignore) {
       discard_signals(call.system(), process, signal_bit(signal));
@@ -89,6 +96,7 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
                        std::size_t set_size) {
   if (set_size != sizeof(SignalSet)) return fail(EINVAL);
   const SignalSet wanted = TRY(call.read<SignalSet>(set_at)) & ~uncatchable_signals;
+  if (!call.is_old_emulation()) TRY(read_timeout(call, timeout));
   if (const std::optional<siginfo_t> info = take_signal(call.thread(), wanted)) {
     TRY(call.write_if_asked(info_at, *info));
     return info->si_signo;
@@ -102,8 +110,18 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
 
 bool is_sendable(int signal) { return signal == 0 || is_signal(signal); }
 
+/// As on Linux, kill(2) is not held to RLIMIT_SIGPENDING.
+Result<> check_may_queue(const Syscall& call, const Process& receiver, const siginfo_t& info) {
+  if (info.si_signo < first_queued_signal || info.si_code == SI_USER) return {};
+  return check_signal_limit(call.system(), receiver);
+}
+
 Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) {
   if (!is_sendable(info.si_signo)) return fail(EINVAL);
+  if (!call.is_old_emulation()) {
+    if (target == init_process_id) return fail(EPERM);
+    if (const Thread* thread = call.system().find_thread(target)) target = thread->process.id;
+  }
   const auto is_target = [&](const Process& process) {
     if (target > 0) return process.id == target;
     if (target == -1) return &process != &call.process();
@@ -112,6 +130,7 @@ Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) 
   Reply reply = fail(ESRCH);
   for (auto& [id, process] : call.system().processes()) {
     if (process.reaped || !is_target(process)) continue;
+    TRY(check_may_queue(call, process, info));
     if (info.si_signo != 0) TRY(send_signal(call.system(), process, info));
     reply = 0;
   }
@@ -124,6 +143,7 @@ Reply send_to_thread(const Syscall& call, int process, int id, const siginfo_t& 
   if (!is_sendable(info.si_signo)) return fail(EINVAL);
   Thread* thread = call.system().find_thread(id);
   if (thread == nullptr || (process != 0 && thread->process.id != process)) return fail(ESRCH);
+  TRY(check_may_queue(call, thread->process, info));
   if (info.si_signo != 0) TRY(send_signal(*thread, info));
   return 0;
 }
@@ -143,25 +163,30 @@ Reply sys_tgkill(Syscall& call, int process, int id, int signal) {
                         signal_from(call.system(), call.process(), signal, SI_TKILL));
 }
 
-Result<siginfo_t> read_info(const Syscall& call, int signal, Address address) {
+/// A thread may pose as the kernel, or as kill(2), only to itself.
+Result<siginfo_t> read_info(const Syscall& call, int target, int signal, Address address) {
   auto info = TRY(call.read<siginfo_t>(address));
+  const bool is_posing = info.si_code >= 0 || info.si_code == SI_TKILL;
+  if (is_posing && target != call.thread().id && !call.is_old_emulation()) return fail(EPERM);
   info.si_signo = signal;
   return info;
 }
 
 Reply sys_sigqueueinfo(Syscall& call, int process, int signal, Address info) {
   if (process <= 0) return fail(ESRCH);
-  return send_to_processes(call, process, TRY(read_info(call, signal, info)));
+  return send_to_processes(call, process, TRY(read_info(call, process, signal, info)));
 }
 
 Reply sys_tgsigqueueinfo(Syscall& call, int process, int id, int signal, Address info) {
   if (process <= 0) return fail(EINVAL);
-  return send_to_thread(call, process, id, TRY(read_info(call, signal, info)));
+  return send_to_thread(call, process, id, TRY(read_info(call, id, signal, info)));
 }
 
 Reply sys_pidfd_send_signal(Syscall& call, int descriptor, int signal, Address info, int flags) {
   if (flags != 0) return fail(EINVAL);
   const int process = TRY(ProcessFile::process_behind(call, descriptor));
+  if (info != 0 && !call.is_old_emulation() && TRY(call.read<int>(info)) != signal)
+    return fail(EINVAL);
   return info != 0 ? sys_sigqueueinfo(call, process, signal, info)
                    : sys_kill(call, process, signal);
 }

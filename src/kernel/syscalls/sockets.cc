@@ -30,6 +30,7 @@ Result<int> unix_type_of(int type, int protocol) {
 /// `type` may hold SOCK_NONBLOCK.
 Result<std::shared_ptr<Socket>> make_socket(const Syscall& call, int family, int type,
                                             int protocol) {
+  if ((type & ~open_flags) > SOCK_PACKET && !call.is_old_emulation()) return fail(EINVAL);
   if (family == AF_UNIX) return UnixSocket::make(call, TRY(unix_type_of(type, protocol)), type);
   if (family == AF_INET || family == AF_INET6) {
     return InternetSocket::make(call, family, type & ~open_flags, protocol, type);
@@ -45,6 +46,9 @@ Reply sys_socket(Syscall& call, int family, int type, int protocol) {
 }
 
 Reply sys_socketpair(Syscall& call, int family, int type, int protocol, Address numbers) {
+  if ((family != AF_UNIX || (type & ~open_flags) > SOCK_PACKET) && !call.is_old_emulation()) {
+    TRY(make_socket(call, family, type, protocol));
+  }
   if (family != AF_UNIX) return fail(EOPNOTSUPP);
   const auto [first, second] = UnixSocket::make_pair(call, TRY(unix_type_of(type, protocol)), type);
   return open_pair(call, first, second, numbers, type);
@@ -91,12 +95,15 @@ Reply sys_shutdown(Syscall& call, int descriptor, int how) {
 
 Reply sys_getsockname(Syscall& call, int descriptor, Address address, Address size) {
   const auto socket = TRY(socket_of(call, descriptor));
+  if (address == 0 && !call.is_old_emulation()) return fail(EFAULT);
   return zero_or_error(give_address(call, socket->own_address(), address, size));
 }
 
 Reply sys_getpeername(Syscall& call, int descriptor, Address address, Address size) {
   const auto socket = TRY(socket_of(call, descriptor));
-  return zero_or_error(give_address(call, TRY(socket->peer_address()), address, size));
+  const std::string peer = TRY(socket->peer_address());
+  if (address == 0 && !call.is_old_emulation()) return fail(EFAULT);
+  return zero_or_error(give_address(call, peer, address, size));
 }
 
 /// Null unless the option is one of the two timeouts.
@@ -118,6 +125,11 @@ Reply sys_getsockopt(Syscall& call, int descriptor, int level, int name, Address
   const auto socket = TRY(socket_of(call, descriptor));
   const int room = TRY(call.read<int>(size_at));
   if (room < 0) return fail(EINVAL);
+  const int own_level = socket->type() == SOCK_STREAM ? IPPROTO_TCP : IPPROTO_UDP;
+  if (socket->family() == AF_INET && level != SOL_SOCKET && level != IPPROTO_IP &&
+      level != own_level && !call.is_old_emulation()) {
+    return fail(EOPNOTSUPP);
+  }
   const std::string value = TRY(option_of(*socket, level, name)).substr(0, room);
   TRY(call.write_bytes(value_at, value));
   return zero_or_error(call.write(size_at, static_cast<socklen_t>(value.size())));
@@ -129,9 +141,11 @@ Reply sys_setsockopt(Syscall& call, int descriptor, int level, int name, Address
   if (size < 0 || size > option_bytes_max) return fail(EINVAL);
   const std::string value = TRY(call.read_bytes(value_at, size));
   Duration* timeout = timeout_option(*socket, level, name);
-  if (timeout == nullptr) return zero_or_error(socket->set_option(level, name, value));
+  if (timeout == nullptr) return zero_or_error(socket->set_option(call, level, name, value));
   const std::optional<timeval> time = leading<timeval>(value);
   if (!time) return fail(EINVAL);
+  if ((time->tv_usec < 0 || time->tv_usec >= 1s / 1us) && !call.is_old_emulation())
+    return fail(EDOM);
   *timeout = TRY(to_duration(*time));
   return 0;
 }

@@ -1,4 +1,4 @@
-// Clocks and sleeps. All CPU time is counted as the user's.
+// Clocks and sleeps.
 
 #include <sys/syscall.h>
 #include <sys/times.h>
@@ -6,17 +6,15 @@
 #include "kernel/cpu_time.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
+#include "kernel/usage.h"
 #include "kernel/waiting.h"
 
 namespace perdure::kernel {
 namespace {
 
-/// AT_CLKTCK is 100.
-constexpr Duration clock_tick = 10ms;
-
 bool is_clock(const Syscall& call, clockid_t clock) {
   if (!is_cpu_clock(clock)) return reading_of(clock, {}).has_value();
-  return cpu_time_on(call.system(), pin_cpu_clock(clock, call.thread())).has_value();
+  return is_usable_cpu_clock(call.system(), clock, call.thread());
 }
 
 Duration read_clock(const Syscall& call, clockid_t clock) {
@@ -25,8 +23,8 @@ Duration read_clock(const Syscall& call, clockid_t clock) {
   return *cpu_time_on(call.system(), pin_cpu_clock(clock, call.thread()));
 }
 
-void let_stub_go_on(Syscall& call, stub::Clock clock, Duration reading, long resident_kib = 0) {
-  call.system().lender.anchor(clock, reading, call.process().space->guest(), resident_kib);
+void let_stub_go_on(Syscall& call, stub::Clock clock, Duration reading) {
+  call.system().lender.anchor(clock, reading, call.process().space->guest());
 }
 
 Reply sys_clock_gettime(Syscall& call, clockid_t clock, Address time) {
@@ -58,15 +56,15 @@ Reply sys_time(Syscall& call, Address time) {
 
 Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
   if (who != RUSAGE_SELF && who != RUSAGE_THREAD && who != RUSAGE_CHILDREN) return fail(EINVAL);
-  rusage usage{};
-  if (who == RUSAGE_CHILDREN) {
-    usage.ru_utime = to_timeval(call.process().children_cpu_time);
-  } else {
-    const clockid_t clock = who == RUSAGE_SELF ? CLOCK_PROCESS_CPUTIME_ID : CLOCK_THREAD_CPUTIME_ID;
-    const Duration used = read_clock(call, clock);
-    usage.ru_utime = to_timeval(used);
-    usage.ru_maxrss = static_cast<long>(call.process().memory_bytes() >> 10);
-    if (who == RUSAGE_SELF) let_stub_go_on(call, stub::Clock::usage, used, usage.ru_maxrss);
+  Process& process = call.process();
+  rusage usage = to_rusage(process.children_cpu_time, process.children_peak_bytes);
+  if (who != RUSAGE_CHILDREN) {
+    charge_cpu_time(call.system());
+    if (!call.is_old_emulation()) observe_residence(call.system(), process);
+    const std::uint64_t peak =
+        call.is_old_emulation() ? process.memory_bytes() : process.peak_bytes;
+    usage = to_rusage(who == RUSAGE_SELF ? process.cpu_time : call.thread().cpu_time, peak);
+    if (who == RUSAGE_SELF) call.system().lender.anchor_usage(process, peak);
   }
   TRY(call.write(usage_at, usage));
   return 0;
@@ -74,25 +72,28 @@ Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
 
 Reply sys_times(Syscall& call, Address times) {
   if (times != 0) {
-    TRY(call.write(times, tms{.tms_utime = read_clock(call, CLOCK_PROCESS_CPUTIME_ID) / clock_tick,
-                              .tms_cutime = call.process().children_cpu_time / clock_tick}));
+    charge_cpu_time(call.system());
+    const CpuTime own = call.process().cpu_time;
+    const CpuTime children = call.process().children_cpu_time;
+    TRY(call.write(times, tms{own.user() / clock_tick, own.system / clock_tick,
+                              children.user() / clock_tick, children.system / clock_tick}));
   }
   return call.outside().read_clocks().running / clock_tick;
 }
 
 Reply sys_clock_nanosleep(Syscall& call, clockid_t clock, int flags, Address time_at,
                           Address left_at) {
+  if (is_cpu_clock(clock) && is_clock(call, clock) && !call.is_old_emulation()) {
+    if (clock == CLOCK_THREAD_CPUTIME_ID) return fail(EOPNOTSUPP);
+    return call.unsupported("sleep on a CPU clock", EOPNOTSUPP);
+  }
   if (!reading_of(clock, {})) return fail(EINVAL);
+  if (!can_wait_on(call, clock)) return fail(EOPNOTSUPP);
   const bool absolute = (flags & TIMER_ABSTIME) != 0;
   const Wait wait(call);
   if (!call.thread().progress->repeated_attempt) {
     const timespec asked = TRY(call.read<timespec>(time_at));
-    const Duration time = TRY(to_duration(asked));
-    if (absolute) {
-      TRY(wait.limit_until(clock, time));
-    } else {
-      wait.limit_to(time);
-    }
+    wait.limit_on(clock, TRY(to_duration(asked)), absolute);
   }
   if (wait.expired()) return 0;
   const std::unexpected<Error> outcome = wait.park();

@@ -24,12 +24,19 @@ struct Notice {
   int thread;
 };
 
-/// Where a setting's first expiry counts from, on the clock of its Countdown.
-Duration origin_of(const Syscall& call, clockid_t clock, int flags, Duration now) {
-  if ((flags & TIMER_ABSTIME) == 0) return now;
-  if (is_cpu_clock(clock)) return 0ns;
-  const outside::Clocks clocks = call.outside().last_clocks();
-  return clocks.running - *reading_of(clock, clocks);
+/// Call just after the clock has been read. `cpu_time` is its reading, if it is a CPU clock.
+Result<Countdown> countdown_for(const Syscall& call, clockid_t clock, itimerspec setting, int flags,
+                                Duration cpu_time = {}) {
+  if (call.is_old_emulation()) {
+    const Duration interval = TRY(to_duration(setting.it_interval));
+    if (interval > 0ns) setting.it_interval = to_timespec(std::max(interval, signal_interval_min));
+  }
+  const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
+  if (is_cpu_clock(clock)) return Countdown::from(setting, is_absolute ? 0ns : cpu_time);
+  const outside::Clocks now = call.outside().last_clocks();
+  const TimeBase base = base_for(call, clock, is_absolute);
+  const Duration origin = reading_on(base, now) - (is_absolute ? *reading_of(clock, now) : 0ns);
+  return Countdown::from(setting, origin, base);
 }
 
 itimerspec setting_of(const Syscall& call, const Timer& timer) {
@@ -40,12 +47,13 @@ itimerspec setting_of(const Syscall& call, const Timer& timer) {
 /// Gives the setting that it had.
 Result<itimerspec> set_timer(const Syscall& call, Timer& timer, itimerspec setting, int flags) {
   const Duration now = read_timer_clock(call.system(), timer);
-  const Countdown fresh = TRY(Countdown::from(setting, origin_of(call, timer.clock, flags, now)));
+  const Countdown fresh = TRY(countdown_for(call, timer.clock, setting, flags, now));
+  if (!call.is_old_emulation()) timer.overruns = 0;
   timer.check_at = 0ns;
   return std::exchange(timer.countdown, fresh).setting(now);
 }
 
-/// All time is counted as the user's, so the virtual and profiling timers share a clock.
+/// The virtual and profiling timers share a clock.
 Result<Timer*> interval_timer(const Syscall& call, int which) {
   constexpr std::array signals{SIGALRM, SIGVTALRM, SIGPROF};
   if (which < 0 || std::cmp_greater_equal(which, signals.size())) return fail(EINVAL);
@@ -82,10 +90,13 @@ Reply sys_alarm(Syscall& call, std::uint32_t seconds) {
 }
 
 Result<Timer> new_timer(const Syscall& call, clockid_t clock, const Notice& notice) {
-  if (is_cpu_clock(clock)) clock = pin_cpu_clock(clock, call.thread());
-  if (is_cpu_clock(clock) ? !cpu_time_on(call.system(), clock) : !reading_of(clock, {})) {
+  if (is_cpu_clock(clock)) {
+    if (!is_usable_cpu_clock(call.system(), clock, call.thread())) return fail(EINVAL);
+    clock = pin_cpu_clock(clock, call.thread());
+  } else if (!reading_of(clock, {})) {
     return fail(EINVAL);
   }
+  if (!can_wait_on(call, clock)) return fail(EOPNOTSUPP);
   if (notice.how == SIGEV_NONE) return Timer{.clock = clock};
   if (!is_signal(notice.signal)) return fail(EINVAL);
   Timer timer{.clock = clock, .signal = notice.signal, .value = notice.value};
@@ -138,6 +149,8 @@ Reply sys_timer_delete(Syscall& call, int id) {
 
 Reply sys_timerfd_create(Syscall& call, clockid_t clock, int flags) {
   if (!reading_of(clock, {}) || (flags & ~(TFD_NONBLOCK | TFD_CLOEXEC)) != 0) return fail(EINVAL);
+  if (!can_wait_on(call, clock) || (clock == CLOCK_TAI && !call.is_old_emulation()))
+    return fail(EINVAL);
   const auto timer = std::make_shared<TimerFile>(call.system(), clock, flags);
   return TRY(call.process().descriptors.add(timer, (flags & TFD_CLOEXEC) != 0));
 }
@@ -149,8 +162,9 @@ Result<std::shared_ptr<TimerFile>> timer_file_of(const Syscall& call, int descri
 }
 
 /// Expiries that have not been read do not show.
-itimerspec setting_of(const TimerFile& timer, Duration now) {
+itimerspec setting_of(const TimerFile& timer, const outside::Clocks& clocks) {
   Countdown countdown = timer.countdown();
+  const Duration now = countdown.now(clocks);
   countdown.expire(now);
   return countdown.setting(now);
 }
@@ -161,17 +175,18 @@ Reply sys_timerfd_settime(Syscall& call, int descriptor, int flags, Address sett
   if ((flags & ~(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)) != 0) return fail(EINVAL);
   const auto timer = TRY(timer_file_of(call, descriptor));
   const auto setting = TRY(call.read<itimerspec>(setting_at));
-  const Duration now = call.outside().read_clocks().running;
-  const Countdown fresh =
-      TRY(Countdown::from(setting, origin_of(call, timer->clock(), flags, now)));
+  const outside::Clocks now = call.outside().read_clocks();
+  const Countdown fresh = TRY(countdown_for(call, timer->clock(), setting, flags));
   TRY(call.write_if_asked(old_at, setting_of(*timer, now)));
-  timer->set(fresh);
+  const bool is_on_wall =
+      base_for(call, timer->clock(), (flags & TIMER_ABSTIME) != 0) == TimeBase::wall;
+  timer->set(fresh, is_on_wall && (flags & TFD_TIMER_CANCEL_ON_SET) != 0);
   return 0;
 }
 
 Reply sys_timerfd_gettime(Syscall& call, int descriptor, Address setting) {
   const auto timer = TRY(timer_file_of(call, descriptor));
-  TRY(call.write(setting, setting_of(*timer, call.outside().read_clocks().running)));
+  TRY(call.write(setting, setting_of(*timer, call.outside().read_clocks())));
   return 0;
 }
 

@@ -3,30 +3,42 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace perdure::kit {
 namespace {
 
+using Fate = Executor::Fate;
+
 /// A batch ends at either of these, which bounds how long its first reply waits.
 constexpr std::size_t batch_calls_max = 512;
-constexpr std::size_t batch_bytes_max = 8 << 20;
+constexpr std::size_t batch_bytes_max = 1 << 20;
+/// What a slice of a long read counts for.
+constexpr std::size_t slice_bytes = batch_bytes_max / 4;
 
 /// While any lease is held, a crash takes back at most this much running time.
 constexpr Duration lease_tick = 250ms;
 constexpr Duration chores_period = 1s;
 constexpr Duration overflow_pause = 250ms;
+/// After a batch has found the disk full, the calls that add nothing have it to themselves so long.
+constexpr Duration full_time_min = 1s;
+constexpr Duration background_period = 2s;
 /// Servers that start together would all stop for their upkeep together.
 constexpr Duration upkeep_spread = 2s;
+
+void bring_forward(std::optional<Instant>& due, Instant to) {
+  due = std::min(to, due.value_or(to));
+}
 
 }  // namespace
 
 Engine::Engine(Backend& backend, Service& service, Identity identity, const Start& start)
     : service_(service),
       volume_(backend, std::move(identity), start.audit, start.clocks.now),
-      executor_(volume_, service),
-      earlier_incarnations_(backend.lineage()),
-      kept_up_at_(start.clocks.now),
-      now_(start.clocks.now) {
-  volume_.history.set_time(now_, start.clocks.wall_time);
+      executor_(volume_, service, start.waker),
+      clocks_(start.clocks),
+      earlier_incarnations_(backend.lineage()) {
+  volume_.history.set_time(clocks_.now, clocks_.wall_time);
 }
 
 Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service,
@@ -47,11 +59,14 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   }
   volume.history.flush_notes();
   // This sync also covers a last commit that a killed incarnation wrote and never synced.
-  TRY(engine->commit());
+  TRY(engine->prepare_commit());
+  TRY(backend.commit());
+  engine->note_commit();
   TRY(service.after_commit());
-  // With a cold cache it is slow, and now is when a restarted site's processes need no server.
-  if (backend.wants_upkeep(Duration::max())) TRY(engine->upkeep());
-  engine->kept_up_at_ += Duration(start.nonce % upkeep_spread.count());
+  engine->executor_.set_full(!backend.has_room());
+  const Duration spread(start.nonce % upkeep_spread.count());
+  engine->background_at_ = start.clocks.now + background_period + spread;
+  engine->flush_advance_ = spread;
   return engine;
 }
 
@@ -63,38 +78,109 @@ Lineage Engine::lineage() const {
   return {earlier_incarnations_, std::move(current)};
 }
 
-Result<Engine::Report> Engine::run(std::vector<Delivery> deliveries, Clocks clocks) {
-  std::ranges::move(deliveries, std::back_inserter(inbox_));
-  begin(clocks);
-  TRY(do_chores());
-  work();
-  overdue_.insert(overdue_.begin(), std::move_iterator(put_off_.begin()),
-                  std::move_iterator(put_off_.end()));
-  put_off_.clear();
-  // A back end that has failed finds no marks, which proves nothing.
-  if (disproof_ && volume_.backend.status()) {
-    volume_.backend.roll_back();
-    return std::unexpected(condemn_volume(volume_.backend, *disproof_));
-  }
-  if (auto committed = commit(); !committed) return recover_from(std::move(committed).error());
-  TRY(service_.after_commit());
-  if (service_.voids_replies()) {
-    forget_deliveries();
-    report_ = {.is_void = true};
-  }
+void Engine::accept(Arrivals arrivals) {
+  while (!arrivals.empty()) inbox_.add(arrivals);
+}
 
-  report_.position = volume_.history.saved_position();
-  report_.due = next_due();
-  report_.wants_upkeep = volume_.backend.wants_upkeep(now_ - kept_up_at_);
-  return std::move(report_);
+void Engine::accept_beside_sync(Arrivals arrivals) {
+  while (!arrivals.empty()) {
+    Arrival& first = arrivals.front();
+    if (inbox_.has_any_of(first.header.holder.process) || !executor_.try_beside_sync(first)) {
+      inbox_.add(arrivals);
+      continue;
+    }
+    early_replies_.answer(first, calls::Answer::OUTCOME, executor_.outcome());
+    spent_.splice(spent_.end(), arrivals, arrivals.begin());
+  }
+}
+
+void Engine::drop(ConnectionId connection) {
+  volume_.waiters.drop_connection(connection);
+  inbox_.drop(connection);
+}
+
+void Engine::execute(Clocks clocks) {
+  INVARIANT(step_ == Step::between_batches);
+  begin(clocks);
+  result_ = do_chores();
+  if (result_) work();
+  // A back end that has failed finds no marks, which proves nothing.
+  if (executor_.disproof() && volume_.backend.status()) {
+    volume_.backend.roll_back();
+    result_ = std::unexpected(condemn_volume(volume_.backend, *executor_.disproof()));
+  }
+  const bool may_recover = result_ && !executor_.halted();
+  if (result_) result_ = prepare_commit();
+  if (result_) result_ = volume_.backend.status();
+  if (!result_) early_replies_.clear();
+  is_staged_ = result_ && volume_.backend.stage();
+  must_sync_ = result_ && (has_changes_ || volume_.backend.reads_need_commit());
+  step_ = may_recover ? Step::executed : Step::failed;
+}
+
+void Engine::sync() {
+  if (step_ == Step::failed) return;
+  if (is_staged_) {
+    volume_.backend.write_staged();
+  } else if (result_) {
+    result_ = volume_.backend.commit();
+  }
+  step_ = Step::synced;
+}
+
+Result<Engine::Report> Engine::conclude() {
+  if (std::exchange(step_, Step::failed) == Step::failed) return std::unexpected(result_.error());
+  if (std::exchange(is_staged_, false)) result_ = volume_.backend.commit();
+  if (!result_) return recover_from(result_.error());
+  note_commit();
+  TRY(service_.after_commit());
+  step_ = Step::between_batches;
+  if (volume_.backend.has_filled()) executor_.set_full(true);
+  const bool is_void = service_.voids_replies();
+  if (is_void) forget_arrivals();
+  for (const Replies::Item& item : replies_.items()) {
+    if (item.lacks_room) drop(item.connection);
+  }
+  Report whole = report();
+  whole.is_void = is_void;
+  return whole;
+}
+
+Engine::Report Engine::report() {
+  const Instant now = clocks_.now;
+  Report report{.position = volume_.history.saved_position(),
+                .due = next_due(),
+                .has_parked = inbox_.has_put_off() && !has_sequel_,
+                .wants_upkeep = volume_.backend.wants_upkeep(),
+                .is_full = executor_.is_full()};
+  if (report.is_full) bring_forward(report.due, look_at_);
+  const std::optional<Duration> within = volume_.backend.flush_within();
+  if (!within) {
+    behind_since_.reset();
+    return report;
+  }
+  if (!behind_since_) behind_since_ = now - std::exchange(flush_advance_, {});
+  if (*behind_since_ + *within <= now) {
+    report.wants_upkeep = true;
+  } else {
+    bring_forward(report.due, *behind_since_ + *within);
+  }
+  return report;
+}
+
+void Engine::look_for_room() {
+  if (clocks_.now < look_at_) return;
+  look_at_ = clocks_.now + overflow_pause;
+  executor_.set_full(!volume_.backend.has_room());
 }
 
 void Engine::begin(Clocks clocks) {
-  now_ = clocks.now;
-  report_ = {};
-  batch_calls_ = 0;
-  batch_bytes_ = 0;
-  disproof_.reset();
+  volume_.history.leave_out(std::clamp(clocks.admitted_at, clocks_.now, clocks.now) - clocks_.now);
+  clocks_ = clocks;
+  if (executor_.is_full()) look_for_room();
+  batch_calls_ = batch_bytes_ = 0;
+  has_sequel_ = false;
+  inbox_.bring_back();
   volume_.backend.begin();
   executor_.begin_batch();
   volume_.history.set_time(clocks.now, clocks.wall_time);
@@ -104,7 +190,7 @@ void Engine::begin(Clocks clocks) {
 }
 
 Result<> Engine::do_chores() {
-  if (!chores_due_ || now_ < *chores_due_) return {};
+  if (!chores_due_ || clocks_.now < *chores_due_) return {};
   chores_due_.reset();
   TRY(service_.do_chores(executor_));
   volume_.history.flush_notes();
@@ -117,10 +203,8 @@ void Engine::work() {
          batch_bytes_ < batch_bytes_max && volume_.backend.status()) {
     if (const auto place = volume_.waiters.next_due()) {
       work_on_waiter(*place);
-    } else if (!overdue_.empty()) {
-      if (work_on(overdue_.front())) overdue_.pop_front();
-    } else if (!inbox_.empty()) {
-      work_on_delivery();
+    } else if (!inbox_.is_empty()) {
+      work_on(inbox_.take_next());
     } else {
       return;
     }
@@ -128,130 +212,156 @@ void Engine::work() {
 }
 
 void Engine::work_on_waiter(Waiters::Place place) {
-  const Arrival& arrival = volume_.waiters.at(place);
-  Executor::Fate fate = executor_.execute(arrival);
-  if (std::holds_alternative<Executor::Waits>(fate)) {
-    volume_.waiters.waits_on(place);
-  } else if (conclude(arrival, fate)) {
-    volume_.waiters.remove(place);
+  switch (const Fate fate = executor_.execute(volume_.waiters.at(place))) {
+    case Fate::waits:
+      return volume_.waiters.waits_on(place);
+    case Fate::put_off:
+    case Fate::sliced:
+      // So it keeps its place among the waiters.
+      return executor_.end_batch();
+    case Fate::parked:
+    case Fate::behind:
+      return inbox_.put_off_first(volume_.waiters.remove(place));
+    default:
+      return answer(volume_.waiters.remove(place), fate);
   }
 }
 
-// Takes one step, so that the waiters that it wakes get their turn before the next.
-void Engine::work_on_delivery() {
-  auto& [connection, connection_number, message] = inbox_.front();
-  if (!message) {
-    volume_.waiters.drop_connection(connection);
-    inbox_.pop_front();
-  } else if (!message->cancels().empty()) {
-    for (const auto& cancel : message->cancels()) volume_.waiters.cancel(connection, cancel);
-    message->clear_cancels();
-  } else if (calls_done_ < message->calls_size()) {
-    calls::Call& call = *message->mutable_calls(calls_done_);
-    Arrival arrival{connection, connection_number, std::move(call)};
-    if (work_on(arrival)) {
-      ++calls_done_;
-    } else {
-      call = std::move(arrival.call);
-    }
+void Engine::work_on(Arrivals one) {
+  Arrival& arrival = one.front();
+  const Fate fate = executor_.execute(arrival);
+  switch (fate) {
+    case Fate::waits:
+      replies_.acknowledge(arrival);
+      return volume_.waiters.add(std::move(one));
+    case Fate::sliced:
+      arrival.header.is_sliced = true;
+      batch_bytes_ += slice_bytes;
+      [[fallthrough]];
+    case Fate::put_off:
+      has_sequel_ = true;
+      ++batch_calls_;
+      batch_bytes_ += calls::string_bytes(arrival.operation);
+      [[fallthrough]];
+    case Fate::parked:
+      // It may take long, and must not use up its node's credit. There is one such on each handle.
+      if (fate != Fate::put_off) replies_.acknowledge(arrival);
+      [[fallthrough]];
+    case Fate::behind:
+      return inbox_.put_off(std::move(one));
+    default:
+      return answer(std::move(one), fate);
+  }
+}
+
+void Engine::answer(Arrivals one, Fate fate) {
+  using calls::Answer;
+  Arrival& arrival = one.front();
+  if (fate == Fate::lacks_room) {
+    replies_.refuse_for_room(arrival.header.connection);
+  } else if (fate == Fate::done) {
+    replies_.acknowledge(arrival);
   } else {
-    for (const auto& settle : message->settles()) volume_.records.settle(settle, connection_number);
-    calls::ToClient& reply = report_.replies[connection];
-    reply.set_finished(reply.finished() + 1);
-    calls_done_ = 0;
-    inbox_.pop_front();
+    ++batch_calls_;
+    batch_bytes_ += calls::string_bytes(arrival.operation) + executor_.outcome().size();
+    const Answer::Kind kind = fate == Fate::fenced     ? Answer::FENCED
+                              : fate == Fate::mismatch ? Answer::MISMATCH
+                                                       : Answer::OUTCOME;
+    (fate == Fate::answered_early ? early_replies_ : replies_)
+        .answer(arrival, kind, executor_.outcome());
   }
+  spent_.splice(spent_.end(), one);
 }
 
-bool Engine::work_on(Arrival& arrival) {
-  Executor::Fate fate = executor_.execute(arrival);
-  const calls::Operation& operation = arrival.call.request().operation();
-  if (const auto* waits = std::get_if<Executor::Waits>(&fate)) {
-    volume_.waiters.add(waits->holder, std::move(arrival));
-    return true;
-  }
-  // One that may wait is not set aside, since its cancel would pass it and find no waiter.
-  if (!std::holds_alternative<Executor::PutOff>(fate) || calls::may_wait(operation)) {
-    return conclude(arrival, fate);
-  }
-  // It counts toward the batch, which so bounds the calls that are set aside.
-  ++batch_calls_;
-  batch_bytes_ += calls::string_bytes(operation);
-  put_off_.push_back(std::move(arrival));
-  return true;
-}
-
-bool Engine::conclude(const Arrival& arrival, Executor::Fate& fate) {
-  auto* answer = std::get_if<calls::Answer>(&fate);
-  if (answer == nullptr) {
-    if (auto* disproves = std::get_if<Executor::Disproves>(&fate)) {
-      disproof_ = std::move(disproves->evidence);
-    }
-    executor_.end_batch();
-    return false;
-  }
-  ++batch_calls_;
-  batch_bytes_ += calls::string_bytes(arrival.call.request().operation()) +
-                  calls::string_bytes(answer->outcome());
-  answer->set_ticket(arrival.call.ticket());
-  *report_.replies[arrival.connection].add_answers() = std::move(*answer);
-  return true;
-}
-
-Result<> Engine::commit() {
+Result<> Engine::prepare_commit() {
   if (executor_.halted()) return std::unexpected(*executor_.halted());
-  const bool tick_due =
-      volume_.leases.next_expiry().has_value() && volume_.history.unsaved_time() >= lease_tick;
-  if (!tick_due && !volume_.backend.has_changes()) return volume_.backend.commit();
-
+  has_changes_ =
+      volume_.backend.has_changes() || volume_.records.is_worth_a_sync() ||
+      (volume_.history.unsaved_time() >= lease_tick && volume_.leases.next_expiry().has_value());
+  if (!has_changes_) return {};
   TRY(service_.before_commit());
   volume_.records.save_deferred();
   volume_.history.save();
-  TRY(volume_.backend.commit());
-  volume_.records.on_saved();
-  volume_.history.on_saved();
   return {};
 }
 
-void Engine::forget_deliveries() {
+void Engine::note_commit() {
+  if (!has_changes_) return;
+  volume_.records.on_saved();
+  volume_.history.on_saved();
+}
+
+void Engine::forget_arrivals() {
   volume_.waiters = {};
-  inbox_.clear();
-  overdue_.clear();
-  calls_done_ = 0;
+  inbox_ = {};
+  early_replies_.clear();
+  replies_.clear();
+  has_sequel_ = false;
 }
 
 Result<Engine::Report> Engine::recover_from(Error error) {
-  if (error.code != ENOSPC || executor_.halted()) return std::unexpected(std::move(error));
+  if (error.code != ENOSPC) return std::unexpected(std::move(error));
   volume_.backend.roll_back();
   volume_.history.on_rolled_back();
+  forget_arrivals();
+  if (executor_.is_full()) volume_.backend.draw_on_reserve();
+  // Upkeep may make room, as when it lets a log be reused.
+  executor_.set_full(true);
+  TRY(upkeep());
   volume_.leases.load();
   TRY(volume_.backend.status());
-  forget_deliveries();
   service_.after_rollback();
-  // Upkeep may make room, as when it lets a log be reused.
+  look_at_ = clocks_.now + full_time_min;
+  step_ = Step::between_batches;
   return Report{.position = volume_.history.saved_position(),
-                .due = now_ + overflow_pause,
-                .wants_upkeep = true,
-                .overflow = std::move(error)};
+                .due = clocks_.now + overflow_pause,
+                .overflow = std::move(error),
+                .is_full = true};
 }
 
 Result<> Engine::upkeep() {
-  kept_up_at_ = now_;
-  auto done = volume_.backend.upkeep();
+  behind_since_.reset();
+  Result<> done = volume_.backend.flush();
+  if (done && (executor_.is_full() || volume_.backend.wants_upkeep())) {
+    done = volume_.backend.upkeep();
+  }
   if (done || done.error().code != ENOSPC) return done;
   volume_.backend.roll_back();
   return volume_.backend.status();
 }
 
+Backend::Job Engine::background_upkeep() {
+  if (clocks_.now < background_at_) return nullptr;
+  Backend::Job job = volume_.backend.background_upkeep();
+  if (job) background_at_ = clocks_.now + background_period;
+  return job;
+}
+
+Result<> Engine::finish(Clocks clocks) {
+  if (step_ == Step::executed) sync();
+  if (step_ == Step::synced) TRY(conclude());
+  if (step_ == Step::failed) return {};
+  forget_arrivals();
+  if (TRY(service_.before_stop())) {
+    execute(clocks);
+    sync();
+    TRY(conclude());
+  }
+  return upkeep();
+}
+
 std::optional<Instant> Engine::next_due() {
-  if (!chores_due_ && service_.has_chores()) chores_due_ = now_ + chores_period;
-  if (!inbox_.empty() || !overdue_.empty() || volume_.waiters.next_due()) return now_;
-  const auto expiry = volume_.leases.next_expiry();
-  if (!expiry) return chores_due_;
-  const History& history = volume_.history;
-  const Instant for_leases =
-      now_ + std::min(*expiry - history.running_time(), lease_tick - history.unsaved_time());
-  return std::min(for_leases, chores_due_.value_or(Instant::max()));
+  const Instant now = clocks_.now;
+  if (!chores_due_ && service_.has_chores()) chores_due_ = now + chores_period;
+  if (!inbox_.is_empty() || has_sequel_ || volume_.waiters.next_due()) return now;
+  std::optional<Instant> due = chores_due_;
+  if (const auto expiry = volume_.leases.next_expiry()) {
+    const History& history = volume_.history;
+    const Duration left =
+        std::min(*expiry - history.running_time(), lease_tick - history.unsaved_time());
+    bring_forward(due, now + (clocks_.admitted_at <= now ? left : lease_tick));
+  }
+  return due;
 }
 
 }  // namespace perdure::kit

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,16 +7,22 @@
 
 #include "kit/core/executor.h"
 #include "kit/core/identity.h"
+#include "kit/core/inbox.h"
+#include "kit/core/replies.h"
 
 namespace perdure::kit {
 
 /// Runs a server's work in batches of one transaction each. It has no clock and no network, and
 /// its only I/O is the back end's. It may move between threads, but is used by one at a time.
+///
+/// A batch is three steps: `execute`, `sync` and `conclude`.
 class Engine {
  public:
   struct Clocks {
     Instant now;
     Duration wall_time{};
+    /// Running time stands still before this, since no client could find the server.
+    Instant admitted_at = Instant::min();
   };
 
   struct Start {
@@ -28,24 +32,22 @@ class Engine {
     std::uint64_t nonce = 0;
     bool audit = false;
     Clocks clocks;
-  };
-
-  /// A client's message, or with none the end of its connection.
-  struct Delivery {
-    ConnectionId connection;
-    std::uint64_t connection_number = 0;
-    std::optional<calls::ToServer> message;
+    /// For Context::waker.
+    std::function<void()> waker = [] {};
   };
 
   /// What a batch came to. All of it is durable.
   struct Report {
-    std::map<ConnectionId, calls::ToClient> replies;
     std::uint64_t position = 0;
-    /// When to run again, even with no deliveries.
+    /// When to run again, even if nothing arrives.
     std::optional<Instant> due;
+    /// Some calls wait for the service's waker.
+    bool has_parked = false;
     bool wants_upkeep = false;
-    /// The disk is full. Every delivery so far is forgotten, so every connection must be closed.
+    /// The disk is full. Every arrival so far is forgotten, so every connection must be closed.
     std::optional<Error> overflow;
+    /// Until there is room, calls that add data wait or fail.
+    bool is_full = false;
     /// See Service::voids_replies. Likewise, every connection must be closed.
     bool is_void = false;
   };
@@ -54,50 +56,90 @@ class Engine {
   static Result<std::unique_ptr<Engine>> start(Backend& backend, Service& service,
                                                const Start& start);
 
-  /// After either of these fails, the server must stop.
-  Result<Report> run(std::vector<Delivery> deliveries, Clocks clocks);
+  /// For the next batch.
+  void accept(Arrivals arrivals);
+  /// The connection has ended.
+  void drop(ConnectionId connection);
+  [[nodiscard]] const Inbox& inbox() const { return inbox_; }
+
+  /// Runs the batch's calls. The replies that depend on nothing unsynced are then ready.
+  void execute(Clocks clocks);
+  /// Whether `sync` may block.
+  [[nodiscard]] bool must_sync() const { return must_sync_; }
+  void sync();
+  /// If so, `accept_beside_sync` may be called while another thread is in `sync`.
+  [[nodiscard]] bool is_staged() const { return is_staged_; }
+  /// Like `accept`, but it answers the reads that need not wait.
+  void accept_beside_sync(Arrivals arrivals);
+  /// Makes the rest of the replies ready. After a failure of this or of `upkeep`, the server must
+  /// stop.
+  Result<Report> conclude();
+
+  /// The caller empties these three. Only the first may be sent before `conclude` has succeeded.
+  [[nodiscard]] Replies& early_replies() { return early_replies_; }
+  [[nodiscard]] Replies& replies() { return replies_; }
+  [[nodiscard]] Arrivals& spent() { return spent_; }
+
+  /// These two are as in Backend, and are called between batches.
   Result<> upkeep();
+  [[nodiscard]] Backend::Job background_upkeep();
+  /// Ends the batch under way and, unless that fails, gives the service a last one with no calls.
+  Result<> finish(Clocks clocks);
 
   [[nodiscard]] const Identity& identity() const { return volume_.identity; }
   /// As of the start.
   [[nodiscard]] Lineage lineage() const;
 
  private:
+  enum class Step { between_batches, executed, synced, failed };
+
   Engine(Backend& backend, Service& service, Identity identity, const Start& start);
 
   void begin(Clocks clocks);
   Result<> do_chores();
   void work();
   void work_on_waiter(Waiters::Place place);
-  void work_on_delivery();
-  /// False if the call must stay where it is, which ends the batch.
-  bool work_on(Arrival& arrival);
-  /// False if the call has not been dealt with, which ends the batch.
-  bool conclude(const Arrival& arrival, Executor::Fate& fate);
-  Result<> commit();
-  void forget_deliveries();
+  void work_on(Arrivals one);
+  void answer(Arrivals one, Executor::Fate fate);
+  Result<> prepare_commit();
+  void note_commit();
+  void forget_arrivals();
+  void look_for_room();
   Result<Report> recover_from(Error error);
+  [[nodiscard]] Report report();
   [[nodiscard]] std::optional<Instant> next_due();
 
   Service& service_;
   Volume volume_;
   Executor executor_;
-  std::vector<names::Position> earlier_incarnations_;
-  std::deque<Delivery> inbox_;
-  /// How many calls of the inbox's first message have been dealt with.
-  int calls_done_ = 0;
-  /// The calls that earlier batches have put off, which are older than any in the inbox.
-  std::deque<Arrival> overdue_;
+  Inbox inbox_;
+  Replies early_replies_;
+  Replies replies_;
+  Arrivals spent_;
   std::optional<Instant> chores_due_;
-  Instant kept_up_at_;
+  /// No background upkeep begins before this.
+  Instant background_at_;
+  /// When the first commit that awaits a flush was made.
+  std::optional<Instant> behind_since_;
+  /// The first flush comes so much sooner.
+  Duration flush_advance_{};
+  /// While the disk is full: when to see whether it still is.
+  Instant look_at_;
 
   // The batch under way.
-  Instant now_;
-  Report report_;
-  std::vector<Arrival> put_off_;
+  Step step_ = Step::between_batches;
+  Clocks clocks_;
+  /// How it has gone so far.
+  Result<> result_;
+  bool has_changes_ = false;
+  bool must_sync_ = false;
+  bool is_staged_ = false;
+  /// It has put off a call that the next batch can run.
+  bool has_sequel_ = false;
   std::size_t batch_calls_ = 0;
   std::size_t batch_bytes_ = 0;
-  std::optional<std::string> disproof_;
+
+  std::vector<names::Position> earlier_incarnations_;
 };
 
 }  // namespace perdure::kit

@@ -1,24 +1,14 @@
 #include "kit/core/executor.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "kit/core/replies.h"
 
 namespace perdure::kit {
 namespace {
 
-using calls::Answer;
 using calls::refusal;
-
-Answer answer_with(Outcome outcome) {
-  Answer answer;
-  *answer.mutable_outcome() = std::move(outcome);
-  return answer;
-}
-
-Answer answer_with(Answer::Kind kind) {
-  Answer answer;
-  answer.set_kind(kind);
-  return answer;
-}
 
 template <typename Message>
 Result<> check_size(const Message& message) {
@@ -29,6 +19,19 @@ Result<> check_size(const Message& message) {
   }
   return fail(EMSGSIZE, "a call or a result holds at most {} numbers, and {} bytes in {} strings",
               +PERDURE_NUMBERS_MAX, +PERDURE_BYTES_MAX, +PERDURE_STRINGS_MAX);
+}
+
+// An ending lets the process's marks be freed, after which a call that it had passed would look
+// like a gap.
+bool is_behind(const std::set<Holder>& holders, const Holder& holder, bool ends_process) {
+  if (!ends_process) return holders.contains(holder);
+  const auto first = holders.lower_bound({holder.process, HandleId{}});
+  return first != holders.end() && first->process == holder.process;
+}
+
+bool has_handle(const Call& call) {
+  return call.code() != PERDURE_OP_ATTACH && call.code() != PERDURE_OP_END_PROCESS &&
+         call.code() != PERDURE_OP_STAND_BY && call.code() != PERDURE_OP_HOLDINGS;
 }
 
 }  // namespace
@@ -43,6 +46,9 @@ Volume::Volume(Backend& backend, Identity identity, bool audit, Instant started)
 
 void Executor::begin_batch() {
   put_off_.clear();
+  lacking_room_.clear();
+  awaiting_sync_.clear();
+  disproof_.reset();
   first_in_batch_ = true;
   batch_ended_ = false;
 }
@@ -64,91 +70,153 @@ void Executor::overrule(const Holder& holder, std::uint64_t sequence,
        success({static_cast<std::int64_t>(sequence), outcome ? outcome->error() : 0}));
 }
 
-Executor::Fate Executor::execute(const Arrival& arrival) {
-  const calls::Request& request = arrival.call.request();
-  const auto process = ProcessId::parse(request.process());
-  if (!process) return answer_with(refusal(EINVAL, "the request names no process"));
-  if (!volume_.records.pass_fence(arrival.call.origin(), arrival.connection_number)) {
-    return answer_with(Answer::FENCED);
+Executor::Fate Executor::execute(Arrival& arrival) {
+  const Arrival::Header& header = arrival.header;
+  if (header.kind == Arrival::Kind::call) {
+    outcome_.clear();
+    const Fate fate = execute_call(arrival);
+    if (fate == Fate::answered) awaiting_sync_.push_back(header.holder);
+    if (fate == Fate::lacks_room) lacking_room_.insert(header.holder);
+    if (fate >= Fate::put_off) put_off_.insert(header.holder);
+    return fate;
   }
-  const Call call{.context = *this,
-                  .holder = {*process, HandleId{request.handle()}},
-                  .process_name = arrival.call.process_name(),
-                  .sequence = request.sequence(),
-                  .operation = request.operation()};
-  const bool has_handle = call.code() != PERDURE_OP_ATTACH &&
-                          call.code() != PERDURE_OP_END_PROCESS &&
-                          call.code() != PERDURE_OP_STAND_BY && call.code() != PERDURE_OP_HOLDINGS;
-  if (call.code() == PERDURE_OP_HOLDINGS &&
-      ShardId{arrival.call.origin().shard()} != calls::no_shard) {
-    return answer_with(refusal(EPERM, "only an operator may list leases and locks"));
+  // A cancel must find its call among the waiters, and a mark must outlast its handle's calls.
+  const bool is_cancel = header.kind == Arrival::Kind::cancel;
+  if ((is_cancel || header.is_ending) &&
+      is_behind(put_off_, header.holder, header.holder.handle == HandleId{})) {
+    return Fate::behind;
   }
-  Fate fate = is_behind_put_off(call) ? PutOff{}
-              : has_handle            ? execute_in_order(call, arrival.call)
-                                      : execute_without_handle(call);
-  if (std::holds_alternative<PutOff>(fate)) put_off_.insert(call.holder);
-  return fate;
+  is_cancel ? volume_.waiters.cancel(header) : volume_.records.settle(header);
+  return Fate::done;
 }
 
-// An ending lets the process's marks be freed, after which a call that it had passed would look
-// like a gap.
-bool Executor::is_behind_put_off(const Call& call) const {
-  if (call.code() != PERDURE_OP_END_PROCESS) return put_off_.contains(call.holder);
-  const auto first = put_off_.lower_bound({call.holder.process, HandleId{}});
-  return first != put_off_.end() && first->process == call.holder.process;
+Call Executor::call_of(Arrival& arrival) {
+  progress_ = &arrival.progress;
+  return {.context = *this,
+          .holder = arrival.header.holder,
+          .process_name = arrival.process_name,
+          .sequence = arrival.header.sequence,
+          .operation = arrival.operation,
+          .parting = arrival.parting};
+}
+
+Executor::Fate Executor::answer_with(const Outcome& outcome) {
+  outcome.SerializeToString(&outcome_);
+  return Fate::answered;
+}
+
+Executor::Fate Executor::execute_call(Arrival& arrival) {
+  const Arrival::Header& header = arrival.header;
+  if (!header.names_process) return answer_with(refusal(EINVAL, "the request names no process"));
+  if (!volume_.records.pass_fence(header)) return Fate::fenced;
+  const Call call = call_of(arrival);
+  if (call.code() == PERDURE_OP_HOLDINGS && header.shard != calls::no_shard) {
+    return answer_with(refusal(EPERM, "only an operator may list leases and locks"));
+  }
+  const bool ends_process = call.code() == PERDURE_OP_END_PROCESS;
+  if (is_behind(lacking_room_, call.holder, ends_process)) return Fate::lacks_room;
+  if (is_behind(put_off_, call.holder, ends_process)) return Fate::behind;
+  return has_handle(call) ? execute_in_order(call, header) : execute_without_handle(call);
 }
 
 Executor::Fate Executor::execute_without_handle(const Call& call) {
-  if (must_put_off(call)) return PutOff{};
-  Outcome outcome = attempt(call);
+  if (service_.must_wait(call)) return Fate::parked;
+  if (must_put_off(call)) return Fate::put_off;
+  const Outcome outcome = attempt(call);
   if (!calls::is_read(call.operation)) {
     volume_.history.record(audit_kind::end_process, call, outcome);
   }
   volume_.history.flush_notes();
-  return answer_with(std::move(outcome));
+  return answer_with(outcome);
 }
 
-Executor::Fate Executor::execute_in_order(Call call, const calls::Call& sent) {
-  const calls::Request& request = sent.request();
+Executor::Fate Executor::execute_in_order(Call call, const Arrival::Header& header) {
   // Every call on the handle carries this capability, so this refusal repeats without a record.
-  const auto object = volume_.sealer.open(request.capability());
-  if (!object || call.holder.handle == HandleId{}) {
+  if (!volume_.sealer.is_genuine(header.capability) || call.holder.handle == HandleId{}) {
     return answer_with(refusal(EBADF, "the handle was not issued by this server"));
   }
-  call.object = *object;
+  call.object = header.capability.object;
+  if (service_.must_wait(call)) return Fate::parked;
 
-  auto verdict = volume_.records.judge(call.holder, request);
-  if (auto* repeat = std::get_if<Records::Repeat>(&verdict)) {
-    return answer_with(std::move(repeat->outcome));
+  const auto verdict = volume_.records.judge(call);
+  if (const auto* repeat = std::get_if<Records::Repeat>(&verdict)) {
+    return answer_with(repeat->outcome);
   }
-  if (std::holds_alternative<Records::Mismatch>(verdict)) return answer_with(Answer::MISMATCH);
+  if (std::holds_alternative<Records::Mismatch>(verdict)) return Fate::mismatch;
   if (const auto* gap = std::get_if<Records::Gap>(&verdict)) {
-    return Disproves{fmt::format("process {} is at write {} of its handle {}, but only {} are here",
-                                 call.holder.process.hex(), call.sequence, request.handle(),
-                                 gap->last_sequence)};
+    disproof_ = fmt::format("process {} is at write {} of its handle {}, but only {} are here",
+                            call.holder.process.hex(), call.sequence, call.holder.handle.value(),
+                            gap->last_sequence);
+    end_batch();
+    return Fate::put_off;
   }
-  const auto run = std::get<Records::Run>(verdict);
-  if (must_put_off(call)) return PutOff{};
+  if (must_put_off(call)) return Fate::put_off;
+  return run(call, std::get<Records::Run>(verdict), header.is_ending);
+}
 
+Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancelled) {
+  const bool is_read = calls::is_read(call.operation);
+  const WhenFull way = !is_full_ || is_read || call.code() < PERDURE_OP_OPEN
+                           ? WhenFull::run
+                           : service_.when_full(call);
   Outcome outcome;
-  if (run.handle_closed) {
+  if (turn.handle_closed) {
     outcome = refusal(EBADF, "the handle is closed");
-  } else if (sent.cancelled() && call.code() != PERDURE_OP_CLOSE) {
+  } else if (is_cancelled && call.code() != PERDURE_OP_CLOSE) {
     outcome = refusal(ECANCELED);
-  } else {
+  } else if (way == WhenFull::run) {
     outcome = attempt(call);
+    // A service that writes files of its own may find the disk full before any commit does.
+    if (outcome.error() == ENOSPC && !volume_.backend.has_room()) {
+      is_full_ = true;
+      outcome.set_message(disk_is_full(volume_.identity.name()));
+    }
+  } else if (way == WhenFull::fail) {
+    outcome = refusal(ENOSPC, disk_is_full(volume_.identity.name()));
+  } else {
+    return Fate::lacks_room;
   }
-  if (outcome.error() == EAGAIN && calls::may_wait(call.operation)) return Waits{call.holder};
+  if (std::exchange(continues_later_, false) && is_read) return Fate::sliced;
+  if (outcome.error() == EAGAIN && calls::may_wait(call.operation)) return Fate::waits;
 
-  if (!calls::is_read(call.operation)) {
-    volume_.records.complete(call.holder, request, run, outcome);
+  answer_with(outcome);
+  if (!is_read) {
+    volume_.records.complete(call, turn, outcome_);
     volume_.history.record(audit_kind::write, call, outcome);
     volume_.waiters.wake_handle(call.holder);
   }
   volume_.history.flush_notes();
   // The next batch takes it for a repeat, and answers from its record.
-  if (std::exchange(answers_later_, false)) return PutOff{};
-  return answer_with(std::move(outcome));
+  if (std::exchange(answers_later_, false)) return Fate::put_off;
+  return is_read && is_independent(call) ? Fate::answered_early : Fate::answered;
+}
+
+bool Executor::is_independent(const Call& read) {
+  if (volume_.backend.reads_need_commit() || read.operation.lease_token() != 0 ||
+      std::ranges::count(awaiting_sync_, read.holder) > 0) {
+    return false;
+  }
+  if (!volume_.backend.has_changes() || read.code() == PERDURE_OP_PROBE) return true;
+  return service_.is_unaffected(read);
+}
+
+bool Executor::try_beside_sync(Arrival& arrival) {
+  const Arrival::Header& header = arrival.header;
+  Call call = call_of(arrival);
+  call.object = header.capability.object;
+  if (header.kind != Arrival::Kind::call || !calls::is_read(call.operation) || !has_handle(call) ||
+      calls::may_wait(call.operation) || header.is_ending || !header.names_process ||
+      call.holder.handle == HandleId{} || put_off_.contains(call.holder) ||
+      lacking_room_.contains(call.holder) || !volume_.records.is_at_fence(header) ||
+      !volume_.sealer.is_genuine(header.capability) || !is_independent(call) ||
+      service_.must_wait(call)) {
+    return false;
+  }
+  const auto verdict = volume_.records.judge(call);
+  const auto* turn = std::get_if<Records::Run>(&verdict);
+  if (turn == nullptr || turn->handle_closed) return false;
+  answer_with(attempt(call));
+  return !std::exchange(continues_later_, false) && volume_.backend.status();
 }
 
 bool Executor::must_put_off(const Call& call) {
@@ -156,6 +224,7 @@ bool Executor::must_put_off(const Call& call) {
 }
 
 Outcome Executor::attempt(const Call& call) {
+  continues_later_ = false;
   volume_.backend.begin_operation();
   Result<Outcome> result = perform(call);
   if (result) {
@@ -182,11 +251,13 @@ Result<Outcome> Executor::perform(const Call& call) {
       return attach(call);
     case PERDURE_OP_CLOSE:
       volume_.leases.drop_handle(call.holder);
+      service_.on_parting(call);
       service_.close(*this, call.holder, call.object);
       return success();
     case PERDURE_OP_END_PROCESS:
       volume_.waiters.cancel_process(call.holder.process);
       volume_.leases.drop_process(call.holder.process);
+      service_.on_parting(call);
       service_.end_process(*this, call.holder.process);
       return success();
     case PERDURE_OP_PROBE:

@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <variant>
+#include <vector>
 
 #include "kit/core/history.h"
 #include "kit/core/leases.h"
@@ -29,22 +29,44 @@ struct Volume {
 /// Takes one call at a time through the kit's checks to its operation, and records its completion.
 class Executor final : public Context {
  public:
-  /// It is to be tried again when its object changes.
-  struct Waits {
-    Holder holder;
+  enum class Fate : std::uint8_t {
+    /// With `outcome`, once the batch is synced.
+    answered,
+    /// With `outcome`, which does not depend on the batch.
+    answered_early,
+    fenced,
+    mismatch,
+    /// It was a cancel or a settle.
+    done,
+    /// The disk is full. Its caller must send it again, and all that follows it on its handle.
+    lacks_room,
+    /// It is to be tried again when its object changes.
+    waits,
+    // The rest are to be tried again in the next batch, ahead of any later call of their process.
+    /// It needs this batch to be committed first.
+    put_off,
+    /// See Context::continue_later.
+    sliced,
+    /// See Service::must_wait.
+    parked,
+    /// It follows one of these.
+    behind,
   };
-  /// It is to be tried again in the next batch, ahead of any later call of its process.
-  struct PutOff {};
-  /// It proves that the volume has lost writes.
-  struct Disproves {
-    std::string evidence;
-  };
-  using Fate = std::variant<calls::Answer, Waits, PutOff, Disproves>;
 
-  Executor(Volume& volume, Service& service) : volume_(volume), service_(service) {}
+  Executor(Volume& volume, Service& service, std::function<void()> waker)
+      : volume_(volume), service_(service), waker_(std::move(waker)) {}
 
   void begin_batch();
-  Fate execute(const Arrival& arrival);
+  /// While it is set, Service::when_full applies.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  Fate execute(Arrival& arrival);
+  /// While the batch is being synced. True if this is a read that it has answered.
+  [[nodiscard]] bool try_beside_sync(Arrival& arrival);
+  /// The latest answer's, encoded.
+  [[nodiscard]] std::string_view outcome() const { return outcome_; }
+  /// Set if a call has proved that the volume has lost writes, which ends the batch.
+  [[nodiscard]] const std::optional<std::string>& disproof() const { return disproof_; }
   [[nodiscard]] bool batch_ended() const { return batch_ended_ || halted_; }
   [[nodiscard]] const std::optional<Error>& halted() const { return halted_; }
 
@@ -62,15 +84,22 @@ class Executor final : public Context {
   void note(std::string_view kind, const Holder& holder, std::uint64_t object,
             const Outcome& values) override;
   void end_batch() override { batch_ended_ = true; }
+  void continue_later() override { continues_later_ = true; }
+  [[nodiscard]] std::any& progress() override { return *progress_; }
+  [[nodiscard]] std::function<void()> waker() override { return waker_; }
   void answer_later() override { answers_later_ = true; }
   void overrule(const Holder& holder, std::uint64_t sequence,
                 const std::optional<Outcome>& outcome) override;
   void halt(Error error) override { halted_ = std::move(error); }
 
  private:
+  [[nodiscard]] Call call_of(Arrival& arrival);
+  Fate execute_call(Arrival& arrival);
   Fate execute_without_handle(const Call& call);
-  Fate execute_in_order(Call call, const calls::Call& sent);
-  [[nodiscard]] bool is_behind_put_off(const Call& call) const;
+  Fate execute_in_order(Call call, const Arrival::Header& header);
+  Fate run(const Call& call, Records::Run turn, bool is_cancelled);
+  Fate answer_with(const Outcome& outcome);
+  [[nodiscard]] bool is_independent(const Call& read);
   [[nodiscard]] bool must_put_off(const Call& call);
   Outcome attempt(const Call& call);
   Result<Outcome> perform(const Call& call);
@@ -79,11 +108,22 @@ class Executor final : public Context {
 
   Volume& volume_;
   Service& service_;
+  std::function<void()> waker_;
+  std::string outcome_;
+  /// Of the call that runs.
+  std::any* progress_ = nullptr;
+  /// The handles with an answer that waits for this batch's sync.
+  std::vector<Holder> awaiting_sync_;
   /// The handles with a call that this batch has put off.
   std::set<Holder> put_off_;
+  /// And those with one that lacks room.
+  std::set<Holder> lacking_room_;
+  bool is_full_ = false;
   bool first_in_batch_ = true;
   bool batch_ended_ = false;
   bool answers_later_ = false;
+  bool continues_later_ = false;
+  std::optional<std::string> disproof_;
   std::optional<Error> halted_;
 };
 

@@ -1,63 +1,101 @@
 #pragma once
 
+#include <boost/container/devector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "io/network.h"
-#include "kit/core/engine.h"
+#include "kit/core/identity.h"
+#include "kit/core/replies.h"
 
 namespace perdure::kit {
 
-/// A server's connections. It checks each hello, answers pings, grants credit, and gathers the
-/// messages for the next batch.
+/// A server's connections. It checks each hello, answers pings, grants credit, turns messages into
+/// Arrivals, and turns Replies into messages.
 class Front {
  public:
   struct Events {
-    /// `take` has something to give.
+    /// `take` or `take_closed` has something to give.
     std::function<void()> on_work;
     /// A client has seen a position that is not on the lineage. It must not destroy the Front.
     std::function<void(const std::string& evidence)> on_disproved;
   };
+  /// A message is sent at the end of the loop's turn, unless the loop is about to block.
+  enum class Haste { usual, at_once };
 
   Front(io::Port& port, const Identity& identity, const Lineage& lineage, Events events);
 
   /// What has arrived, except from clients that are not reading their replies.
-  [[nodiscard]] std::vector<Engine::Delivery> take();
-  void send(std::map<ConnectionId, calls::ToClient> replies);
+  [[nodiscard]] Arrivals take();
+  /// The connections that have ended.
+  [[nodiscard]] std::vector<ConnectionId> take_closed() { return std::exchange(closed_, {}); }
+  [[nodiscard]] bool has_work() const { return !with_work_.empty() || !closed_.empty(); }
+  /// Takes them for later arrivals.
+  void reuse(Arrivals& spent);
+
+  /// Empties `replies`. Call `send` before returning to the loop.
+  void gather(Replies& replies);
+  /// One message to each connection for which anything has been gathered.
+  void send(Haste haste = Haste::usual);
   /// Makes every client send its unanswered calls again, after a pause.
   void refuse_all(const std::string& reason);
   [[nodiscard]] std::size_t connections() const { return connections_.size(); }
+  [[nodiscard]] std::uint64_t answers() const { return answers_; }
 
  private:
+  /// One that has not been worked through.
+  struct Message {
+    std::uint32_t arrivals_left = 0;
+    std::uint32_t calls = 0;
+  };
+
   struct Connection {
+    ConnectionId id;
     std::unique_ptr<io::Link> link;
     /// From its hello, and 0 before that.
     std::uint64_t number = 0;
     /// It has been told to go, and whatever it still sends is ignored.
     bool refused = false;
-    std::vector<calls::ToServer> inbox;
+    /// Not yet taken. While there are any, it is in `with_work_`.
+    Arrivals arrivals;
+    /// In order, from the one at `first_message`.
+    boost::container::devector<Message> messages;
+    std::uint64_t first_message = 1;
+    /// In those messages.
+    std::size_t calls = 0;
+
+    // From `gather` until `send`.
+    bool is_addressed = false;
+    bool lacks_room = false;
+    std::string answers;
   };
 
   void accept(std::unique_ptr<io::Link> link);
-  void on_message(ConnectionId id, std::string_view bytes);
+  void on_message(Connection& connection, std::string_view bytes);
+  Result<Arrivals> read(Connection& connection, std::string_view bytes);
+  Result<> read_arrival(Arrival::Kind kind, std::string_view bytes, Arrivals& into);
   Result<> check(const calls::Hello& hello);
   Result<> check(const names::Position& known);
-  void reply(Connection& connection, calls::ToClient message);
-  void refuse(ConnectionId id, const std::string& reason);
-  void close(ConnectionId id);
+  void reply(Connection& connection, Haste haste);
+  void refuse(Connection& connection, const std::string& reason);
+  void close(Connection& connection);
 
   std::string name_;
   std::string volume_;
   const Lineage& lineage_;
   Events events_;
   ConnectionId last_id_;
-  std::map<ConnectionId, Connection> connections_;
-  std::set<ConnectionId> with_work_;
+  boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  std::vector<Connection*> with_work_;
+  /// Those that `send` has something for.
+  std::vector<Connection*> addressed_;
   std::vector<ConnectionId> closed_;
+  /// The one that was used last comes first, since it is the likeliest to be in the CPU's cache.
+  Arrivals spare_;
+  std::uint64_t answers_ = 0;
   Hold serving_;
 };
 

@@ -29,19 +29,20 @@ void History::record(std::string_view kind, const Call& call, const Outcome& out
     ++progress_.position;
     return;
   }
-  append({.kind = std::string(kind),
-          .process = call.holder.process,
-          .process_name = std::string(call.process_name),
-          .handle = call.holder.handle,
-          .sequence = call.sequence,
-          .object = call.object.id,
-          .code = call.operation.code(),
-          .tag = call.operation.tag(),
-          .lease_token = call.operation.lease_token(),
-          .arguments = values_of(call.operation),
-          .error = outcome.error(),
-          .results = values_of(outcome),
-          .opened = outcome.opened().object()});
+  row_.kind = kind;
+  row_.process = call.holder.process;
+  row_.process_name = call.process_name;
+  row_.handle = call.holder.handle;
+  row_.sequence = call.sequence;
+  row_.object = call.object.id;
+  row_.code = call.operation.code();
+  row_.tag = call.operation.tag();
+  row_.lease_token = call.operation.lease_token();
+  set_values(row_.arguments, call.operation);
+  row_.error = outcome.error();
+  set_values(row_.results, outcome);
+  row_.opened = outcome.has_opened() ? outcome.opened().object() : 0;
+  append(row_);
 }
 
 void History::note(std::string_view kind, const Holder& holder, std::uint64_t object,
@@ -55,10 +56,11 @@ void History::note(std::string_view kind, const Holder& holder, std::uint64_t ob
 }
 
 void History::flush_notes() {
-  for (AuditRow& row : std::exchange(notes_, {})) append(std::move(row));
+  for (AuditRow& row : notes_) append(row);
+  notes_.clear();
 }
 
-void History::append(AuditRow row) {
+void History::append(AuditRow& row) {
   row.position = ++progress_.position;
   row.incarnation = incarnation_;
   row.wall_time = wall_time_;

@@ -15,6 +15,8 @@ class History {
   History(Backend& backend, std::uint64_t incarnation, bool audit, Instant started);
 
   void set_time(Instant now, Duration wall_time);
+  /// That much of the time since the last `set_time` is no running time.
+  void leave_out(Duration span) { origin_ += span; }
   [[nodiscard]] Duration running_time() const { return progress_.running; }
   [[nodiscard]] Duration wall_time() const { return wall_time_; }
   /// The running time that a crash now would take back.
@@ -37,7 +39,7 @@ class History {
   void on_rolled_back();
 
  private:
-  void append(AuditRow row);
+  void append(AuditRow& row);
 
   Backend& backend_;
   std::uint64_t incarnation_;
@@ -48,6 +50,8 @@ class History {
   Instant origin_;
   Duration wall_time_{};
   std::vector<AuditRow> notes_;
+  /// Of the latest call. It is kept for its memory.
+  AuditRow row_;
 };
 
 }  // namespace perdure::kit

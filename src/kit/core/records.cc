@@ -9,9 +9,9 @@ namespace perdure::kit {
 namespace {
 
 /// Stored in completion records, so changing it is a change of format.
-std::uint64_t fingerprint_of(const calls::Request& request) {
-  const calls::Operation& operation = request.operation();
-  std::uint64_t hash = hash64(operation.code(), request.capability().object());
+std::uint64_t fingerprint_of(const Call& call) {
+  const calls::Operation& operation = call.operation;
+  std::uint64_t hash = hash64(operation.code(), call.object.id);
   hash = hash64(operation.lease_token(), hash64(operation.tag(), hash));
   hash = hash64(operation.numbers_size(), hash);
   for (const std::int64_t number : operation.numbers()) hash = hash64(number, hash);
@@ -22,8 +22,15 @@ std::uint64_t fingerprint_of(const calls::Request& request) {
 
 }  // namespace
 
-bool Records::pass_fence(const calls::Origin& origin, std::uint64_t connection) {
-  const ShardId shard{origin.shard()};
+bool Records::is_at_fence(const Arrival::Header& speaker) const {
+  const auto found = fences_.find(speaker.shard);
+  return speaker.shard == calls::no_shard ||
+         (found != fences_.end() &&
+          found->second == Fence{speaker.ballot, speaker.connection_number});
+}
+
+bool Records::pass_fence(const Arrival::Header& origin) {
+  const ShardId shard = origin.shard;
   if (shard == calls::no_shard) return true;
   auto found = fences_.find(shard);
   if (found == fences_.end()) {
@@ -31,7 +38,7 @@ bool Records::pass_fence(const calls::Origin& origin, std::uint64_t connection) 
     if (!backend_.status()) return false;
     found = fences_.emplace(shard, saved).first;
   }
-  const Fence speaker{Ballot{origin.ballot()}, connection};
+  const Fence speaker{origin.ballot, origin.connection_number};
   if (speaker > found->second) {
     found->second = speaker;
     unsaved_fences_.insert(shard);
@@ -39,34 +46,31 @@ bool Records::pass_fence(const calls::Origin& origin, std::uint64_t connection) 
   return speaker == found->second;
 }
 
-Records::Verdict Records::judge(const Holder& holder, const calls::Request& request) {
-  const Mark mark = backend_.mark(holder);
-  const bool is_read = calls::is_read(request.operation());
+Records::Verdict Records::judge(const Call& call) {
+  const Mark mark = backend_.mark(call.holder);
+  const bool is_read = calls::is_read(call.operation);
   const std::uint64_t turn = is_read ? mark.sequence : mark.sequence + 1;
-  if (request.sequence() == turn) return Run{mark.closed};
-  if (request.sequence() > turn) return Gap{mark.sequence};
+  if (call.sequence == turn) return Run{mark.closed};
+  if (call.sequence > turn) return Gap{mark.sequence};
   // A later write left only after this read's result was committed, so nobody should ask again.
   if (is_read) return Mismatch{};
-  auto completion = backend_.completion(holder, request.sequence());
-  if (!completion || completion->fingerprint != fingerprint_of(request)) return Mismatch{};
+  auto completion = backend_.completion(call.holder, call.sequence);
+  if (!completion || completion->fingerprint != fingerprint_of(call)) return Mismatch{};
   return Repeat{std::move(completion->outcome)};
 }
 
-void Records::complete(const Holder& holder, const calls::Request& request, Run run,
-                       const Outcome& outcome) {
-  const bool closed = run.handle_closed || request.operation().code() == PERDURE_OP_CLOSE;
-  backend_.complete(holder, {request.sequence(), closed}, fingerprint_of(request), outcome);
+void Records::complete(const Call& call, Run run, std::string_view outcome) {
+  const bool closed = run.handle_closed || call.operation.code() == PERDURE_OP_CLOSE;
+  backend_.complete(call.holder, {call.sequence, closed}, fingerprint_of(call), outcome);
 }
 
-void Records::settle(const calls::Settle& settle, std::uint64_t connection) {
-  const auto process = ProcessId::parse(settle.process());
-  if (!process) return;
+void Records::settle(const Arrival::Header& settle) {
+  if (!settle.names_process) return;
   // What is committed stays committed, so even a fenced node's word for it is good.
-  pass_fence(settle.origin(), connection);
-  const Holder holder{*process, HandleId{settle.handle()}};
-  if (!settle.closed()) {
-    std::uint64_t& up_to = unsaved_settles_[holder];
-    up_to = std::max(up_to, settle.sequence());
+  pass_fence(settle);
+  const Holder& holder = settle.holder;
+  if (!settle.is_ending) {
+    unsaved_settles_.emplace_back(holder, settle.sequence);
   } else if (holder.handle == HandleId{}) {
     backend_.free_process(holder.process);
   } else {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <set>
-#include <unordered_map>
 #include <variant>
+#include <vector>
 
 #include "kit/backend.h"
+#include "kit/core/arrival.h"
 
 namespace perdure::kit {
 
@@ -31,23 +32,27 @@ class Records {
   explicit Records(Backend& backend) : backend_(backend) {}
 
   /// Raises the shard's fence to the speaker. False if a newer one has spoken.
-  bool pass_fence(const calls::Origin& origin, std::uint64_t connection);
-  [[nodiscard]] Verdict judge(const Holder& holder, const calls::Request& request);
-  /// For a write that was judged to `Run`.
-  void complete(const Holder& holder, const calls::Request& request, Run run,
-                const Outcome& outcome);
-  void settle(const calls::Settle& settle, std::uint64_t connection);
+  bool pass_fence(const Arrival::Header& speaker);
+  /// Whether it would pass, and raise nothing.
+  [[nodiscard]] bool is_at_fence(const Arrival::Header& speaker) const;
+  [[nodiscard]] Verdict judge(const Call& call);
+  /// For a write that was judged to `Run`. `outcome` is encoded.
+  void complete(const Call& call, Run run, std::string_view outcome);
+  void settle(const Arrival::Header& settle);
 
   /// Writes what was not worth a sync of its own. Call it in every transaction that has changes:
   /// a mark may go only together with the fence that keeps its old requests out.
   void save_deferred();
   void on_saved();
+  /// So much is waiting for that, that it is worth one.
+  [[nodiscard]] bool is_worth_a_sync() const { return unsaved_settles_.size() >= 4096; }
 
  private:
   Backend& backend_;
-  std::unordered_map<ShardId, Fence> fences_;
+  boost::unordered_flat_map<ShardId, Fence, std::hash<ShardId>> fences_;
   std::set<ShardId> unsaved_fences_;
-  std::map<Holder, std::uint64_t> unsaved_settles_;
+  /// Handles, and up to which write.
+  std::vector<std::pair<Holder, std::uint64_t>> unsaved_settles_;
 };
 
 }  // namespace perdure::kit

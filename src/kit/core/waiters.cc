@@ -2,15 +2,18 @@
 
 namespace perdure::kit {
 
-void Waiters::add(const Holder& holder, Arrival arrival) {
-  const Place place{arrival.call.request().capability().object(), ++last_turn_};
-  waiters_.emplace(place, Waiter{holder, std::move(arrival)});
-  by_holder_.emplace(holder, place);
+void Waiters::add(Arrivals one) {
+  const Arrival::Header& header = one.front().header;
+  const Place place{header.capability.object.id, ++last_turn_};
+  by_holder_.emplace(header.holder, place);
+  waiters_.emplace(place, std::move(one));
 }
 
-void Waiters::remove(Place place) {
-  by_holder_.erase({waiters_.extract(place).mapped().holder, place});
+Arrivals Waiters::remove(Place place) {
+  Arrivals one = std::move(waiters_.extract(place).mapped());
+  by_holder_.erase({one.front().header.holder, place});
   woken_calls_.erase(place);
+  return one;
 }
 
 std::optional<Waiters::Place> Waiters::next_due() {
@@ -25,6 +28,10 @@ std::optional<Waiters::Place> Waiters::next_due() {
 
 void Waiters::waits_on(Place place) {
   if (woken_calls_.erase(place) == 0) woken_objects_.erase(place.first);
+}
+
+void Waiters::wake(std::uint64_t object) {
+  if (!waiters_.empty()) woken_objects_.insert(object);
 }
 
 void Waiters::wake_all(std::uint64_t object) {
@@ -45,15 +52,16 @@ void Waiters::wake_handle(const Holder& holder) {
   }
 }
 
-void Waiters::cancel(ConnectionId connection, const calls::Cancel& cancel) {
-  const Holder holder{ProcessId::parse(cancel.process()).value_or(ProcessId{}),
-                      HandleId{cancel.handle()}};
+void Waiters::cancel(const Arrival::Header& cancel) {
+  const Holder& holder = cancel.holder;
   for (auto next = by_holder_.lower_bound({holder, {}});
        next != by_holder_.end() && next->first == holder; ++next) {
     const Place place = next->second;
-    if (at(place).connection == connection && at(place).call.ticket() == cancel.ticket()) {
-      return cancel.abandon() ? remove(place) : mark_cancelled(place);
-    }
+    const Arrival::Header& call = at(place).header;
+    if (call.connection != cancel.connection || call.ticket != cancel.ticket) continue;
+    if (!cancel.is_ending) return mark_cancelled(place);
+    remove(place);
+    return;
   }
 }
 
@@ -65,14 +73,14 @@ void Waiters::cancel_process(ProcessId process) {
 }
 
 void Waiters::mark_cancelled(Place place) {
-  waiters_.at(place).arrival.call.set_cancelled(true);
+  at(place).header.is_ending = true;
   woken_calls_.insert(place);
 }
 
 void Waiters::drop_connection(ConnectionId connection) {
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto& [place, waiter] = *next++;
-    if (waiter.arrival.connection == connection) remove(place);
+    if (waiter.front().header.connection == connection) remove(place);
   }
 }
 

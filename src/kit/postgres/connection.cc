@@ -3,12 +3,10 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <cstring>
 
 #include "kit/external/database.h"
-#include "kit/postgres/library.h"
+#include "kit/postgres/parameters.h"
 
 namespace perdure::kit::postgres {
 namespace {
@@ -23,45 +21,14 @@ std::string one_line(std::string text) {
   return text;
 }
 
-/// libpq's own messages would quote a URL that it cannot parse, or a password that it has misread.
-Result<> check_url(const Library& pq, const std::string& url) {
-  PQconninfoOption* options = pq.PQconninfoParse(url.c_str(), nullptr);
-  bool is_sound = options != nullptr;
-  for (const auto* option = options; is_sound && option->keyword != nullptr; ++option) {
-    const std::string_view key = option->keyword;
-    if (option->val == nullptr || (key != "host" && key != "port" && key != "dbname")) continue;
-    is_sound = std::strchr(option->val, '@') == nullptr;
-  }
-  pq.PQconninfoFree(options);
-  if (is_sound) return {};
-  return fail(EINVAL,
-              "PostgreSQL's URL is not of the form postgresql://USER:PASSWORD@HOST:PORT/DATABASE; "
-              "in a password, write @ as %40, / as %2F and % as %25");
-}
-
-/// The URL overrides what comes before it, and not what comes after.
-struct Parameters {
-  Parameters(const std::string& url, const std::string& application, const char* wanted)
-      : values{patience.c_str(), url.c_str(), application.c_str(), "UTF8", wanted, nullptr} {}
-
-  static constexpr std::array<const char*, 6> keys{"connect_timeout", "dbname", "application_name",
-                                                   "client_encoding", "target_session_attrs"};
-  std::string patience = std::to_string(external::connect_time_max.count());
-  std::array<const char*, 6> values;
-};
-
 /// libpq gives no code for a failed connection. A server that is up before and after one, which
 /// would have settled for a standby too, has refused our password, role or database.
-bool is_refused(const Library& pq, const std::string& url, const std::string& application) {
-  const Parameters any(url, application, "any");
-  const auto is_up = [&] {
-    return pq.PQpingParams(Parameters::keys.data(), any.values.data(), 1) == PQPING_OK;
-  };
-  if (!is_up()) return false;
-  PGconn* connection = pq.PQconnectdbParams(Parameters::keys.data(), any.values.data(), 1);
+bool is_refused(const Library& pq, const Parameters& parameters) {
+  if (!parameters.is_up()) return false;
+  PGconn* connection = parameters.connect("any");
   const bool has_failed = pq.PQstatus(connection) != CONNECTION_OK;
   pq.PQfinish(connection);
-  return has_failed && is_up();
+  return has_failed && parameters.is_up();
 }
 
 }  // namespace
@@ -75,14 +42,12 @@ std::int64_t Row::number(int column) const {
 Result<std::unique_ptr<Connection>> Connection::open(const std::string& url,
                                                      const std::string& application) {
   const Library& pq = *TRY(Library::load());
-  TRY(check_url(pq, url));
-  const Parameters primary(url, application, "read-write");
-  std::unique_ptr<Connection> self(
-      new Connection(pq, pq.PQconnectdbParams(Parameters::keys.data(), primary.values.data(), 1)));
+  const Parameters parameters = TRY(Parameters::read(pq, url, application));
+  std::unique_ptr<Connection> self(new Connection(pq, parameters.connect("read-write")));
   PGconn* connection = self->connection_;
   if (pq.PQstatus(connection) != CONNECTION_OK) {
     auto error = self->failure();
-    if (is_refused(pq, url, application)) error.error().code = external::refusal;
+    if (is_refused(pq, parameters)) error.error().code = external::refusal;
     return error;
   }
   if (pq.PQsetnonblocking(connection, 1) != 0 || pq.PQenterPipelineMode(connection) != 1) {

@@ -39,15 +39,20 @@ constexpr const char* end_earlier_sessions = R"(
 
 constexpr const char* fence_complaint = "another server has taken over, or the data was replaced";
 
-Result<> check_settings(Connection& connection) {
-  const Row row = TRY(connection.run({R"(
-    SELECT current_setting('fsync'), current_setting('synchronous_commit'),
-           current_setting('synchronous_standby_names'), current_setting('server_encoding'),
-           current_setting('full_page_writes'))"}))
-                      .at(0);
+constexpr const char* read_settings = R"(
+  SELECT current_setting('fsync'), current_setting('synchronous_commit'),
+         current_setting('synchronous_standby_names'), current_setting('server_encoding'),
+         current_setting('full_page_writes'))";
+
+/// Runs the statements, and then checks the settings that they were committed under, which a reload
+/// can change at any time.
+Result<> run_safely(Connection& connection, std::vector<Statement> statements) {
+  statements.push_back({read_settings});
+  const Row row = TRY(connection.run(statements)).back();
   const auto refuse = [&](std::string_view setting, int column) {
-    return fail(EINVAL, "PostgreSQL has {0} = {1}, and so may lose confirmed writes; set {0} = on",
-                setting, row.text(column));
+    return fail(external::refusal,
+                "PostgreSQL has {0} = {1}, and so may lose confirmed writes; set {0} = on", setting,
+                row.text(column));
   };
   if (row.text(0) != "on") return refuse("fsync", 0);
   if (row.text(4) != "on") return refuse("full_page_writes", 4);
@@ -64,7 +69,8 @@ Result<> check_settings(Connection& connection) {
 std::vector<Statement> creation_of(std::string_view owner, std::int64_t version,
                                    std::string_view schema) {
   return {{fmt::format("DO $schema$ BEGIN {} END $schema$", schema)},
-          {"INSERT INTO versions VALUES ($1, $2)", {Value::text(owner), Value::number(version)}}};
+          {"INSERT INTO versions VALUES ($1, $2) ON CONFLICT (owner) DO UPDATE SET version = $2",
+           {Value::text(owner), Value::number(version)}}};
 }
 
 /// `rows` must find the owner's row.
@@ -88,24 +94,31 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
   std::ranges::replace(schema, '-', '_');
   auto connection = TRY(Connection::open(url, "perdure " + server));
   TRY(connection->run({session_settings, {Value::text(schema)}}));
-  TRY(check_settings(*connection));
+  TRY(run_safely(*connection, {}));
   return std::unique_ptr<Database>(new Database(std::move(connection), std::move(schema)));
 }
 
-Result<bool> Database::check_tables(std::string_view owner, std::int64_t version) {
-  if (TRY(connection_->run({"SELECT WHERE to_regclass('versions') IS NOT NULL"})).empty()) {
-    return false;
-  }
+Result<std::int64_t> Database::check_tables(std::string_view owner, std::int64_t version,
+                                            std::int64_t oldest) {
+  if (TRY(connection_->run({"SELECT WHERE to_regclass('versions') IS NOT NULL"})).empty()) return 0;
   const auto rows = TRY(
       connection_->run({"SELECT version FROM versions WHERE owner = $1", {Value::text(owner)}}));
-  if (!rows.empty()) TRY(external::check_format(owner, rows[0].number(0), version));
-  return !rows.empty();
+  if (rows.empty()) return 0;
+  const std::int64_t found = rows[0].number(0);
+  if (found < oldest || found > version) TRY(external::check_format(owner, found, version));
+  return found;
 }
 
-Result<> Database::declare(std::string_view owner, std::int64_t version, std::string_view schema) {
-  if (!TRY(check_tables(owner, version))) {
-    TRY(connection_->run(creation_of(owner, version, schema)));
+Result<> Database::declare(std::string_view owner, std::int64_t version, std::string_view schema,
+                           const std::vector<const char*>& migrations) {
+  const std::int64_t oldest = version - std::ssize(migrations);
+  const std::int64_t found = TRY(check_tables(owner, version, oldest));
+  if (found == version) return {};
+  std::string script(found == 0 ? schema : "");
+  for (std::int64_t at = std::max(found, oldest); at < version; ++at) {
+    script += migrations[at - oldest];
   }
+  TRY(connection_->run(creation_of(owner, version, script)));
   return {};
 }
 
@@ -115,15 +128,18 @@ std::vector<Row> Database::query(const Statement& statement) {
 }
 
 Result<> Database::check_version(const std::string& owner, std::int64_t version) {
-  TRY(check_tables(owner, version));
+  TRY(check_tables(owner, version, 1));
   return {};
 }
 
 Result<Owner> Database::owner() {
-  if (!TRY(check_tables("kit", external::format))) return Owner{};
+  if (TRY(check_tables("kit", external::format, external::format)) == 0) return Owner{};
   const auto rows = TRY(connection_->run({"SELECT epoch, holder, commits FROM kit_owner"}));
   if (rows.size() != 1) return fail(external::outage, "{}.kit_owner has no owner", schema_);
-  return Owner{rows[0].number(0), rows[0].number(1), rows[0].number(2)};
+  const auto site = TRY(connection_->run(
+      {"SELECT version FROM versions WHERE owner = $1", {Value::text(external::token_row)}}));
+  return Owner{rows[0].number(0), rows[0].number(1), rows[0].number(2),
+               site.empty() ? 0 : site[0].number(0)};
 }
 
 // The update waits for the row's lock, which a commit holds from its first statement to its end.
@@ -138,6 +154,9 @@ Result<> Database::take_over(const Owner& from, const Owner& to) {
   statements.push_back(fence(
       "UPDATE kit_owner SET epoch = $1, holder = $2, commits = $3 WHERE epoch = $4 RETURNING 1",
       std::move(arguments)));
+  statements.push_back(
+      {"INSERT INTO versions VALUES ($1, $2) ON CONFLICT (owner) DO UPDATE SET version = $2",
+       {Value::text(external::token_row), Value::number(to.token)}});
   TRY(connection_->run(statements));
   return {};
 }
@@ -177,8 +196,7 @@ Result<> Database::commit(const Owner& owner, const external::Changes& changes) 
                  fence("UPDATE kit_owner SET commits = commits + 1 "
                        "WHERE epoch = $1 AND holder = $2 AND commits = $3 RETURNING 1",
                        values_of(owner)));
-  TRY(connection_->run(std::exchange(writes_, {})));
-  return {};
+  return run_safely(*connection_, std::exchange(writes_, {}));
 }
 
 Result<> Database::read_pairs(const std::string& sql, const Visit& visit) {

@@ -14,8 +14,10 @@ class Database final : public external::Database {
   /// Refuses a PostgreSQL that is set up to lose confirmed commits.
   static Result<std::unique_ptr<Database>> open(const std::string& url, const std::string& server);
 
-  /// Makes the tables of `owner` if it has none, and refuses them if their version is another.
-  Result<> declare(std::string_view owner, std::int64_t version, std::string_view schema);
+  /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
+  /// `schema` makes the oldest version that is read, and each migration the next from the last.
+  Result<> declare(std::string_view owner, std::int64_t version, std::string_view schema,
+                   const std::vector<const char*>& migrations = {});
   /// A failure finds no rows, and spoils the transaction.
   std::vector<Row> query(const Statement& statement);
   /// Adds to the next commit. `SELECT kit_require(condition, 'why')` can make that fail.
@@ -33,8 +35,9 @@ class Database final : public external::Database {
   Database(std::unique_ptr<Connection> connection, std::string schema)
       : connection_(std::move(connection)), schema_(std::move(schema)) {}
 
-  /// False if `owner` has no tables yet.
-  Result<bool> check_tables(std::string_view owner, std::int64_t version);
+  /// The version of the tables of `owner`, or 0 if it has none yet.
+  Result<std::int64_t> check_tables(std::string_view owner, std::int64_t version,
+                                    std::int64_t oldest);
   Result<> read_pairs(const std::string& sql, const Visit& visit);
 
   std::unique_ptr<Connection> connection_;

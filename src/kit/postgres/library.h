@@ -19,6 +19,7 @@ class Library {
 #define PERDURE_FROM_LIBPQ(name) \
   decltype(&::name) name { reinterpret_cast<decltype(&::name)>(find(#name)) }  // NOLINT
   PERDURE_FROM_LIBPQ(PQclear);
+  PERDURE_FROM_LIBPQ(PQconndefaults);
   PERDURE_FROM_LIBPQ(PQconnectdbParams);
   PERDURE_FROM_LIBPQ(PQconninfoFree);
   PERDURE_FROM_LIBPQ(PQconninfoParse);

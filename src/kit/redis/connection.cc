@@ -3,45 +3,13 @@
 #include <hiredis/hiredis.h>
 
 #include <algorithm>
-#include <boost/url.hpp>
+#include <array>
 #include <span>
 
 #include "kit/external/database.h"
 
 namespace perdure::kit::redis {
 namespace {
-
-constexpr int usual_port = 6379;
-
-struct Place {
-  std::string host;
-  int port = usual_port;
-  std::string user;
-  std::string password;
-  std::string database;
-};
-
-Result<Place> parse_url(const std::string& text) {
-  const auto url = boost::urls::parse_uri(text);
-  if (url && url->scheme() == "rediss") {
-    return fail(ENOTSUP, "TLS to Redis is not supported; use redis:// through a local tunnel");
-  }
-  const std::string path = url ? url->path() : "";
-  if (!url || (url->scheme() != "redis" && url->scheme() != "valkey") || url->host().empty() ||
-      url->has_query() || url->has_fragment() || (url->has_port() && url->port_number() == 0) ||
-      path.find_first_not_of("0123456789", 1) != std::string::npos) {
-    return fail(EINVAL,
-                "Redis's URL is not of the form redis://USER:PASSWORD@HOST:PORT/DATABASE; in a "
-                "password, write @ as %40, / as %2F and % as %25");
-  }
-  const char* from_environment = std::getenv("REDISCLI_AUTH");
-  return Place{.host = url->host_address(),
-               .port = url->has_port() ? url->port_number() : usual_port,
-               .user = url->user().empty() ? "default" : url->user(),
-               .password = url->has_password() || from_environment == nullptr ? url->password()
-                                                                              : from_environment,
-               .database = path.size() > 1 ? path.substr(1) : "0"};
-}
 
 void flatten(const redisReply& reply, Reply& values) {
   if (reply.type == REDIS_REPLY_ARRAY) {
@@ -63,53 +31,83 @@ bool may_pass(std::string_view error) {
                              [&](const char* start) { return error.starts_with(start); });
 }
 
+int code_of(const redisReply& error) {
+  return may_pass(error.str) ? external::outage : external::refusal;
+}
+
 }  // namespace
 
-Connection::Connection(redisContext* context) : context_(context, redisFree) {}
+Connection::Connection(Context context, Stream stream)
+    : context_(std::move(context)), stream_(std::move(stream)) {}
 
 Result<Connection> Connection::open(const std::string& url) {
-  const Place place = TRY(parse_url(url));
-  Connection self(redisConnectWithTimeout(place.host.c_str(), place.port,
-                                          {.tv_sec = external::connect_time_max.count()}));
-  redisContext* context = self.context_.get();
-  if (context == nullptr) return fail(ENOMEM);
+  const Place place = TRY(Place::parse(url));
+  Context context(redisConnectWithTimeout(place.host.c_str(), place.port,
+                                          {.tv_sec = external::connect_time_max.count()}),
+                  redisFree);
+  if (!context) return fail(ENOMEM);
   if (context->err != 0 ||
-      redisSetTimeout(context, {.tv_sec = external::silence_max.count()}) != REDIS_OK) {
+      redisSetTimeout(context.get(), {.tv_sec = external::silence_max.count()}) != REDIS_OK) {
     return fail(external::outage, "Redis at {}:{}: {}", place.host, place.port, context->errstr);
   }
+  Stream stream = TRY(Stream::open(context->fd, place));
+  Connection self(std::move(context), std::move(stream));
   if (!place.password.empty()) {
+    TRY(self.send({{"AUTH", place.user, place.password}}));
     // An error may quote the command.
-    const auto accepted = self.run({"AUTH", place.user, place.password});
-    if (!accepted) {
-      return fail(accepted.error().code, "Redis has not accepted the password of '{}'", place.user);
+    if (const RawReply reply = TRY(self.receive()); reply->type == REDIS_REPLY_ERROR) {
+      return fail(code_of(*reply), "Redis has not accepted the password of '{}'", place.user);
     }
   }
   if (place.database != "0") TRY(self.run({"SELECT", place.database}));
   return self;
 }
 
-Result<Reply> Connection::run(const std::vector<std::string_view>& words) {
-  std::vector<const char*> starts;
-  std::vector<std::size_t> sizes;
-  for (const std::string_view word : words) {
-    starts.push_back(word.empty() ? "" : word.data());
-    sizes.push_back(word.size());
+Result<Reply> Connection::run(const Command& command) {
+  return std::move(TRY(run_all({command})).front());
+}
+
+Result<std::vector<Reply>> Connection::run_all(const std::vector<Command>& commands) {
+  TRY(send(commands));
+  std::vector<Reply> replies;
+  for (const Command& command : commands) {
+    const RawReply reply = TRY(receive());
+    if (reply->type == REDIS_REPLY_ERROR) {
+      return fail(code_of(*reply), "Redis, to {}: {}", command[0], reply->str);
+    }
+    flatten(*reply, replies.emplace_back());
   }
-  const std::unique_ptr<redisReply, void (*)(void*)> reply(
-      static_cast<redisReply*>(redisCommandArgv(context_.get(), static_cast<int>(words.size()),
-                                                starts.data(), sizes.data())),
-      freeReplyObject);
-  if (!reply && context_->err == REDIS_ERR_IO && errno == EAGAIN) {
-    return fail(external::outage, "Redis has not answered for {} s", external::silence_max.count());
+  return replies;
+}
+
+Result<> Connection::send(const std::vector<Command>& commands) {
+  std::string bytes;
+  for (const Command& command : commands) {
+    std::vector<const char*> starts;
+    std::vector<std::size_t> sizes;
+    for (const std::string_view word : command) {
+      starts.push_back(word.empty() ? "" : word.data());
+      sizes.push_back(word.size());
+    }
+    char* text = nullptr;
+    const auto size = redisFormatCommandArgv(&text, static_cast<int>(command.size()), starts.data(),
+                                             sizes.data());
+    if (size < 0) return fail(ENOMEM);
+    bytes.append(text, size);
+    redisFreeCommand(text);
   }
-  if (!reply) return fail(external::outage, "Redis: {}", context_->errstr);
-  if (reply->type == REDIS_REPLY_ERROR) {
-    return fail(may_pass(reply->str) ? external::outage : external::refusal, "Redis, to {}: {}",
-                words[0], reply->str);
+  return stream_.write(bytes);
+}
+
+Result<Connection::RawReply> Connection::receive() {
+  std::array<char, 16 << 10> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  void* reply = nullptr;
+  while (redisReaderGetReply(context_->reader, &reply) == REDIS_OK) {
+    if (reply != nullptr) return RawReply(static_cast<redisReply*>(reply), freeReplyObject);
+    const std::size_t size = TRY(stream_.read(buffer));
+    redisReaderFeed(context_->reader, buffer.data(), size);
   }
-  Reply values;
-  flatten(*reply, values);
-  return values;
+  return fail(external::outage, "Redis: {}", context_->reader->errstr);
 }
 
 }  // namespace perdure::kit::redis

@@ -6,30 +6,42 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
+#include "kit/redis/stream.h"
 
 struct redisContext;
+struct redisReply;
 
 namespace perdure::kit::redis {
 
 /// A reply's strings and numbers, with its arrays flattened. A nil has no value.
 using Reply = std::vector<std::optional<std::string>>;
 
+using Command = std::vector<std::string_view>;
+
 /// A connection, for one thread at a time. No error's message holds the password, and most are an
 /// external::outage.
 class Connection {
  public:
-  /// `url` is redis://[[USER]:PASSWORD@]HOST[:PORT][/DATABASE]. With no password in it, that in
-  /// REDISCLI_AUTH is used, if any.
+  /// Place explains `url`.
   static Result<Connection> open(const std::string& url);
 
   /// After a failure the command may have run or not, and the connection must not be used again.
-  Result<Reply> run(const std::vector<std::string_view>& words);
+  Result<Reply> run(const Command& command);
+  /// The same in one round trip.
+  Result<std::vector<Reply>> run_all(const std::vector<Command>& commands);
 
  private:
-  explicit Connection(redisContext* context);
+  using Context = std::unique_ptr<redisContext, void (*)(redisContext*)>;
+  using RawReply = std::unique_ptr<redisReply, void (*)(void*)>;
 
-  std::unique_ptr<redisContext, void (*)(redisContext*)> context_;
+  Connection(Context context, Stream stream);
+
+  Result<> send(const std::vector<Command>& commands);
+  Result<RawReply> receive();
+
+  /// It holds the socket, and parses replies.
+  Context context_;
+  Stream stream_;
 };
 
 }  // namespace perdure::kit::redis

@@ -19,8 +19,9 @@ constexpr const char* audit_hash = "kit_audit";
 // then for each hash two counts, the fields and values to set, and the fields to erase.
 //
 // Redis never undoes a script, so all that could fail is tried before the first write. With the
-// first line, it refuses a script whole when it is full or read-only.
-constexpr const char* commit_script = R"(#!lua
+// first line, it refuses a script whole when it is read-only, and runs it when it is full: even a
+// dequeue must write. The server itself stops adding data then.
+constexpr const char* commit_script = R"(#!lua flags=allow-oom
 local owner = redis.call('HGET', KEYS[1], 'owner') or '0 0 0;'
 if owner:sub(1, #ARGV[1]) ~= ARGV[1] then
   return redis.error_reply('FENCED another server has taken over, or the data was replaced')
@@ -51,25 +52,6 @@ std::string text_of(const Owner& owner) {
   return fmt::format("{} {} {};", owner.epoch, owner.holder, owner.commits);
 }
 
-Result<> check_settings(Connection& connection) {
-  for (const auto& [setting, safe] :
-       {std::pair("appendonly", "yes"), std::pair("appendfsync", "always"),
-        std::pair("no-appendfsync-on-rewrite", "no"),
-        std::pair("maxmemory-policy", "noeviction")}) {
-    const Reply found = TRY(connection.run({"CONFIG", "GET", setting}));
-    if (found.size() == 2 && found[1] == safe) continue;
-    return fail(EINVAL, "Redis has {0} {1}, and so may lose confirmed writes; set {0} {2}", setting,
-                found.empty() ? "unknown" : found.back().value_or(""), safe);
-  }
-  // Once it is switched on, the log keeps nothing until it has been written for the first time.
-  const std::string state = TRY(connection.run({"INFO", "persistence"})).at(0).value_or("");
-  if (state.contains("aof_base_size:0\r") &&
-      (state.contains("aof_rewrite_in_progress:1") || state.contains("aof_rewrite_scheduled:1"))) {
-    return fail(external::outage, "Redis is still writing its first append-only file");
-  }
-  return {};
-}
-
 }  // namespace
 
 std::int64_t number_in(const std::optional<std::string_view>& text) {
@@ -82,20 +64,30 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
                                                  const std::string& server) {
   TRY(external::check_name(server));
   Connection connection = TRY(Connection::open(url));
-  TRY(check_settings(connection));
+  SettingsCheck settings;
+  TRY(settings.run_after(connection, {}));
   const Reply script = TRY(connection.run({"SCRIPT", "LOAD", commit_script}));
-  return std::unique_ptr<Database>(new Database(
-      std::move(connection), fmt::format("perdure:{{{}}}:", server), script.at(0).value_or("")));
+  return std::unique_ptr<Database>(new Database(std::move(connection), std::move(settings),
+                                                fmt::format("perdure:{{{}}}:", server),
+                                                script.at(0).value_or("")));
+}
+
+Result<> Database::check_versions(const std::string& owner, std::int64_t oldest,
+                                  std::int64_t version) {
+  const Reply found = get("versions", {owner});
+  TRY(transaction.status());
+  const std::int64_t stored = found.at(0) ? number_in(found[0]) : version;
+  return stored >= oldest && stored < version ? Result<>{}
+                                              : external::check_format(owner, stored, version);
 }
 
 Result<> Database::check_version(const std::string& owner, std::int64_t version) {
-  const Reply found = get("versions", {owner});
-  TRY(transaction.status());
-  return found.at(0) ? external::check_format(owner, number_in(found[0]), version) : Result<>{};
+  return check_versions(owner, 1, version);
 }
 
-Result<> Database::declare(const std::string& owner, std::int64_t version) {
-  TRY(check_version(owner, version));
+Result<> Database::declare(const std::string& owner, std::int64_t version,
+                           std::optional<std::int64_t> oldest) {
+  TRY(check_versions(owner, oldest.value_or(version), version));
   put("versions", owner, std::to_string(version));
   return {};
 }
@@ -135,18 +127,22 @@ Result<Owner> Database::owner() {
   Owner owner;
   std::istringstream(get(owner_hash, {owner_field})[0].value_or("")) >> owner.epoch >>
       owner.holder >> owner.commits;
+  owner.token = number_in(get("versions", {external::token_row})[0]);
   TRY(transaction.status());
   return owner;
 }
 
 Result<> Database::take_over(const Owner& from, const Owner& to) {
   TRY(declare("kit", external::format));
+  put("versions", external::token_row, std::to_string(to.token));
   transaction.keep();
   return save(fmt::format("{} ", from.epoch), to);
 }
 
 Result<> Database::confirm(const Owner& expected) {
-  if (text_of(TRY(owner())) == text_of(expected)) return {};
+  const Reply found = get(owner_hash, {owner_field});
+  TRY(transaction.status());
+  if (found[0] == text_of(expected)) return {};
   return fail(external::outage, "Redis: another server has taken over, or the data was replaced");
 }
 
@@ -181,8 +177,7 @@ Result<> Database::save(const std::string& expected, const Owner& next) {
   add(owner_hash, fence);
   for (const auto& [hash, fields] : writes) add(hash, fields);
   words.insert(words.end(), arguments.begin(), arguments.end());
-  TRY(connection_.run(words));
-  return {};
+  return settings_.run_after(connection_, {std::move(words)});
 }
 
 Result<> Database::read_pages(const Visit& visit) {

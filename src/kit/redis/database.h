@@ -1,7 +1,7 @@
 #pragma once
 
 #include "kit/external/database.h"
-#include "kit/redis/connection.h"
+#include "kit/redis/settings.h"
 
 namespace perdure::kit::redis {
 
@@ -13,8 +13,10 @@ class Database final : public external::Database {
   /// Refuses a Redis that is set up to lose confirmed writes.
   static Result<std::unique_ptr<Database>> open(const std::string& url, const std::string& server);
 
-  /// Refuses the hashes of `owner` if their version is another.
-  Result<> declare(const std::string& owner, std::int64_t version);
+  /// Marks the hashes of `owner` as being in `version`. It refuses any other, but for those from
+  /// `oldest` on, which the service reads as they are.
+  Result<> declare(const std::string& owner, std::int64_t version,
+                   std::optional<std::int64_t> oldest = {});
 
   Reply get(std::string_view hash, const std::vector<std::string>& fields);
   Reply fields(std::string_view hash);
@@ -29,15 +31,19 @@ class Database final : public external::Database {
   Result<> take_over(const external::Owner& from, const external::Owner& to) override;
   Result<> confirm(const external::Owner& owner) override;
   Result<> commit(const external::Owner& owner, const external::Changes& changes) override;
+  bool was_full() const override { return settings_.is_full(); }
+  Result<> ask_if_full() override { return settings_.run_after(connection_, {}); }
   Result<> read_pages(const Visit& visit) override;
   Result<> read_audit(const Visit& visit) override;
 
  private:
-  Database(Connection connection, std::string prefix, std::string script)
+  Database(Connection connection, SettingsCheck settings, std::string prefix, std::string script)
       : connection_(std::move(connection)),
+        settings_(std::move(settings)),
         prefix_(std::move(prefix)),
         script_(std::move(script)) {}
 
+  Result<> check_versions(const std::string& owner, std::int64_t oldest, std::int64_t version);
   /// Runs a command whose first argument is the hash's key.
   Reply read(std::string_view command, std::string_view hash,
              const std::vector<std::string>& arguments = {});
@@ -45,6 +51,7 @@ class Database final : public external::Database {
   Result<> save(const std::string& expected, const external::Owner& next);
 
   Connection connection_;
+  SettingsCheck settings_;
   std::string prefix_;
   /// The SHA-1 of the script that commits.
   std::string script_;

@@ -14,18 +14,15 @@
 
 #include "base/file.h"
 #include "base/id.h"
+#include "base/lifetime.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "kit/sqlite/statement_queue.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
 
 namespace perdure::kit::sqlite {
-
-/// Bytes to bind as a BLOB. A plain string is bound as TEXT, which never equals a BLOB.
-struct Blob {
-  std::string_view bytes;
-};
 
 /// One SQLite connection in WAL mode, for one thread at a time. It caches prepared statements.
 ///
@@ -37,7 +34,13 @@ struct Blob {
 class Database {
  public:
   enum class Mode { read_only, read_write };
+  enum class Log { reused, emptied };
 
+  /// What a statement needs of the deferred ones.
+  enum class Access { stale_read, read, change };
+
+  /// It has all that its redo log has. If that is anything, a reader gets a copy in memory, and a
+  /// writer, which must be the only one, commits it.
   static Result<std::unique_ptr<Database>> open(const Path& file, Mode mode);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
@@ -53,6 +56,25 @@ class Database {
     return changed_rows();
   }
 
+  /// Like `run`, but it happens only when some other statement could tell, or at the next flush. A
+  /// batch that changes nothing in any other way costs far less: see write_behind.h. `sql` is a
+  /// literal. It must be unable to fail, and depend only on its arguments and the tables.
+  template <typename... Args>
+  Ticket defer(const char* sql, const Args&... args) {
+    (deferred_.add_argument(stored(args)), ...);
+    return deferred_.add(sql);
+  }
+  /// What has just been deferred makes that statement moot, so it may be skipped. The tables must
+  /// end up the same either way.
+  void supersede(Ticket earlier) { deferred_.supersede(earlier); }
+  /// The same, for a row that each statement writes whole. `latest` becomes `next`.
+  void replace(Ticket& latest, Ticket next) { supersede(std::exchange(latest, next)); }
+  /// While the result lasts, queries may miss deferred statements, which spares running those.
+  [[nodiscard]] Hold ignore_deferred();
+  /// `forget` is called whenever changes are taken back, so that copies in memory can be dropped.
+  /// Tickets mean nothing after that.
+  void on_undo(std::function<void()> forget) { forgetters_.push_back(std::move(forget)); }
+
   /// Calls `visit(Columns...)` for each row. A string_view column lasts until it returns, and it
   /// must not run the same statement.
   template <typename... Columns, typename Visit, typename... Args>
@@ -60,7 +82,7 @@ class Database {
     sqlite3_stmt* statement = prepare(sql);
     if (statement == nullptr) return;
     [[maybe_unused]] int index = 0;
-    (bind(statement, ++index, args), ...);
+    (bind(statement, ++index, stored(args)), ...);
     const auto visit_row = [&]<int... places>(std::integer_sequence<int, places...>) {
       visit(column<Columns>(statement, places)...);
     };
@@ -98,20 +120,40 @@ class Database {
   /// Fails as a statement would, because a stored value makes no sense.
   void report_damage();
 
-  /// Makes the tables of `owner` if it has none, and refuses them if their version is another.
-  Result<> declare(std::string_view owner, std::int64_t version, const char* schema);
+  /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
+  /// `schema` makes the oldest version that is read, and each migration the next from the last.
+  Result<> declare(std::string_view owner, std::int64_t version, const char* schema,
+                   const std::vector<const char*>& migrations = {});
 
   // The rest is the kit's.
 
-  [[nodiscard]] bool has_changes() const;
+  [[nodiscard]] const Path& file() const { return file_; }
+  [[nodiscard]] StatementQueue& deferred() { return deferred_; }
+  void before_statements(std::function<void(Access)> prepare) { prologue_ = std::move(prepare); }
+  /// Runs StatementFields, with no such preparation. It adds their texts to `texts`.
+  void run_encoded(std::string_view fields, std::vector<std::string_view>& texts);
+  void fail_with(Error error) { failure_ = std::move(error); }
   void roll_back();
-  [[nodiscard]] bool wants_checkpoint(Duration since_last) const;
+  void note_undo();
+  /// The log is long enough for one; and so long that calls had better wait for one.
+  [[nodiscard]] bool wants_checkpoint() const;
+  [[nodiscard]] bool needs_checkpoint() const;
+  /// Gives a checkpoint that has a connection of its own, and may run on any thread.
+  [[nodiscard]] std::function<Result<>()> checkpoint_apart();
   /// Moves the log's pages into the main file, between transactions.
-  Result<> checkpoint();
+  Result<> checkpoint(Log log = Log::reused);
+  [[nodiscard]] bool has_logged_pages() const { return log_pages_ > 0; }
+  /// Takes now the space that the log's index can come to need. A commit that failed to get it
+  /// would be durable already, and would stop the server.
+  void reserve_log_index();
 
  private:
   Database(sqlite3* connection, Path file);
 
+  static Result<std::unique_ptr<Database>> connect(const Path& file, Mode mode);
+  Result<std::unique_ptr<Database>> copy_to_memory();
+  sqlite3_stmt* compile(std::string_view sql);
+  /// The same, once the deferred statements that it could see have run.
   sqlite3_stmt* prepare(std::string_view sql);
   /// Resets the statement when it returns false.
   bool step(sqlite3_stmt* statement);
@@ -121,13 +163,17 @@ class Database {
   static void bind(sqlite3_stmt* statement, int index, std::int64_t number);
   static void bind(sqlite3_stmt* statement, int index, std::string_view text);
   static void bind(sqlite3_stmt* statement, int index, Blob blob);
+
+  static std::int64_t stored(std::int64_t number) { return number; }
+  static std::string_view stored(std::string_view text) { return text; }
+  static Blob stored(Blob blob) { return blob; }
   template <typename Tag>
-  static void bind(sqlite3_stmt* statement, int index, Id<Tag> id) {
-    bind(statement, index, id.value());
+  static std::int64_t stored(Id<Tag> id) {
+    return id.value();
   }
   template <typename Tag>
-  static void bind(sqlite3_stmt* statement, int index, const Uid<Tag>& id) {
-    bind(statement, index, Blob{{reinterpret_cast<const char*>(&id), sizeof id}});
+  static Blob stored(const Uid<Tag>& id) {
+    return {{reinterpret_cast<const char*>(&id), sizeof id}};
   }
 
   static std::int64_t number_at(sqlite3_stmt* statement, int index);
@@ -149,6 +195,10 @@ class Database {
   std::unordered_map<std::string_view, sqlite3_stmt*> statements_;
   std::optional<Error> failure_;
   int log_pages_ = 0;
+  StatementQueue deferred_;
+  bool ignores_deferred_ = false;
+  std::function<void(Access)> prologue_;
+  std::vector<std::function<void()>> forgetters_;
 };
 
 }  // namespace perdure::kit::sqlite

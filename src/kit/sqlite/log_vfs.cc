@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <memory>
 #include <string>
 #include <utility>
@@ -14,6 +15,7 @@ using Offset = sqlite3_int64;
 
 constexpr Offset page_bytes = 4096;
 constexpr Offset growth_bytes = 64 << 10;
+constexpr std::size_t frame_header_bytes = 24;
 /// SQLite's own VFS takes less than 128 KiB in one write.
 constexpr std::size_t write_bytes_max = 96 << 10;
 
@@ -22,10 +24,21 @@ Offset round_up(Offset offset, Offset step) { return (offset + step - 1) / step 
 /// A write-ahead log. The default VFS's file follows it in memory.
 class Log : public sqlite3_file {
  public:
+  explicit Log(sqlite3_file* main) : main_(main) {}
+
   static Log& of(sqlite3_file* file) { return *static_cast<Log*>(file); }
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
 
   int write(std::string_view bytes, Offset offset) {
+    if (offset == 0) main_size_ = 0;
+    // A frame is a header and then a page. That of a commit gives the pages of the whole database.
+    if (bytes.size() == frame_header_bytes) {
+      commit_pages_ =
+          boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(bytes.data()) + 4);
+    } else if (!grow_main(std::exchange(commit_pages_, 0) * std::ssize(bytes))) {
+      gathered_.clear();
+      return SQLITE_FULL;
+    }
     if (offset != end() || gathered_.size() >= write_bytes_max) {
       if (const int code = flush(); code != SQLITE_OK) return code;
       start_ = offset;
@@ -75,6 +88,20 @@ class Log : public sqlite3_file {
     if (put(std::string(growth_bytes, '\0'), from) == SQLITE_OK) size_ = from + growth_bytes;
   }
 
+  bool grow_main(Offset size) {
+    if (size <= main_size_) return true;
+    int step = growth_bytes;
+    main_->pMethods->xFileControl(main_, SQLITE_FCNTL_CHUNK_SIZE, &step);
+    const int code = main_->pMethods->xFileControl(main_, SQLITE_FCNTL_SIZE_HINT, &size);
+    if (code != SQLITE_OK && code != SQLITE_NOTFOUND) return false;
+    main_size_ = round_up(size, growth_bytes);
+    return true;
+  }
+
+  sqlite3_file* main_;
+  /// The main file is at least this long.
+  Offset main_size_ = 0;
+  Offset commit_pages_ = 0;
   std::string gathered_;
   Offset start_ = 0;
   /// The end of the furthest frame. A large transaction writes some before it again.
@@ -138,7 +165,8 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   }
   file->pMethods = nullptr;
   const int code = default_vfs->xOpen(default_vfs, path, Log::of(file).inner(), flags, flags_used);
-  if (code == SQLITE_OK) (new (file) Log())->pMethods = &log_methods;
+  if (code == SQLITE_OK)
+    (new (file) Log(sqlite3_database_file_object(path)))->pMethods = &log_methods;
   return code;
 }
 

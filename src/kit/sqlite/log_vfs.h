@@ -8,6 +8,9 @@ namespace perdure::kit::sqlite {
 /// - A commit's frames take one system call, and not two each.
 /// - Its last page is filled with zeros, so that a cold cache need not read that page first.
 /// - The log grows in large steps, so that few syncs wait for the file system's journal.
+///
+/// Also, a commit first takes the space that its pages will need in the main file. So a checkpoint
+/// succeeds on a full disk, and the log can start over.
 [[nodiscard]] const char* log_vfs();
 
 }  // namespace perdure::kit::sqlite

@@ -4,10 +4,13 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "control/store.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "names/replica/witnesses.h"
 #include "names/table.h"
 
 namespace perdure::names {
@@ -22,7 +25,7 @@ class Registry {
   /// `on_change` is told the name of each entry that it touches. A server waits while
   /// `may_judge` says no for what it has announced.
   Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
-           std::function<bool(const Entry&)> may_judge,
+           Witnesses& witnesses, std::function<bool(const Entry&)> may_judge,
            std::function<void(const std::string&)> on_change);
 
   /// The name's entry has changed: dismisses its server if that has been replaced.
@@ -32,11 +35,16 @@ class Registry {
   struct Server {
     std::unique_ptr<io::Link> link;
     Entry announced;
-    /// The latest position that it has confirmed to be on its lineage.
-    Position vouched;
+    /// The positions that it has confirmed to be on its lineage.
+    std::vector<Position> vouched;
+    /// The highest that any shard has seen, once that is known.
+    std::optional<Position> witnessed;
+    Hold inquiry;
     /// The control store has been read since it announced itself.
     bool binding_is_fresh = false;
-    bool warned = false;
+    bool has_served = false;
+    /// Why it was last told that it waits.
+    std::string waits_for;
     /// Its next message after this is answered, to show that the replica lives.
     Instant answer_due;
     Hold retry;
@@ -48,8 +56,14 @@ class Registry {
   void on_message(Place server, std::string_view bytes);
   /// Takes the next step towards admitting or refusing it.
   void judge(Place server);
+  /// False, after challenging it, unless the server has confirmed that position or a later one.
+  [[nodiscard]] static bool has_vouched(Server& server, const Position& position);
+  void ask_witnesses(Place server);
   void judge_later(Place server, std::string_view reason);
+  static void tell_to_wait(Server& server, std::string_view reason);
   void fetch_binding(Place server);
+  /// For a volume that must not be bound afresh.
+  void find_binding(Place server);
   void admit(Place server);
   void enter(const Server& server, bool running);
   void refuse(Place server, const std::string& reason);
@@ -59,6 +73,7 @@ class Registry {
   io::Loop& loop_;
   control::Store& control_;
   Table& table_;
+  Witnesses& witnesses_;
   std::function<bool(const Entry&)> may_judge_;
   std::function<void(const std::string&)> on_change_;
   std::list<Server> servers_;

@@ -26,7 +26,8 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
                  Options options)
     : loop_(loop),
       control_(control),
-      registry_(loop, port, control, table_, std::bind_front(&Replica::may_judge, this),
+      witnesses_(loop, network, std::move(options.witnesses)),
+      registry_(loop, port, control, table_, witnesses_, std::bind_front(&Replica::may_judge, this),
                 std::bind_front(&Replica::on_local_change, this)),
       subscribers_(loop, port, table_service, table_, ~0U),
       peers_(loop, port, peer_service, table_, 1U << Registry::source),

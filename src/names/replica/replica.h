@@ -24,6 +24,8 @@ class Replica {
     /// Asked what they remember, if nothing is cached.
     std::vector<io::Address> nodes;
     Cached cached;
+    /// Asked about each server that starts.
+    Witnesses::Options witnesses;
   };
 
   Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
@@ -51,6 +53,7 @@ class Replica {
   io::Loop& loop_;
   control::Store& control_;
   Table table_;
+  Witnesses witnesses_;
   Registry registry_;
   Feed subscribers_;
   Feed peers_;

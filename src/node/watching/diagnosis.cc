@@ -25,13 +25,19 @@ kernel::HandlePaths paths_of(const Life& life) {
   return life.kernel() == nullptr ? kernel::HandlePaths{} : life.kernel()->handle_paths();
 }
 
+/// Since when an unanswered call has been at its server, or else has waited here.
+Instant waiting_since(const Call& call, Instant now) {
+  return call.gathered ? now : call.is_in_outbox() ? call.released_at : call.started_at;
+}
+
 /// The program's path for the file that a call is about, or empty.
 std::string path_of(const Life& life, const Call& call) {
+  const auto& handles = life.dispatcher().table().handles();
+  const std::uint64_t object = call.decode_request().capability().object();
   for (const auto& [id, path] : paths_of(life)) {
-    const auto handle = life.courier().table().handles().find(id);
-    if (handle != life.courier().table().handles().end() &&
-        handle->second.server() == call.server &&
-        handle->second.capability().object() == call.request->capability().object()) {
+    const auto handle = handles.find(id);
+    if (handle != handles.end() && handle->second.server == call.server &&
+        handle->second.object() == object) {
       return path;
     }
   }
@@ -41,21 +47,22 @@ std::string path_of(const Life& life, const Call& call) {
 /// "ledger-0 to answer transfer", or "storage-0 to answer read of /plans/x".
 std::string awaited(const Life& life, const Call& call) {
   const std::string path = path_of(life, call);
-  return fmt::format("{} to answer {}{}{}", call.server, calls::operation_name(call.code()),
+  return fmt::format("{} to answer {}{}{}", call.server->name, calls::operation_name(call.code),
                      path.empty() ? "" : " of ", path);
 }
 
 Stuck stuck_at_lock(const Life& life, const Call& call, Duration lasted) {
   const std::string path = path_of(life, call);
-  Stuck stuck = make_stuck(
-      Stuck::lock,
-      fmt::format("waits for a lock on {} at {}", path.empty() ? "a file" : path, call.server),
-      lasted);
-  const calls::Operation& operation = call.request->operation();
+  Stuck stuck = make_stuck(Stuck::lock,
+                           fmt::format("waits for a lock on {} at {}",
+                                       path.empty() ? "a file" : path, call.server->name),
+                           lasted);
+  const calls::Request request = call.decode_request();
+  const calls::Operation& operation = request.operation();
   constexpr int lock_numbers = 5;
   if (operation.numbers_size() < lock_numbers) return stuck;
   remote::LockWish& wish = *stuck.mutable_wish();
-  wish.set_object(call.request->capability().object());
+  wish.set_object(request.capability().object());
   wish.set_owner(operation.numbers(0));
   wish.set_whole_file(operation.numbers(1) != 0);
   wish.set_exclusive(operation.numbers(2) == F_WRLCK);
@@ -72,34 +79,37 @@ struct Suspect {
 };
 
 /// Nothing if the wait is the program's own choice.
-std::optional<Suspect> judge(const Call& call, bool is_sent, bool is_behind_waiter, Duration age,
+std::optional<Suspect> judge(const Call& call, bool is_behind_waiter, Duration age,
                              const process::Facilities& facilities) {
   if (call.target == SavedCall::HOST) return Suspect{Stuck::call, &call, age};
-  if (call.target == SavedCall::SYNC) return Suspect{Stuck::quorum, &call, age};
+  if (call.target == SavedCall::SYNC || call.target == SavedCall::YIELD) {
+    return Suspect{Stuck::quorum, &call, age};
+  }
   if (call.target != SavedCall::SERVER || is_behind_waiter) return std::nullopt;
-  if (!is_sent) return Suspect{Stuck::quorum, &call, age};
-  const calls::Client::ServerState server = facilities.client.state_of(call.server);
+  if (!call.is_in_outbox()) return Suspect{Stuck::quorum, &call, age};
+  const calls::Client::ServerState server = facilities.client.state_of(call.server->name);
   if (!server.trouble.empty()) {
     const Duration away = facilities.loop.now() - server.lost_at;
     return Suspect{Stuck::server, &call, call.may_wait() ? std::min(age, away) : age};
   }
-  if (call.code() == PERDURE_OP_AWAIT_LOCK) return Suspect{Stuck::lock, &call, age};
+  if (call.code == PERDURE_OP_AWAIT_LOCK) return Suspect{Stuck::lock, &call, age};
   if (call.may_wait()) return std::nullopt;
   return Suspect{Stuck::call, &call, age};
 }
 
 /// Of the causes, a server comes first, as the others may only follow from it. Then the oldest.
-std::optional<Suspect> find_suspect(const process::Courier& courier,
+std::optional<Suspect> find_suspect(const process::Dispatcher& dispatcher,
                                     const process::Facilities& facilities, Duration after) {
   std::optional<Suspect> worst;
   std::set<HandleId> with_waiter;
-  for (const auto& [id, call] : courier.table().calls()) {
-    if (call.answer || call.gathered) continue;
-    const bool is_behind_waiter = with_waiter.contains(call.handle());
-    if (call.may_wait()) with_waiter.insert(call.handle());
-    const Duration age = facilities.loop.now() - courier.waiting_since(id);
+  const Instant now = facilities.loop.now();
+  for (const Call& call : dispatcher.table().unanswered()) {
+    if (call.gathered || call.stage == Call::Stage::answered) continue;
+    const bool is_behind_waiter = with_waiter.contains(call.handle);
+    if (call.may_wait()) with_waiter.insert(call.handle);
+    const Duration age = now - waiting_since(call, now);
     if (age < after) continue;
-    const auto suspect = judge(call, courier.has_sent(id), is_behind_waiter, age, facilities);
+    const auto suspect = judge(call, is_behind_waiter, age, facilities);
     if (suspect && suspect->lasted >= after && (!worst || suspect->cause < worst->cause)) {
       worst = suspect;
     }
@@ -108,8 +118,8 @@ std::optional<Suspect> find_suspect(const process::Courier& courier,
 }
 
 std::optional<Stuck> find_deadlock(const Life& life, Duration lasted) {
-  const std::vector<kernel::ThreadGlance> threads = life.kernel()->threads();
-  if (threads.empty() || !std::ranges::all_of(threads, &kernel::ThreadGlance::waits_for_its_own)) {
+  const std::vector<kernel::ThreadInfo> threads = life.kernel()->threads();
+  if (threads.empty() || !std::ranges::all_of(threads, &kernel::ThreadInfo::waits_for_its_own)) {
     return std::nullopt;
   }
   return make_stuck(
@@ -125,40 +135,42 @@ std::optional<Stuck> find_deadlock(const Life& life, Duration lasted) {
 std::string target_of(const Call& call) {
   switch (call.target) {
     case SavedCall::SERVER:
-      return call.server;
+      return call.server->name;
     case SavedCall::HOST:
       return "host";
     case SavedCall::INPUT:
       return "input";
     case SavedCall::NETWORK:
       return "network";
+    case SavedCall::YIELD:
+      return "log";
     default:
       return "journal";
   }
 }
 
 std::string operation_of(const Call& call) {
-  if (call.target == SavedCall::SERVER) return calls::operation_name(call.code());
+  if (call.target == SavedCall::SERVER) return calls::operation_name(call.code);
   if (call.target == SavedCall::SYNC) return "sync";
+  if (call.target == SavedCall::YIELD) return "yield";
   return call.has_effect() ? "send" : "read";
 }
 
-void list_calls(const process::Courier& courier, Instant now, Inspection& inspection) {
-  for (const auto& [id, call] : courier.table().calls()) {
-    if (call.answer) continue;
+void list_calls(const process::Dispatcher& dispatcher, Instant now, Inspection& inspection) {
+  for (const Call& call : dispatcher.table().unanswered()) {
     inspection.set_call_count(inspection.call_count() + 1);
     if (inspection.calls_size() == listed_max) continue;
     const bool is_held = call.target == SavedCall::SYNC ||
-                         (call.target == SavedCall::SERVER && !courier.has_sent(id));
+                         (call.target == SavedCall::SERVER && call.stage == Call::Stage::gated);
     Inspection::Call& shown = *inspection.add_calls();
-    shown.set_id(id.value());
+    shown.set_id(call.id.value());
     shown.set_target(target_of(call));
-    if (courier.table().handles().contains(call.handle())) shown.set_handle(call.handle().value());
+    if (dispatcher.table().handles().contains(call.handle)) shown.set_handle(call.handle.value());
     shown.set_operation(operation_of(call));
     shown.set_stage(call.gathered ? Inspection::Call::gathering
                     : is_held     ? Inspection::Call::held
                                   : Inspection::Call::sent);
-    shown.set_age_ns(std::max(now - courier.waiting_since(id), Duration{}).count());
+    shown.set_age_ns(std::max(now - waiting_since(call, now), Duration{}).count());
     shown.set_may_wait(call.may_wait() || call.target == SavedCall::INPUT ||
                        call.target == SavedCall::NETWORK);
     shown.set_timed_out(call.timed_out);
@@ -167,23 +179,23 @@ void list_calls(const process::Courier& courier, Instant now, Inspection& inspec
 
 void list_handles(const Life& life, Inspection& inspection) {
   kernel::HandlePaths paths = paths_of(life);
-  const auto& handles = life.courier().table().handles();
+  const auto& handles = life.dispatcher().table().handles();
   inspection.set_handle_count(handles.size());
   for (const auto& [id, handle] : handles | std::views::take(listed_max)) {
     Inspection::Handle& shown = *inspection.add_handles();
     shown.set_id(id.value());
-    shown.set_server(handle.server());
-    shown.set_object(handle.capability().object());
-    shown.set_writes(handle.sequence());
-    shown.set_stale(handle.stale());
+    shown.set_server(handle.server->name);
+    shown.set_object(handle.object());
+    shown.set_writes(handle.sequence);
+    shown.set_stale(handle.is_stale);
     shown.set_path(std::move(paths[id]));
   }
 }
 
 void list_threads(const kernel::Kernel& kernel, Inspection& inspection) {
-  const std::vector<kernel::ThreadGlance> threads = kernel.threads();
+  const std::vector<kernel::ThreadInfo> threads = kernel.threads();
   inspection.set_thread_count(threads.size());
-  for (const kernel::ThreadGlance& thread : threads | std::views::take(listed_max)) {
+  for (const kernel::ThreadInfo& thread : threads | std::views::take(listed_max)) {
     Inspection::Thread& shown = *inspection.add_threads();
     shown.set_process(thread.process);
     shown.set_id(thread.id);
@@ -192,19 +204,25 @@ void list_threads(const kernel::Kernel& kernel, Inspection& inspection) {
   }
 }
 
-std::set<std::string> servers_of(const process::Dossier& dossier, const Life* life) {
-  const process::Checkpoint remains = dossier.remains();
+std::set<std::string> servers_of(const process::History& history, const Life* life) {
+  const process::Checkpoint remains = history.remains();
   std::set<std::string> servers(remains.servers().begin(), remains.servers().end());
   if (life == nullptr) return servers;
-  for (const auto& [id, handle] : life->courier().table().handles())
-    servers.insert(handle.server());
-  for (const auto& [id, call] : life->courier().table().calls()) {
-    if (call.target == SavedCall::SERVER && !call.answer) servers.insert(call.server);
-  }
+  for (const auto& [id, handle] : life->dispatcher().table().handles())
+    servers.insert(handle.server->name);
+  servers.merge(servers_awaited(*life));
   return servers;
 }
 
 }  // namespace
+
+std::set<std::string> servers_awaited(const Life& life) {
+  std::set<std::string> servers;
+  for (const Call& call : life.dispatcher().table().unanswered()) {
+    if (call.target == SavedCall::SERVER) servers.insert(call.server->name);
+  }
+  return servers;
+}
 
 Stuck make_stuck(Stuck::Cause cause, std::string_view why, std::optional<Duration> lasted) {
   Stuck stuck;
@@ -216,7 +234,7 @@ Stuck make_stuck(Stuck::Cause cause, std::string_view why, std::optional<Duratio
 
 std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facilities,
                               ShardId shard, Duration after) {
-  const std::optional<Suspect> suspect = find_suspect(life.courier(), facilities, after);
+  const std::optional<Suspect> suspect = find_suspect(life.dispatcher(), facilities, after);
   if (!suspect) {
     const Duration still = facilities.loop.now() - life.stirred_at();
     return still >= after && life.kernel() != nullptr ? find_deadlock(life, still) : std::nullopt;
@@ -232,19 +250,19 @@ std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facil
         lasted);
   }
   std::string why = "waits for " + awaited(life, *call);
-  if (cause == Stuck::server) why += ": " + facilities.client.state_of(call->server).trouble;
+  if (cause == Stuck::server) why += ": " + facilities.client.state_of(call->server->name).trouble;
   Stuck stuck =
       cause == Stuck::lock ? stuck_at_lock(life, *call, lasted) : make_stuck(cause, why, lasted);
-  stuck.set_server_name(call->server);
+  stuck.set_server_name(call->server->name);
   return stuck;
 }
 
-Inspection inspect(const process::Dossier& dossier, const Life* life,
+Inspection inspect(const process::History& history, const Life* life,
                    const process::Facilities& facilities) {
   Inspection inspection;
-  *inspection.mutable_spec() = dossier.spec();
+  *inspection.mutable_spec() = history.spec();
   inspection.mutable_spec()->clear_environment();
-  for (const std::string& name : servers_of(dossier, life)) {
+  for (const std::string& name : servers_of(history, life)) {
     if (inspection.servers_size() == listed_max) break;
     calls::Client::ServerState state = facilities.client.state_of(name);
     Inspection::Server& shown = *inspection.add_servers();
@@ -255,7 +273,7 @@ Inspection inspect(const process::Dossier& dossier, const Life* life,
   }
   if (life == nullptr) return inspection;
   list_handles(*life, inspection);
-  list_calls(life->courier(), facilities.loop.now(), inspection);
+  list_calls(life->dispatcher(), facilities.loop.now(), inspection);
   if (life->kernel() != nullptr) list_threads(*life->kernel(), inspection);
   return inspection;
 }

@@ -18,7 +18,10 @@ namespace perdure::node {
                                                     ShardId shard, Duration after);
 
 /// `life` is null unless it is live.
-[[nodiscard]] remote::Inspection inspect(const process::Dossier& dossier, const process::Life* life,
+[[nodiscard]] remote::Inspection inspect(const process::History& history, const process::Life* life,
                                          const process::Facilities& facilities);
+
+/// Those that have an unanswered call of a live one.
+[[nodiscard]] std::set<std::string> servers_awaited(const process::Life& life);
 
 }  // namespace perdure::node

@@ -31,7 +31,8 @@ constexpr EventKind kinds[] = {
     {"failover", notable},         {"hand-over", notable},        {"shard-reopened", notable},
     {"shard-given-up", notable},   {"shard-unreadable", notable}, {"no-quorum", notable},
     {"quorum-back", notable},      {"node-started", notable},     {"node-stopping", notable},
-    {"disk-fails", notable},       {"disk-works", notable},
+    {"disk-fails", notable},       {"disk-works", notable},       {"disk-low", notable},
+    {"overloaded", notable},       {"overload-over", notable},
 };
 
 std::string_view file_for(const Event& event) {

@@ -1,5 +1,7 @@
 #include "node/watching/image_loans.h"
 
+#include "node/watching/process_status.h"
+
 namespace perdure::node {
 namespace {
 
@@ -30,13 +32,13 @@ void ImageLoans::serve(const remote::ImageRequest& request, const Process& proce
 
 void ImageLoans::lend(const Process& process, Responder responder) {
   const std::uint64_t ticket = facilities_.loop.random() | 1U;
-  loans_[ticket] = {shard_.keep_from(process.dossier().oldest()),
+  loans_[ticket] = {shard_.keep_from(process.history().oldest()),
                     facilities_.loop.now() + loan_max};
   extend(ticket);
   remote::Reply reply;
-  *reply.mutable_process() = process.describe();
+  *reply.mutable_process() = describe(process);
   reply.mutable_image()->set_ticket(ticket);
-  reply.mutable_image()->set_bytes(process.dossier().checkpoint().SerializeAsString());
+  reply.mutable_image()->set_bytes(process.history().checkpoint().SerializeAsString());
   shard_.log().when_confirmed(
       [responder = std::move(responder), reply = std::move(reply)]() mutable {
         responder.reply(std::move(reply));

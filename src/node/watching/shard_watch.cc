@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/fields.h"
+
 namespace perdure::node {
 namespace {
 
@@ -15,6 +17,8 @@ using store::ShardStatus;
 constexpr Duration look_every = 1s;
 /// Longer than a site takes to start.
 constexpr Duration no_quorum_after = 3s;
+constexpr Duration disk_low_gap = 1min;
+constexpr Duration unsteady_within = 2min;
 
 std::string subject_of(ShardId id) { return fmt::format("shard-{}", id.value()); }
 std::string subject_of(NodeId id) { return fmt::format("node-{}", id.value()); }
@@ -23,8 +27,11 @@ std::string subject_of(NodeId id) { return fmt::format("node-{}", id.value()); }
 std::map<std::string, ProcessInfo> read_processes(const store::Store& store, ShardId shard) {
   std::map<std::string, ProcessInfo> by_id;
   process::Record record;
-  store.peek(shard, [&](const std::string& payload) {
-    if (!record.ParseFromString(payload) || !record.has_base()) return;
+  store.peek(shard, [&](std::string_view payload) {
+    if (!find_bytes(payload, process::Record::kBaseFieldNumber) ||
+        !record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+      return;
+    }
     const process::Base& base = record.base();
     const Standing::State state = base.standing().state();
     if (state >= Standing::ENDED) return static_cast<void>(by_id.erase(record.process()));
@@ -54,11 +61,15 @@ ShardWatch::ShardWatch(io::Loop& loop, const store::Store& store, EventLog& even
   look();
 }
 
-void ShardWatch::on_owned(ShardId id, const Shard& shard) {
+void ShardWatch::on_owned(ShardId id, Shard& shard) {
   const std::vector<ShardStatus> all = store_.status();
   const auto status = std::ranges::find(
       all, id.value(), [](const ShardStatus& one) { return one.config().shard(); });
   if (status == all.end() || !status->has_former_owner()) return;
+  if (!status->inherited()) {
+    const auto [times, is_first] = takeovers_.try_emplace(id, loop_.now(), std::nullopt);
+    if (!is_first) times->second = {loop_.now(), times->second.first};
+  }
   const remote::Tally counts = shard.tally();
   const std::string resuming =
       fmt::format("{} process{} to resume", counts.resuming(), counts.resuming() == 1 ? "" : "es");
@@ -68,6 +79,13 @@ void ShardWatch::on_owned(ShardId id, const Shard& shard) {
   events_.note(status->inherited() ? "hand-over" : "failover", subject_of(id),
                fmt::format("from node-{} to node-{}, with {}", status->former_owner(),
                            self_.value(), resuming));
+}
+
+std::size_t ShardWatch::unsteady_count() const {
+  return std::ranges::count_if(takeovers_, [&](const auto& shard) {
+    const std::optional<Instant>& earlier = shard.second.second;
+    return earlier && loop_.now() - *earlier < unsteady_within;
+  });
 }
 
 void ShardWatch::on_unreadable(ShardId id, std::string_view why) {
@@ -84,15 +102,33 @@ void ShardWatch::on_quiesce() {
                "by a command, after a checkpoint of each process");
 }
 
+void ShardWatch::on_stop_abandoned() {
+  is_stopping_ = false;
+  events_.note("node-staying", subject_of(self_),
+               "the command did not finish stopping it, so its processes run again");
+}
+
 void ShardWatch::look() {
   timer_ = loop_.after(look_every, [this] { look(); });
   const std::vector<ShardStatus> all = store_.status();
   for (const ShardStatus& status : all) look_at(status);
+  look_at_room();
   const auto failing = std::ranges::find_if(
       all, [](const ShardStatus& status) { return status.disk_fails() && !status.removed(); });
   if (std::exchange(disk_fails_, failing != all.end()) == (failing != all.end())) return;
   events_.note(disk_fails_ ? "disk-fails" : "disk-works", subject_of(self_),
                disk_fails_ ? failing->trouble() : "it takes writes again");
+}
+
+/// A disk that hovers at the mark is noted once.
+void ShardWatch::look_at_room() {
+  const store::DiskStatus disk = store_.disk();
+  if (disk.state() == store::DiskStatus::OK) return;
+  const std::optional<Instant> before = std::exchange(disk_low_at_, loop_.now());
+  if (before && loop_.now() - *before < disk_low_gap) return;
+  events_.note("disk-low", subject_of(self_),
+               fmt::format("{} MiB of its {} MiB are left for processes", disk.room_bytes() >> 20,
+                           disk.size_bytes() >> 20));
 }
 
 void ShardWatch::look_at(const ShardStatus& status) {

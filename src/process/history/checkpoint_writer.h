@@ -6,7 +6,7 @@
 
 #include "image/snapshot.h"
 #include "io/loop.h"
-#include "process/history/dossier.h"
+#include "process/history/history.h"
 
 namespace perdure::process {
 
@@ -18,15 +18,18 @@ class CheckpointWriter {
     /// Without its blobs, and with its streams unsealed.
     Checkpoint checkpoint;
     Standing standing;
-    /// A serialised Image, or empty.
-    std::string image;
+    /// Runs on the packer. Null if the checkpoint has no Image.
+    std::move_only_function<std::string()> serialise_image;
+    /// About how many bytes that gives.
+    std::size_t image_bytes = 0;
     image::Snapshot snapshot;
     store::Urgency urgency = store::Urgency::urgent;
   };
 
-  /// `on_appended` may destroy this object.
-  CheckpointWriter(io::Worker& packer, Dossier& dossier, Draft draft,
-                   std::function<void(LogIndex)> on_appended);
+  /// `on_appended` may destroy this object. `on_progress` follows each step before that.
+  CheckpointWriter(
+      io::Worker& packer, History& history, Draft draft, std::function<void(LogIndex)> on_appended,
+      Task on_progress = [] {});
 
  private:
   void pack_more();
@@ -35,8 +38,9 @@ class CheckpointWriter {
   void on_step_done();
 
   io::Worker& packer_;
-  Dossier& dossier_;
+  History& history_;
   std::function<void(LogIndex)> on_appended_;
+  Task on_progress_;
   /// It is the packer's during a job.
   std::shared_ptr<Draft> draft_;
   std::vector<Hold> holds_;

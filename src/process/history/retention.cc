@@ -76,4 +76,20 @@ std::vector<Entry> expiries(const Streams& streams, const outside::Retention& re
   return due;
 }
 
+std::optional<Duration> next_expiry(const Streams& streams, const outside::Retention& retention) {
+  constexpr std::uint64_t age_s_max = std::chrono::years(100) / 1s;
+  std::optional<Duration> next;
+  for (const auto& [name, stream] : streams.all()) {
+    const bool is_output = name == output_stream;
+    if (!(is_output ? retention.has_output_age_s() : retention.has_journal_age_s())) continue;
+    const auto mark = std::ranges::upper_bound(stream.mark_offsets(), stream.start());
+    if (mark == stream.mark_offsets().end()) continue;
+    const std::uint64_t age_s = is_output ? retention.output_age_s() : retention.journal_age_s();
+    const Duration due = std::chrono::seconds(
+        stream.mark_seconds(mark - stream.mark_offsets().begin()) + std::min(age_s, age_s_max));
+    next = std::min(due, next.value_or(due));
+  }
+  return next;
+}
+
 }  // namespace perdure::process

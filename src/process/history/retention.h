@@ -17,4 +17,8 @@ void mark_end(Stream& stream, Duration wall);
 [[nodiscard]] std::vector<Entry> expiries(const Streams& streams,
                                           const outside::Retention& retention, Duration wall);
 
+/// The wall time at which age alone next makes a trim due, if it ever will.
+[[nodiscard]] std::optional<Duration> next_expiry(const Streams& streams,
+                                                  const outside::Retention& retention);
+
 }  // namespace perdure::process

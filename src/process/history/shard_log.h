@@ -1,9 +1,11 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <vector>
 
+#include "process/history/positions.h"
 #include "process/history/record.pb.h"
+#include "process/history/shard_room.h"
 #include "store/store.h"
 
 namespace perdure::process {
@@ -27,9 +29,22 @@ class ShardLog {
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] LogIndex appended() const { return appended_; }
 
-  [[nodiscard]] bool is_committed() const { return committed_ >= appended_; }
+  [[nodiscard]] ShardRoom& room() { return room_; }
 
-  LogIndex append(Record& record, std::vector<BlobId> blobs);
+  [[nodiscard]] bool is_committed() const { return committed_ >= appended_; }
+  [[nodiscard]] bool is_congested() const { return store_.is_congested(shard_); }
+
+  [[nodiscard]] Positions& positions() { return positions_; }
+
+  /// The record takes along what has changed in `positions`.
+  LogIndex append(Record& record, const std::vector<BlobId>& blobs);
+  /// The same for one that is encoded already, with its version.
+  LogIndex append(std::string&& record, const std::vector<BlobId>& blobs);
+  /// The same with no record to ride on.
+  LogIndex append_positions();
+  /// As the store's, but what those records say of positions is kept.
+  void forget(const std::vector<LogIndex>& records);
+  void trim(LogIndex keep_from);
 
   /// Runs `done` once the log is committed through `index`, which must not be yet. Store::hurry
   /// explains `patience`.
@@ -41,12 +56,23 @@ class ShardLog {
   void on_committed(LogIndex through);
 
  private:
+  struct Waiter {
+    LogIndex index;
+    Task done;
+  };
+
+  void summarise_positions(LogIndex keep_from);
+
   store::Store& store_;
   ShardId shard_;
   Ballot ballot_;
   LogIndex appended_;
   LogIndex committed_;
-  std::multimap<LogIndex, Task> waiting_;
+  LogIndex summary_;
+  Positions positions_;
+  ShardRoom room_{store_, shard_};
+  /// In order of index.
+  std::deque<Waiter> waiting_;
   Lifetime lifetime_;
 };
 

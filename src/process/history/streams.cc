@@ -11,6 +11,16 @@ namespace {
 constexpr std::size_t tail_bytes_max = 4 << 10;
 constexpr std::size_t chunk_bytes_max = 4 << 20;
 
+/// To copy a long tail as it grows would stall the loop, so it gets room for all that can pile up
+/// before a checkpoint. What it does not use takes no memory.
+void append_to_tail(std::string& tail, std::string_view bytes) {
+  constexpr std::size_t long_bytes = 1 << 20;
+  constexpr std::size_t piled_bytes_max = 96 << 20;
+  if (tail.size() + bytes.size() > std::max(tail.capacity(), long_bytes))
+    tail.reserve(piled_bytes_max);
+  tail += bytes;
+}
+
 void drop_tail_before(Stream& stream, std::uint64_t offset) {
   if (offset <= stream.tail_offset()) return;
   stream.set_tail(stream.tail().substr(offset - stream.tail_offset()));
@@ -57,6 +67,12 @@ const Stream* Streams::find(std::string_view name) const {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
+std::uint64_t Streams::kept_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, stream] : streams_) bytes += end_of(stream) - stream.start();
+  return bytes;
+}
+
 void Streams::save(StreamList& saved) const {
   saved.Clear();
   for (const auto& [name, stream] : streams_) *saved.Add() = stream;
@@ -66,7 +82,7 @@ void Streams::apply(const Entry& entry) {
   const auto append = [&](const std::string& name, const std::string& bytes) {
     const auto [place, is_new] = streams_.try_emplace(name);
     if (is_new) place->second.set_name(place->first);
-    place->second.mutable_tail()->append(bytes);
+    append_to_tail(*place->second.mutable_tail(), bytes);
     mark_end(place->second, Duration(entry.wall_ns()));
   };
   if (entry.has_append()) {

@@ -35,6 +35,7 @@ class Streams {
 
   [[nodiscard]] const Stream* find(std::string_view name) const;
   [[nodiscard]] const std::map<std::string, Stream, std::less<>>& all() const { return streams_; }
+  [[nodiscard]] std::uint64_t kept_bytes() const;
   void save(StreamList& saved) const;
 
   /// Acts on an append, a trim or an expiry, and ignores any other entry.

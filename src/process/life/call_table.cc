@@ -1,103 +1,125 @@
 #include "process/life/call_table.h"
 
+#include <fcntl.h>
+
 #include "base/hash.h"
-#include "perdure/ops.h"
-#include "process/history/packing.h"
+#include "base/invariant.h"
+#include "calls/encoding.h"
+#include "outside/input_digest.h"
 
 namespace perdure::process {
 namespace {
 
 constexpr std::size_t unanswered_bytes_max = 64 << 20;
 
-bool changes_data(const calls::Operation& operation) {
-  return (operation.code() & PERDURE_OP_READ_BIT) == 0;
+std::string_view server_name(const Call& call) {
+  return call.server == nullptr ? std::string_view() : call.server->name;
 }
 
-std::size_t bytes_of(const Call& call) {
-  std::size_t bytes = call.gathered ? call.gathered->size() : 0;
-  if (!call.request) return bytes;
-  for (const std::string& text : call.request->operation().strings()) bytes += text.size();
-  return bytes;
+bool leaves_no_trace(const calls::Operation& operation) {
+  switch (operation.code()) {
+    case PERDURE_OP_OPEN:
+      return !operation.numbers().empty() && (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
+    case PERDURE_OP_OPEN_QUEUE:
+    case PERDURE_OP_TAKE:
+    case PERDURE_OP_TAKE_WAIT:
+    case PERDURE_OP_CLOSE:
+      return true;
+    default:
+      return false;
+  }
 }
 
-Call make_call(Target target, std::string_view server, calls::Request request) {
-  const calls::Operation& operation = request.operation();
-  std::uint64_t hash = hash64(server, target);
-  for (const std::uint64_t number : {request.handle(), request.sequence(), operation.lease_token(),
-                                     std::uint64_t{operation.code()}}) {
+/// Sets all that follows from the call's request, whose operation this is.
+void describe(Call& call, const calls::Operation& operation) {
+  call.index_request();
+  call.payload_bytes = calls::string_bytes(operation);
+  call.leaves_no_trace = call.target == SavedCall::SERVER && leaves_no_trace(operation);
+}
+
+/// Logs hold these, so it must never change.
+std::uint64_t fingerprint_of(const Call& call, const calls::Operation& operation) {
+  std::uint64_t hash = hash64(server_name(call), call.target);
+  for (const std::uint64_t number :
+       {call.handle.value(), call.sequence, operation.lease_token(), std::uint64_t{call.code}}) {
     hash = hash64(number, hash);
   }
   for (const std::int64_t number : operation.numbers()) hash = hash64(number, hash);
   for (const std::string& text : operation.strings()) hash = hash64(text, hash);
-  return {.target = target,
-          .server = std::string(server),
-          .request = std::make_shared<const calls::Request>(std::move(request)),
-          .fingerprint = hash64(operation.tag(), hash)};
+  return hash64(operation.tag(), hash);
 }
 
-Call restore(const SavedCall& saved) {
-  Call call{.target = saved.target(),
-            .server = saved.server(),
-            .fingerprint = saved.fingerprint(),
-            .allowance = Duration(saved.allowance_ns()),
-            .timed_out = saved.timed_out(),
-            .cancelled = saved.cancelled(),
-            .forgotten = saved.forgotten()};
-  if (saved.has_gathered()) call.gathered = saved.gathered();
-  if (saved.has_request()) {
-    call.request = std::make_shared<const calls::Request>(saved.request());
-  } else {
-    call.answer = {.outcome = saved.outcome(), .pinned = FileId::parse(saved.pinned())};
-    if (saved.opened() != 0) call.answer->opened = HandleId{saved.opened()};
-  }
-  return call;
-}
-
-SavedCall save_call(CallId id, const Call& call) {
-  SavedCall saved;
-  saved.set_id(id.value());
+void save_call(const Call& call, SavedCall& saved) {
+  saved.set_id(call.id.value());
   saved.set_target(call.target);
-  saved.set_server(call.server);
+  saved.mutable_server()->assign(server_name(call));
   saved.set_fingerprint(call.fingerprint);
   saved.set_allowance_ns(call.allowance.count());
   saved.set_timed_out(call.timed_out);
   saved.set_cancelled(call.cancelled);
   saved.set_forgotten(call.forgotten);
   if (call.gathered) saved.set_gathered(*call.gathered);
-  if (call.request) {
-    *saved.mutable_request() = *call.request;
-  } else {
-    *saved.mutable_outcome() = call.answer->outcome;
-    saved.set_opened(call.answer->opened.value_or(HandleId{}).value());
-    if (call.answer->pinned) saved.set_pinned(call.answer->pinned->bytes());
-  }
-  return saved;
+  if (!call.is_answered) return saved.set_request(call.request);
+  *saved.mutable_outcome() = call.answer.outcome;
+  saved.set_opened(call.answer.opened.value_or(HandleId{}).value());
+  if (call.answer.pinned) saved.set_pinned(call.answer.pinned->bytes());
 }
 
 }  // namespace
 
-bool Call::is_write() const {
-  return target == SavedCall::SERVER && changes_data(request->operation());
+std::uint64_t Handle::object() const {
+  calls::Capability decoded;
+  return decoded.ParseFromString(capability) ? decoded.object() : 0;
 }
 
-bool Call::has_effect() const {
-  return is_write() || (target == SavedCall::NETWORK && changes_data(request->operation()));
-}
-
-bool Call::may_wait() const {
-  return target == SavedCall::SERVER && (code() & PERDURE_OP_WAIT_BIT) != 0;
-}
-
-CallTable::CallTable(ProcessId process, const SavedCalls& saved)
+CallTable::CallTable(ProcessId process, KnownServers& servers, const SavedCalls& saved)
     : process_(process),
       last_call_(saved.last_call()),
       last_handle_(saved.last_handle()),
-      input_offset_(saved.input_offset()) {
-  for (const auto& [id, handle] : saved.handles()) handles_.emplace(id, handle);
-  for (const SavedCall& call : saved.calls()) {
-    unanswered_bytes_ += bytes_of(calls_[CallId{call.id()}] = restore(call));
-    if (call.has_gathered()) held_[HandleId{call.request().handle()}] = CallId{call.id()};
+      servers_(servers),
+      input_offset_(saved.input_offset()),
+      input_digest_(saved.input_digest()) {
+  std::vector<std::pair<HandleId, Handle>> unsorted;
+  for (const auto& [id, handle] : saved.handles()) {
+    unsorted.emplace_back(id, Handle{.server = &servers[handle.server()],
+                                     .capability = handle.capability(),
+                                     .sequence = handle.sequence(),
+                                     .is_stale = handle.stale(),
+                                     .is_root = handle.root()});
   }
+  std::ranges::sort(unsorted, {}, &std::pair<HandleId, Handle>::first);
+  for (auto& entry : unsorted) handles_.insert(handles_.end(), std::move(entry));
+  for (const SavedCall& entry : saved.calls()) {
+    const Call& call = *(calls_[CallId{entry.id()}] = restore(entry));
+    unanswered_bytes_ += call.payload_bytes;
+    if (!call.gathered) continue;
+    handles_.at(call.handle).held = call.id;
+    ++held_count_;
+  }
+}
+
+CallPtr CallTable::restore(const SavedCall& saved) const {
+  CallPtr call = blank_call();
+  call->id = CallId{saved.id()};
+  static_cast<CallState&>(*call) = {
+      .target = saved.target(),
+      .is_answered = !saved.has_request(),
+      .timed_out = saved.timed_out(),
+      .cancelled = saved.cancelled(),
+      .forgotten = saved.forgotten(),
+      .server = saved.target() == SavedCall::SERVER ? &servers_[saved.server()] : nullptr,
+      .fingerprint = saved.fingerprint(),
+      .allowance = Duration(saved.allowance_ns())};
+  if (call->is_answered) {
+    call->answer = {.outcome = saved.outcome(), .pinned = FileId::parse(saved.pinned())};
+    if (saved.opened() != 0) call->answer.opened = HandleId{saved.opened()};
+    return call;
+  }
+  call->request = saved.request();
+  describe(*call, call->decode_request().operation());
+  if (saved.has_gathered()) call->gathered = saved.gathered();
+  call->payload_bytes += saved.gathered().size();
+  return call;
 }
 
 SavedCalls CallTable::save() const {
@@ -105,16 +127,22 @@ SavedCalls CallTable::save() const {
   saved.set_last_call(last_call_.value());
   saved.set_last_handle(last_handle_.value());
   saved.set_input_offset(input_offset_);
-  for (const auto& [id, handle] : handles_) (*saved.mutable_handles())[id.value()] = handle;
-  for (const auto& [id, call] : calls_) *saved.add_calls() = save_call(id, call);
+  saved.set_input_digest(input_digest_);
+  for (const auto& [id, handle] : handles_) {
+    SavedHandle& entry = (*saved.mutable_handles())[id.value()];
+    entry.set_server(handle.server->name);
+    entry.set_capability(handle.capability);
+    entry.set_sequence(handle.sequence);
+    entry.set_stale(handle.is_stale);
+    entry.set_root(handle.is_root);
+  }
+  for (const Call& call : calls()) save_call(call, *saved.add_calls());
   return saved;
 }
 
-Call* CallTable::find(CallId id) { return const_cast<Call*>(std::as_const(*this).find(id)); }
-
-const Call* CallTable::find(CallId id) const {
+Call* CallTable::find(CallId id) const {
   const auto found = calls_.find(id);
-  return found == calls_.end() ? nullptr : &found->second;
+  return found == calls_.end() ? nullptr : found->second.get();
 }
 
 Result<> CallTable::check_room() const {
@@ -124,103 +152,149 @@ Result<> CallTable::check_room() const {
   return {};
 }
 
-Call CallTable::prepare(Target target, std::string_view server, calls::Operation operation) const {
-  calls::Request request;
-  request.set_process(process_.bytes());
-  *request.mutable_operation() = std::move(operation);
-  return make_call(target, server, std::move(request));
+std::optional<CallId> CallTable::foreseen_call() const {
+  // A process with more is not worth the search: its trips already serve many calls each.
+  constexpr std::size_t searched_max = 256;
+  static_assert(searched_max + outside::small_calls.count <= outside::calls_max);
+  // If its answer brings a handle, closing that takes a number.
+  const auto may_take_number = [](const Call& call) {
+    return call.forgotten && call.code != PERDURE_OP_CLOSE;
+  };
+  if (calls_.size() > searched_max || unanswered_bytes_ > unanswered_bytes_max / 2 ||
+      has_unanswered(may_take_number)) {
+    return std::nullopt;
+  }
+  return last_call_.next();
 }
 
-Call CallTable::prepare(HandleId id, calls::Operation operation) {
+CallPtr CallTable::encode(Target target, KnownServer* server, HandleId handle,
+                          std::uint64_t sequence, const std::string* capability,
+                          const calls::Operation& operation) const {
+  using calls::append_field;
+  using calls::Request;
+  CallPtr call = blank_call();
+  call->target = target;
+  call->server = server;
+  append_field(call->request, Request::kProcessFieldNumber, calls::bytes_of(process_));
+  append_field(call->request, Request::kHandleFieldNumber, handle.value());
+  append_field(call->request, Request::kSequenceFieldNumber, sequence);
+  if (capability != nullptr) {
+    append_field(call->request, Request::kCapabilityFieldNumber, *capability);
+  }
+  append_field(call->request, Request::kOperationFieldNumber, operation);
+  describe(*call, operation);
+  call->fingerprint = fingerprint_of(*call, operation);
+  return call;
+}
+
+CallPtr CallTable::prepare(Target target, std::string_view server,
+                           const calls::Operation& operation) const {
+  return encode(target, target == SavedCall::SERVER ? &servers_[server] : nullptr, {}, 0, nullptr,
+                operation);
+}
+
+CallPtr CallTable::prepare(HandleId id, const calls::Operation& operation) {
   Handle& handle = handles_.at(id);
-  if (handle.stale()) {
-    Call refused{.answer = outside::Answer{}};
-    refused.answer->outcome.set_error(ESTALE);
-    return refused;
+  INVARIANT(!handle.held);
+  if (handle.is_stale) return answered_call(calls::refusal(ESTALE));
+  if (!calls::is_read(operation)) ++handle.sequence;
+  if (operation.code() != PERDURE_OP_AWAIT_LOCK) {
+    return encode(SavedCall::SERVER, handle.server, id, handle.sequence, &handle.capability,
+                  operation);
   }
-  if (changes_data(operation)) handle.set_sequence(handle.sequence() + 1);
-  calls::Request request;
-  request.set_process(process_.bytes());
-  request.set_handle(id.value());
-  request.set_sequence(handle.sequence());
-  if (operation.code() == PERDURE_OP_AWAIT_LOCK) {
-    // Under a number of its own, it holds up nothing, not even the unlock that it waits for.
-    last_handle_ = last_handle_.next();
-    request.set_handle(last_handle_.value());
-    request.set_sequence(0);
-  }
-  *request.mutable_capability() = handle.capability();
-  *request.mutable_operation() = std::move(operation);
-  return make_call(SavedCall::SERVER, handle.server(), std::move(request));
+  // Under a number of its own, it holds up nothing, not even the unlock that it waits for.
+  last_handle_ = last_handle_.next();
+  return encode(SavedCall::SERVER, handle.server, last_handle_, 0, &handle.capability, operation);
 }
 
-std::optional<Call> CallTable::prepare_close(HandleId id) {
+CallPtr CallTable::prepare_close(HandleId id, const calls::Parting& parting) {
   const Handle& handle = handles_.at(id);
-  std::optional<Call> call;
-  if (!handle.stale() && (!handle.root() || handle.sequence() > 0)) {
-    calls::Operation close;
-    close.set_code(PERDURE_OP_CLOSE);
-    call = prepare(id, std::move(close));
+  CallPtr call;
+  if (!handle.is_stale && (!handle.is_root || handle.sequence > 0)) {
+    call = prepare(id, calls::make_operation(PERDURE_OP_CLOSE));
     call->forgotten = true;
+    calls::append_field(call->request, calls::Request::kPartingFieldNumber, parting);
   }
   handles_.erase(id);
   return call;
 }
 
-CallId CallTable::add(Call call) {
-  last_call_ = last_call_.next();
-  unanswered_bytes_ += bytes_of(call);
-  if (call.gathered) held_[call.handle()] = last_call_;
-  calls_.emplace_hint(calls_.end(), last_call_, std::move(call));
-  return last_call_;
+Call& CallTable::add(CallPtr call) {
+  call->id = last_call_ = last_call_.next();
+  unanswered_bytes_ += call->payload_bytes;
+  if (call->gathered) {
+    handles_.at(call->handle).held = call->id;
+    ++held_count_;
+  }
+  return *calls_.emplace_hint(calls_.end(), last_call_, std::move(call))->second;
 }
 
-std::optional<CallId> CallTable::held_on(HandleId handle) const {
-  const auto found = held_.find(handle);
-  return found == held_.end() ? std::nullopt : std::optional(found->second);
+Call* CallTable::held_on(HandleId id) const {
+  if (held_count_ == 0) return nullptr;
+  const auto handle = handles_.find(id);
+  return handle != handles_.end() && handle->second.held ? find(*handle->second.held) : nullptr;
 }
 
 bool CallTable::extend(CallId id, std::string_view bytes) {
   Call* call = find(id);
   if (call == nullptr || !call->gathered) return false;
   call->gathered->append(bytes);
+  call->payload_bytes += bytes.size();
   unanswered_bytes_ += bytes.size();
   return true;
 }
 
-Call CallTable::completed(CallId id) const {
-  const Call& held = calls_.at(id);
-  calls::Request request = *held.request;
+CallPtr CallTable::completed(const Call& held) const {
+  calls::Request request = held.decode_request();
   request.mutable_operation()->mutable_strings()->rbegin()->append(*held.gathered);
-  Call call = make_call(held.target, held.server, std::move(request));
-  call.forgotten = held.forgotten;
+  CallPtr call = encode(held.target, held.server, held.handle, held.sequence,
+                        &handles_.at(held.handle).capability, request.operation());
+  call->id = held.id;
+  call->forgotten = held.forgotten;
   return call;
 }
 
-void CallTable::release(CallId id, Call completed) {
-  held_.erase(completed.handle());
-  calls_.at(id) = std::move(completed);
+Call& CallTable::release(CallPtr completed) {
+  INVARIANT(std::exchange(handles_.at(completed->handle).held, std::nullopt) == completed->id);
+  --held_count_;
+  CallPtr& place = calls_.at(completed->id);
+  INVARIANT(place->payload_bytes == completed->payload_bytes);
+  place = std::move(completed);
+  return *place;
 }
 
-void CallTable::answer(const Entry::Answered& answered) {
-  Call& call = calls_.at(CallId{answered.call()});
-  const calls::Outcome& outcome = answered.outcome();
-  call.answer = {.outcome = outcome, .pinned = FileId::parse(answered.pinned().id())};
+void CallTable::answer(Call& call, const Entry::Answered& answered) {
+  INVARIANT(!call.is_answered && call.stage == Call::Stage::idle);
+  calls::Outcome& outcome = call.answer.outcome;
+  calls::decode_outcome(answered.outcome(), outcome);
+  if (answered.has_pinned()) call.answer.pinned = FileId::parse(answered.pinned().id());
   if (outcome.has_opened()) {
-    last_handle_ = last_handle_.next();
-    Handle& handle = handles_[last_handle_];
-    handle.set_server(call.server);
-    *handle.mutable_capability() = outcome.opened();
-    handle.set_root(call.code() == PERDURE_OP_ATTACH);
-    call.answer->opened = last_handle_;
+    call.answer.opened = last_handle_ = last_handle_.next();
+    handles_.emplace_hint(handles_.end(), last_handle_,
+                          Handle{.server = call.server,
+                                 .capability = calls::encode(outcome.opened()),
+                                 .is_root = call.code == PERDURE_OP_ATTACH});
   }
-  if (const auto handle = handles_.find(call.handle());
-      handle != handles_.end() && outcome.error() == ESTALE) {
-    handle->second.set_stale(true);
+  if (outcome.error() == ESTALE) {
+    const auto handle = handles_.find(call.handle);
+    if (handle != handles_.end()) handle->second.is_stale = true;
   }
-  if (call.target == SavedCall::INPUT) input_offset_ += outcome.strings(0).size();
-  unanswered_bytes_ -= bytes_of(call);
-  call.request = nullptr;
+  if (call.target == SavedCall::INPUT) {
+    // An older image has an offset and no digest.
+    if (input_offset_ == 0 || !input_digest_.empty()) {
+      input_digest_ = outside::extend_digest(input_digest_, outcome.strings(0));
+    }
+    input_offset_ += outcome.strings(0).size();
+  }
+  INVARIANT(call.payload_bytes <= unanswered_bytes_);
+  unanswered_bytes_ -= std::exchange(call.payload_bytes, 0);
+  call.mark_answered();
+}
+
+void CallTable::erase(CallId id) {
+  const auto found = calls_.find(id);
+  INVARIANT(found != calls_.end() && found->second->is_answered);
+  calls_.erase(found);
 }
 
 }  // namespace perdure::process

@@ -4,18 +4,23 @@
 #include <string>
 
 #include "base/result.h"
-#include "process/history/dossier.h"
+#include "process/history/history.h"
 #include "process/life/image.pb.h"
 
 namespace perdure::process {
 
 /// Rises whenever a log recorded before would replay differently.
-inline constexpr std::uint32_t emulation_version = 2;
+inline constexpr std::uint32_t emulation_version = 3;
+/// That of release 0.1.0. Its logs are still replayed, and their processes then converted.
+inline constexpr std::uint32_t old_emulation_version = 2;
 
-// These two fail with ENOTSUP for what another release has saved.
+/// For a process with no checkpoint: its log was begun under the old emulation.
+[[nodiscard]] bool began_under_old_emulation(const History& history);
+
+// These two fail with ENOTSUP for what a later release has saved.
 
 /// Of what only the log says: its bundles, and the entries before its first checkpoint.
-Result<> check_formats(const Dossier& dossier);
+Result<> check_formats(const History& history);
 Result<Image> parse_image(const std::string& bytes);
 
 }  // namespace perdure::process

@@ -7,12 +7,14 @@
 
 #include "base/file.h"
 #include "calls/client.h"
-#include "io/loop.h"
+#include "host/private_links.h"
+#include "io/strand.h"
+#include "process/life/checkpoint_queue.h"
 #include "process/life/meters.h"
 #include "process/pins/pins.h"
 
-namespace perdure::guest {
-class Launcher;
+namespace perdure::kernel {
+class Factory;
 }
 
 namespace perdure::process {
@@ -22,14 +24,14 @@ struct Facilities {
   io::Loop& loop;
   store::Store& store;
   calls::Client& client;
-  guest::Launcher& launcher;
+  kernel::Factory& kernels;
   Pins& pins;
   /// Apart, so that neither a restart's restores nor big checkpoints hold up a program's `open`.
   io::Worker& restorer;
   io::Worker& packer;
   io::Worker& reader;
   /// The site's own folders and key.
-  std::vector<Path> hidden;
+  host::HiddenPaths hidden;
   /// The lab's recorder, or empty.
   Path trace_socket;
   /// The servers that the site is meant to have, registered yet or not.
@@ -38,6 +40,9 @@ struct Facilities {
   std::size_t sockets = 0;
   /// Without one, a restore brings in every page at once.
   image::Pager* pager = nullptr;
+  /// Runs the processes' strands. A node replaces it with one that has a LoopLock.
+  std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
+  CheckpointQueue checkpoints{loop};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.
   std::function<void(std::string_view kind, std::string_view subject, std::string_view text)>

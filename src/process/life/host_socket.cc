@@ -6,6 +6,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <cstring>
+
 #include "calls/protocol.h"
 #include "outside/network.h"
 
@@ -31,6 +33,15 @@ void switch_on(int fd, int level, int option) {
   ::setsockopt(fd, level, option, &on, sizeof on);
 }
 
+/// The kernel has checked them as Linux would.
+void set_options(int fd, std::string_view options) {
+  for (outside::SocketOption option; options.size() >= sizeof option;
+       options.remove_prefix(sizeof option)) {
+    std::memcpy(&option, options.data(), sizeof option);
+    ::setsockopt(fd, option.level, option.name, option.value.data(), option.size);
+  }
+}
+
 }  // namespace
 
 void HostSocket::open(const calls::Operation& operation, int epoll) {
@@ -53,6 +64,7 @@ Result<> HostSocket::start_connecting(const calls::Operation& operation, int epo
     switch_on(fd_.get(), IPPROTO_TCP, TCP_NODELAY);
     switch_on(fd_.get(), SOL_SOCKET, SO_KEEPALIVE);
   }
+  if (operation.strings_size() > 1) set_options(fd_.get(), operation.strings(1));
   const std::string& peer = operation.strings(0);
   if (!peer.empty() && ::connect(fd_.get(), as_address(peer), peer.size()) != 0 &&
       errno != EINPROGRESS) {
@@ -63,11 +75,11 @@ Result<> HostSocket::start_connecting(const calls::Operation& operation, int epo
   return {};
 }
 
-void HostSocket::add(Errand errand) {
-  if (errand.request->operation().code() == outside::network_receive) {
-    receiving_ = errand.id;
+void HostSocket::add(Job job) {
+  if (job.request->operation().code() == outside::network_receive) {
+    receiving_ = job.id;
   } else {
-    output_.push_back(std::move(errand));
+    output_.push_back(std::move(job));
   }
   advance();
 }
@@ -106,11 +118,16 @@ Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
     ::shutdown(fd_.get(), SHUT_WR);
     return calls::success();
   }
+  if (operation.code() == outside::network_set_options) {
+    set_options(fd_.get(), operation.strings(0));
+    return calls::success();
+  }
   const std::string& bytes = operation.strings(0);
   const std::string& to = operation.strings(1);
+  const int more = operation.code() == outside::network_send_more ? MSG_MORE : 0;
   do {
     const ssize_t taken = ::sendto(fd_.get(), bytes.data() + sent_, bytes.size() - sent_,
-                                   MSG_NOSIGNAL, as_address(to), to.size());
+                                   MSG_NOSIGNAL | more, as_address(to), to.size());
     if (taken < 0) return fail(errno);
     sent_ += taken;
   } while (sent_ < bytes.size());
@@ -134,7 +151,7 @@ void HostSocket::stop_listening() {
 }
 
 void HostSocket::fail_output(int error) {
-  for (const Errand& errand : std::exchange(output_, {})) answer_(errand.id, fail(error));
+  for (const Job& job : std::exchange(output_, {})) answer_(job.id, fail(error));
 }
 
 }  // namespace perdure::process

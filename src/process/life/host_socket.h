@@ -15,7 +15,7 @@ namespace perdure::process {
 /// One socket of the host, and the calls of outside/network.h that wait on it. It never blocks.
 class HostSocket {
  public:
-  struct Errand {
+  struct Job {
     CallId id;
     std::shared_ptr<const calls::Request> request;
   };
@@ -26,7 +26,7 @@ class HostSocket {
 
   /// Adds the socket to `epoll`, edge-triggered and under the number of the opening call.
   void open(const calls::Operation& operation, int epoll);
-  void add(Errand errand);
+  void add(Job job);
   /// Does all that can be done now.
   void advance();
   /// Fails the calls that wait for input or for the connection.
@@ -47,7 +47,7 @@ class HostSocket {
   std::optional<CallId> opening_;
   Answer answer_;
   bool is_stream_ = true;
-  std::deque<Errand> output_;
+  std::deque<Job> output_;
   /// How much of the first of those the host has taken.
   std::size_t sent_ = 0;
   std::optional<CallId> receiving_;

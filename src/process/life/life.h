@@ -4,17 +4,24 @@
 #include <memory>
 #include <optional>
 
+#include "io/strand_loop.h"
 #include "process/life/checkpointer.h"
 #include "process/life/lock_keeper.h"
+#include "process/life/locked_outside.h"
 #include "process/life/output_pace.h"
 #include "process/life/restorer.h"
-#include "process/life/world.h"
+#include "process/life/weight.h"
 
 namespace perdure::process {
 
 /// One execution of a process on this node: restore, roll forward, then run, log and checkpoint.
 ///
-/// Destroying it kills the program and drops whatever is not yet in the dossier, as a crash would.
+/// All that moves it on is one strand's job, `work`, which lets go of the loop whenever it is in
+/// the kernel. So the loop may call the rest at any moment, and that rest leaves the kernel alone
+/// while the job is running. Inputs are taken one at a time, each once the life has *settled*: it
+/// has done all that it could with the one before. A replay meets them in the same states.
+///
+/// Destroying it kills the program and drops whatever is not yet in the history, as a crash would.
 class Life {
  public:
   enum class End : std::uint8_t {
@@ -29,27 +36,24 @@ class Life {
     /// The life does nothing more. Posted, so it may destroy the life.
     std::function<void(End, std::string reason)> on_end;
     /// With the size of its new pages and files.
-    std::function<void(LogIndex, std::size_t bytes)> on_checkpoint_appended;
+    std::function<void(LogIndex, std::size_t bytes, Instant taken_at)> on_checkpoint_appended;
     /// It has caught up, or has come to want input.
     std::function<void()> on_change;
+    /// It has work for the first time since a tick.
+    std::function<void()> on_wake;
     std::function<void(std::string)> on_report;
     /// A program that an upgrade has started is about to record its first lasting change.
     std::function<void()> on_first_change;
+    /// It is held at an upgrade point, but to end there would lose something.
+    std::function<void(std::string_view why)> on_upgrade_obstacle;
   };
 
-  /// What it held of the host when it was last weighed, and had been using until then.
-  struct Weight {
-    Instant at;
-    std::uint64_t resident_bytes = 0;
-    Duration cpu_time{};
-    double cores = 0;
-  };
+  Life(Facilities& facilities, Uploads& uploads, History& history, Events events);
+  ~Life();
 
-  Life(Facilities& facilities, Uploads& uploads, Dossier& dossier, Events events);
-
-  [[nodiscard]] bool has_caught_up() const { return world_.courier() != nullptr; }
+  [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
-  [[nodiscard]] int host_pid() const { return kernel_ ? kernel_->host_pid() : 0; }
+  [[nodiscard]] int host_pid() const;
   [[nodiscard]] const Weight& weight() const { return weight_; }
 
   /// While this is set, no call leaves that has not left already.
@@ -57,55 +61,83 @@ class Life {
 
   // The rest need a live one.
 
-  [[nodiscard]] std::uint64_t resumes() const { return world_.resumes().count; }
-  [[nodiscard]] std::string waiting_for() const { return world_.courier()->waiting_for(); }
-  [[nodiscard]] const Courier& courier() const { return *world_.courier(); }
-  /// Null once the program has ended.
-  [[nodiscard]] const kernel::Kernel* kernel() const { return kernel_.get(); }
-  /// The tick that last found it computing, with a timer set, or further than the tick before.
-  [[nodiscard]] Instant stirred_at() const { return stirred_at_; }
+  [[nodiscard]] std::uint64_t resumes() const { return outside_.resumes().count; }
+  [[nodiscard]] std::string waiting_for() const { return outside_.dispatcher()->waiting_for(); }
+  [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
+  [[nodiscard]] bool has_kernel() const { return kernel_ != nullptr; }
+  /// Null once the program has ended, and while it is in a slow system call.
+  [[nodiscard]] const kernel::Kernel* kernel() const {
+    return strand_.is_running() ? nullptr : kernel_.get();
+  }
+  /// When it last computed, had a timer set, or made a system call.
+  [[nodiscard]] Instant stirred_at() const;
   /// It is computing, or waits only for the host's files.
   [[nodiscard]] bool may_be_loading() const {
-    return kernel_ && (kernel_->state() != kernel::Kernel::State::blocked || world_.awaits_host());
+    if (!kernel_ || !is_settled_) return has_kernel();
+    return (settled_state_ != State::blocked && !kernel_->is_dozing()) || outside_.awaits_host();
   }
+  [[nodiscard]] bool awaits_host() const { return outside_.awaits_host(); }
   /// The offset in standard input that it waits for.
   [[nodiscard]] std::optional<std::uint64_t> wanted_input() const;
-  /// Its running time, if it is asleep and the log has not had that for a while.
+  /// If it has a timer set: its running time, less the host's monotonic clock.
+  [[nodiscard]] std::optional<Duration> sleepers_offset() const;
+  /// Its running time, if it has a timer set and the log has not had that for a while.
   [[nodiscard]] std::optional<Duration> unlogged_sleep() const;
 
-  void feed(std::string bytes) { world_.courier()->feed(std::move(bytes)); }
+  void feed(std::string bytes) { outside_.dispatcher()->feed(std::move(bytes)); }
   /// Runs `done` once no crash can undo it. One whose `nonce` it has had is not delivered again.
   void signal(int number, std::uint64_t nonce, Task done);
   /// Runs `done` once a checkpoint of this moment or a later one has been appended.
-  void checkpoint(Task done) { checkpointer_.request(std::move(done)); }
+  void checkpoint(Task done);
+  /// Asks for one that nobody waits for.
+  void checkpoint_early() { checkpointer_.want(store::Urgency::background); }
   [[nodiscard]] bool has_unsaved_work() const { return checkpointer_.is_pending(); }
   /// The program gets no further than its next checkpoint.
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }
-  /// Drops what the dossier's Retention no longer keeps, and takes up its limit.
+  /// The program is ready to go on, but has used its share of the disks.
+  [[nodiscard]] bool waits_for_room() const { return disk_wait_ == DiskWait::room; }
+  /// Drops what the history's Retention no longer keeps, and takes up its limit.
   void follow_retention();
   /// An upgrade has been asked for or withdrawn.
   void on_upgrade_changed();
-  /// Called a few times a second.
-  void tick();
+  /// Call it a few times a second. False if it has done nothing since the last, and needs no more
+  /// until `on_wake`, or a jump of the wall clock.
+  bool tick();
 
  private:
   using State = kernel::Kernel::State;
+  enum class DiskWait : std::uint8_t { none, credit, room };
 
-  void on_restored(Result<Restorer::Restored> restored);
+  void on_restored(Result<Restorer::Restored>& restored);
   void on_live();
   void on_committed(Mark mark);
-  void on_event(Entry event);
-  void apply(const Entry& event);
   void need_checkpoint();
+  /// Runs `input` now if the life has settled, and otherwise in its turn.
+  void when_settled(Task input);
+  /// For a life that has settled.
+  void on_event(Entry&& event);
+  void on_alarm();
+  void on_slice_over();
+  void apply(const Entry& event);
 
-  /// Moves the process on until it needs the host, the log or the outside world.
+  /// There may be something to do: schedules `work`.
   void run();
+  /// Moves the process on until it needs the host, the log or the outside world.
+  void work();
+  /// Settles, and takes any input that waits. False if there was none.
+  bool take_input();
   /// False if there is nothing more to do for now.
   bool advance();
+  /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
+  void convert();
   bool advance_program();
   void rest();
+  /// Notes it if the program must wait for its Allowance.
+  [[nodiscard]] bool must_wait_for_disk();
   void wind_up();
+  /// What is due a few times a second while the program runs.
+  void check_on_program();
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
 
@@ -120,36 +152,60 @@ class Life {
   void stop(End end, std::string reason);
 
   Facilities& facilities_;
-  Dossier& dossier_;
+  History& history_;
+  io::Strand strand_{*facilities_.scheduler, [this] { work(); }};
+  /// The kernel's loop, which outlasts it.
+  std::unique_ptr<io::StrandLoop> kernel_loop_ =
+      std::make_unique<io::StrandLoop>(facilities_.loop, strand_);
+  /// Null until it is restored, and once the program has ended.
+  std::unique_ptr<kernel::Kernel> kernel_;
+
+  bool is_settled_ = false;
+  /// The kernel's, when the life last settled.
+  State settled_state_ = State::blocked;
+  /// `run` was called since `advance` last began.
+  bool has_news_ = false;
+  bool has_worked_since_tick_ = false;
+  bool has_stopped_ = false;
+  bool is_held_ = false;
+  /// The running thread has had its time, and is being interrupted.
+  bool is_slice_over_ = false;
+  DiskWait disk_wait_ = DiskWait::none;
+  bool is_gate_shut_ = false;
+  /// The alarm has rung, and waits for the life to settle.
+  bool is_alarm_due_ = false;
+  /// So does a `follow_retention`.
+  bool is_retention_due_ = false;
+  /// The program has run since it was last weighed.
+  bool is_unweighed_ = false;
+  Instant stirred_at_ = facilities_.loop.now();
+  /// Of the last `check_on_program`.
+  Instant checked_at_;
+  /// The running time that `alarm_` is set for.
+  std::optional<Duration> armed_alarm_;
+  io::Timer alarm_{facilities_.loop, [this] { on_alarm(); }};
+  io::Timer slice_{facilities_.loop, [this] { on_slice_over(); }};
+
   Events events_;
   /// The kernel refers to it, and may be built after this life has gone.
   std::shared_ptr<const outside::Spec> spec_;
   Recorder recorder_;
-  World world_;
+  LoggedOutside outside_;
+  LockedOutside kernels_outside_{outside_};
+  UpgradePoint& point_ = outside_.upgrade_point();
   Checkpointer checkpointer_;
-  std::unique_ptr<kernel::Kernel> kernel_;
+  LockKeeper lock_keeper_{facilities_, history_};
+  OutputPace pace_{facilities_.loop, [this] { checkpointer_.request(); }};
+  Weight weight_;
+  /// Operators' commands that wait for the life to settle.
+  std::vector<Task> inputs_;
   /// How the program ended. The life goes on until its last writes are answered.
   std::optional<Standing> ending_;
-
-  LockKeeper lock_keeper_{facilities_, dossier_};
-  OutputPace pace_{facilities_.loop, [this] { checkpointer_.request(); }};
-  bool is_slice_over_ = false;
-  bool is_held_ = false;
-  bool has_stopped_ = false;
-  /// It is held at an upgrade point.
-  bool is_parting_ = false;
-  /// How far it had come when the checkpoint for that was asked for.
-  std::optional<Mark> parting_at_;
-  bool is_gate_shut_ = false;
   /// The latest commit that the gate has not been told of.
   std::optional<Mark> withheld_;
-
-  Weight weight_;
-  Instant stirred_at_ = facilities_.loop.now();
-  std::uint64_t ticked_step_ = 0;
-  std::optional<Duration> armed_alarm_;
-  Hold alarm_timer_;
-  Hold slice_timer_;
+  /// These two are as the kernel last gave them.
+  mutable int host_pid_ = 0;
+  std::vector<std::string> lock_servers_;
   Lifetime lifetime_;
 };
 

@@ -4,24 +4,23 @@
 namespace perdure::process {
 
 void Life::on_upgrade_changed() {
-  world_.on_upgrade_changed();
+  outside_.on_upgrade_changed();
   run();
 }
 
 void Life::follow_upgrade() {
   const State state = kernel_->state();
-  is_parting_ = dossier_.is_at(Upgrade::ASKED) &&
-                world_.is_at_upgrade_point(is_parting_ || state == State::blocked);
-  if (!is_parting_ || parting_at_ || state == State::executing) return;
-  if (world_.has_writes_outstanding()) return;
-  parting_at_ = recorder_.mark();
+  point_.update_hold(outside_.dispatcher()->table(), history_.is_at(Upgrade::ASKED),
+                     state == State::blocked);
+  if (state == State::executing || outside_.has_writes_outstanding()) return;
+  if (!point_.begin_saving(recorder_.mark())) return;
   facilities_.loop.post(lifetime_.guard([this] {
     if (!has_stopped_) checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
   }));
 }
 
 const char* Life::upgrade_obstacle() const {
-  if (world_.input_offset() > 0) {
+  if (outside_.input_offset() > 0) {
     return "it has read standard input, and a new program would miss what it holds of that";
   }
   if (kernel_->has_untold_failure()) {
@@ -31,13 +30,12 @@ const char* Life::upgrade_obstacle() const {
 }
 
 void Life::on_parting_checkpoint() {
-  const bool is_current = std::exchange(parting_at_, std::nullopt) == recorder_.mark();
+  const bool is_current = point_.finish_saving(recorder_.mark());
   if (has_stopped_ || !kernel_) return;
-  if (!is_current || !is_parting_ || is_held_) return run();
+  if (!is_current || is_held_) return run();
   const char* obstacle = upgrade_obstacle();
   if (obstacle == nullptr) return stop(End::parted, {});
-  dossier_.append(Upgrade::FAILED, fmt::format("{}, so the old program carries on", obstacle));
-  on_upgrade_changed();
+  events_.on_upgrade_obstacle(obstacle);
 }
 
 void Life::keep_gate_shut(bool is_shut) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "process/history/dossier.h"
+#include "process/history/history.h"
 #include "process/life/facilities.h"
 
 namespace perdure::process {
@@ -14,8 +14,8 @@ namespace perdure::process {
 /// logged: a renewal changes nothing that the program could see, and a loss shows in its own calls.
 class LockKeeper {
  public:
-  LockKeeper(Facilities& facilities, const Dossier& dossier)
-      : facilities_(facilities), dossier_(dossier) {}
+  LockKeeper(Facilities& facilities, const History& history)
+      : facilities_(facilities), history_(history) {}
 
   /// Called a few times a second, with the servers on which it holds locks now.
   void tick(std::vector<std::string> servers);
@@ -24,7 +24,7 @@ class LockKeeper {
   void renew(const std::vector<std::string>& servers);
 
   Facilities& facilities_;
-  const Dossier& dossier_;
+  const History& history_;
   /// Null until it first holds a lock.
   std::unique_ptr<calls::Session> session_;
   /// The renewals in flight, and their servers.

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/id.h"
+#include "calls/rpc.h"
 
 namespace perdure::process {
 
-/// How many entries a life has recorded. Whatever depends on them waits for that mark's commit.
-using Mark = Id<struct MarkTag>;
+/// How many entries a life has recorded.
+using calls::Mark;
 
 }  // namespace perdure::process

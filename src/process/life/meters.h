@@ -3,22 +3,24 @@
 #include "io/loop.h"
 #include "metrics/histogram.h"
 #include "metrics/sampler.h"
-#include "process/life/call_table.h"
+#include "process/life/call.h"
 
 namespace perdure::process {
 
 /// What all of a node's processes have done since it started.
 struct Meters {
   /// A program has made a call to a server.
-  void on_call(const Call& call, const io::Loop& loop) {
+  void on_call(Call& call, const io::Loop& loop) {
     const std::uint32_t weight = calls.on_event();
     // One that may wait for a job or a lock says nothing of the site's speed.
-    if (weight > 0 && !call.may_wait()) call.timing = {loop.now(), weight};
+    if (weight == 0 || call.may_wait()) return;
+    call.started_at = loop.now();
+    call.weight = weight;
   }
 
   void on_answer(const Call& call, const io::Loop& loop) {
     ++answers;
-    if (call.timing.weight > 0) latency.observe(loop.now() - call.timing.start, call.timing.weight);
+    if (call.weight > 0) latency.observe(loop.now() - call.started_at, call.weight);
   }
 
   metrics::Sampler calls;

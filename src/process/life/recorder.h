@@ -3,8 +3,9 @@
 #include <functional>
 #include <vector>
 
-#include "io/loop.h"
-#include "process/history/dossier.h"
+#include "base/fifo.h"
+#include "io/timer.h"
+#include "process/history/history.h"
 #include "process/life/mark.h"
 
 namespace perdure::process {
@@ -14,6 +15,7 @@ namespace perdure::process {
 /// Entries stay here until something waits for them, since work that nobody has seen may vanish.
 /// After an event that no replay can repeat, the log is no use up to the next checkpoint. Entries
 /// before that checkpoint are then dropped, and those after it held until it has been appended.
+/// The same follows a batch that the disks have no room for, since a checkpoint can wait for room.
 class Recorder {
  public:
   struct Events {
@@ -28,8 +30,9 @@ class Recorder {
     Mark mark;
   };
 
-  Recorder(io::Loop& loop, Dossier& dossier, Events events)
-      : loop_(loop), dossier_(dossier), events_(std::move(events)) {}
+  Recorder(io::Loop& loop, History& history, Events events)
+      : loop_(loop), history_(history), events_(std::move(events)) {}
+  ~Recorder();
 
   [[nodiscard]] Mark mark() const { return mark_; }
   /// Recorded since the last cut.
@@ -38,15 +41,24 @@ class Recorder {
   [[nodiscard]] bool is_holding() const { return is_holding_; }
   /// The program should wait for the log to catch up.
   [[nodiscard]] bool is_congested() const;
+  /// It stays congested until a checkpoint is taken.
+  [[nodiscard]] bool needs_cut() const;
 
-  /// The reference lasts until the next call to this object.
-  const Entry& record(Entry entry);
+  /// It has entries that `flush` would send.
+  [[nodiscard]] bool has_unflushed() const { return !open_.batch.bytes().empty(); }
+
+  void record(const Entry& entry);
   /// Has everything recorded so far committed as soon as can be.
-  void hurry();
+  void hurry() { hurry_.schedule(); }
   /// The same, but behind the batch in flight, so that a chatty program fills its batches.
   void hurry_gently();
   /// Sends what has been recorded to the log, where that takes no checkpoint.
   void flush();
+
+  /// Until `resume`, a hurry waits. A step whose host process has died may record what no replay
+  /// would, and only its end shows that.
+  void pause() { is_paused_ = true; }
+  void resume();
 
   void break_replay();
   /// Drops what has not gone to the log, and all that is recorded from now on.
@@ -56,29 +68,45 @@ class Recorder {
   void on_checkpoint_appended(Cut cut, LogIndex index);
 
  private:
+  /// Entries that have yet to go to the log.
   struct Pending {
-    Batch batch;
+    EncodedBatch batch;
+    /// That of the last.
+    Mark mark;
+  };
+  /// A batch or a checkpoint that has been appended, and is not yet committed.
+  struct InFlight {
     Mark mark;
     std::size_t bytes = 0;
   };
 
-  void append(Pending pending);
-  void await(LogIndex index, Mark mark, std::size_t bytes);
+  /// False if it was dropped.
+  bool append(Pending pending);
+  void await(LogIndex index, InFlight record);
+  void on_committed();
+  void on_hurry();
 
   io::Loop& loop_;
-  Dossier& dossier_;
-  Events events_;
+  History& history_;
   Mark mark_;
   Pending open_;
-  std::vector<Pending> held_;
+  /// In the log's order.
+  Fifo<InFlight, 2> in_flight_;
   std::size_t bytes_since_cut_ = 0;
+  /// Of the batches that are held or in flight.
   std::size_t uncommitted_bytes_ = 0;
-  std::size_t in_flight_ = 0;
-  Instant committed_at_ = loop_.now();
+  Instant committed_at_ = loop_.turn_time();
+  /// Entries are dropped until the next cut.
   bool is_broken_ = false;
   bool is_holding_ = false;
-  bool is_hurrying_ = false;
+  /// Something waits, gently, for entries that are still here.
   bool hurry_at_commit_ = false;
+  bool is_paused_ = false;
+  bool hurry_at_resume_ = false;
+  io::Deferred hurry_{loop_, [this] { on_hurry(); }};
+  Events events_;
+  /// Batches that wait for the checkpoint that was last cut.
+  std::vector<Pending> held_;
   Lifetime lifetime_;
 };
 

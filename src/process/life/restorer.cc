@@ -6,6 +6,8 @@
 
 #include <ranges>
 
+#include "kernel/factory.h"
+
 namespace perdure::process {
 namespace {
 
@@ -64,19 +66,22 @@ Result<Image> read_image(image::Source& source, const std::vector<BlobId>& piece
 
 }  // namespace
 
-Restorer::Restorer(const Dossier& dossier, std::shared_ptr<const outside::Spec> spec)
-    : is_readable_(check_formats(dossier)),
+Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> spec)
+    : is_readable_(check_formats(history)),
       spec_(std::move(spec)),
-      first_count_(dossier.checkpoint().first_blobs()),
-      files_(dossier.checkpoint().files().begin(), dossier.checkpoint().files().end()) {
-  for (const std::string& piece : dossier.checkpoint().image()) {
+      origin_{history.id(), began_under_old_emulation(history)},
+      first_count_(history.checkpoint().first_blobs()),
+      files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
+  for (const std::string& piece : history.checkpoint().image()) {
     image_.push_back(stored_id<BlobId>(piece));
   }
-  for (const std::string& blob : dossier.checkpoint().blobs()) {
+  for (const std::string& blob : history.checkpoint().blobs()) {
     blobs_.push_back(stored_id<BlobId>(blob));
   }
-  for (const auto& logged : dossier.batches()) {
-    for (const Entry& entry : logged.batch->entries()) {
+  for (const auto& logged : history.batches()) {
+    if (logged.batch.is_plain()) continue;
+    const Batch batch = logged.batch.decode();
+    for (const Entry& entry : batch.entries()) {
       if (entry.answered().has_pinned()) files_.push_back(entry.answered().pinned());
     }
   }
@@ -113,11 +118,10 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
 
   Fd trace = TRY(connect_trace(facilities.trace_socket));
   if (image_.empty()) {
-    restored.kernel =
-        TRY(kernel::Kernel::create(facilities.launcher, outside, *spec_, std::move(trace)));
+    restored.kernel = TRY(facilities.kernels.create(outside, *spec_, std::move(trace), origin_));
   } else {
-    restored.kernel = TRY(kernel::Kernel::restore(
-        facilities.launcher, outside, *spec_, std::move(trace), restored.image.kernel(), source));
+    restored.kernel = TRY(facilities.kernels.restore(outside, *spec_, std::move(trace),
+                                                     restored.image.kernel(), source));
   }
   return restored;
 }

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "kernel/kernel.h"
-#include "process/history/dossier.h"
+#include "process/history/history.h"
 #include "process/life/emulation.h"
 #include "process/life/facilities.h"
 #include "process/life/pinned_files.h"
@@ -20,8 +20,8 @@ class Restorer {
     std::unique_ptr<kernel::Kernel> kernel;
   };
 
-  /// On the loop: copies what it needs from the dossier.
-  Restorer(const Dossier& dossier, std::shared_ptr<const outside::Spec> spec);
+  /// On the loop: copies what it needs from the history.
+  Restorer(const History& history, std::shared_ptr<const outside::Spec> spec);
 
   /// Off the loop. `outside` is only remembered.
   Result<Restored> run(Facilities& facilities, outside::Outside& outside) const;
@@ -31,6 +31,7 @@ class Restorer {
 
   Result<> is_readable_;
   std::shared_ptr<const outside::Spec> spec_;
+  kernel::Origin origin_;
   std::vector<BlobId> image_;
   /// The others that the image reaches.
   std::vector<BlobId> blobs_;

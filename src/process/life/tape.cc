@@ -1,5 +1,7 @@
 #include "process/life/tape.h"
 
+#include <array>
+
 #include "base/hash.h"
 #include "process/life/emulation.h"
 
@@ -20,15 +22,31 @@ bool is_event(const Entry& entry) {
 
 }  // namespace
 
-Tape::Tape(io::Loop& loop, const Dossier& dossier, Recorder& recorder, Position position,
-           Events events)
+Entry& reused_entry(Entry::KindCase kind) {
+  thread_local std::array<Entry, Entry::kObserved + 1> entries;
+  return entries.at(kind);
+}
+
+Tape::Tape(io::Loop& loop, const History& history, Recorder& recorder, Events events)
     : loop_(loop),
       recorder_(recorder),
-      events_(std::move(events)),
-      position_(std::move(position)),
-      ticked_(std::max(dossier.ticked(), first_running_time)),
-      is_logged_(!dossier.spec().has_parallel_cores()) {
-  for (const auto& logged : dossier.batches()) batches_.push_back(logged.batch);
+      is_logged_(!history.spec().has_parallel_cores()),
+      history_(history),
+      events_(std::move(events)) {}
+
+void Tape::restore(Position position) {
+  position_ = std::move(position);
+  load_batch();
+}
+
+// Only a live process adds to its history, so the batches stay as they are during a replay.
+void Tape::load_batch() {
+  Batch batch;
+  while (batch.entries().empty() && next_batch_ < history_.batches().size()) {
+    batch = history_.batches()[next_batch_++].batch.decode();
+  }
+  entries_.Swap(batch.mutable_entries());
+  next_entry_ = 0;
 }
 
 void Tape::begin_step(std::uint64_t trap_fingerprint) {
@@ -52,9 +70,8 @@ bool Tape::catch_up() {
 }
 
 void Tape::go_live() {
-  taken_ = nullptr;
   const Duration last(position_.running_ns());
-  const Duration running = std::max(last, ticked_);
+  const Duration running = std::max({last, history_.ticked(), first_running_time});
   live_since_ = loop_.now() - running;
   Entry entry;
   if (position_.started()) {
@@ -63,21 +80,13 @@ void Tape::go_live() {
   } else {
     entry.set_started(emulation_version);
   }
-  record(std::move(entry));
+  record(entry);
   events_.on_resumed();
   events_.on_live();
 }
 
-const Entry* Tape::observe(Entry::KindCase kind, std::uint64_t fingerprint,
-                           const std::function<void(Entry&)>& fill) {
-  catch_up();
+const Entry* Tape::replay(Entry::KindCase kind, std::uint64_t fingerprint) {
   if (divergence_) return nullptr;
-  if (is_live()) {
-    Entry entry;
-    entry.set_fingerprint(fingerprint);
-    fill(entry);
-    return &record(std::move(entry));
-  }
   if (peek().kind_case() != kind || peek().step() != position_.step()) {
     diverge("it asked for another input or output");
   } else if (peek().fingerprint() != fingerprint) {
@@ -87,12 +96,12 @@ const Entry* Tape::observe(Entry::KindCase kind, std::uint64_t fingerprint,
   return take();
 }
 
-const Entry* Tape::next_event() {
-  if (!has_entries() || !is_event(peek()) || peek().step() != position_.step()) return nullptr;
+const Entry* Tape::take_event() {
+  if (!is_event(peek()) || peek().step() != position_.step()) return nullptr;
   return take();
 }
 
-const Entry& Tape::record(Entry event) {
+const Entry& Tape::record(Entry& event) {
   event.set_step(position_.step());
   event.set_trail(position_.trail());
   event.set_running_ns(running_now().count());
@@ -100,8 +109,8 @@ const Entry& Tape::record(Entry event) {
   pass(event);
   if (!is_logged_) recorder_.break_replay();
   // Appended bytes pile up until a checkpoint, so the recorder counts them even to drop them.
-  if (is_logged_ || event.has_append()) return recorder_.record(std::move(event));
-  return unlogged_ = std::move(event);
+  if (is_logged_ || event.has_append()) recorder_.record(event);
+  return event;
 }
 
 void Tape::diverge(std::string_view how) {
@@ -110,20 +119,16 @@ void Tape::diverge(std::string_view how) {
       "diverged from its log by system call {}: {}. It depends on something that cannot be "
       "recorded, such as the rdrand instruction",
       position_.step(), how);
-  batches_.clear();
+  next_entry_ = entries_.size();
 }
 
 const Entry* Tape::take() {
   if (has_entries() && peek().trail() != position_.trail()) diverge("it made other system calls");
   if (divergence_) return nullptr;
-  const Entry& entry = peek();
-  taken_ = batches_.front();
-  if (++next_ == taken_->entries_size()) {
-    batches_.pop_front();
-    next_ = 0;
-  }
-  pass(entry);
-  return &entry;
+  taken_.Swap(&entries_[next_entry_++]);
+  if (!has_entries()) load_batch();
+  pass(taken_);
+  return &taken_;
 }
 
 void Tape::pass(const Entry& entry) {

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -11,6 +9,10 @@
 #include "process/life/recorder.h"
 
 namespace perdure::process {
+
+/// This thread's entry for that kind, to spare each an allocation. It still has its last content,
+/// so set every field of the kind.
+[[nodiscard]] Entry& reused_entry(Entry::KindCase kind);
 
 /// A life's inputs: first those in the log, then fresh ones, which it records. It keeps the clocks,
 /// since each entry sets them, and notices when a replay goes another way than the log.
@@ -26,12 +28,16 @@ class Tape {
     std::function<void()> on_live;
   };
 
-  Tape(io::Loop& loop, const Dossier& dossier, Recorder& recorder, Position position,
-       Events events);
+  Tape(io::Loop& loop, const History& history, Recorder& recorder, Events events);
 
+  /// Starts at a checkpoint's position, with the history's batches still to come.
+  void restore(Position position);
+
+  /// False for a parallel process.
+  [[nodiscard]] bool is_logged() const { return is_logged_; }
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] bool is_live() const { return live_since_.has_value(); }
-  [[nodiscard]] bool has_entries() const { return !batches_.empty(); }
+  [[nodiscard]] bool has_entries() const { return next_entry_ < entries_.size(); }
   /// Why the replay cannot go on. From then on nothing is read or recorded.
   [[nodiscard]] const std::optional<std::string>& divergence() const { return divergence_; }
   /// While live.
@@ -45,36 +51,48 @@ class Tape {
 
   /// Inside a step: the logged entry, or else a new one that `fill` gives its kind. Null after a
   /// divergence. The entry lasts until the next call.
-  const Entry* observe(Entry::KindCase kind, std::uint64_t fingerprint,
-                       const std::function<void(Entry&)>& fill);
+  template <typename Fill>
+  const Entry* observe(Entry::KindCase kind, std::uint64_t fingerprint, Fill fill) {
+    if (!is_live()) catch_up();
+    if (!is_live() || divergence_) return replay(kind, fingerprint);
+    Entry& entry = reused_entry(kind);
+    entry.set_fingerprint(fingerprint);
+    fill(entry);
+    return &record(entry);
+  }
   /// Between steps: the next logged event, if it came before the next step.
-  const Entry* next_event();
-  /// While live and between steps.
-  const Entry& record(Entry event);
+  const Entry* next_event() { return has_entries() ? take_event() : nullptr; }
+  /// While live and between steps. It stamps the event with the step and the clocks.
+  const Entry& record(Entry& event);
 
   void diverge(std::string_view how);
 
  private:
-  [[nodiscard]] const Entry& peek() const { return batches_.front()->entries(next_); }
+  [[nodiscard]] const Entry& peek() const { return entries_[next_entry_]; }
+  const Entry* replay(Entry::KindCase kind, std::uint64_t fingerprint);
+  const Entry* take_event();
+  void load_batch();
   const Entry* take();
   void pass(const Entry& entry);
   void go_live();
 
   io::Loop& loop_;
   Recorder& recorder_;
-  Events events_;
   Position position_;
-  Duration ticked_;
-  bool is_logged_;
-  /// The latest entry, if they are not.
-  Entry unlogged_;
-  std::deque<std::shared_ptr<const Batch>> batches_;
-  int next_ = 0;
-  /// Keeps the entry last taken alive.
-  std::shared_ptr<const Batch> taken_;
   /// The instant at which running time would have been zero, had the process never been away.
   std::optional<Instant> live_since_;
+  bool is_logged_;
+  /// The batch that is being replayed, and the place in it.
+  int next_entry_ = 0;
+  google::protobuf::RepeatedPtrField<Entry> entries_;
   std::optional<std::string> divergence_;
+
+  const History& history_;
+  Events events_;
+  /// Among the history's batches.
+  std::size_t next_batch_ = 0;
+  /// The entry last taken from those.
+  Entry taken_;
 };
 
 }  // namespace perdure::process

@@ -7,79 +7,81 @@ namespace {
 
 /// A timer this late shows that the node stood still, and that answers may be lying unread.
 constexpr Duration stall = 100ms;
+/// A server that no names replica answers tells the nodes so within this long of its launch.
+constexpr Duration news_wait_max = 4s;
+constexpr Duration news_check_every = 50ms;
 
 }  // namespace
 
-void Timeouts::start(CallId call, Mark causes) {
+void Timeouts::start(Call& call, Mark causes) {
   const Instant now = loop_.now();
-  counts_[call] = {now, causes};
-  check_at(now + table_.find(call)->allowance);
-}
-
-void Timeouts::check_at(Instant when) {
-  if (when >= due_) return;
-  due_ = when;
-  timer_ = loop_.after(when - loop_.now(), [this] { check(); });
+  call.count = {now, now, causes};
+  timer_.set_by(now + call.allowance);
 }
 
 void Timeouts::check() {
-  const Instant now = loop_.now();
-  if (now - std::exchange(due_, Instant::max()) > stall) return check_at(now + stall);
+  Survey survey{.now = loop_.now()};
+  if (survey.now - timer_.due() > stall) return timer_.set(survey.now + stall);
 
-  std::vector<CallId> expired;
   Instant next = Instant::max();
-  const Lanes sent = lanes();
-  for (auto& [id, count] : counts_) {
-    const Call& call = *table_.find(id);
-    const bool is_on_server = call.target == SavedCall::SERVER;
-    const bool is_uncommitted = count.causes > gate_.committed();
-    const bool may_be_delayed =
-        is_uncommitted || (is_on_server && count.since + call.allowance <= now);
-    if (may_be_delayed && !(is_on_server && client_.state_of(call.server).is_down)) {
-      count.since = is_uncommitted ? now : std::max(count.since, last_delayed(id, sent, now));
-    }
-    if (count.since + call.allowance <= now) {
-      expired.push_back(id);
+  for (Call& call : table_.unanswered()) {
+    if (!call.count || call.stage == Call::Stage::answered) continue;
+    if (const std::optional<Instant> again = review(call, survey)) {
+      next = std::min(next, *again);
     } else {
-      next = std::min(next, count.since + call.allowance);
+      call.count.reset();
+      on_timeout_(call.id);
     }
   }
   // An allowance may be far shorter than the delay that it is waiting out.
-  check_at(std::max(next, now + 1ms));
-  for (const CallId id : expired) {
-    // The program's answer to one timeout may have set another afresh.
-    const auto count = counts_.find(id);
-    if (count == counts_.end() || count->second.since > now) continue;
-    counts_.erase(count);
-    on_timeout_(id);
+  if (next != Instant::max()) timer_.set(std::max(next, survey.now + 1ms));
+}
+
+std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
+  auto& [started, since, causes] = *call.count;
+  const Instant now = survey.now;
+  const bool is_on_server = call.target == SavedCall::SERVER;
+  const bool is_uncommitted = causes > gate_.committed();
+  const bool may_be_delayed = is_uncommitted || (is_on_server && since + call.allowance <= now);
+  if (may_be_delayed && !(is_on_server && state_of(call, survey).is_down)) {
+    since = is_uncommitted ? now : std::max(since, last_delayed(call, survey));
   }
+  if (since + call.allowance > now) return since + call.allowance;
+  const bool awaits_news = is_on_server && now - started - news_wait_max < call.allowance &&
+                           state_of(call, survey).may_have_restarted;
+  return awaits_news ? std::optional(now + news_check_every) : std::nullopt;
+}
+
+const Timeouts::ServerState& Timeouts::state_of(const Call& call, Survey& survey) const {
+  const auto [state, is_new] = survey.servers.try_emplace(call.server);
+  if (is_new) state->second = client_.state_of(call.server->name);
+  return state->second;
 }
 
 Timeouts::Lanes Timeouts::lanes() const {
   Lanes lanes;
-  for (const auto& [id, when] : sent_) {
-    const Call& call = *table_.find(id);
-    Lane& lane = lanes[call.handle()];
-    lane.last_sent = when;
-    if (call.may_wait() && !lane.first_waiter) lane.first_waiter = id;
+  for (const Call& call : table_.unanswered()) {
+    if (!call.is_in_outbox()) continue;
+    Lane& lane = lanes[call.handle];
+    lane.last_sent = call.released_at;
+    if (call.may_wait()) lane.waiter = call.id;
   }
   return lanes;
 }
 
-Instant Timeouts::last_delayed(CallId id, const Lanes& lanes, Instant now) const {
-  const Call& call = *table_.find(id);
-  const auto lane = lanes.find(call.handle());
+Instant Timeouts::last_delayed(const Call& call, Survey& survey) const {
+  if (!survey.lanes) survey.lanes = lanes();
+  const auto found = survey.lanes->find(call.handle);
   // With nothing out on its handle, the gate can only be waiting for a commit.
-  if (lane == lanes.end()) return now;
-  const auto own = sent_.find(id);
-  const calls::Client::ServerState server = client_.state_of(call.server);
-  const Instant since =
-      std::max(own == sent_.end() ? lane->second.last_sent : own->second, server.rebuilt_at);
+  if (found == survey.lanes->end()) return survey.now;
+  const Lane& lane = found->second;
+  const ServerState& server = state_of(call, survey);
+  const Instant sent_at = call.is_in_outbox() ? call.released_at : lane.last_sent;
+  if (server.refused_at > sent_at) return sent_at;
+  const Instant since = std::max(sent_at, server.rebuilt_at);
 
-  const std::optional<CallId> waiter = lane->second.first_waiter;
-  const std::string& volume = call.request->capability().volume();
-  const bool is_queueing =
-      !(waiter && *waiter <= id) && (volume.empty() || volume == server.volume);
+  const bool is_queueing = !(lane.waiter && *lane.waiter <= call.id) &&
+                           (call.volume().empty() || call.volume() == server.volume);
   return is_queueing ? std::max(since, server.served_at) : since;
 }
 

@@ -4,65 +4,63 @@
 #include <map>
 #include <optional>
 
-#include "calls/client.h"
-#include "io/loop.h"
+#include "calls/gate.h"
 #include "process/life/call_table.h"
-#include "process/life/gate.h"
 
 namespace perdure::process {
 
 /// Decides when a call has waited its whole allowance. The count leaves out the runtime's own
 /// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
 /// calls, a stalled node. None of them holds it while the server is down. It starts afresh in each
-/// life.
+/// life. While the name service is away, a server that does not answer gets a few seconds more to
+/// show that it has started again.
 class Timeouts {
  public:
-  /// The unanswered calls that have passed the gate, and when each did.
-  using Sent = std::map<CallId, Instant>;
-
-  Timeouts(io::Loop& loop, const calls::Client& client, const CallTable& table, const Gate& gate,
-           const Sent& sent, std::function<void(CallId)> on_timeout)
+  /// `on_timeout` must not call back, nor change the table.
+  Timeouts(io::Loop& loop, const calls::Client& client, const CallTable& table,
+           const calls::Gate& gate, std::function<void(CallId)> on_timeout)
       : loop_(loop),
         client_(client),
         table_(table),
         gate_(gate),
-        sent_(sent),
         on_timeout_(std::move(on_timeout)) {}
 
-  /// The count waits for `causes` to be committed.
-  void start(CallId call, Mark causes);
-  void stop(CallId call) { counts_.erase(call); }
+  /// The count is kept in the call, and waits for `causes` to be committed.
+  void start(Call& call, Mark causes);
 
  private:
-  struct Count {
-    Instant since;
-    Mark causes;
-  };
+  using ServerState = calls::Client::ServerState;
 
   /// What a handle has sent.
   struct Lane {
     Instant last_sent;
-    /// The first call that may wait at the server, and so holds up the rest.
-    std::optional<CallId> first_waiter;
+    /// A call that may wait at the server, and so holds up the rest.
+    std::optional<CallId> waiter;
   };
   using Lanes = std::map<HandleId, Lane>;
 
-  void check_at(Instant when);
+  /// What one check has found out so far.
+  struct Survey {
+    Instant now;
+    std::optional<Lanes> lanes;
+    std::map<const KnownServer*, ServerState> servers;
+  };
+
   void check();
+  /// When to look at the call again. Nothing if it has timed out.
+  [[nodiscard]] std::optional<Instant> review(Call& call, Survey& survey) const;
+  [[nodiscard]] const ServerState& state_of(const Call& call, Survey& survey) const;
   [[nodiscard]] Lanes lanes() const;
   /// The last time at which the runtime, and not the server, was keeping the call waiting.
-  [[nodiscard]] Instant last_delayed(CallId id, const Lanes& lanes, Instant now) const;
+  [[nodiscard]] Instant last_delayed(const Call& call, Survey& survey) const;
 
   io::Loop& loop_;
+  /// One timer serves all calls, and is left running when they are answered.
+  io::Timer timer_{loop_, [this] { check(); }};
   const calls::Client& client_;
   const CallTable& table_;
-  const Gate& gate_;
-  const Sent& sent_;
+  const calls::Gate& gate_;
   std::function<void(CallId)> on_timeout_;
-  std::map<CallId, Count> counts_;
-  /// One timer serves all calls, and is left running when they are answered.
-  Hold timer_;
-  Instant due_ = Instant::max();
 };
 
 }  // namespace perdure::process

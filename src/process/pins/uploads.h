@@ -22,10 +22,16 @@ class Uploads {
   /// Drops every `done` that has not run, even one that owns its own claim.
   ~Uploads();
 
+  /// How much of the file this node has yet to store.
+  [[nodiscard]] std::uint64_t missing_bytes(const Pin& pin) const;
+  /// Whether some file is too large for the room on the disks, and waits for more.
+  [[nodiscard]] bool waits_for_room() const;
+
   /// Runs `done` once a record may name the file, provided that the claim is still held.
   [[nodiscard]] Claim upload(const std::shared_ptr<const Pin>& pin, Task done);
 
  private:
+  void begin(const Claim& upload);
   void put_next(const Claim& upload);
 
   io::Loop& loop_;

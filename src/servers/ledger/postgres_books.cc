@@ -30,6 +30,20 @@ constexpr const char* schema = R"(
   CREATE INDEX entries_by_process ON entries (process_name, id);
 )";
 
+constexpr const char* to_format_2 = R"(
+  ALTER TABLE accounts ADD process_name text COLLATE "C" NOT NULL DEFAULT '',
+    ADD wall_ns bigint NOT NULL DEFAULT 0, ADD after_entry bigint NOT NULL DEFAULT 0;
+  ALTER TABLE entries ADD key text COLLATE "C" NOT NULL DEFAULT '';
+  CREATE UNIQUE INDEX entries_by_key ON entries (key) WHERE key <> '';
+)";
+
+constexpr const char* openings = R"(
+  SELECT after_entry, name, opening, process_name, wall_ns FROM accounts
+  WHERE name > $1 ORDER BY name LIMIT $3)";
+constexpr const char* opening_of_account = R"(
+  SELECT after_entry, name, opening, process_name, wall_ns FROM accounts
+  WHERE name > $1 AND name = $2 LIMIT $3)";
+
 // Each takes ($1 after, $2 most, $3 account, $4 process name), and walks indexes in ID order.
 constexpr const char* all_entries = "SELECT * FROM entries WHERE id > $1 ORDER BY id LIMIT $2";
 constexpr const char* entries_of_account = R"(
@@ -37,8 +51,7 @@ constexpr const char* entries_of_account = R"(
   (SELECT * FROM entries WHERE target = $3 AND source <> $3 AND id > $1 ORDER BY id LIMIT $2)
   ORDER BY id LIMIT $2)";
 constexpr const char* entries_of_process = R"(
-  SELECT * FROM entries WHERE process_name = $4 AND id > $1 AND $3 IN ('', source, target)
-  ORDER BY id LIMIT $2)";
+  SELECT * FROM entries WHERE process_name = $4 AND id > $1 ORDER BY id LIMIT $2)";
 
 // If someone has changed a balance with psql, the commit fails and the next incarnation reads it.
 constexpr const char* update_balances = R"(
@@ -75,7 +88,7 @@ class PostgresBooks final : public Books {
       : db_(database), transaction_(database.transaction) {}
 
   Result<> open() override {
-    TRY(db_.declare("ledger", postgres_format, schema));
+    TRY(db_.declare("ledger", postgres_format, schema, {to_format_2}));
     for (const Row& row : db_.query({"SELECT max(id) FROM entries"})) last_id_ = row.number(0);
     for (const Row& row : db_.query({"SELECT name, balance FROM accounts LIMIT $1",
                                      {Value::number(accounts_read_at_start)}})) {
@@ -95,9 +108,11 @@ class PostgresBooks final : public Books {
     if (rows.empty()) return std::nullopt;
     return saved_[name] = rows[0].number(0);
   }
-  void add_account(std::string_view account, Number cents) override {
-    transaction_.put(openings_, std::string(account), cents);
-    set_balance(account, cents);
+  void add_account(const Opening& opening) override {
+    transaction_.put(
+        openings_, std::string(opening.account),
+        Opened{opening.cents, std::string(opening.process_name), opening.wall_time, last_id_});
+    set_balance(opening.account, opening.cents);
   }
   void set_balance(std::string_view account, Number cents) override {
     transaction_.put(changed_, std::string(account), cents);
@@ -110,7 +125,12 @@ class PostgresBooks final : public Books {
                    Value::number(entry.holder.handle.value()), Value::number(entry.sequence),
                    Value::text(entry.process_name), Value::number(entry.wall_time.count()),
                    Value::text(entry.source), Value::text(entry.target), Value::number(entry.cents),
-                   Value::text(entry.memo)});
+                   Value::text(entry.memo), Value::text(entry.key)});
+    if (!entry.key.empty()) {
+      transaction_.put(
+          keys_, std::string(entry.key),
+          Keyed{last_id_, std::string(entry.source), std::string(entry.target), entry.cents});
+    }
     return last_id_;
   }
 
@@ -130,7 +150,7 @@ class PostgresBooks final : public Books {
                                  HandleId(row.number(2))};
         if (!visit(after, {holder, static_cast<std::uint64_t>(row.number(3)), row.text(4),
                            Duration(row.number(5)), row.text(6), row.text(7), row.number(8),
-                           row.text(9)})) {
+                           row.text(9), row.text(10)})) {
           return;
         }
       }
@@ -138,33 +158,64 @@ class PostgresBooks final : public Books {
     }
   }
 
-  bool holds_entries_back() const override { return !entries_.empty(); }
+  std::optional<Keyed> find_key(std::string_view key) override {
+    if (const auto found = keys_.find(std::string(key)); found != keys_.end()) return found->second;
+    const auto rows =
+        db_.query({"SELECT id, source, target, cents FROM entries WHERE key = $1 AND key <> ''",
+                   {Value::text(key)}});
+    if (rows.empty()) return std::nullopt;
+    return Keyed{rows[0].number(0), rows[0].text(1), rows[0].text(2), rows[0].number(3)};
+  }
+
+  void find_openings(std::string_view last, std::string_view account, Number most,
+                     const VisitOpening& visit) override {
+    for (const Row& row :
+         db_.query({account.empty() ? openings : opening_of_account,
+                    {Value::text(last), Value::text(account), Value::number(most)}})) {
+      visit(row.number(0), {row.text(1), row.number(2), row.text(3), Duration(row.number(4))});
+    }
+  }
+
+  bool holds_entries_back() const override { return !entries_.empty() || !openings_.empty(); }
 
   // A commit that fails ends the incarnation, so memory may run ahead of it.
   void flush() override {
-    Columns<3> opened;
+    Columns<6> opened;
     Columns<3> updated;
     for (const auto& [name, cents] : std::exchange(changed_, {})) {
-      const auto opening = openings_.extract(name);
-      (opening ? opened : updated)
-          .add({Value::text(name), Value::number(opening ? opening.mapped() : saved_.at(name)),
-                Value::number(cents)});
+      if (const auto opening = openings_.extract(name)) {
+        const Opened& first = opening.mapped();
+        opened.add({Value::text(name), Value::number(first.cents), Value::number(cents),
+                    Value::text(first.process_name), Value::number(first.wall_time.count()),
+                    Value::number(first.after_entry)});
+      } else {
+        updated.add({Value::text(name), Value::number(saved_.at(name)), Value::number(cents)});
+      }
       saved_[name] = cents;
     }
-    opened.write(db_, "INSERT INTO accounts SELECT * FROM unnest($1, $2, $3)");
+    opened.write(db_, "INSERT INTO accounts SELECT * FROM unnest($1, $2, $3, $4, $5, $6)");
     updated.write(db_, update_balances);
 
     Columns<entry_width> appended;
     for (const auto& row : std::exchange(entries_, {})) appended.add(row);
     appended.write(
-        db_, "INSERT INTO entries SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)");
+        db_,
+        "INSERT INTO entries SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)");
+    keys_.clear();
     if (saved_.size() <= accounts_in_memory_max) return;
     saved_.clear();
     knows_all_ = false;
   }
 
  private:
-  static constexpr std::size_t entry_width = 10;
+  static constexpr std::size_t entry_width = 11;
+
+  struct Opened {
+    Number cents = 0;
+    std::string process_name;
+    Duration wall_time{};
+    Number after_entry = 0;
+  };
 
   kit::postgres::Database& db_;
   kit::external::Transaction& transaction_;
@@ -175,7 +226,8 @@ class PostgresBooks final : public Books {
 
   // The batch under way.
   std::map<std::string, Number> changed_;
-  std::map<std::string, Number> openings_;
+  std::map<std::string, Opened> openings_;
+  std::map<std::string, Keyed> keys_;
   std::vector<std::array<Value, entry_width>> entries_;
 };
 

@@ -1,28 +1,45 @@
 #include "servers/queue/queue.h"
 
+#include <algorithm>
+#include <atomic>
+
 #include "kit/external/open.h"
 #include "kit/sqlite/open.h"
-#include "servers/queue/shelves.h"
+#include "metrics/page.h"
+#include "servers/queue/message_store.h"
 
 namespace perdure::servers {
 namespace {
 
+using calls::Parting;
 using kit::Call;
 using kit::Context;
-using kit::Holder;
 using kit::Outcome;
 using kit::success;
 using Number = std::int64_t;
+using Taken = MessageStore::Taken;
 
 // Any other object is a queue's ID.
-constexpr kit::Object root{.id = Shelves::first_queue - 1};
+constexpr kit::Object root{.id = MessageStore::first_queue - 1};
 constexpr std::size_t name_bytes_max = 255;
+constexpr std::size_t reason_bytes_max = 1024;
+constexpr Number usual_deliveries_max = 3;
+
+Parting::Takes takes_on(const Parting& parting, HandleId handle) {
+  const auto found = std::ranges::find(parting.takes(), handle.value(), &Parting::Takes::handle);
+  return found == parting.takes().end() ? Parting::Takes{} : *found;
+}
 
 class Queues final : public kit::Service {
  public:
-  explicit Queues(std::unique_ptr<Shelves> shelves) : shelves_(std::move(shelves)) {}
+  explicit Queues(std::unique_ptr<MessageStore> messages) : messages_(std::move(messages)) {}
 
-  Result<> start(Context&) override { return shelves_->open(); }
+  Result<> start(Context&) override {
+    TRY(messages_->open());
+    may_have_terms_ = std::ranges::any_of(messages_->taken_by({}), &Taken::has_term);
+    aside_count_ = messages_->count_aside({});
+    return {};
+  }
 
   Result<kit::Object> attach(Context&, std::string_view folder) override {
     if (!folder.empty()) return fail(ENOTDIR, "a queue server has no folders");
@@ -30,43 +47,98 @@ class Queues final : public kit::Service {
   }
 
   Result<Outcome> perform(const Call& call) override {
-    const bool on_root = call.object.id == root.id;
-    if (on_root != (call.code() == PERDURE_OP_OPEN_QUEUE)) return kit::unsupported(call);
+    if (call.code() == PERDURE_OP_NEXT_MESSAGE) return next_message(call);
+    const MessageStore::Queue queue = call.object.id;
+    if (!calls::is_read(call.operation)) changed_.push_back(queue);
+    if ((queue == root.id) != (call.code() == PERDURE_OP_OPEN_QUEUE)) return kit::unsupported(call);
     switch (call.code()) {
       case PERDURE_OP_OPEN_QUEUE:
         return open_queue(call);
       case PERDURE_OP_ENQUEUE:
         return enqueue(call);
       case PERDURE_OP_DEQUEUE:
+        return dequeue(queue);
       case PERDURE_OP_TAKE:
-        return hand_out(call);
+      case PERDURE_OP_TAKE_FOR:
+        return take(call);
+      case PERDURE_OP_KEEP_TAKEN:
+        return keep_taken(call);
       case PERDURE_OP_ACK:
-        return acknowledge(call);
+      case PERDURE_OP_RELEASE:
+      case PERDURE_OP_SET_ASIDE:
+        return finish_with(call);
       case PERDURE_OP_QUEUE_LENGTH:
-        return success(
-            {shelves_->count_waiting(call.object.id), shelves_->count_taken(call.object.id)});
+        return success({messages_->count_waiting(queue), messages_->count_taken(queue)});
+      case PERDURE_OP_QUEUE_STATUS:
+        return success({messages_->count_waiting(queue), messages_->count_taken(queue),
+                        messages_->count_aside(queue), deliveries_max(queue)});
+      case PERDURE_OP_PEEK:
+        if (auto body = messages_->body_of(queue, call.number(0))) return success({}, {*body});
+        return fail(ENOENT, "this queue has no message {}", call.number(0));
+      case PERDURE_OP_REQUEUE:
+        return requeue(call);
+      case PERDURE_OP_DISCARD:
+        messages_->erase(queue, TRY(pick_up(queue, call.number(0))).id);
+        return success();
+      case PERDURE_OP_LIMIT_DELIVERIES:
+        if (call.number(0) < 1) return fail(EINVAL, "the limit of deliveries is at least 1");
+        messages_->set_deliveries_max(queue, call.number(0));
+        return success();
       default:
         return kit::unsupported(call);
     }
   }
 
-  void close(Context& context, const Holder& holder, const kit::Object&) override {
-    for (const Shelves::Taken& taken : shelves_->taken_by(holder.process)) {
-      if (taken.holder == holder) requeue(context, taken);
+  void on_parting(const Call& call) override {
+    for (const Taken& taken : messages_->taken_by(call.holder.process)) {
+      if (call.code() == PERDURE_OP_CLOSE && taken.holder != call.holder) continue;
+      recall(call.context, taken, call.parting);
     }
   }
 
-  void end_process(Context& context, ProcessId process) override {
-    for (const Shelves::Taken& taken : shelves_->taken_by(process)) requeue(context, taken);
+  void end_all_processes(Context& context) override {
+    for (const Taken& taken : messages_->taken_by({})) {
+      messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+      set_aside(context, taken, "its server was rebound, and its taker may have changed something");
+    }
   }
 
-  void end_all_processes(Context& context) override {
-    for (const Shelves::Taken& taken : shelves_->taken_by({})) requeue(context, taken);
+  bool is_unaffected(const Call& read) override {
+    return read.object.id != root.id && std::ranges::count(changed_, read.object.id) == 0;
   }
+
+  bool has_chores() const override { return may_have_terms_; }
+
+  // The flag stays set for one more turn, in case this batch is undone.
+  Result<> do_chores(Context& context) override {
+    may_have_terms_ = false;
+    for (const Taken& taken : messages_->taken_by({})) {
+      may_have_terms_ = may_have_terms_ || taken.has_term;
+      if (!taken.has_term || context.is_standing(taken.holder.process)) continue;
+      recall(context, taken, {});
+      context.revoke(taken.holder.process);
+    }
+    return {};
+  }
+
+  Result<> before_commit() override {
+    if (std::exchange(has_moved_aside_, false)) next_aside_count_ = messages_->count_aside({});
+    return {};
+  }
+
+  void after_rollback() override { next_aside_count_.reset(); }
 
   Result<> after_commit() override {
-    shelves_->on_committed();
+    changed_.clear();
+    messages_->on_committed();
+    if (next_aside_count_) aside_count_ = *std::exchange(next_aside_count_, std::nullopt);
     return {};
+  }
+
+  void report(metrics::Page& page) const override {
+    page.gauge("perdure_queue_messages_set_aside",
+               "Messages, in all of this server's queues, that wait for an operator.",
+               aside_count_);
   }
 
  private:
@@ -76,54 +148,160 @@ class Queues final : public kit::Service {
       return fail(EINVAL, "a queue's name holds 1 to {} bytes", name_bytes_max);
     }
     Outcome outcome;
-    *outcome.mutable_opened() = call.context.grant({.id = shelves_->find_or_add(name)});
+    *outcome.mutable_opened() = call.context.grant({.id = messages_->find_or_add(name)});
     return outcome;
   }
 
   Outcome enqueue(const Call& call) {
-    const Number id = shelves_->add(call.object.id, call.string(0));
-    offer(call.context, call.object.id, id);
+    const Number id = messages_->add(call.object.id, call.string(0));
+    offer(call.context, call.object.id, id, 0);
     return success({id});
   }
 
-  void offer(Context& context, Shelves::Queue queue, Number id) {
-    shelves_->add_waiting(queue, id);
+  void offer(Context& context, MessageStore::Queue queue, Number id, Number deliveries) {
+    messages_->add_waiting(queue, id, deliveries);
     context.wake(queue);
   }
 
-  Result<Outcome> hand_out(const Call& call) {
-    const Shelves::Queue queue = call.object.id;
-    const auto oldest = shelves_->pop_waiting(queue);
+  Result<Outcome> dequeue(MessageStore::Queue queue) {
+    const auto oldest = messages_->pop_waiting(queue);
     if (!oldest) return fail(EAGAIN);
-    if (call.code() == PERDURE_OP_TAKE) {
-      shelves_->add_taken({call.holder, queue, oldest->id});
-    } else {
-      shelves_->erase(queue, oldest->id);
-    }
+    messages_->erase(queue, oldest->id);
     return success({oldest->id}, {oldest->body});
   }
 
-  Result<Outcome> acknowledge(const Call& call) {
-    const Number id = call.number(0);
-    if (!shelves_->erase_taken(call.holder.process, call.object.id, id)) {
-      return fail(ENOENT, "this process has not taken message {} from this queue", id);
+  Result<Outcome> take(const Call& call) {
+    if (messages_->count_waiting(call.object.id) == 0) return fail(EAGAIN);
+    const bool has_term = call.code() == PERDURE_OP_TAKE_FOR;
+    if (has_term) {
+      TRY(call.context.stand(call.holder.process, Duration(call.number(0))));
+      may_have_terms_ = true;
     }
-    shelves_->erase(call.object.id, id);
+    const auto oldest = messages_->pop_waiting(call.object.id);
+    if (!oldest) return fail(EAGAIN);
+    const Number deliveries = oldest->deliveries + 1;
+    messages_->add_taken({call.holder, call.object.id, oldest->id, deliveries, call.sequence,
+                          has_term, std::string(call.process_name)});
+    return success({oldest->id, deliveries}, {oldest->body});
+  }
+
+  static Result<Outcome> keep_taken(const Call& call) {
+    if (!call.context.is_standing(call.holder.process)) return fail(ENOLCK, "the term has run out");
+    TRY(call.context.stand(call.holder.process, Duration(call.number(0))));
     return success();
   }
 
-  void requeue(Context& context, const Shelves::Taken& taken) {
-    shelves_->erase_taken(taken.holder.process, taken.queue, taken.id);
-    offer(context, taken.queue, taken.id);
+  /// The taker's own verdict.
+  Result<Outcome> finish_with(const Call& call) {
+    if (call.string(0).size() > reason_bytes_max && call.code() == PERDURE_OP_SET_ASIDE) {
+      return fail(EMSGSIZE, "a reason holds at most {} bytes", reason_bytes_max);
+    }
+    const Number id = call.number(0);
+    const auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
+    if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
+    if (call.code() == PERDURE_OP_ACK) {
+      messages_->erase(taken->queue, id);
+    } else if (call.code() == PERDURE_OP_RELEASE) {
+      try_again(call.context, *taken);
+    } else {
+      set_aside(call.context, *taken, std::string(call.string(0)));
+    }
+    // A command that is killed now would leave its lease behind for good.
+    if (taken->has_term && messages_->taken_by(call.holder.process).empty()) {
+      call.context.revoke(call.holder.process);
+    }
+    return success();
+  }
+
+  /// Decides for a taker that has gone without a verdict.
+  void recall(Context& context, Taken taken, const Parting& parting) {
+    changed_.push_back(taken.queue);
+    messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+    const Parting::Takes takes = takes_on(parting, taken.holder.handle);
+    const bool is_tracked = parting.manner() == Parting::TRACKED;
+    if (parting.manner() == Parting::UNKNOWN) {
+      set_aside(context, taken, "its taker was ended, and may have changed something");
+    } else if (is_tracked && taken.sequence <= takes.acted_on()) {
+      set_aside(context, taken, "its taker changed something, and left without an ack");
+    } else if (parting.manner() == Parting::UPGRADED ||
+               (is_tracked && taken.sequence > takes.seen())) {
+      --taken.deliveries;
+      put_back(context, taken);
+    } else {
+      try_again(context, taken);
+    }
+  }
+
+  void try_again(Context& context, const Taken& taken) {
+    if (taken.deliveries < deliveries_max(taken.queue)) return put_back(context, taken);
+    set_aside(context, taken, "it has been taken as often as its queue allows");
+  }
+
+  Number deliveries_max(MessageStore::Queue queue) {
+    const Number limit = messages_->deliveries_max(queue);
+    return limit > 0 ? limit : usual_deliveries_max;
+  }
+
+  void put_back(Context& context, const Taken& taken) {
+    offer(context, taken.queue, taken.id, taken.deliveries);
     context.note("requeue", taken.holder, taken.queue, success({taken.id}));
   }
 
-  std::unique_ptr<Shelves> shelves_;
+  void set_aside(Context& context, const Taken& taken, std::string reason) {
+    context.note("set_aside", taken.holder, taken.queue, success({taken.id}, {reason}));
+    messages_->add_aside({taken.queue, taken.id, taken.deliveries, context.wall_time(), taken.taker,
+                          std::move(reason)});
+    has_moved_aside_ = true;
+  }
+
+  Result<MessageStore::Aside> pick_up(MessageStore::Queue queue, Number id) {
+    auto aside = messages_->erase_aside(queue, id);
+    if (!aside) return fail(ENOENT, "this queue has set no message {} aside", id);
+    has_moved_aside_ = true;
+    return *std::move(aside);
+  }
+
+  Result<Outcome> requeue(const Call& call) {
+    const Number id = call.number(0);
+    if (call.number(1) != 0 && id > 0) {
+      if (const auto taken = messages_->next_taken(call.object.id, id - 1);
+          taken && taken->id == id) {
+        messages_->erase_taken(taken->holder.process, taken->queue, id);
+        put_back(call.context, *taken);
+        return success();
+      }
+    }
+    offer(call.context, call.object.id, id, TRY(pick_up(call.object.id, id)).deliveries);
+    return success();
+  }
+
+  Result<Outcome> next_message(const Call& call) {
+    const auto queue = call.object.id == root.id ? std::nullopt : std::optional(call.object.id);
+    if (call.number(1) == 0) {
+      if (const auto one = messages_->next_aside(queue, call.number(0))) {
+        return success({one->id, one->deliveries, one->wall_time.count()},
+                       {one->taker, one->reason, messages_->name_of(one->queue)});
+      }
+    } else if (const auto one = messages_->next_taken(queue, call.number(0))) {
+      return success({one->id, one->deliveries, 0},
+                     {one->taker, "", messages_->name_of(one->queue)});
+    }
+    return fail(ENOENT, "no more messages follow");
+  }
+
+  std::unique_ptr<MessageStore> messages_;
+  /// The queues that this batch may have changed.
+  std::vector<MessageStore::Queue> changed_;
+  bool may_have_terms_ = false;
+  bool has_moved_aside_ = false;
+  std::optional<Number> next_aside_count_;
+  /// As committed, for the thread that reports it.
+  std::atomic<Number> aside_count_ = 0;
 };
 
 constexpr const char* kind = "queue";
 constexpr auto make_queues = [](auto& database) {
-  return std::make_unique<Queues>(make_shelves(database));
+  return std::make_unique<Queues>(make_message_store(database));
 };
 
 }  // namespace

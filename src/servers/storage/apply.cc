@@ -4,21 +4,14 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
-#include <chrono>
 #include <cstdio>
 
+#include "servers/storage/job.h"
 #include "servers/storage/rules.h"
+#include "servers/storage/set_ids.h"
 
 namespace perdure::servers::storage {
 namespace {
-
-timespec to_timespec(std::int64_t ns) {
-  if (ns == INT64_MIN) return {.tv_sec = 0, .tv_nsec = UTIME_OMIT};
-  constexpr std::int64_t second = 1'000'000'000;
-  const std::int64_t rest = ns % second;
-  return rest < 0 ? timespec{ns / second - 1, rest + second} : timespec{ns / second, rest};
-}
 
 Result<> unknown_kind(const Intent& intent) {
   return fail(EBADMSG, "an intent is of the unknown kind {}", static_cast<int>(intent.kind()));
@@ -31,11 +24,9 @@ Result<> edit_in_place(const Intent& intent, const Inode& inode) {
     case Intent::TRUNCATE:
       return checked(::ftruncate(TRY(inode.writer()), intent.offset()));
     case Intent::SET_MODE:
-      return checked(::chmod(inode.alias().c_str(), intent.mode()));
-    case Intent::SET_TIMES: {
-      const std::array times{to_timespec(intent.atime_ns()), to_timespec(intent.mtime_ns())};
-      return checked(::utimensat(inode.anchor(), "", times.data(), AT_EMPTY_PATH));
-    }
+      return set_shown_mode(inode, intent.mode());
+    case Intent::SET_TIMES:
+      return inode.set_times(intent.atime_ns(), intent.mtime_ns());
     default:
       return unknown_kind(intent);
   }
@@ -89,9 +80,9 @@ Result<> remove(const Intent& intent, const Place& place) {
 Result<> rename(const Intent& intent, const Place& to, const Tree& tree) {
   const Place from = TRY(tree.find(intent.source()));
   if (!from.holds(intent.identity())) return fail(ENOENT);
-  if (intent.flags() != 0) return rename_to_free_name(from.folder, from.name, to);
-  return checked(
-      ::renameat(from.folder.anchor(), from.name.c_str(), to.folder.anchor(), to.name.c_str()));
+  if (intent.flags() == RENAME_NOREPLACE) return rename_to_free_name(from.folder, from.name, to);
+  return checked(::renameat2(from.folder.anchor(), from.name.c_str(), to.folder.anchor(),
+                             to.name.c_str(), intent.flags()));
 }
 
 Result<> change(const Intent& intent, const Place& place, const Tree& tree,
@@ -165,10 +156,25 @@ Result<std::vector<Inode>> finish_change(const Intent& intent, const Place& plac
 
 }  // namespace
 
+void refuse(kit::Context& context, const Intent& intent, const Error& cause) {
+  context.overrule(holder_of(intent.caller()), intent.caller().sequence(),
+                   calls::refusal(cause.code, "another program changed the files first"));
+}
+
 std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause) {
   return fail(cause.code, "cannot change {}: {}; nothing is lost, so mend that and start again",
               is_edit(intent) ? fmt::format("object {}", intent.object()) : intent.path(),
               std::generic_category().message(cause.code));
+}
+
+Result<> reserve_room(const Inode& file, int writer, const Stamp& found, std::int64_t offset,
+                      std::int64_t size) {
+  Result<> reserved = checked(::fallocate(writer, FALLOC_FL_KEEP_SIZE, offset, size));
+  // That has set the file's time. If no commit follows, it would look like another program's write.
+  if (reserved || reserved.error().code != EOPNOTSUPP) {
+    std::ignore = file.set_times(INT64_MIN, found.modified_ns);
+  }
+  return reserved;
 }
 
 Result<std::int64_t> append_to(const Inode& file, std::string_view bytes) {
@@ -203,14 +209,20 @@ Result<std::vector<Inode>> redo_name_change(const Intent& intent, const Tree& tr
   return finish_change(intent, place, tree);
 }
 
-Result<> sync_each(const std::vector<Inode>& inodes) {
-  constexpr std::size_t syncs_per_thread = 3;
+std::vector<Fd> open_for_sync(const std::vector<Inode>& inodes) {
   std::vector<Fd> files;
   for (auto next = inodes.begin(); next != inodes.end(); ++next) {
     const auto is_same = [&](const Inode& earlier) { return earlier.is(*next); };
-    if (std::none_of(inodes.begin(), next, is_same)) files.push_back(next->open_for_sync());
+    if (std::none_of(inodes.begin(), next, is_same))
+      files.push_back(next->reopen(O_RDONLY).value_or(Fd()));
   }
-  return sync_side_by_side(files, syncs_per_thread);
+  return files;
+}
+
+Result<> sync_each(const std::vector<Fd>& files) {
+  constexpr std::size_t syncs_per_thread = 3;
+  return run_side_by_side(0, files.size(), syncs_per_thread,
+                          [&](std::size_t index) { return sync_descriptor(files[index].get()); });
 }
 
 }  // namespace perdure::servers::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "kit/service.h"
 #include "servers/storage/intent.pb.h"
 #include "servers/storage/objects.h"
 
@@ -9,9 +10,29 @@ inline bool is_edit(const Intent& intent) { return intent.kind() < Intent::CREAT
 inline bool is_write(const Intent& intent) {
   return intent.kind() == Intent::WRITE || intent.kind() == Intent::APPEND;
 }
+inline bool changes_bytes(const Intent& intent) {
+  return is_write(intent) || intent.kind() == Intent::TRUNCATE;
+}
+/// Whether it may make its file shorter.
+inline bool cuts(const Intent& intent) {
+  return intent.kind() == Intent::TRUNCATE &&
+         (!intent.has_found() || intent.found().size() > intent.offset());
+}
+inline std::int64_t end_of(const Intent& edit) { return edit.offset() + std::ssize(edit.data()); }
+
+inline kit::Holder holder_of(const Intent::Caller& caller) {
+  return {ProcessId::parse(caller.process()).value_or(ProcessId{}), HandleId{caller.handle()}};
+}
+
+/// Tells the caller of a change, whose reply was held back, that it could not be made.
+void refuse(kit::Context& context, const Intent& intent, const Error& cause);
 
 /// The error that stops the server when a committed change cannot be made.
 std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause);
+
+/// Takes the blocks for these bytes, and leaves the file's size and time as they were found.
+Result<> reserve_room(const Inode& file, int writer, const Stamp& found, std::int64_t offset,
+                      std::int64_t size);
 
 /// Writes at the end in one step, whoever else appends, and gives the offset.
 Result<std::int64_t> append_to(const Inode& file, std::string_view bytes);
@@ -28,7 +49,9 @@ Result<std::vector<Inode>> apply_name_change(const Intent& intent, const Tree& t
 /// The same after a restart, when a change that looks made is taken to be this one.
 Result<std::vector<Inode>> redo_name_change(const Intent& intent, const Tree& tree);
 
-/// Syncs each one once.
-Result<> sync_each(const std::vector<Inode>& inodes);
+/// Each one once.
+std::vector<Fd> open_for_sync(const std::vector<Inode>& inodes);
+/// Any thread may call this.
+Result<> sync_each(const std::vector<Fd>& files);
 
 }  // namespace perdure::servers::storage

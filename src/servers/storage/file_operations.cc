@@ -5,6 +5,7 @@
 
 #include "servers/storage/request.h"
 #include "servers/storage/rules.h"
+#include "servers/storage/set_ids.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -49,17 +50,25 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
   return Inode::of(std::move(file));
 }
 
+Result<> resize(Request& request, ObjectId id, const Inode& file, const Status& found,
+                std::int64_t size) {
+  drop_set_ids(file, found.stx_mode);
+  Intent intent = make_intent(Intent::TRUNCATE);
+  intent.set_offset(size);
+  return request.edit(std::move(intent), id, file, found);
+}
+
 Result<Outcome> create(Request& request, const Place& place, int flags) {
   if (place.wants_folder) return fail(EISDIR);
   Intent intent = TRY(intent_for(Intent::CREATE, request, place));
   intent.set_mode(safe_mode(request.call.number(1)));
   TRY(may_add(place));
   const Inode draft = TRY(make_draft(place, intent));
-  Outcome outcome = TRY(request.describe(draft));
+  Outcome outcome = request.describe(draft, TRY(draft.status()));
   outcome.set_numbers(links_index, 1);
 
   const ObjectId id = request.objects.admit(draft);
-  request.objects.add_path(draft, intent.path());
+  request.objects.add_path(id, intent.path());
   grant(request, id, flags, outcome);
   intent.set_object(id.value());
   intent.set_identity(draft.identity());
@@ -97,22 +106,23 @@ struct Written {
 Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset) {
   if (!request.has(right_to_write)) return fail(EBADF);
   const std::string_view bytes = request.call.string(0);
-  const std::int64_t size = TRY(request.intents.size_of(request.id, request.inode));
+  // Opening these may lend rights, which changes the status.
+  TRY(request.inode.writer());
+  std::ignore = request.inode.reader();
+  const Status status = TRY(request.inode.status());
+  const std::int64_t size = request.editor.size_of(request.id, Stamp::of(status).size);
   const std::int64_t start = offset.value_or(size);
   if (start < 0 || start > INT64_MAX - std::ssize(bytes)) return fail(EINVAL);
   if (bytes.empty()) return Written{start, size};
 
-  // Once the intent has committed, the write must not fail for want of room.
   const std::int64_t end = start + std::ssize(bytes);
   TRY(may_have_size(request.inode, end));
-  if (::fallocate(TRY(request.inode.writer()), FALLOC_FL_KEEP_SIZE, start, end - start) != 0 &&
-      errno != EOPNOTSUPP) {
-    return fail(errno);
-  }
+  if (offset) TRY(request.may_overwrite(request.inode, status));
+  drop_set_ids(request.inode, status.stx_mode);
   Intent intent = make_intent(offset ? Intent::WRITE : Intent::APPEND);
   intent.set_offset(start);
   intent.set_data(bytes.data(), bytes.size());
-  request.edit(std::move(intent), request.id, request.inode);
+  TRY(request.edit(std::move(intent), request.id, request.inode, status));
   return Written{start, std::max(size, end)};
 }
 
@@ -131,19 +141,32 @@ Result<Outcome> open(Request& request) {
   if (!place.entry) return creates ? create(request, place, flags) : fail(ENOENT);
   if (must_create) return fail(EEXIST);
   TRY(may_open(request, place, flags));
+  if (creates) TRY(may_trust(place));
 
-  Outcome outcome = TRY(request.describe(*place.entry));
+  const Status status = TRY(place.entry->status());
+  if ((flags & O_TRUNC) != 0) TRY(request.may_overwrite(*place.entry, status));
+  Outcome outcome = request.describe(*place.entry, status);
   const ObjectId id = request.objects.admit(*place.entry);
-  const std::int64_t size = TRY(request.intents.size_of(id, *place.entry));
+  const std::int64_t size = request.editor.size_of(id, Stamp::of(status).size);
   outcome.set_numbers(size_index, (flags & O_TRUNC) != 0 ? 0 : size);
   grant(request, id, flags, outcome);
-  if ((flags & O_TRUNC) != 0) request.edit(make_intent(Intent::TRUNCATE), id, *place.entry);
+  if ((flags & O_TRUNC) != 0) TRY(resize(request, id, *place.entry, status, 0));
   return outcome;
 }
 
 Result<Outcome> stat(Request& request) {
   const Place place = TRY(request.existing(0, last_link(request.call.number(0) != 0)));
-  return request.describe(*place.entry);
+  const Inode& target = *place.entry;
+  const Status status = TRY(target.status());
+  Outcome outcome = request.describe(target, status);
+  if (has_plain_rights(target, status)) return outcome;
+  outcome.add_numbers(is_ours(status) ? -1 : std::int64_t{status.stx_uid});
+  outcome.add_numbers(status.stx_gid);
+  for (const int how : {R_OK, W_OK, X_OK}) {
+    const Result<> allowed = may_access(target, how);
+    outcome.add_numbers(allowed ? 0 : allowed.error().code);
+  }
+  return outcome;
 }
 
 Result<Outcome> read(Request& request) {
@@ -152,11 +175,14 @@ Result<Outcome> read(Request& request) {
   const std::int64_t offset = request.call.number(0);
   const std::int64_t wanted = request.call.number(1);
   if (offset < 0 || wanted < 0) return fail(EINVAL);
-  const std::int64_t size = TRY(request.intents.size_of(request.id, request.inode));
+  const std::int64_t end = ::lseek(TRY(request.inode.reader()), 0, SEEK_END);
+  TRY(checked(end));
+  const std::int64_t size = request.editor.size_of(request.id, end);
   const std::int64_t count =
       std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
+  request.lock_gaps.note_read(request.call.holder.process, request.inode);
   Outcome outcome = kit::success({size});
-  outcome.add_strings(TRY(request.intents.read(request.id, request.inode, offset, count)));
+  outcome.add_strings(TRY(request.editor.read(request.id, request.inode, offset, count)));
   return outcome;
 }
 
@@ -178,10 +204,39 @@ Result<Outcome> truncate(Request& request) {
     if (!file.is_file()) return fail(file.is_folder() ? EISDIR : EINVAL);
     TRY(may_access(file, W_OK));
   }
-  Intent intent = make_intent(Intent::TRUNCATE);
-  intent.set_offset(request.call.number(0));
-  TRY(may_have_size(file, intent.offset()));
-  request.edit(std::move(intent), request.objects.admit(file), file);
+  TRY(may_have_size(file, request.call.number(0)));
+  const Status status = TRY(file.status());
+  TRY(request.may_overwrite(file, status));
+  TRY(resize(request, request.objects.admit(file), file, status, request.call.number(0)));
+  return kit::success();
+}
+
+Result<> may_allocate(const kit::Call& call, const Inode& file) {
+  if ((call.object.rights & right_to_write) == 0) return fail(EBADF);
+  const std::int64_t offset = call.number(0);
+  const std::int64_t size = call.number(1);
+  if (offset < 0 || size <= 0) return fail(EINVAL);
+  if (offset > INT64_MAX - size) return fail(EFBIG);
+  TRY(may_have_size(file, offset + size));
+  // A fallocate that fails keeps what it took, which would be all that is free.
+  struct statvfs system{};
+  TRY(checked(::fstatvfs(file.anchor(), &system)));
+  const std::uint64_t held = TRY(file.status()).stx_blocks * S_BLKSIZE;
+  if (std::cmp_greater(size, held + system.f_bavail * system.f_frsize)) return fail(ENOSPC);
+  return {};
+}
+
+Result<Outcome> allocate(Request& request) {
+  TRY(may_allocate(request.call, request.inode));
+  const std::int64_t offset = request.call.number(0);
+  const std::int64_t size = request.call.number(1);
+  Status found = TRY(request.inode.status());
+  if (!request.preparation().has_reserved) {
+    found = TRY(request.editor.reserve(request.id, request.inode, found, offset, size));
+  }
+  if (request.editor.size_of(request.id, Stamp::of(found).size) < offset + size) {
+    TRY(resize(request, request.id, request.inode, found, offset + size));
+  }
   return kit::success();
 }
 
@@ -190,9 +245,9 @@ Result<Outcome> set_mode(Request& request) {
   if (target.is_link()) return fail(EOPNOTSUPP);
   TRY(may_edit_attributes(target));
   Intent intent = make_intent(Intent::SET_MODE);
-  const std::int64_t mode = request.call.number(0);
-  intent.set_mode(safe_mode(mode) | (target.is_folder() ? mode & S_ISGID : 0));
-  request.edit(std::move(intent), request.objects.admit(target), target);
+  intent.set_mode(request.call.number(0) & ALLPERMS);
+  TRY(may_show_mode(target, intent.mode()));
+  TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
   return kit::success();
 }
 
@@ -202,7 +257,7 @@ Result<Outcome> set_times(Request& request) {
   Intent intent = make_intent(Intent::SET_TIMES);
   intent.set_atime_ns(request.call.number(1));
   intent.set_mtime_ns(request.call.number(2));
-  request.edit(std::move(intent), request.objects.admit(target), target);
+  TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
   return kit::success();
 }
 

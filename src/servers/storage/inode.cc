@@ -4,13 +4,15 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
+#include <sys/sendfile.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
-#include <future>
+#include <thread>
 
 #include "base/hash.h"
 #include "base/id.h"
@@ -23,6 +25,14 @@ namespace {
 constexpr unsigned unique_mount_id = 0x4000;
 /// AT_HANDLE_FID, from Linux 6.5: a handle that only identifies, which any file system can give.
 constexpr int identifying_handle = 0x200;
+
+constexpr std::int64_t second_ns = 1'000'000'000;
+
+timespec to_timespec(std::int64_t ns) {
+  if (ns == INT64_MIN) return {.tv_sec = 0, .tv_nsec = UTIME_OMIT};
+  const std::int64_t rest = ns % second_ns;
+  return rest < 0 ? timespec{ns / second_ns - 1, rest + second_ns} : timespec{ns / second_ns, rest};
+}
 
 Result<Status> status_of(int fd) {
   Status status{};
@@ -54,16 +64,21 @@ std::string handle_of(int fd) {
 
 }  // namespace
 
+std::int64_t to_ns(const statx_timestamp& time) {
+  constexpr std::int64_t seconds_max = INT64_MAX / second_ns - 1;
+  return std::clamp<std::int64_t>(time.tv_sec, -seconds_max, seconds_max) * second_ns +
+         time.tv_nsec;
+}
+
 Result<Inode> Inode::at(const Path& path) { return of(TRY(open_file(path, O_PATH))); }
 
 Result<Inode> Inode::of(Fd descriptor) {
   const Status status = TRY(status_of(descriptor.get()));
-  return Inode(std::make_shared<State>(
-      State{.anchor = std::move(descriptor),
-            .type = status.stx_mode,
-            .key = {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino},
-            .mount = status.stx_mnt_id,
-            .birth = status.stx_btime}));
+  auto state = std::make_shared<State>();
+  state->anchor = std::move(descriptor);
+  state->first = status;
+  state->key = {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+  return Inode(std::move(state));
 }
 
 Result<Inode> Inode::child(const std::string& name) const {
@@ -72,6 +87,10 @@ Result<Inode> Inode::child(const std::string& name) const {
   const long fd = ::syscall(SYS_openat2, anchor(), name.c_str(), &how, sizeof how);
   TRY(checked(fd));
   return of(Fd(static_cast<int>(fd)));
+}
+
+Result<Inode> Inode::child_despite_mode(const std::string& name) const {
+  return with_lent_rights(*this, S_IXUSR, [&] { return child(name); });
 }
 
 std::string Inode::alias() const { return fmt::format("/proc/self/fd/{}", anchor()); }
@@ -94,7 +113,7 @@ const std::string& Inode::identity() const {
     struct statfs system{};
     const bool overlay =
         ::fstatfs(anchor(), &system) == 0 && system.f_type == OVERLAYFS_SUPER_MAGIC;
-    const statx_timestamp birth = overlay ? statx_timestamp{} : state_->birth;
+    const statx_timestamp birth = overlay ? statx_timestamp{} : state_->first.stx_btime;
     state_->identity = fmt::format("{}:{}.{}:{}", state_->key.second, birth.tv_sec, birth.tv_nsec,
                                    to_hex(handle_of(anchor())));
   }
@@ -105,29 +124,20 @@ std::uint64_t Inode::cache_epoch() const {
   // Where a mount's number may be reused, each run of the server is an epoch of its own.
   static const std::uint64_t boot = [&] {
     const auto id = read_file("/proc/sys/kernel/random/boot_id");
-    const bool unique = (status().value_or(Status{}).stx_mask & unique_mount_id) != 0;
+    const bool unique = (state_->first.stx_mask & unique_mount_id) != 0;
     return hash64(id && unique ? *id : random_bytes(8));
   }();
-  return hash64(state_->mount, boot);
+  return hash64(state_->first.stx_mnt_id, boot);
 }
 
 Result<Fd> Inode::reopen(int flags) const {
   if (!is_file() && !is_folder()) return fail(ENXIO);
-  const auto attempt = [&]() -> Result<Fd> {
+  return with_lent_rights(*this, S_IRUSR | S_IWUSR, [&]() -> Result<Fd> {
     // O_NONBLOCK: another program's file lease must not stall the server.
     Fd opened(::open(alias().c_str(), flags | O_NONBLOCK | O_CLOEXEC));
     if (!opened) return fail(errno);
     return opened;
-  };
-  auto descriptor = attempt();
-  if (descriptor || descriptor.error().code != EACCES) return descriptor;
-
-  // The caller's right was checked when it opened the file. An owner can lend it back.
-  const mode_t mode = TRY(status()).stx_mode & ALLPERMS;
-  if (::chmod(alias().c_str(), mode | S_IRUSR | S_IWUSR) != 0) return descriptor;
-  descriptor = attempt();
-  TRY(checked(::chmod(alias().c_str(), mode)));
-  return descriptor;
+  });
 }
 
 Result<int> Inode::reader() const {
@@ -140,49 +150,79 @@ Result<int> Inode::writer() const {
   return state_->writer.get();
 }
 
-Fd Inode::open_for_sync() const { return reopen(O_RDONLY).value_or(Fd()); }
+Result<> Inode::sync() const { return sync_descriptor(reopen(O_RDONLY).value_or(Fd()).get()); }
 
-Result<> Inode::sync() const { return sync_descriptor(open_for_sync()); }
+std::optional<std::int64_t> Inode::clock_ns() const {
+  const Fd probe(::openat(anchor(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  const auto status = status_of(probe.get());
+  return status ? std::optional(to_ns(status->stx_mtime)) : std::nullopt;
+}
+
+Result<> Inode::set_times(std::int64_t accessed_ns, std::int64_t modified_ns) const {
+  const std::array times{to_timespec(accessed_ns), to_timespec(modified_ns)};
+  return checked(::utimensat(anchor(), "", times.data(), AT_EMPTY_PATH));
+}
 
 Result<std::string> Inode::link_target() const { return read_link_at(anchor(), ""); }
 
-Result<std::vector<FolderEntry>> Inode::entries() const {
-  const Fd folder = TRY(reopen(O_RDONLY | O_DIRECTORY));
+Result<std::vector<FolderEntry>> Inode::entries(std::size_t count_max) const {
   std::vector<FolderEntry> found;
+  TRY(read_folder(TRY(reopen(O_RDONLY | O_DIRECTORY)),
+                  [&](std::string_view name, std::uint64_t inode, unsigned char /*type*/) {
+                    found.push_back({std::string(name), inode});
+                    return found.size() < count_max;
+                  }));
+  return found;
+}
+
+// The last close of a file with no name frees its blocks and its cache, which takes long. Where
+// room is short, the next call may need it.
+Inode::State::~State() {
+  constexpr std::uint64_t quick_bytes_max = 4 << 20;
+  constexpr std::uint64_t ample_bytes = 1 << 30;
+  if (!S_ISREG(first.stx_mode) || (!reader && !writer && first.stx_size <= quick_bytes_max)) return;
+  const Status status = status_of(anchor.get()).value_or(Status{});
+  struct statfs system{};
+  if (status.stx_nlink > 0 || status.stx_blocks * S_BLKSIZE <= quick_bytes_max ||
+      ::fstatfs(anchor.get(), &system) != 0 || system.f_bavail * system.f_bsize < ample_bytes) {
+    return;
+  }
+  reader = {};
+  writer = {};
+  std::thread([last = std::move(anchor)] {}).detach();
+}
+
+Result<> read_folder(const Fd& folder, const EntryVisitor& visit) {
   alignas(dirent64) std::array<char, 32768> batch;
   for (;;) {
     const ssize_t size = ::getdents64(folder.get(), batch.data(), batch.size());
-    if (size == 0 || (size < 0 && errno == ENOENT)) return found;
+    if (size == 0 || (size < 0 && errno == ENOENT)) return {};
     TRY(checked(size));
     for (ssize_t at = 0; at < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(batch.data() + at);
       const std::string_view name = entry->d_name;
-      if (name != "." && name != "..") {
-        found.push_back({std::string(name), entry->d_ino, entry->d_type});
-      }
+      if (name != "." && name != ".." && !visit(name, entry->d_ino, entry->d_type)) return {};
       at += entry->d_reclen;
     }
   }
 }
 
-Result<> sync_descriptor(const Fd& descriptor) {
-  if (!descriptor) {
+Result<> sync_descriptor(int descriptor) {
+  if (descriptor < 0) {
     ::sync();
-  } else if (::fsync(descriptor.get()) != 0 && errno != EINVAL) {
+  } else if (::fsync(descriptor) != 0 && errno != EINVAL) {
     return fail(EIO, "cannot sync a file: {}", std::generic_category().message(errno));
   }
   return {};
 }
 
-Result<> sync_side_by_side(std::span<const Fd> descriptors, std::size_t per_thread) {
-  std::future<Result<>> others;
-  if (descriptors.size() > per_thread) {
-    others = std::async(std::launch::async, sync_side_by_side, descriptors.subspan(per_thread),
-                        per_thread);
-    descriptors = descriptors.first(per_thread);
+Result<> copy_range(int source, int copy, std::int64_t from, std::int64_t to) {
+  TRY(checked(::lseek(copy, from, SEEK_SET)));
+  for (ssize_t moved = 1; moved > 0 && from < to;) {
+    moved = ::sendfile(copy, source, &from, std::min<std::int64_t>(to - from, 1 << 30));
+    TRY(checked(moved));
   }
-  for (const Fd& descriptor : descriptors) TRY(sync_descriptor(descriptor));
-  return others.valid() ? others.get() : Result<>();
+  return {};
 }
 
 }  // namespace perdure::servers::storage

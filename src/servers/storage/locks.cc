@@ -1,5 +1,11 @@
 #include "servers/storage/locks.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "servers/storage/rules.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -20,7 +26,40 @@ std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); 
 
 }  // namespace
 
-Result<> Locks::start() { return database_.declare("locks", format_version, schema); }
+Result<std::set<ObjectId>> Locks::start(kit::Context& context) {
+  TRY(database_.declare("locks", format_version, schema));
+  std::set<ObjectId> locked;
+  database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
+  TRY(retake(context, nullptr));
+  return locked;
+}
+
+Result<> Locks::after_redo(kit::Context& context, const Recovery::Rewritten& rewritten) {
+  return retake(context, &rewritten);
+}
+
+Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritten) {
+  std::set<ProcessId> losers;
+  for (const auto& [id, process, whole_file, type, start, end] :
+       database_.rows<ObjectId, ProcessId, int, int, std::uint64_t, std::uint64_t>(
+           "SELECT object, process, whole_file, type, start, finish FROM locks")) {
+    const auto inode = objects_.open(id);
+    // Its handles are stale.
+    if (!inode) continue;
+    // Lending it rights would change the times that the redo goes by.
+    if (rewritten == nullptr && !may_access(*inode, R_OK | W_OK)) continue;
+    const bool is_written =
+        rewritten != nullptr && inode->is_file() &&
+        (rewritten->contains(id) ? rewritten->at(id) : objects_.has_changed(id, *inode));
+    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) continue;
+    if (!losers.insert(process).second) continue;
+    spdlog::warn("process {} loses its locks: another program has {} {} while this server was down",
+                 process.hex(), is_written ? "written to" : "locked",
+                 inode->real_path().value_or("a file"));
+  }
+  evict(context, {losers.begin(), losers.end()});
+  return database_.status();
+}
 
 Result<Locks::Wish> Locks::wish_of(const kit::Call& call) {
   const std::int64_t type = call.number(2);
@@ -33,23 +72,55 @@ Result<Locks::Wish> Locks::wish_of(const kit::Call& call) {
   return Wish{call.number(0), call.number(1) != 0, range};
 }
 
+bool Locks::weakens_exclusive(const LockRanges& before, const LockRange& wanted) {
+  return wanted.type != F_WRLCK && std::ranges::any_of(before, [&](const LockRange& old) {
+           return old.excludes({F_RDLCK, wanted.start, wanted.end});
+         });
+}
+
+std::vector<ObjectId> Locks::files_to_settle(const kit::Call& call) {
+  std::vector<ObjectId> files;
+  if (host_.is_empty()) return files;
+  if (call.code() == PERDURE_OP_END_PROCESS) {
+    database_.each<ObjectId>(
+        "SELECT DISTINCT object FROM locks WHERE process = ? AND type = ?",
+        [&](ObjectId id) { files.push_back(id); }, call.holder.process, F_WRLCK);
+  } else if (const ObjectId id{call.object.id}; writeback_.stamp_left(id) != nullptr) {
+    const auto wish = wish_of(call);
+    if (wish && weakens_exclusive(held(call, *wish), wish->range)) files.push_back(id);
+  }
+  return files;
+}
+
 Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
   const Conflicts conflicts = find_conflicts(call, wish);
   if (conflicts.standing) return is_locked();
-  const LockRanges ranges = TRY(with_lock(held(call, wish), wish.range));
+  const LockRanges before = held(call, wish);
+  const LockRanges ranges = TRY(with_lock(before, wish.range));
+  const ObjectId id{call.object.id};
+  const HostLocks::Key key{id, wish.whole_file};
   std::uint64_t token = 0;
   if (wish.range.type != F_UNLCK) {
+    touched_.insert(key);
+    TRY(host_.add(key, TRY(objects_.open(id)), wish.range));
     token = TRY(call.context.stand(call.holder.process, Duration(call.number(term_index))));
+    writeback_.note_stamp(id);
   }
+  if (wish.range.type != F_WRLCK) before_release(key, weakens_exclusive(before, wish.range));
   evict(call.context, conflicts.lapsed);
   store(call, wish, ranges);
+  gaps_.forget_if_unlocked(call.holder.process);
   if (wish.range.type != F_WRLCK) call.context.wake_all(call.object.id);
   return kit::success({static_cast<std::int64_t>(token)});
 }
 
 Result<kit::Outcome> Locks::test(const kit::Call& call) {
-  const Conflicts conflicts = find_conflicts(call, TRY(wish_of(call)));
+  const Wish wish = TRY(wish_of(call));
+  Conflicts conflicts = find_conflicts(call, wish);
+  if (!conflicts.standing) {
+    if (const auto range = TRY(find_on_host(call, wish))) conflicts.standing = {{}, *range};
+  }
   if (const auto& other = conflicts.standing) {
     return kit::success({other->range.type, static_cast<std::int64_t>(other->range.start),
                          static_cast<std::int64_t>(other->range.end),
@@ -61,8 +132,45 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
 }
 
 Result<kit::Outcome> Locks::await(const kit::Call& call) {
-  if (find_conflicts(call, TRY(wish_of(call))).standing) return is_locked();
-  return kit::success();
+  const Wish wish = TRY(wish_of(call));
+  if (find_conflicts(call, wish).standing) return is_locked();
+  if (!TRY(find_on_host(call, wish))) return kit::success();
+  awaited_.insert(call.object.id);
+  return is_locked();
+}
+
+Result<std::optional<LockRange>> Locks::find_on_host(const kit::Call& call, const Wish& wish) {
+  if (wish.range.type == F_UNLCK) return std::nullopt;
+  const HostLocks::Key key{ObjectId{call.object.id}, wish.whole_file};
+  touched_.insert(key);
+  return host_.find_conflict(key, TRY(objects_.open(key.first)), wish.range);
+}
+
+// The next holder may be a program of the host. It may sync its bytes without the file's times, so
+// a start after a power cut could not tell that they are newer than the logged ones.
+void Locks::before_release(HostLocks::Key key, bool was_exclusive) {
+  touched_.insert(key);
+  if (was_exclusive) writeback_.settle(key.first);
+}
+
+void Locks::after_batch() {
+  for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
+    std::vector<LockRange> ranges;
+    database_.each<int, std::uint64_t, std::uint64_t>(
+        "SELECT type, start, finish FROM locks WHERE object = ? AND whole_file = ?",
+        [&](int type, std::uint64_t start, std::uint64_t end) {
+          ranges.push_back({type, start, end});
+        },
+        id, whole_file);
+    if (database_.status()) host_.keep_only({id, whole_file}, ranges);
+  }
+}
+
+void Locks::do_chores(kit::Context& context) {
+  // What others write while the locks are held, as they may, must not count at the next start.
+  for (const ObjectId id : host_.files()) writeback_.note_stamp(id);
+  // The host does not say when a lock comes free.
+  for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);
 }
 
 Locks::Conflicts Locks::find_conflicts(const kit::Call& call, const Wish& wish) {
@@ -146,12 +254,18 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
 }
 
 void Locks::release_process(kit::Context& context, ProcessId process) {
-  database_.each<std::uint64_t>(
-      "SELECT DISTINCT object FROM locks WHERE process = ?",
-      [&](std::uint64_t object) { context.wake_all(object); }, process);
-  database_.run("DELETE FROM locks WHERE process = ?", process);
+  for (const auto& [id, whole_file, type] : database_.rows<ObjectId, int, int>(
+           "DELETE FROM locks WHERE process = ? RETURNING object, whole_file, type", process)) {
+    before_release({id, whole_file != 0}, type == F_WRLCK);
+    context.wake_all(id.value());
+  }
+  gaps_.forget_if_unlocked(process);
 }
 
-void Locks::release_all() { database_.run("DELETE FROM locks"); }
+void Locks::release_all() {
+  database_.each<ObjectId, int>(
+      "DELETE FROM locks RETURNING object, whole_file",
+      [&](ObjectId id, int whole_file) { touched_.emplace(id, whole_file != 0); });
+}
 
 }  // namespace perdure::servers::storage

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
-#include "kit/sqlite/database.h"
+#include "servers/storage/host_locks.h"
+#include "servers/storage/lock_gaps.h"
+#include "servers/storage/recovery.h"
 
 namespace perdure::servers::storage {
 
@@ -13,20 +16,36 @@ namespace perdure::servers::storage {
 ///
 /// A lock whose lease has lapsed stays until it stands in somebody's way. Then that lease is
 /// revoked, with all its locks, in the transaction that lets the other in.
+///
+/// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  explicit Locks(kit::sqlite::Database& database) : database_(database) {}
+  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps)
+      : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps) {}
 
-  Result<> start();
+  /// Locks the host's files again. A process loses its lease if, while no server held its locks,
+  /// another program has taken one, or has written to a file that one guards.
+  /// The first is for before the redo, so that nobody gets in while that runs.
+  /// It gives the files that were locked.
+  Result<std::set<ObjectId>> start(kit::Context& context);
+  Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
 
   // The operations, as include/perdure/ops.h defines them.
   Result<kit::Outcome> lock(const kit::Call& call);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
 
+  /// The files that this call will settle, as it releases an exclusive lock.
+  [[nodiscard]] std::vector<ObjectId> files_to_settle(const kit::Call& call);
+
   void list(kit::Context& context, const calls::HoldingsQuery& query, calls::Holdings& holdings);
   void release_process(kit::Context& context, ProcessId process);
   void release_all();
+
+  /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
+  void after_batch();
+  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || !host_.is_empty(); }
+  void do_chores(kit::Context& context);
 
  private:
   /// What a call asks for.
@@ -46,13 +65,25 @@ class Locks {
     std::vector<ProcessId> lapsed;
   };
 
+  Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten);
+  static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
+  Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
+  void before_release(HostLocks::Key key, bool was_exclusive);
   void evict(kit::Context& context, const std::vector<ProcessId>& lapsed);
   [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);
   void store(const kit::Call& call, const Wish& wish, const LockRanges& ranges);
 
   kit::sqlite::Database& database_;
+  Objects& objects_;
+  Writeback& writeback_;
+  LockGaps& gaps_;
+  HostLocks host_;
+  /// The files on which the host may hold more than the table says.
+  std::set<HostLocks::Key> touched_;
+  /// The files on which a call waits for a program of the host.
+  std::set<std::uint64_t> awaited_;
 };
 
 }  // namespace perdure::servers::storage

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <climits>
+#include <cstdio>
 
 #include "servers/storage/batching.h"
 #include "servers/storage/request.h"
@@ -8,15 +9,25 @@
 namespace perdure::servers::storage {
 namespace {
 
-constexpr std::size_t page_bytes_max = 512 << 10;
-
 void displace(Request& request, const Inode& inode, Intent& intent) {
-  if (!has_one_path(inode)) request.call.context.end_batch();
+  if (!has_one_path(inode)) request.change_any_path();
   if (const auto id = request.objects.id_of(inode)) {
     intent.mutable_displaced()->set_object(id->value());
     intent.mutable_displaced()->set_identity(inode.identity());
   }
-  request.objects.before_removal(inode, intent.path());
+  request.objects.before_removal(inode, intent.path(), request.preparation().copy);
+}
+
+Result<Outcome> exchange(Request& request, Intent intent, const Place& from, const Place& to) {
+  if (request.tree.shelters_hidden(intent.path())) {
+    return fail(EBUSY, "{} holds the site's own files", to.name);
+  }
+  request.objects.exchange_paths(intent.source(), intent.path());
+  request.objects.add_path(*from.entry, intent.path());
+  request.objects.add_path(*to.entry, intent.source());
+  request.change_names(std::move(intent));
+  request.change_any_path();
+  return kit::success();
 }
 
 }  // namespace
@@ -24,23 +35,16 @@ void displace(Request& request, const Inode& inode, Intent& intent) {
 Result<Outcome> list(Request& request) {
   if (!request.inode.is_folder()) return fail(ENOTDIR);
   if (!request.has(right_to_read)) return fail(EBADF);
-  std::vector<FolderEntry> entries = TRY(request.inode.entries());
-  const std::string_view after = request.call.string(0);
-  std::erase_if(entries, [&](const FolderEntry& entry) { return entry.name <= after; });
-  std::ranges::sort(entries, {}, &FolderEntry::name);
+  return request.listings.next_page(request.call, request.inode, request.preparation().reading);
+}
 
-  std::string page;
-  auto next = entries.begin();
-  for (; next != entries.end() && page.size() < page_bytes_max; ++next) {
-    if (!request.objects.has_hosts_number(request.inode)) {
-      const Result<Inode> entry = request.inode.child(next->name);
-      if (entry) next->inode = request.objects.number_of(*entry);
-    }
-    page += static_cast<char>(next->type);
-    page.append(reinterpret_cast<const char*>(&next->inode), sizeof next->inode);
-    page.append(next->name.c_str(), next->name.size() + 1);
-  }
-  return kit::success({next != entries.end() ? 1 : 0}, {page});
+Result<Outcome> locate(Request& request) {
+  const Inode found = *TRY(request.existing(0, LastLink::keep)).entry;
+  const std::string folder = TRY(request.tree.path_of(request.inode));
+  const std::string path = TRY(request.tree.path_of(found));
+  if (!is_within(path, folder)) return fail(EXDEV);
+  const std::size_t skipped = folder.empty() ? 0 : std::min(path.size(), folder.size() + 1);
+  return kit::success({}, {path.substr(skipped)});
 }
 
 Result<Outcome> make_folder(Request& request) {
@@ -75,7 +79,9 @@ Result<Outcome> rename(Request& request) {
   }
 
   intent.set_identity(from.entry->identity());
-  if (!has_one_path(*from.entry)) request.call.context.end_batch();
+  if (intent.flags() == RENAME_EXCHANGE) return exchange(request, std::move(intent), from, to);
+  if (to.entry) TRY(request.may_overwrite(*to.entry, TRY(to.entry->status())));
+  if (!has_one_path(*from.entry)) request.change_any_path();
   if (to.entry) displace(request, *to.entry, intent);
   request.objects.move_paths(intent.source(), intent.path());
   request.objects.add_path(*from.entry, intent.path());

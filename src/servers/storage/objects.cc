@@ -2,56 +2,57 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/sendfile.h>
 
-#include <array>
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/hash.h"
 #include "servers/storage/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
 
-using kit::sqlite::Blob;
-
-/// Made from the identity, so that a file has the same one each time that it is opened.
-ObjectId first_id_of(const Inode& inode) { return ObjectId{(hash64(inode.identity()) >> 2) + 1}; }
-
 /// Where another program has renamed a file within its folder, as the rotation of logs does.
 Result<Inode> search_folder(const Inode& folder, const std::string& identity) {
-  const std::uint64_t number = std::strtoull(identity.c_str(), nullptr, 10);
+  const std::uint64_t number = number_in(identity);
   const std::vector<FolderEntry> entries = TRY(folder.entries());
   for (const FolderEntry& entry : entries) {
     if (entry.inode != number) continue;
-    if (auto inode = folder.child(entry.name); inode && inode->identity() == identity) return inode;
+    if (auto inode = folder.child_despite_mode(entry.name); inode && inode->identity() == identity)
+      return inode;
   }
   return fail(ENOENT);
 }
 
-Result<> copy_to(const Path& path, const Inode& original) {
-  const Status status = TRY(original.status());
-  const int source = TRY(original.reader());
-  const Fd copy = TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL));
-  off_t offset = 0;
-  for (ssize_t moved = 1; moved > 0;) {
-    moved = ::sendfile(copy.get(), source, &offset, 1 << 30);
-    TRY(checked(moved));
-  }
-  const std::array<timespec, 2> times{{{status.stx_atime.tv_sec, status.stx_atime.tv_nsec},
-                                       {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec}}};
-  TRY(checked(::fchmod(copy.get(), status.stx_mode & ACCESSPERMS)));
-  TRY(checked(::futimens(copy.get(), times.data())));
-  return sync_descriptor(copy);
+/// The time that the file would get if it were changed now.
+std::int64_t clock_beside(const Inode& file) {
+  const auto folder = Inode::at(Path(file.real_path().value_or("")).parent_path());
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  return folder ? folder->clock_ns().value_or(now.count()) : now.count();
 }
 
 }  // namespace
 
+Result<> KeptCopy::fill() const {
+  const Fd target = TRY(draft.reopen(O_WRONLY));
+  TRY(copy_range(source.get(), target.get(), 0, INT64_MAX));
+  TRY(checked(::fchmod(target.get(), status.stx_mode & ACCESSPERMS)));
+  TRY(draft.set_times(to_ns(status.stx_atime), to_ns(status.stx_mtime)));
+  return sync_descriptor(target.get());
+}
+
 Result<> Objects::start() {
   TRY(make_folders(kept_folder_));
-  const Inode folder = TRY(Inode::at(kept_folder_));
-  if (folder.shares_mount_with(tree_.root())) own_device_ = folder.device();
+  const Inode& folder = kept_.emplace(TRY(Inode::at(kept_folder_)));
+  // A kept file has its own mode, but not the folders that shielded it.
+  ::chmod(kept_folder_.c_str(), S_IRWXU);
+  // The tree's files can then be linked here, and keep their numbers.
+  numbers_.start(folder.shares_mount_with(tree_.root()) ? std::optional(folder.device())
+                                                        : std::nullopt);
+  // Before anybody can write to a snapshot, and so give it a new time.
+  for (const ObjectId id : ids()) {
+    if (state_of(id).synced_ns != 0) std::ignore = open(id);
+  }
   const std::vector<FolderEntry> entries = TRY(folder.entries());
   for (const FolderEntry& entry : entries) {
     doubtful_.emplace_back(std::strtoull(entry.name.c_str(), nullptr, 10));
@@ -59,16 +60,36 @@ Result<> Objects::start() {
   return {};
 }
 
+ObjectTable& Objects::table() {
+  if (!table_.refresh()) return table_;
+  std::erase_if(open_, [&](const auto& open) {
+    const auto* object = table_.find(open.first);
+    return object == nullptr || object->identity != open.second.inode.identity();
+  });
+  return table_;
+}
+
 Result<Inode> Objects::open(ObjectId id) {
-  const auto identity =
-      database_.value<std::string>("SELECT identity FROM objects WHERE id = ?", id);
-  if (!identity) return fail(ESTALE, "the handle has been closed");
-  const auto found = open_by_id_.find(id);
-  if (found != open_by_id_.end() && found->second->inode.identity() == *identity) {
-    open_.splice(open_.begin(), open_, found->second);
-    return found->second->inode;
+  const ObjectTable& objects = table();
+  if (const auto found = open_.find(id); found != open_.end()) {
+    found->second.used = ++uses_;
+    return found->second.inode;
   }
-  Inode inode = TRY(locate(id, *identity));
+  if (objects.find(id) == nullptr) return fail(ESTALE, "the handle has been closed");
+  Inode inode = TRY(locate(id, identity_of(id)));
+  ObjectState state = state_of(id);
+  if (is_rolled_back(id, inode)) {
+    if (state.missed_ns == 0) {
+      state.missed_ns = clock_beside(inode);
+      update(id, state);
+      spdlog::error(
+          "{} lacks confirmed writes, so its disk is an older snapshot. Its handles are stale",
+          inode.real_path().value_or("a file"));
+    }
+    return fail(ESTALE, "this handle's file lacks confirmed writes: its disk is an older snapshot");
+  }
+  state.missed_ns = 0;
+  update(id, state);
   remember(id, inode);
   return inode;
 }
@@ -89,75 +110,110 @@ Result<Inode> Objects::locate(ObjectId id, const std::string& identity) {
   return fail(ESTALE, "another program has removed, replaced or moved this handle's file");
 }
 
+bool Objects::is_rolled_back(ObjectId id, const Inode& inode) {
+  const ObjectState state = state_of(id);
+  if (state.synced_ns == 0) return false;
+  const std::int64_t changed_ns = to_ns(inode.status().value_or(Status{}).stx_ctime);
+  // The right disk has been away since the file was missed, so a later change is to the snapshot.
+  return changed_ns < state.synced_ns || (state.missed_ns != 0 && changed_ns >= state.missed_ns);
+}
+
 ObjectId Objects::admit(const Inode& inode) {
-  const ObjectId id = id_of(inode).value_or(first_id_of(inode));
-  database_.run("INSERT OR IGNORE INTO objects (id, identity) VALUES (?, ?)", id, inode.identity());
-  if (const auto path = tree_.path_of(inode)) {
-    add_path(inode, *path);
-    if (!open_by_id_.contains(id)) remember(id, inode);
+  std::optional<ObjectId> id = id_of(inode);
+  if (!id) {
+    // It is made from the identity, so that a file has the same one each time that it is opened.
+    id = ObjectId{numbers_.made_up(inode)};
+    while (table().find(*id) != nullptr) id = id->next();
+    table().insert(*id, inode.identity(),
+                   {.is_folder = inode.is_folder(),
+                    .number = numbers_.fixed(inode).value_or(id->value()),
+                    .stamp = inode.stamp()});
   }
-  return id;
+  if (const auto path = tree_.path_of(inode)) {
+    add_path(*id, *path);
+    const auto found = open_.find(*id);
+    if (found == open_.end() || !found->second.inode.is(inode)) remember(*id, inode);
+  }
+  return *id;
 }
 
-bool Objects::is_kept(ObjectId id) {
-  return database_.value<int>("SELECT kept FROM objects WHERE id = ?", id) == 1;
+std::string Objects::identity_of(ObjectId id) {
+  const auto* object = table().find(id);
+  return object == nullptr ? "" : object->identity;
 }
 
-std::uint64_t Objects::number_of(const Inode& inode) const {
-  return has_hosts_number(inode) ? inode.number() : first_id_of(inode).value();
+ObjectState Objects::state_of(ObjectId id) {
+  const auto* object = table().find(id);
+  return object == nullptr ? ObjectState{} : object->state;
 }
 
-std::uint64_t Objects::number_of_kept(ObjectId id, const Inode& inode) const {
-  return first_id_of(inode) == id ? number_of(inode) : id.value();
+std::uint64_t Objects::number_of(const Inode& inode) {
+  if (const auto number = numbers_.fixed(inode)) return *number;
+  const auto id = id_of(inode);
+  return id ? number_of(*id) : numbers_.made_up(inode);
 }
 
 void Objects::hold(ProcessId process, ObjectId id) {
-  database_.run(
-      "INSERT INTO holds VALUES (?, ?, 1) ON CONFLICT DO UPDATE SET handles = handles + 1", process,
-      id);
+  table().set_handles(process, id, table().handles(process, id) + 1);
+}
+
+bool Objects::is_held_by(ProcessId process, ObjectId id) {
+  return table().handles(process, id) > 0;
 }
 
 void Objects::release(ProcessId process, ObjectId id) {
-  database_.run("UPDATE holds SET handles = handles - 1 WHERE process = ? AND object = ?", process,
-                id);
-  database_.run("DELETE FROM holds WHERE process = ? AND object = ? AND handles = 0", process, id);
-  if (const auto found = open_by_id_.find(id); found != open_by_id_.end()) {
-    found->second->inode.close_writer();
+  table().set_handles(process, id, table().handles(process, id) - 1);
+  if (const auto found = open_.find(id); found != open_.end()) {
+    released_.push_back(found->second.inode);
   }
   forget_if_unused(id);
 }
 
 void Objects::release_all(std::optional<ProcessId> process) {
-  const auto released = process
-                            ? database_.rows<ObjectId>(
-                                  "DELETE FROM holds WHERE process = ? RETURNING object", *process)
-                            : database_.rows<ObjectId>("DELETE FROM holds RETURNING object");
-  for (const auto& [id] : released) forget_if_unused(id);
+  for (const auto& [holder, id] : table().holds(process)) {
+    table().set_handles(holder, id, 0);
+    release(holder, id);
+  }
 }
 
 void Objects::forget_if_unused(ObjectId id) {
   if (is_held(id)) return;
-  close(id);
-  if (database_.value<int>("SELECT 1 FROM intents WHERE object = ? LIMIT 1", id)) return;
+  open_.erase(id);
+  if (has_intents_(id)) return;
   if (is_kept(id)) doubtful_.push_back(id);
-  database_.run("DELETE FROM objects WHERE id = ?", id);
-  database_.run("DELETE FROM paths WHERE object = ?", id);
+  table().erase(id);
 }
 
-void Objects::follow(const Inode& inode) {
-  if (const auto path = tree_.path_of(inode)) add_path(inode, *path);
+void Objects::follow(ObjectId id, const Inode& inode) {
+  if (const auto path = tree_.path_of(inode)) add_path(id, *path);
+}
+
+void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
+  const bool is_in_use = is_held(id);
+  const Result<Inode> inode = is_in_use ? open(id) : fail(ESTALE);
+  ObjectState state = state_of(id);
+  if (synced_ns != 0) state.synced_ns = synced_ns;
+  if (is_in_use) {
+    const Status status = inode ? inode->status().value_or(Status{}) : Status{};
+    state.stamp = status.stx_nlink > 0 ? Stamp::of(status) : Stamp{size_if_gone};
+  }
+  update(id, state);
+}
+
+bool Objects::has_changed(ObjectId id, const Inode& inode) {
+  const std::optional<Stamp> stamp = state_of(id).stamp;
+  return stamp && *stamp != inode.stamp();
 }
 
 void Objects::add_path(const Inode& inode, const std::string& path) {
-  if (const auto id = id_of(inode)) {
-    database_.run("INSERT OR IGNORE INTO paths VALUES (?, ?)", Blob{path}, *id);
-  }
+  if (const auto id = id_of(inode)) add_path(*id, path);
 }
 
-void Objects::before_removal(const Inode& inode, const std::string& path) {
+void Objects::before_removal(const Inode& inode, const std::string& path,
+                             const std::optional<KeptCopy>& copy) {
   const auto id = id_of(inode);
   if (!id) return;
-  database_.run("DELETE FROM paths WHERE path = ? AND object = ?", Blob{path}, *id);
+  table().remove_path(*id, path);
   if (is_kept(*id) || inode.is_link()) return;
   // With no handle and no other name, nobody can tell whether its intents are redone.
   if (!is_held(*id) && (inode.is_folder() || inode.status().value_or(Status{}).stx_nlink <= 1)) {
@@ -169,99 +225,140 @@ void Objects::before_removal(const Inode& inode, const std::string& path) {
 
   remember(*id, inode);
   doubtful_.push_back(*id);
-  if (const auto kept = keep(*id, inode); !kept) {
+  if (const auto kept = keep(*id, inode, copy); !kept) {
     spdlog::warn("cannot keep {} for the handles that have it open ({}); they fail after a restart",
                  path, std::generic_category().message(kept.error().code));
   }
 }
 
-Result<> Objects::keep(ObjectId id, const Inode& inode) {
+std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
+  const auto id = id_of(inode);
+  if (!id || !is_held(*id) || !inode.is_file() || inode.shares_mount_with(*kept_))
+    return std::nullopt;
+  auto draft = Inode::of(Fd(::openat(kept_->anchor(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
+  auto source = inode.reopen(O_RDONLY);
+  const auto status = inode.status();
+  if (!draft || !source || !status || status->stx_nlink > 1) return std::nullopt;
+  return KeptCopy{std::move(*source), *status, std::move(*draft)};
+}
+
+Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy) {
   const Path path = kept_path(id);
   std::ignore = std::remove(path.c_str());  // From a batch that was undone.
+  const auto link = [&](const Inode& file) {
+    return checked(
+        ::linkat(AT_FDCWD, file.alias().c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW));
+  };
   if (inode.is_folder()) {
     TRY(checked(::mkdir(path.c_str(), 0700)));
-  } else if (::linkat(AT_FDCWD, inode.alias().c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) !=
-             0) {
+  } else if (!link(inode)) {
     // It is on another file system. A copy is the same file only if no other name is left.
-    if (TRY(inode.status()).stx_nlink > 1) return fail(EXDEV);
-    TRY(copy_to(path, inode));
+    const Status status = TRY(inode.status());
+    if (status.stx_nlink > 1) return fail(EXDEV);
+    const bool is_copied = copy && copy->status.stx_ino == status.stx_ino &&
+                           to_ns(copy->status.stx_ctime) == to_ns(status.stx_ctime) &&
+                           Stamp::of(copy->status) == Stamp::of(status);
+    if (!is_copied || !link(copy->draft)) {
+      Inode draft = TRY(Inode::of(TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL))));
+      TRY(KeptCopy{TRY(inode.reopen(O_RDONLY)), status, std::move(draft)}.fill());
+    }
   }
   has_unsynced_kept_ = true;
-  replace(id, TRY(Inode::at(path)));
-  database_.run("UPDATE objects SET kept = 1 WHERE id = ?", id);
+  replace(id, TRY(Inode::at(path)), true);
   return {};
 }
 
 void Objects::undo_removal(ObjectId id, const std::string& identity, const std::string& path) {
   const auto place = tree_.find(path);
   if (!place || !place->holds(identity)) return;
-  database_.run("UPDATE objects SET identity = ?, kept = 0 WHERE id = ?", identity, id);
-  add_path(*place->entry, path);
+  replace(id, *place->entry, false);
+  add_path(id, path);
   doubtful_.push_back(id);
 }
 
-// '0' is the byte after '/', so the range in these two holds all that lies below `from`.
 void Objects::move_paths(const std::string& from, const std::string& to) {
+  const auto moved = table().paths_within(from);
   copy_paths(from, to);
-  database_.run("DELETE FROM paths WHERE path = ? OR (path >= ? AND path < ?)", Blob{from},
-                Blob{from + '/'}, Blob{from + '0'});
+  for (const auto& [path, id] : moved) table().remove_path(id, path);
+}
+
+void Objects::exchange_paths(const std::string& one, const std::string& other) {
+  // No real path has this name.
+  const std::string aside(1, '\0');
+  move_paths(one, aside);
+  move_paths(other, one);
+  move_paths(aside, other);
 }
 
 void Objects::copy_paths(const std::string& from, const std::string& to) {
-  const auto copied = database_.rows<std::string, ObjectId>(
-      "SELECT path, object FROM paths WHERE path = ? OR (path >= ? AND path < ?)", Blob{from},
-      Blob{from + '/'}, Blob{from + '0'});
-  for (const auto& [path, id] : copied) {
-    database_.run("INSERT OR IGNORE INTO paths VALUES (?, ?)", Blob{to + path.substr(from.size())},
-                  id);
-  }
+  for (const auto& [path, id] : table().paths_within(from))
+    add_path(id, to + path.substr(from.size()));
 }
 
-void Objects::replace(ObjectId id, const Inode& inode) {
-  database_.run("UPDATE OR IGNORE objects SET identity = ? WHERE id = ?", inode.identity(), id);
+void Objects::replace(ObjectId id, const Inode& inode, bool is_kept) {
+  if (inode.identity() != identity_of(id)) open_.erase(id);
+  table().set_identity(id, inode.identity());
+  ObjectState state = state_of(id);
+  state.is_kept = is_kept;
+  state.synced_ns = state.missed_ns = 0;
+  update(id, state);
 }
 
 Result<> Objects::before_commit() {
   if (!std::exchange(has_unsynced_kept_, false)) return {};
-  return TRY(Inode::at(kept_folder_)).sync();
+  return kept_->sync();
 }
 
 void Objects::after_commit() {
+  table_.after_commit();
+  for (const Inode& inode : released_) inode.close_writer();
+  released_.clear();
   for (const ObjectId id : std::exchange(doubtful_, {})) {
-    if (!is_kept(id) && database_.status()) std::ignore = std::remove(kept_path(id).c_str());
+    if (is_kept(id) || !table_.is_fresh()) continue;
+    // So a large file is freed as this is closed, which need not take the batch's time.
+    if (const auto held = Inode::at(kept_path(id)))
+      std::ignore = std::remove(kept_path(id).c_str());
   }
 }
 
-std::optional<ObjectId> Objects::id_of(const std::string& identity) {
-  return database_.value<ObjectId>("SELECT id FROM objects WHERE identity = ?", identity);
+std::optional<ObjectId> Objects::id_of(const Inode& inode) {
+  std::optional<ObjectId> strayed;
+  for (const ObjectId id : ids_of(inode.identity())) {
+    const auto cached = open_.find(id);
+    if (cached != open_.end() && cached->second.inode.is(inode)) return id;
+    if (const auto found = open(id)) {
+      if (found->is(inode)) return id;
+      continue;
+    }
+    if (is_rolled_back(id, inode)) continue;
+    // It is not where it was. This is it only if that place is on the same file system.
+    for (const std::string& path : paths_of(id)) {
+      if (tree_.nearest_folder(path).device() == inode.device()) strayed = id;
+    }
+  }
+  return strayed;
 }
 
 bool Objects::is_held(ObjectId id) {
-  return database_.value<int>("SELECT 1 FROM holds WHERE object = ? LIMIT 1", id).has_value();
+  const auto* object = table().find(id);
+  return object != nullptr && object->holders > 0;
 }
 
 std::vector<std::string> Objects::paths_of(ObjectId id) {
-  std::vector<std::string> paths;
-  database_.each<std::string>(
-      "SELECT path FROM paths WHERE object = ?",
-      [&](std::string path) { paths.push_back(std::move(path)); }, id);
-  return paths;
+  const auto* object = table().find(id);
+  return object == nullptr ? std::vector<std::string>{} : object->paths;
 }
 
 Path Objects::kept_path(ObjectId id) const { return kept_folder_ / std::to_string(id.value()); }
 
 void Objects::remember(ObjectId id, const Inode& inode) {
-  close(id);
-  open_.push_front({id, inode});
-  open_by_id_[id] = open_.begin();
-  if (open_.size() > open_max) {
-    follow(open_.back().inode);
-    close(open_.back().id);
-  }
-}
-
-void Objects::close(ObjectId id) {
-  if (const auto entry = open_by_id_.extract(id)) open_.erase(entry.mapped());
+  open_.insert_or_assign(id, Open{inode, ++uses_});
+  if (open_.size() <= open_max) return;
+  const auto oldest =
+      std::ranges::min_element(open_, {}, [](const auto& open) { return open.second.used; });
+  const auto closed = open_.extract(oldest);
+  follow(closed.key(), closed.mapped().inode);
+  closed.mapped().inode.close_writer();
 }
 
 }  // namespace perdure::servers::storage

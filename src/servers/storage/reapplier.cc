@@ -1,64 +1,317 @@
 #include "servers/storage/reapplier.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "servers/storage/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
 
 /// More than other programs can append between a commit and its apply.
 constexpr std::size_t search_bytes_max = 16 << 20;
+constexpr std::int64_t page_bytes = 4096;
 
-Result<std::int64_t> find_or_append(std::string_view bytes, std::int64_t from, const Inode& inode) {
-  const std::size_t found =
-      TRY(read_at(TRY(inode.reader()), from, search_bytes_max + bytes.size())).find(bytes);
-  if (found == std::string::npos) return append_to(inode, bytes);
-  return from + static_cast<std::int64_t>(found);
+bool overlaps(const Intent& edit, std::int64_t from, std::int64_t to) {
+  return changes_bytes(edit) && edit.offset() < to && (!is_write(edit) || end_of(edit) > from);
 }
+
+bool is_another(Author author) { return author == Author::other || author == Author::restorer; }
 
 }  // namespace
 
-Result<std::int64_t> Reapplier::make(std::int64_t number, const Intent& intent,
-                                     const Inode& inode) {
-  if (intent.kind() == Intent::TRUNCATE) floors_.erase(intent.object());
-  if (intent.kind() != Intent::APPEND) return apply_edit(intent, inode);
+Result<Reapplier::Report> Reapplier::redo(Edits edits) {
+  report_.is_rewritten = is_another(author_of(edits));
 
-  std::int64_t& floor = floors_[intent.object()];
-  if (intent.offset() >= floor && !TRY(is_place_taken(number, intent, inode))) {
-    TRY(write_at(TRY(inode.writer()), intent.offset(), intent.data()));
-    return intent.offset();
+  const auto is_synced = [&](const Edit& edit) {
+    return edit.intent.cache_epoch() != 0 && edit.number <= progress_.applied &&
+           edit.number <= progress_.synced;
+  };
+  const auto is_cached = [&](const Edit& edit) {
+    return edit.intent.cache_epoch() == file_.cache_epoch() && edit.number <= progress_.applied;
+  };
+  const auto first_unsynced = std::ranges::find_if_not(edits, is_synced);
+  const Edits cached(first_unsynced, std::find_if_not(first_unsynced, edits.end(), is_cached));
+  const Edits rest(cached.end(), edits.end());
+  if (first_unsynced != edits.begin()) report_.finished = std::prev(first_unsynced)->number;
+
+  if (!cached.empty()) TRY(refresh(cached));
+  if (rest.empty()) return report_;
+  if (rest.front().intent.cache_epoch() != file_.cache_epoch()) {
+    TRY(recover(rest));
+  } else {
+    // They were never answered, so they come after whatever another program has done.
+    report_.is_rewritten |= !TRY(find_foreign(rest, file_, Doubt::counts_as_lost)).empty();
+    TRY(make_all(rest));
   }
-  const std::int64_t offset =
-      TRY(find_or_append(intent.data(), std::max(floor, intent.offset()), inode));
-  floor = offset + std::ssize(intent.data());
+  return report_;
+}
+
+Author Reapplier::author_of(Edits edits) const {
+  return last_author(edits, status_, progress_, circumstances_);
+}
+
+Result<std::vector<Reapplier::Part>> Reapplier::survey(Edits edits, Doubt doubt) const {
+  const std::set<std::int64_t> foreign = TRY(find_foreign(edits, file_, doubt));
+  std::vector<Part> parts;
+  for (const Piece& piece : surviving_pieces(edits)) {
+    const std::string present = TRY(read_at(TRY(file_.reader()), piece.offset, piece.bytes.size()));
+    for (std::size_t from = 0; from < piece.bytes.size(); from += parts.back().bytes.size()) {
+      const auto offset = piece.offset + static_cast<std::int64_t>(from);
+      const std::string_view bytes = piece.bytes.substr(from, page_bytes - offset % page_bytes);
+      Part& part = parts.emplace_back(Piece{piece.write, offset, bytes});
+      if (from < present.size() && present.compare(from, bytes.size(), bytes) == 0) continue;
+      const bool is_foreign =
+          foreign.lower_bound(offset) != foreign.lower_bound(offset + std::ssize(bytes));
+      part.state = is_foreign ? Part::State::foreign : Part::State::lost;
+    }
+  }
+  return parts;
+}
+
+// After a failed write, Linux keeps the page as if it were on the disk, or drops it, and tells only
+// one caller. So even bytes that are there are written again, for the next sync to save.
+Result<> Reapplier::refresh(Edits edits) {
+  if (surviving_pieces(edits).empty()) return {};
+  // It may be a program that is running by now.
+  if (const auto writer = file_.writer(); !writer && !is_fault(writer.error())) return {};
+  const bool is_overtaken = is_another(author_of(edits));
+  // A block that was cut off may come back with the bytes that it had.
+  const std::int64_t cut = sizes_in(edits).cut;
+  bool leaves_any = false;
+  for (const Part& part : TRY(survey(edits, Doubt::counts_as_lost))) {
+    const bool is_lost = part.state == Part::State::lost ||
+                         (part.offset >= cut && part.write->kind() != Intent::APPEND);
+    if (part.state == Part::State::intact || (is_lost && !is_overtaken)) {
+      TRY(write_at(TRY(file_.writer()), part.offset, part.bytes));
+    } else {
+      leaves_any = true;
+    }
+  }
+  std::ignore = file_.set_times(INT64_MIN, Stamp::of(status_).modified_ns);
+  if (!is_overtaken && !leaves_any) return {};
+  report_.finished = edits.back().number;
+  return file_.sync();
+}
+
+Result<> Reapplier::recover(Edits edits) {
+  const Author author = author_of(edits);
+  if (is_another(author)) return merge(edits, author);
+  const Sizes sizes = sizes_in(edits);
+  const std::set<std::int64_t> foreign = TRY(find_foreign(edits, file_, Doubt::counts_as_lost));
+  // If nobody has changed the file's time, strange bytes that it had before the edits are older
+  // than they are: another program's last write was not synced either.
+  const bool has_later_bytes =
+      author == Author::server
+          ? !sizes.has_cut() && foreign.lower_bound(sizes.least) != foreign.end()
+          : !foreign.empty();
+  const bool has_grown = Stamp::of(status_).size > sizes.most && sizes.has_cut();
+  if (has_later_bytes || has_grown) return merge(edits, Author::unknown);
+  if (author == Author::unknown || (!foreign.empty() && !sizes.has_cut())) {
+    // What it would have saved is most likely the version before the edits.
+    if (const auto saved = save_present(edits, TRY(survey(edits, Doubt::counts_as_lost))); !saved) {
+      spdlog::error("cannot save what a redo replaces: {}", saved.error().message);
+    }
+  }
+  return make_all(edits);
+}
+
+// The other program did not see what the crash took. Its own bytes stay, and the edits' go wherever
+// it has left the file as they found it.
+Result<> Reapplier::merge(Edits edits, Author author) {
+  report_.is_rewritten = true;
+  const Sizes sizes = sizes_in(edits);
+  const std::int64_t size = Stamp::of(status_).size;
+  const Intent::Found& before = edits.front().intent.found();
+  const bool is_reverted = author == Author::restorer ||
+                           (before.has_digest() && digest_if_small(file_, size) == before.digest());
+  // A lock guards a structure, such as a database's, that pages of two histories would break.
+  const bool is_replaced =
+      is_reverted || circumstances_.is_locked || sizes.has_cut() || size < sizes.least;
+  const bool was_there = seems_flushed(edits, status_, progress_);
+  bool may_extend = !is_replaced && TRY(keeps_its_end(edits, sizes.least));
+
+  std::vector<Part> left_out;
+  std::set<const Intent*> displaced;
+  bool makes_any = false;
+  const bool may_write = file_.writer().has_value();
+  for (const Part& part : TRY(survey(edits, Doubt::counts_as_foreign))) {
+    const bool is_new = part.offset + std::ssize(part.bytes) > sizes.least;
+    const bool is_foreign = part.state == Part::State::foreign;
+    const bool is_crowded = is_foreign || (is_new && !displaced.empty());
+    if (part.state == Part::State::intact) {
+      if (may_write) TRY(write_at(TRY(file_.writer()), part.offset, part.bytes));
+    } else if (is_crowded && may_extend && part.write->kind() == Intent::APPEND) {
+      displaced.insert(part.write);
+      makes_any = true;
+    } else if (!is_crowded && !was_there && (is_new ? may_extend : !is_replaced)) {
+      TRY(write_at(TRY(file_.writer()), part.offset, part.bytes));
+      makes_any = true;
+    } else {
+      left_out.push_back(part);
+      may_extend &= !is_new;
+    }
+  }
+  for (const Edit& edit : edits) {
+    const Intent& intent = edit.intent;
+    if (displaced.contains(&intent)) report_.moved.emplace_back(&edit, TRY(find_or_append(intent)));
+    if (was_there) continue;
+    if (intent.kind() == Intent::SET_MODE) TRY(set_attribute(intent, edits));
+    if (intent.kind() == Intent::TRUNCATE && may_extend && file_.stamp().size < intent.offset()) {
+      TRY(apply_edit(intent, file_));
+    }
+  }
+  if (!makes_any) std::ignore = file_.set_times(INT64_MIN, Stamp::of(status_).modified_ns);
+  // A full disk must not keep the server from starting, so it only strands these edits.
+  if (const Result<> saved = save_logged(edits, left_out); !saved) {
+    return fail(saved.error().code == ENOSPC ? EAGAIN : saved.error().code);
+  }
+  report_.finished = edits.back().number;
+  return file_.sync();
+}
+
+/// Whether the file still has the end to which the edits added their bytes.
+Result<bool> Reapplier::keeps_its_end(Edits edits, std::int64_t size_before) const {
+  if (Stamp::of(status_).size == size_before) return true;
+  const auto first = std::ranges::find_if(edits, [&](const Edit& edit) {
+    return is_write(edit.intent) && end_of(edit.intent) > size_before;
+  });
+  if (first == edits.end()) return true;
+  const std::string& preceding = first->intent.preceding();
+  if (preceding.empty()) return !seems_flushed(edits, status_, progress_);
+  const std::int64_t end = first->intent.found().size();
+  const std::int64_t from = end - std::ssize(preceding);
+  return TRY(read_at(TRY(file_.reader()), from, preceding.size())) == preceding ||
+         std::ranges::any_of(edits,
+                             [&](const Edit& edit) { return overlaps(edit.intent, from, end); });
+}
+
+Result<> Reapplier::make_all(Edits edits) {
+  for (auto next = edits.begin(); next != edits.end(); ++next) {
+    const Intent& intent = next->intent;
+    if (intent.kind() == Intent::APPEND) {
+      const std::int64_t offset = TRY(append(intent, Edits(next + 1, edits.end())));
+      if (offset != intent.offset()) report_.moved.emplace_back(&*next, offset);
+    } else if (changes_bytes(intent)) {
+      if (intent.kind() == Intent::TRUNCATE) floor_ = 0;
+      TRY(apply_edit(intent, file_));
+    } else {
+      TRY(set_attribute(intent, edits));
+    }
+  }
+  return {};
+}
+
+Result<> Reapplier::set_attribute(const Intent& intent, Edits edits) {
+  // A mode that no edit found is another program's.
+  const auto found_that_mode = [&](const Edit& edit) {
+    return !edit.intent.has_found() || edit.intent.found().mode() == status_.stx_mode;
+  };
+  if (intent.kind() == Intent::SET_MODE && std::ranges::none_of(edits, found_that_mode)) return {};
+  const auto made = apply_edit(intent, file_);
+  if (made) return {};
+  if (is_fault(made.error())) return std::unexpected(made.error());
+  // The file has another owner now, and that is no reason to hold up its bytes.
+  spdlog::error("cannot set the mode or times of {} again: {}",
+                file_.real_path().value_or("a file"),
+                std::generic_category().message(made.error().code));
+  return {};
+}
+
+// It goes to its logged offset, unless another program's bytes are there.
+Result<std::int64_t> Reapplier::append(const Intent& intent, Edits later) {
+  const Piece whole{&intent, intent.offset(), intent.data()};
+  const auto replaces_it = [&](const Edit& edit) {
+    return overlaps(edit.intent, whole.offset, end_of(intent));
+  };
+  if (whole.offset < floor_ ||
+      (!whole.can_leave(TRY(read_at(TRY(file_.reader()), whole.offset, whole.bytes.size()))) &&
+       std::ranges::none_of(later, replaces_it))) {
+    return find_or_append(intent);
+  }
+  TRY(write_at(TRY(file_.writer()), whole.offset, whole.bytes));
+  return whole.offset;
+}
+
+Result<std::int64_t> Reapplier::find_or_append(const Intent& intent) {
+  const std::string& bytes = intent.data();
+  const std::int64_t from = std::max(floor_, intent.offset());
+  const std::int64_t rest = std::max<std::int64_t>(Stamp::of(TRY(file_.status())).size - from, 0);
+  const std::size_t count = std::min<std::size_t>(rest, search_bytes_max + bytes.size());
+  const std::size_t found = TRY(read_at(TRY(file_.reader()), from, count)).find(bytes);
+  const std::int64_t offset = found == std::string::npos ? TRY(append_to(file_, bytes))
+                                                         : from + static_cast<std::int64_t>(found);
+  floor_ = offset + std::ssize(bytes);
   return offset;
 }
 
-Result<bool> Reapplier::is_place_taken(std::int64_t number, const Intent& append,
-                                       const Inode& inode) {
-  const std::string present =
-      TRY(read_at(TRY(inode.reader()), append.offset(), append.data().size()));
-  // A power cut leaves zeros where it took a page.
-  const auto is_ours = [](char found, char wanted) { return found == wanted || found == 0; };
-  if (std::equal(present.begin(), present.end(), append.data().begin(), is_ours)) return false;
-
-  TRY(load_spans());
-  return std::ranges::none_of((*spans_)[append.object()], [&](const Span& span) {
-    return span.number > number && span.to > append.offset() &&
-           span.from < append.offset() + std::ssize(append.data());
-  });
+Result<> Reapplier::save_present(Edits edits, const std::vector<Part>& parts) {
+  const std::int64_t size = Stamp::of(status_).size;
+  const Sizes sizes = sizes_in(edits);
+  // By offset, their ends.
+  std::map<std::int64_t, std::int64_t> ranges;
+  std::int64_t final_size = sizes.cut;
+  bool is_whole = true;
+  for (const Part& part : parts) {
+    const std::int64_t end = part.offset + std::ssize(part.bytes);
+    final_size = std::max(final_size, end);
+    is_whole &= part.state == Part::State::intact;
+    if (part.state != Part::State::intact && part.offset < sizes.least) ranges[part.offset] = end;
+  }
+  is_whole &= size <= final_size;
+  if (is_whole) return {};
+  if (sizes.cut < size) ranges[sizes.cut] = size;
+  std::erase_if(ranges, [&](const auto& range) { return range.first >= size; });
+  const std::string name = file_.real_path().value_or("a file");
+  if (ranges.empty()) {
+    spdlog::warn(
+        "{} lacked the last bytes that this server added before it crashed, and has them "
+        "again",
+        name);
+    return {};
+  }
+  const Path path = superseded_ / fmt::format("{}.found", edits.front().number);
+  TRY(save(path, [&](int copy) -> Result<> {
+    for (const auto& [from, to] : ranges) TRY(copy_range(TRY(file_.reader()), copy, from, to));
+    return {};
+  }));
+  spdlog::warn(
+      "{} lacked this server's last writes, and has them again. In case another program undid "
+      "them, and not the crash, {} holds the bytes that were there, at their offsets",
+      name, path.string());
+  return {};
 }
 
-Result<> Reapplier::load_spans() {
-  if (spans_) return {};
-  auto& spans = spans_.emplace();
-  for (const std::int64_t number : TRY(table_.numbers())) {
-    const Intent intent = TRY(table_.load(number));
-    if (!is_write(intent) && intent.kind() != Intent::TRUNCATE) continue;
-    const std::int64_t to =
-        is_write(intent) ? intent.offset() + std::ssize(intent.data()) : INT64_MAX;
-    spans[intent.object()].push_back({number, intent.offset(), to});
+Result<> Reapplier::save_logged(Edits edits, const std::vector<Part>& parts) {
+  if (parts.empty()) {
+    if (const Sizes sizes = sizes_in(edits); sizes.cut < Stamp::of(status_).size) {
+      spdlog::warn(
+          "another program has changed {} since this server crashed, so it is not cut to "
+          "{} bytes again",
+          file_.real_path().value_or("a file"), sizes.cut);
+    }
+    return {};
   }
+  const Path path = superseded_ / std::to_string(edits.front().number);
+  TRY(save(path, [&](int copy) -> Result<> {
+    for (const Part& part : parts) TRY(write_at(copy, part.offset, part.bytes));
+    return {};
+  }));
+  spdlog::warn(
+      "another program has changed {} since this server crashed, and that stays. In case the crash "
+      "took the server's last writes from it, {} holds those that it lacks, at their offsets",
+      file_.real_path().value_or("a file"), path.string());
   return {};
+}
+
+Result<> Reapplier::save(const Path& path, const std::function<Result<>(int)>& fill) {
+  TRY(make_folders(superseded_));
+  const Fd copy = TRY(open_file(path, O_WRONLY | O_CREAT));
+  TRY(fill(copy.get()));
+  TRY(sync_descriptor(copy.get()));
+  return sync_folder(superseded_);
 }
 
 }  // namespace perdure::servers::storage

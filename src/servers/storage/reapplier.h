@@ -1,42 +1,75 @@
 #pragma once
 
-#include <map>
-#include <optional>
+#include <functional>
+#include <utility>
 #include <vector>
 
-#include "servers/storage/apply.h"
-#include "servers/storage/intent_table.h"
+#include "servers/storage/authorship.h"
 
 namespace perdure::servers::storage {
 
-/// Makes logged edits again, when it is not known which of them the files have. Give it each
-/// file's edits in order.
+/// Makes sure of one file's logged edits, when it is not known which of them are on its disk.
 ///
-/// An append goes to its logged offset, unless another program's bytes are there. Then it is sought
-/// after them, and is appended only if it is not found.
+/// It writes only over bytes that an edit wrote or replaced. Where it cannot tell whether a crash
+/// took an edit or another program undid it, it saves the version that it does not leave in the
+/// file, and says so.
 class Reapplier {
  public:
-  explicit Reapplier(IntentTable& table) : table_(table) {}
-
-  /// Gives the offset that a write now has.
-  Result<std::int64_t> make(std::int64_t number, const Intent& intent, const Inode& inode);
-
- private:
-  /// The bytes that one logged edit changes.
-  struct Span {
-    std::int64_t number = 0;
-    std::int64_t from = 0;
-    std::int64_t to = 0;
+  struct Report {
+    /// Another program has written to the file since.
+    bool is_rewritten = false;
+    /// The edits up to this number must leave the log in this transaction.
+    std::int64_t finished = 0;
+    /// The appends that are not at their logged offsets, and where they are.
+    std::vector<std::pair<const Edit*, std::int64_t>> moved;
   };
 
-  Result<bool> is_place_taken(std::int64_t number, const Intent& append, const Inode& inode);
-  Result<> load_spans();
+  Reapplier(const Inode& file, const Status& status, const Progress::Found& progress,
+            Circumstances circumstances, Path superseded)
+      : file_(file),
+        status_(status),
+        progress_(progress),
+        circumstances_(circumstances),
+        superseded_(std::move(superseded)) {}
 
-  IntentTable& table_;
-  /// By object. Few starts need them.
-  std::optional<std::map<std::uint64_t, std::vector<Span>>> spans_;
-  /// By object, the end of the last append that had to move.
-  std::map<std::uint64_t, std::int64_t> floors_;
+  /// Call it after Progress::begin_redo.
+  Result<Report> redo(Edits edits);
+
+ private:
+  /// The part of a piece that lies in one page.
+  struct Part : Piece {
+    enum class State : std::uint8_t { intact, lost, foreign };
+    State state = State::intact;
+  };
+
+  [[nodiscard]] Author author_of(Edits edits) const;
+  [[nodiscard]] Result<std::vector<Part>> survey(Edits edits, Doubt doubt) const;
+  /// For edits that were applied to the very cache that the file still has.
+  Result<> refresh(Edits edits);
+  /// For edits that may have been answered, and lost.
+  Result<> recover(Edits edits);
+  Result<> merge(Edits edits, Author author);
+  [[nodiscard]] Result<bool> keeps_its_end(Edits edits, std::int64_t size_before) const;
+  Result<> make_all(Edits edits);
+  Result<> set_attribute(const Intent& intent, Edits edits);
+  Result<std::int64_t> append(const Intent& intent, Edits later);
+  Result<std::int64_t> find_or_append(const Intent& intent);
+
+  /// Saves the bytes that `make_all` would replace.
+  Result<> save_present(Edits edits, const std::vector<Part>& parts);
+  Result<> save_logged(Edits edits, const std::vector<Part>& parts);
+  Result<> save(const Path& path, const std::function<Result<>(int)>& fill);
+
+  const Inode& file_;
+  /// As the file was found.
+  Status status_;
+  const Progress::Found& progress_;
+  Circumstances circumstances_;
+  /// The folder for what is saved.
+  Path superseded_;
+  /// The end of the last append that had to move.
+  std::int64_t floor_ = 0;
+  Report report_;
 };
 
 }  // namespace perdure::servers::storage

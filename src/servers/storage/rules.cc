@@ -20,8 +20,6 @@ Result<Space> space_of(const Inode& inode) {
   return space;
 }
 
-bool is_ours(const Status& status) { return ::geteuid() == 0 || ::geteuid() == status.stx_uid; }
-
 bool is_frozen(const Status& status) {
   return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
 }
@@ -53,6 +51,20 @@ Result<> may_move(const Place& from, const Place& to) {
   return {};
 }
 
+Result<> may_exchange(const Place& one, std::string_view its_path, const Place& other,
+                      std::string_view other_path) {
+  if (!one.folder.shares_mount_with(other.folder)) return fail(EXDEV);
+  if (one.name == "." || other.name == ".") return fail(EBUSY);
+  if (!one.entry || !other.entry) return fail(ENOENT);
+  for (const Place* place : {&one, &other}) {
+    if (place->wants_folder && !place->entry->is_folder()) return fail(ENOTDIR);
+  }
+  if (one.entry->is(*other.entry)) return {};
+  if (is_within(its_path, other_path) || is_within(other_path, its_path)) return fail(EINVAL);
+  TRY(may_move(one, other));
+  return may_move(other, one);
+}
+
 }  // namespace
 
 bool is_fault(const Error& error) {
@@ -62,7 +74,24 @@ bool is_fault(const Error& error) {
   return false;
 }
 
+bool is_ours(const Status& status) {
+  const uid_t server = ::geteuid();
+  return server == 0 || server == status.stx_uid;
+}
+
+Result<> owner_may(const Status& status, int how) {
+  const int allowed = (status.stx_mode & S_IRWXU) >> 6;
+  if ((how & ~allowed) != 0 && is_ours(status)) return fail(EACCES);
+  return {};
+}
+
+bool has_plain_rights(const Inode& inode, const Status& status) {
+  return is_ours(status) && !is_frozen(status) &&
+         (space_of(inode).value_or(Space{}).f_flag & ST_RDONLY) == 0;
+}
+
 Result<> may_access(const Inode& inode, int how) {
+  TRY(owner_may(TRY(inode.status()), how));
   return checked(::faccessat(AT_FDCWD, inode.alias().c_str(), how, AT_EACCESS));
 }
 
@@ -80,9 +109,19 @@ Result<> may_have_size(const Inode& file, std::int64_t size) {
   if (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && std::cmp_greater(size, limit.rlim_cur)) {
     return fail(EFBIG);
   }
+  const int writer = TRY(file.writer());
   // A seek is refused past the file system's largest size.
-  if (::lseek(TRY(file.writer()), size, SEEK_SET) < 0) return fail(EFBIG);
+  if (size > INT32_MAX && ::lseek(writer, size, SEEK_SET) < 0) return fail(EFBIG);
   return {};
+}
+
+Result<> may_trust(const Place& place) {
+  constexpr std::uint32_t common = S_ISVTX | S_IWOTH;
+  const Status folder = TRY(place.folder.status());
+  if ((folder.stx_mode & common) != common) return {};
+  const uid_t owner = TRY(place.entry->status()).stx_uid;
+  if (owner == ::geteuid() || owner == folder.stx_uid) return {};
+  return fail(EACCES, "{} is another user's, in a folder that all may write to", place.name);
 }
 
 Result<> may_add(const Place& place) {
@@ -111,13 +150,13 @@ Result<> may_remove(const Place& place, bool as_folder) {
   if (place.wants_folder && !is_folder) return fail(ENOTDIR);
   TRY(may_detach(place));
   if (is_folder != as_folder) return fail(is_folder ? EISDIR : ENOTDIR);
-  if (is_folder && !TRY(place.entry->entries()).empty()) return fail(ENOTEMPTY);
+  if (is_folder && !TRY(place.entry->entries(1)).empty()) return fail(ENOTEMPTY);
   return {};
 }
 
 Result<> may_rename(const Place& from, std::string_view from_path, const Place& to,
                     std::string_view to_path, unsigned flags) {
-  // An exchange is refused as on a network file system. Callers have to be ready for that.
+  if (flags == RENAME_EXCHANGE) return may_exchange(from, from_path, to, to_path);
   if ((flags & ~RENAME_NOREPLACE) != 0) return fail(EINVAL);
   if (!from.folder.shares_mount_with(to.folder)) return fail(EXDEV);
   if (from.name == ".") return fail(EBUSY);

@@ -7,6 +7,8 @@
 #include <array>
 #include <climits>
 
+#include "servers/storage/rules.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -59,6 +61,14 @@ Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden) {
 }
 
 Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
+  return walk(start, path,
+              [](const Inode& folder, const std::string& name, bool is_start) -> Result<Inode> {
+                TRY(owner_may(is_start ? TRY(folder.status()) : folder.first_status(), X_OK));
+                return folder.child(name);
+              });
+}
+
+Result<Place> Tree::walk(const Inode& start, std::string_view path, Step step) const {
   TRY(check_form(path));
   Place place{.folder = start, .entry = start, .wants_folder = path.ends_with('/')};
   for (std::size_t from = 0; (from = path.find_first_not_of('/', from)) != path.npos;) {
@@ -69,11 +79,12 @@ Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
     }
     if (!place.entry->is_folder()) return fail(ENOTDIR);
 
+    const bool is_start = place.length == 0;
     place.length = std::min(path.find('/', from), path.size());
     place.name = path.substr(from, place.length - from);
     place.folder = *std::exchange(place.entry, std::nullopt);
     from = place.length;
-    if (auto entry = place.folder.child(place.name)) {
+    if (auto entry = step(place.folder, place.name, is_start)) {
       TRY(admit(place.folder, place.name, *entry));
       place.entry = std::move(*entry);
     } else if (entry.error().code != ENOENT) {
@@ -84,9 +95,19 @@ Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
 }
 
 Result<Place> Tree::find(std::string_view path) const {
-  Place place = TRY(walk(root_, path));
+  Place place =
+      TRY(walk(root_, path, [](const Inode& folder, const std::string& name, bool /*is_start*/) {
+        return folder.child_despite_mode(name);
+      }));
   if (place.stopped_short) return fail(ELOOP);
   return place;
+}
+
+Inode Tree::nearest_folder(Path path) const {
+  for (; !path.empty(); path = path.parent_path()) {
+    if (const auto place = find(path.native())) return place->folder;
+  }
+  return root_;
 }
 
 Result<std::string> Tree::path_of(const Inode& inode) const {

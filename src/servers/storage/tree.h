@@ -34,10 +34,14 @@ class Tree {
   static Result<Tree> open(const Path& root, const std::vector<Path>& hidden);
 
   [[nodiscard]] const Inode& root() const { return root_; }
-  /// Walks down from `start`, and stops at the first link.
+  /// Walks down from `start` with a caller's rights, and stops at the first link.
   [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path) const;
-  /// From the root. ELOOP if a link is on the way.
+  /// From the root, to what a caller has reached before, whatever the folders' modes are now. ELOOP
+  /// if a link is on the way.
   [[nodiscard]] Result<Place> find(std::string_view path) const;
+
+  /// The deepest folder that exists on the way to `path`.
+  [[nodiscard]] Inode nearest_folder(Path path) const;
 
   /// The present path from the root. ENOENT for what has been removed, or moved out of the tree.
   [[nodiscard]] Result<std::string> path_of(const Inode& inode) const;
@@ -46,9 +50,13 @@ class Tree {
   [[nodiscard]] bool shelters_hidden(std::string_view path) const;
 
  private:
+  /// `is_start` if the folder was not opened by this walk.
+  using Step = Result<Inode> (*)(const Inode& folder, const std::string& name, bool is_start);
+
   Tree(Inode root, std::string root_path)
       : root_(std::move(root)), root_path_(std::move(root_path)) {}
 
+  [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path, Step step) const;
   [[nodiscard]] std::optional<std::string> from_root(std::string_view real_path) const;
   [[nodiscard]] bool is_hidden(std::string_view path) const;
   /// Refuses what is hidden, and the kernel's own file systems.

@@ -8,8 +8,10 @@
 #include <csignal>
 #include <thread>
 
+#include "io/disk.h"
 #include "site/context.h"
 #include "site/etcd/admission.h"
+#include "site/etcd/member.h"
 #include "site/launch.h"
 #include "site/part_folder.h"
 
@@ -17,6 +19,7 @@ namespace perdure::site {
 namespace {
 
 constexpr std::string_view rollback_panic = "\npanic: tocommit(";
+constexpr std::uint64_t full_below_bytes = 4 << 20;
 
 Result<> set_data_aside(const Part& member) {
   const Fd lock = TRY(lock_folder(member));
@@ -43,7 +46,7 @@ class Keeper {
     context_.loop->run();
     service_.reset();
     port_.reset();
-    if (!saw_rollback_ && !has_killed_) return {};
+    if (!saw_rollback_ && !has_killed_ && !has_died_of_full_disk()) return {};
 
     while (holder_of(member_) == etcd_) std::this_thread::sleep_for(2ms);
     if (saw_rollback_) TRY(set_data_aside(member_));
@@ -52,6 +55,12 @@ class Keeper {
   }
 
  private:
+  /// One that has never made its log would only fail again, and its starter says why.
+  [[nodiscard]] bool has_died_of_full_disk() const {
+    const auto disk = io::space_of(member_.dir());
+    return saw_death_ && disk && disk->free_bytes < full_below_bytes && has_log(member_);
+  }
+
   void relay() {
     std::array<char, 4096> buffer{};
     const ssize_t size = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer.data(), buffer.size()));
@@ -60,6 +69,7 @@ class Keeper {
     const std::string_view text(buffer.data(), size);
     std::ignore = write_all(STDERR_FILENO, text);
     saw_rollback_ |= tail_.append(text).contains(rollback_panic);
+    saw_death_ |= tail_.contains("\npanic: ") || tail_.contains(R"("level":"fatal")");
     tail_.erase(0, tail_.size() - std::min(tail_.size(), rollback_panic.size()));
   }
 
@@ -97,6 +107,7 @@ class Keeper {
   pid_t etcd_;
   std::string tail_ = "\n";
   bool saw_rollback_ = false;
+  bool saw_death_ = false;
   bool has_killed_ = false;
   std::unique_ptr<io::Port> port_;
   std::optional<PartService> service_;

@@ -2,9 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "control/etcd/certificates.h"
-#include "control/etcd/gateway.h"
+#include "io/disk.h"
 #include "net/socket.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/keeper.h"
@@ -12,6 +13,21 @@
 
 namespace perdure::site {
 namespace {
+
+constexpr std::uint64_t log_file_bytes = 64'000'000;
+
+Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
+
+/// What it holds for the next file of its log.
+std::uint64_t spare_bytes(const Part& member) {
+  std::uint64_t bytes = 0;
+  for (const char* name : {"0.tmp", "1.tmp"}) {
+    std::error_code error;
+    const std::uint64_t size = std::filesystem::file_size(log_folder(member) / name, error);
+    if (!error) bytes += size;
+  }
+  return bytes;
+}
 
 /// Writes the files, and gives the options that make both doors demand a certificate.
 Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
@@ -50,14 +66,14 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--listen-peer-urls=" + etcd_url(local, Door::peers),
       "--initial-advertise-peer-urls=" + etcd_url(self.address, Door::peers),
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-      "--heartbeat-interval=50",
+      "--heartbeat-interval=100",
       "--election-timeout=500",
       "--pre-vote",
       "--auto-compaction-retention=1h",
       "--logger=zap",
       "--log-level=error",
   };
-  if (::access((self.dir() / "data/member/wal").c_str(), F_OK) != 0) {
+  if (!has_log(self)) {
     // It has never taken part. etcd makes its database before its log, and panics at a torn one.
     std::error_code error;
     std::filesystem::remove_all(self.dir() / "data", error);
@@ -73,30 +89,50 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
 }
 
 /// etcd takes any option from a variable, ETCD_CONFIG_FILE overrides all of ours, and members would
-/// reach each other through a proxy that was meant for the web.
+/// reach each other through a proxy that was meant for the web. It has little to do, and waking
+/// a second thread for each step of it costs half as much again.
 std::vector<std::string> environment_for_etcd() {
-  std::vector<std::string> kept;
+  std::vector<std::string> kept{"GOMAXPROCS=1"};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
     const std::string_view name = variable.substr(0, variable.find('='));
-    if (!name.starts_with("ETCD_") && !name.ends_with("_PROXY") && !name.ends_with("_proxy")) {
+    if (!name.starts_with("ETCD_") && name != "GOMAXPROCS" && !name.ends_with("_PROXY") &&
+        !name.ends_with("_proxy")) {
       kept.emplace_back(variable);
     }
   }
   return kept;
 }
 
+/// etcd takes the space for the next file of its log as it starts, and dies without it.
+Result<> await_room(const PartContext& context) {
+  constexpr std::uint64_t needed_bytes = 72 << 20;
+  if (!has_log(context.part)) return {};
+  for (bool is_first = true;; is_first = false) {
+    const std::uint64_t free_bytes = TRY(io::space_of(log_folder(context.part))).free_bytes;
+    if (free_bytes + spare_bytes(context.part) >= needed_bytes) return {};
+    if (is_first) spdlog::warn("waiting until {} MiB of the disk are free", needed_bytes >> 20);
+    context.run_for(500ms);
+  }
+}
+
 }  // namespace
+
+bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
+
+bool has_taken_its_space(const Part& member) { return spare_bytes(member) >= log_file_bytes; }
 
 bool is_healthy(const Context& context, const Part& member) {
   control::Gateway gateway(*context.loop, context.keys, {member.address});
-  const auto read = [&](auto done) {
-    gateway.request("/v3/kv/range", R"({"key": "AA=="})", std::move(done));
-  };
-  return context.wait_for<std::string>(read).has_value();
+  return context.wait_for<std::string>([&](auto done) { check_health(gateway, done); }).has_value();
+}
+
+void check_health(control::Gateway& gateway, control::Done<std::string> done) {
+  gateway.request("/v3/kv/range", R"({"key": "AA=="})", std::move(done));
 }
 
 Error become_etcd(const PartContext& context) {
+  if (const Result<> room = await_room(context); !room) return room.error();
   auto words = command_for(context);
   if (!words) return words.error();
   if (const auto kept = start_keeper(context.site, context.part, context.keys.held()); !kept) {

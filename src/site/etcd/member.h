@@ -1,14 +1,23 @@
 #pragma once
 
+#include "control/etcd/gateway.h"
 #include "site/context.h"
 
 namespace perdure::site {
 
 /// Replaces this process with the `etcd` on the path, set up as this part of the site and open only
-/// to holders of the site key. It keeps the folder's lock. It returns only if it fails.
+/// to holders of the site key. It keeps the folder's lock. On a full disk it first waits for room.
+/// It returns only if it fails.
 Error become_etcd(const PartContext& context);
+
+/// Whether the member has ever made its log.
+[[nodiscard]] bool has_log(const Part& member);
+/// Whether it has taken the space for that and for the next file, 122 MiB in all.
+[[nodiscard]] bool has_taken_its_space(const Part& member);
 
 /// Whether that member answers a read, which needs a quorum.
 bool is_healthy(const Context& context, const Part& member);
+/// The same question, to the gateway's member, without waiting.
+void check_health(control::Gateway& gateway, control::Done<std::string> done);
 
 }  // namespace perdure::site

@@ -18,7 +18,7 @@ Exporter::Exporter(const Context& context, io::Port& port, const Part& part, Sou
       readers_(context.site.metrics_from),
       web_(*context.loop, {part.machine->host},
            [this](const web::Request& request, const web::Respond& respond) {
-             respond(answer(request.target));
+             answer(request.target, respond);
            }),
       serving_(
           port.serve(std::string(metrics::service), std::bind_front(&Exporter::on_link, this))),
@@ -39,7 +39,9 @@ void Exporter::on_link(std::unique_ptr<io::Link> link) {
   const auto place = links_.insert(links_.end(), std::move(link));
   (*place)->start({.on_message =
                        [this, place](std::string_view) {
-                         (*place)->send(page().families().SerializeAsString());
+                         metrics::Families families = page().families();
+                         families.set_part(name_);
+                         (*place)->send(families.SerializeAsString());
                        },
                    .on_close = [this, place](const Error&) { links_.erase(place); }});
 }
@@ -60,18 +62,22 @@ bool Exporter::may_read(const std::string& peer) {
   return std::ranges::any_of(readers_, [&](const auto& subnet) { return subnet.contains(peer); });
 }
 
-web::Response Exporter::answer(const web::Target& target) const {
+void Exporter::answer(const web::Target& target, const web::Respond& respond) const {
   // A server's last known port may have passed to another.
   if (const std::string meant = target.parameter("part"); !meant.empty() && meant != name_) {
-    return {web::Status::not_found, fmt::format("This address now belongs to {}.\n", name_)};
+    return respond(
+        {web::Status::not_found, fmt::format("This address now belongs to {}.\n", name_)});
   }
   if (target.path == "/metrics") {
-    return {.body = page().text(), .type = "text/plain; version=0.0.4; charset=utf-8"};
+    const auto send = [respond](const metrics::Page& page) {
+      respond({.body = page.text(), .type = "text/plain; version=0.0.4; charset=utf-8"});
+    };
+    return sources_.complete ? sources_.complete(page(), send) : send(page());
   }
   if (target.path == "/metrics/targets" && sources_.targets) {
-    return {.body = sources_.targets(), .type = "application/json"};
+    return respond({.body = sources_.targets(), .type = "application/json"});
   }
-  return {web::Status::not_found, "Each part has /metrics, and a names part /metrics/targets.\n"};
+  respond({web::Status::not_found, "Each part has /metrics, and a names part /metrics/targets.\n"});
 }
 
 }  // namespace perdure::site

@@ -19,6 +19,8 @@ class Exporter {
     std::function<void(metrics::Page&)> report;
     /// Optional: the JSON for /metrics/targets.
     std::function<std::string()> targets;
+    /// Optional: adds to the page for /metrics what takes time to find, and passes it on.
+    std::function<void(metrics::Page, std::function<void(const metrics::Page&)>)> complete;
   };
 
   Exporter(const Context& context, io::Port& port, const Part& part, Sources sources);
@@ -28,7 +30,7 @@ class Exporter {
   void on_link(std::unique_ptr<io::Link> link);
   void on_plain_caller(Fd socket);
   [[nodiscard]] bool may_read(const std::string& peer);
-  [[nodiscard]] web::Response answer(const web::Target& target) const;
+  void answer(const web::Target& target, const web::Respond& respond) const;
 
   std::string name_;
   Path folder_;

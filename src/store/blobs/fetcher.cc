@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "store/blobs/blobs.pb.h"
-#include "store/blobs/supplier.h"
+#include "store/blobs/fetch_server.h"
 
 namespace perdure::store {
 namespace {
@@ -15,26 +17,38 @@ constexpr std::size_t noted_bytes_min = 16 << 20;
 
 }  // namespace
 
-Fetcher::Fetcher(io::Network& network, const Options& options, const Mesh& mesh, Shelf& shelf)
-    : network_(network), options_(options), mesh_(mesh), shelf_(shelf) {}
+Fetcher::Fetcher(io::Network& network, const Options& options, const Mesh& mesh,
+                 BlobStore& blob_store)
+    : network_(network), options_(options), mesh_(mesh), blob_store_(blob_store) {}
 
 void Fetcher::want(BlobId id) {
-  if (tried_.emplace(id, 0).second) try_next_source(id);
+  if (tried_.try_emplace(id).second) try_next_source(id);
 }
 
 void Fetcher::try_next_source(BlobId id) {
-  if (!shelf_.misses(id)) {
+  if (!blob_store_.misses(id)) {
     tried_.erase(id);
     return;
   }
-  const std::vector<NodeId> nodes = shelf_.sources(id);
-  std::size_t& tried = tried_.at(id);
-  while (tried < nodes.size()) {
-    const NodeId node = nodes[tried++];
-    if (mesh_.presence(node) == Presence::present) return sources_[node].queued.push_back(id);
+  std::vector<NodeId>& tried = tried_.at(id);
+  std::vector<NodeId> nodes = blob_store_.sources(id);
+  std::erase_if(nodes, [&](NodeId node) {
+    return mesh_.presence(node) != Presence::present || std::ranges::count(tried, node) > 0;
+  });
+  if (nodes.empty()) {
+    tried.clear();
+    return resting_.push_back(id);
   }
-  tried = 0;
-  resting_.push_back(id);
+  tried.push_back(std::ranges::min(nodes, {}, [&](NodeId node) { return expected_wait(node); }));
+  sources_[tried.back()].queued.push_back(id);
+}
+
+Ticks Fetcher::expected_wait(NodeId node) const {
+  const auto found = sources_.find(node);
+  if (found == sources_.end()) return 1;
+  const Source& source = found->second;
+  return (1 + source.queued.size() + source.asked.size()) *
+         (1 + std::max(source.waited, source.last_wait));
 }
 
 void Fetcher::reset(NodeId node) {
@@ -45,18 +59,23 @@ void Fetcher::reset(NodeId node) {
 }
 
 void Fetcher::step() {
-  if (tried_.empty() || !shelf_.has_room()) return;
+  if (tried_.empty() || !blob_store_.has_room(Need::fetched)) return;
   for (auto& [node, source] : sources_) ask(node, source);
 }
 
 void Fetcher::ask(NodeId node, Source& source) {
   // What a failing disk cannot take has to be fetched again.
-  const std::size_t asked_max = shelf_.has_failed_lately() ? 1 : blob_requests_max;
+  const std::size_t asked_max = blob_store_.has_failed_lately() ? 1 : blob_requests_max;
   while (!source.queued.empty() && source.asked.size() < asked_max) {
     const BlobId id = source.queued.front();
     source.queued.pop_front();
-    if (!shelf_.misses(id)) {
+    if (!blob_store_.misses(id)) {
       tried_.erase(id);
+      continue;
+    }
+    if (!blob_store_.fits(id)) {
+      tried_.at(id).clear();
+      resting_.push_back(id);
       continue;
     }
     if (!source.link) {
@@ -83,8 +102,9 @@ void Fetcher::on_message(NodeId node, std::string_view message) {
   if (blob.id != source.asked.front()) return reset(node);
 
   source.asked.pop_front();
+  source.last_wait = std::exchange(source.waited, 0);
   if (blob.bytes) {
-    shelf_.store(blob, Urgency::urgent);
+    blob_store_.store(blob, Need::fetched);
     count(blob);
   }
   try_next_source(blob.id);
@@ -110,6 +130,7 @@ void Fetcher::tick() {
   std::vector<NodeId> stalled;
   for (auto& [node, source] : sources_) {
     source.idle = source.asked.empty() ? 0 : source.idle + 1;
+    if (!source.asked.empty()) ++source.waited;
     if (source.idle >= answer_ticks) stalled.push_back(node);
   }
   for (const NodeId node : stalled) reset(node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/bulk_hash.h"
 #include "base/hash.h"
 #include "store/blobs/types.h"
 
@@ -16,7 +17,7 @@ static_assert(std::has_unique_object_representations_v<Placement> &&
               sizeof(Placement) <= entry_body_bytes);
 
 Checksum checksum_of(BlobId id, std::size_t number, std::string_view payload) {
-  return hash64(hash64(hash64(payload), id.high), hash64(number, id.low));
+  return hash64(hash64(bulk_hash64(payload), id.high), hash64(number, id.low));
 }
 
 }  // namespace

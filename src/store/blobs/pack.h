@@ -35,8 +35,17 @@ class Pack {
   void remove(std::span<const BlobId> ids);
   /// Reads the blob from the device, and mends its entry in the index if that has rotted.
   [[nodiscard]] Result<> check(BlobId id, Urgency urgency);
+  /// The same for a blob that the index listed at the start, which is then known to be durable.
+  [[nodiscard]] Result<> salvage(BlobId id);
   /// Gives back the space that there has been no use for since the last call.
   void shrink();
+  /// Gives back all free space beyond `bytes`.
+  void shrink_to(std::uint64_t bytes);
+  /// Durably clears the bytes of all the blobs that have been removed.
+  [[nodiscard]] Result<> erase();
+  /// Free space that the file system would not take back.
+  [[nodiscard]] std::uint64_t unreturned_bytes() const;
+  [[nodiscard]] std::uint64_t used_bytes() const { return space_.used_bytes(); }
 
  private:
   Result<> attach();
@@ -45,6 +54,8 @@ class Pack {
   void carry_out(std::span<io::File::Read> reads, Urgency urgency);
   Result<> write_data(std::span<const Blob> blobs, std::span<const Extent> extents,
                       Urgency urgency);
+  /// Returns those that the file system would not take.
+  std::vector<Extent> give_back(std::span<const Extent> extents);
   Result<> write_index(std::span<const Placement> placements);
 
   io::Disk& disk_;
@@ -53,6 +64,7 @@ class Pack {
   /// The index file as it was found, until that is known to be durable.
   std::optional<std::string> found_index_;
   std::uint64_t serial_ = 0;
+  bool can_discard_ = true;
   Space space_;
   std::string buffer_;
   RightOfWay right_of_way_;

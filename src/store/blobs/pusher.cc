@@ -14,40 +14,56 @@ Pusher::Pusher(io::Network& network, const Options& options, const Mesh& mesh, E
 
 bool Pusher::push(NodeId peer, Transfer transfer) {
   if (!mesh_.connected(peer)) return false;
-  Outlet& outlet = outlets_[peer];
+  const Route route{peer, transfer.urgency == Urgency::bulk};
+  Outlet& outlet = outlets_[route];
   if (now_ < outlet.paused_until || outlet.sender.unsent_bytes() >= pushed_bytes_max) return false;
   if (!outlet.link) {
     outlet.link = network_.dial(options_.nodes.at(peer), push_service_name);
     outlet.link->start({
-        .on_message = [this, peer](std::string_view message) { on_receipt(peer, message); },
-        .on_close = [this, peer](const Error&) { on_close(peer); },
-        .on_drained = [&outlet] { outlet.sender.send_some(*outlet.link); },
+        .on_message = [this, route](std::string_view message) { on_receipt(route, message); },
+        .on_close = [this, route](const Error&) { on_close(route); },
+        .on_drained = [&outlet] { outlet.sender.on_drained(*outlet.link); },
     });
   }
+  outlet.unanswered.insert(transfer.blob.id);
   outlet.sender.add(std::move(transfer));
   outlet.sender.send_some(*outlet.link);
   return true;
 }
 
-void Pusher::on_receipt(NodeId peer, std::string_view message) {
+bool Pusher::is_idle(NodeId peer, Urgency urgency) const {
+  const auto outlet = outlets_.find({peer, urgency == Urgency::bulk});
+  return outlet == outlets_.end() || outlet->second.unanswered.empty();
+}
+
+void Pusher::reset(NodeId peer) {
+  for (const bool is_bulk : {false, true}) outlets_.erase({peer, is_bulk});
+}
+
+void Pusher::on_receipt(Route route, std::string_view message) {
   wire::PushReceipt receipt;
   if (!receipt.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-    return on_close(peer);
+    return on_close(route);
   }
   for (const std::string& bytes : receipt.stored()) {
-    if (const auto id = BlobId::parse(bytes)) events_.on_stored(peer, *id);
+    const auto id = BlobId::parse(bytes);
+    if (!id) continue;
+    outlets_.at(route).unanswered.erase(*id);
+    events_.on_stored(route.first, *id);
   }
-  if (receipt.refused()) pause(peer);
+  if (receipt.refused()) pause(route);
 }
 
-void Pusher::on_close(NodeId peer) {
-  reset(peer);
-  pause(peer);
+void Pusher::on_close(Route route) {
+  outlets_.erase(route);
+  pause(route);
 }
 
-void Pusher::pause(NodeId peer) {
-  outlets_[peer].paused_until = now_ + pause_ticks;
-  events_.on_refused(peer);
+void Pusher::pause(Route route) {
+  Outlet& outlet = outlets_[route];
+  outlet.paused_until = now_ + pause_ticks;
+  outlet.unanswered.clear();
+  events_.on_refused(route.first);
 }
 
 }  // namespace perdure::store

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/blobs/transfer.h"
 #include "store/open.h"
@@ -26,27 +27,33 @@ class Pusher {
 
   /// False if the peer cannot be sent it now.
   [[nodiscard]] bool push(NodeId peer, Transfer transfer);
-  /// The link to `peer` may be dead.
-  void reset(NodeId peer) { outlets_.erase(peer); }
+  /// Whether every such push to the peer has been stored or given up.
+  [[nodiscard]] bool is_idle(NodeId peer, Urgency urgency) const;
+  /// The links to `peer` may be dead.
+  void reset(NodeId peer);
   void tick() { ++now_; }
 
  private:
+  /// A peer, and whether the link is the one for bulk.
+  using Route = std::pair<NodeId, bool>;
+
   struct Outlet {
     std::unique_ptr<io::Link> link;
     BlobSender sender;
+    std::set<BlobId> unanswered;
     Ticks paused_until = 0;
   };
 
-  void on_receipt(NodeId peer, std::string_view message);
-  void on_close(NodeId peer);
-  void pause(NodeId peer);
+  void on_receipt(Route route, std::string_view message);
+  void on_close(Route route);
+  void pause(Route route);
 
   io::Network& network_;
   const Options& options_;
   const Mesh& mesh_;
   Events events_;
   Ticks now_ = 0;
-  std::map<NodeId, Outlet> outlets_;
+  std::map<Route, Outlet> outlets_;
 };
 
 }  // namespace perdure::store

@@ -1,6 +1,7 @@
 #include "store/blobs/put_queue.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include "store/blobs/pusher.h"
@@ -8,10 +9,14 @@
 namespace perdure::store {
 namespace {
 
-/// A put that cannot reach its quorum must not stop those of other shards.
-constexpr Ticks charge_ticks = ticks(1s);
+constexpr Duration weight_doubles_in = 6s;
+constexpr double doublings_max = 3;
 
 }  // namespace
+
+PutQueue::PutQueue(const io::Loop& loop, std::function<void()> wake)
+    : wake_(std::move(wake)),
+      window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
 Hold PutQueue::add(ShardId shard, std::size_t bytes, Start start, Task done) {
   group_bytes_ += bytes;
@@ -25,6 +30,11 @@ Hold PutQueue::add(ShardId shard, std::size_t bytes, Start start, Task done) {
   }));
 }
 
+void PutQueue::set_delay(Duration delay) {
+  window_.set_weight(
+      std::exp2(std::clamp(1.0 * delay / weight_doubles_in - 1, 0.0, doublings_max)));
+}
+
 void PutQueue::abandon(ShardId shard) {
   std::vector<Waiting> dropped;
   for (auto& [place, put] : waiting_) {
@@ -35,31 +45,31 @@ void PutQueue::abandon(ShardId shard) {
 
 void PutQueue::step() {
   group_bytes_ = 0;
-  while (!waiting_.empty() && charged_bytes_ < pushed_bytes_max) {
-    const auto entry = waiting_.extract(waiting_.begin());
-    const auto [progress, number] = entry.key();
-    Waiting& put = entry.mapped();
-    progress_ = std::max(progress_, progress);
-    charges_[number] = {put.bytes, now_};
-    charged_bytes_ += put.bytes;
-    Hold charge(lifetime_.guard([this, number] { refund(number); }));
-    begun_[number] =
-        put.start([charge = std::move(charge), done = std::move(put.done)]() mutable { done(); });
+  for (auto next = waiting_.begin(); next != waiting_.end() && window_.has_room();) {
+    if (window_.is_stuck(next->second.shard)) {
+      ++next;
+    } else {
+      const auto entry = waiting_.extract(next++);
+      begin(entry.key(), std::move(entry.mapped()));
+    }
   }
 }
 
-void PutQueue::refund(std::uint64_t number) {
-  if (const auto charge = charges_.extract(number)) charged_bytes_ -= charge.mapped().bytes;
-  if (!waiting_.empty()) wake_();
+void PutQueue::begin(Place place, Waiting put) {
+  const auto [progress, number] = place;
+  progress_ = std::max(progress_, progress);
+  window_.charge(number, put.shard, put.bytes);
+  Hold charge(lifetime_.guard([this, number] {
+    window_.release(number);
+    if (!waiting_.empty()) wake_();
+  }));
+  begun_[number] = put.start([this, number, bytes = put.bytes, charge = std::move(charge),
+                              done = std::move(put.done)]() mutable {
+    window_.on_progress(number, bytes);
+    done();
+  });
 }
 
-void PutQueue::tick() {
-  ++now_;
-  std::vector<std::uint64_t> overdue;
-  for (const auto& [number, charge] : charges_) {
-    if (now_ - charge.since >= charge_ticks) overdue.push_back(number);
-  }
-  for (const std::uint64_t number : overdue) refund(number);
-}
+void PutQueue::tick() { window_.review(); }
 
 }  // namespace perdure::store

@@ -5,7 +5,7 @@
 
 #include "base/id.h"
 #include "base/lifetime.h"
-#include "store/timing.h"
+#include "store/blobs/window.h"
 
 namespace perdure::store {
 
@@ -18,11 +18,14 @@ class PutQueue {
   using Start = std::move_only_function<Hold(Task done)>;
 
   /// `wake` asks for a `step` soon.
-  explicit PutQueue(std::function<void()> wake) : wake_(std::move(wake)) {}
+  PutQueue(const io::Loop& loop, std::function<void()> wake);
   ~PutQueue() { lifetime_.renew(); }
 
   /// The Hold keeps the one that `start` gives.
   Hold add(ShardId shard, std::size_t bytes, Start start, Task done);
+  /// The later this node's checkpoints are, the more it has under way, and so the greater its share
+  /// of a disk that other owners are waiting for too.
+  void set_delay(Duration delay);
   /// Drops the shard's puts that have not begun.
   void abandon(ShardId shard);
 
@@ -40,22 +43,15 @@ class PutQueue {
     Task done;
   };
 
-  struct Charge {
-    std::size_t bytes = 0;
-    Ticks since = 0;
-  };
-
-  void refund(std::uint64_t number);
+  void begin(Place place, Waiting put);
 
   std::function<void()> wake_;
-  Ticks now_ = 0;
+  Window window_;
   std::uint64_t added_ = 0;
   std::uint64_t progress_ = 0;
   std::size_t group_bytes_ = 0;
-  std::size_t charged_bytes_ = 0;
   Lifetime lifetime_;
   std::map<Place, Waiting> waiting_;
-  std::map<std::uint64_t, Charge> charges_;
   std::map<std::uint64_t, Hold> begun_;
 };
 

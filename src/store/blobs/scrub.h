@@ -13,7 +13,7 @@ namespace perdure::store {
 /// Looks for damaged blobs: among those that a read has failed on, and slowly among all.
 class BlobScrub {
  public:
-  /// What it needs of the shelf.
+  /// What it needs of the blob store.
   struct Hooks {
     std::function<std::vector<BlobId>()> list;
     std::function<bool(BlobId)> has;

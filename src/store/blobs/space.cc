@@ -4,12 +4,15 @@
 #include <numeric>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace perdure::store {
 namespace {
 
 constexpr std::uint64_t file_bytes_max = 1ULL << 62;
-/// Free space up to this, plus half of what is in use, is kept for reuse.
+/// Free space up to this, plus a part of what is in use, is kept for reuse.
 constexpr std::uint64_t spare_bytes = 16 << 20;
+constexpr std::uint64_t spare_divisor = 32;
 /// Reads of the file wait while the file system takes an extent back.
 constexpr std::uint64_t surplus_extent_bytes_max = 64 << 20;
 
@@ -57,13 +60,24 @@ void Space::release(Extent extent) {
 }
 
 std::vector<Extent> Space::take_surplus() {
-  std::vector<Extent> surplus;
   const std::uint64_t needed = free_.bytes() - least_free_bytes_;
-  while (free_.bytes() > needed + spare_bytes + used_bytes_ / 2) {
-    bare_.add(surplus.emplace_back(free_.take_up_to(surplus_extent_bytes_max)));
-  }
+  std::vector<Extent> surplus = take_all_but(needed + spare_bytes + used_bytes_ / spare_divisor);
   least_free_bytes_ = free_.bytes();
   return surplus;
+}
+
+std::vector<Extent> Space::take_all_but(std::uint64_t bytes) {
+  std::vector<Extent> surplus;
+  while (free_.bytes() > bytes) {
+    bare_.add(surplus.emplace_back(free_.take_up_to(surplus_extent_bytes_max)));
+  }
+  least_free_bytes_ = std::min(least_free_bytes_, free_.bytes());
+  return surplus;
+}
+
+void Space::put_back(Extent extent) {
+  INVARIANT(bare_.take(extent));
+  free_.add(extent);
 }
 
 }  // namespace perdure::store

@@ -26,6 +26,12 @@ class Space {
   /// Free space that there has been no use for since the last call, to give back to the file
   /// system.
   [[nodiscard]] std::vector<Extent> take_surplus();
+  /// The same for all free space beyond `bytes`.
+  [[nodiscard]] std::vector<Extent> take_all_but(std::uint64_t bytes);
+  /// The file system would not have it.
+  void put_back(Extent extent);
+  [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t free_bytes() const { return free_.bytes(); }
 
  private:
   Holes free_;

@@ -19,8 +19,9 @@ struct Transfer {
 class BlobSender {
  public:
   void add(Transfer transfer);
-  /// Call it after `add`, and when the link has drained.
+  /// Call it after `add`.
   void send_some(io::Link& link);
+  void on_drained(io::Link& link);
   [[nodiscard]] std::size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
@@ -28,6 +29,8 @@ class BlobSender {
   /// What is left of the first, once its header has gone.
   std::optional<std::string_view> rest_;
   std::size_t unsent_bytes_ = 0;
+  /// Sent since the link last drained.
+  std::size_t burst_bytes_ = 0;
 };
 
 class BlobReceiver {

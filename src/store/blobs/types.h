@@ -17,8 +17,9 @@ struct Blob {
   Bytes bytes;
 };
 
-/// Work in the background is gathered into batches, and gives way to urgent reads.
-enum class Urgency { urgent, background };
+/// Work in the background is gathered into batches, and gives way to urgent reads. So does a put
+/// in bulk, which also has queues and links of its own, so that it holds up no small checkpoint.
+enum class Urgency { urgent, background, bulk };
 
 struct PutHints {
   /// Urgent if a program or a user waits for the put. Otherwise it may take 100 ms longer.

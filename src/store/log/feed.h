@@ -1,44 +1,62 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "store/log/log.h"
+#include "store/log/partners.h"
+#include "store/peers/mesh.h"
 
 namespace perdure::store {
 
-/// What the sender has to say of its log at one step.
-struct Offer {
-  /// Its ballot if it leads, or else 0.
-  Ballot leading;
-  std::uint64_t committed = 0;
-  /// It waits for the receiver to sync the entries through this one.
-  std::uint64_t awaited = 0;
-  /// It is time to send what nobody waits for.
-  bool is_beat = false;
-};
-
-/// Sends a log to one member that asked for it, as far as that member's credit goes. An owner's
-/// feed goes on as the log grows; any other ends at the head.
-class Feed {
+/// Sends a log to the members that have asked for it, each as far as its credit goes. An owner's
+/// feeds go on as the log grows; any other's end at the head.
+class Feeds {
  public:
-  Feed(const Log& log, const wire::Fetch& fetch);
+  Feeds(const Log& log, Mesh& mesh) : log_(log), mesh_(mesh) {}
 
-  void on_credit(const wire::Fetch& fetch);
+  void on_fetch(NodeId peer, const wire::Fetch& fetch);
+  void stop(NodeId peer);
+  void clear() { feeds_.clear(); }
 
-  /// The next slice, if one is due.
-  [[nodiscard]] std::optional<wire::Slice> next(const Offer& offer);
+  /// Sends the slices that are due. Only an owner has `partners`, and it leaves for a beat what
+  /// they do not wait for.
+  void send(const Partners* partners, std::uint64_t committed, bool is_beat);
+  /// Whether some member has yet to be sent an entry or a trim.
+  [[nodiscard]] bool is_behind() const;
 
  private:
+  struct Feed {
+    NodeId peer;
+    /// The receiver's log is this far, or will be.
+    Position sent;
+    /// The entries after this one wait for a beat, or to be awaited.
+    std::uint64_t released = 0;
+    /// What the receiver was last told of the entries that it is awaited for, and of our base.
+    std::uint64_t sent_awaited = 0;
+    std::optional<Position> sent_base;
+    /// A slice ends with the entry that takes it below zero.
+    std::int64_t credit_bytes = 0;
+    std::uint64_t ticket = 0;
+    bool has_ended = false;
+  };
+
+  /// What there is to say to one member at one step.
+  struct Offer {
+    /// Our ballot if we lead, or else 0.
+    Ballot leading;
+    std::uint64_t committed = 0;
+    /// We wait for the receiver to sync the entries through this one.
+    std::uint64_t awaited = 0;
+    bool is_beat = false;
+  };
+
+  /// Returns whether one was due.
+  bool send_slice(Feed& feed, const Offer& offer);
+
   const Log& log_;
-  std::uint64_t ticket_;
-  std::int64_t credit_bytes_;
-  /// The receiver's log is this far, or will be.
-  Position sent_;
-  std::optional<Position> sent_base_;
-  std::uint64_t sent_awaited_ = 0;
-  /// Later entries wait for a beat, or to be awaited.
-  std::uint64_t released_;
-  bool ended_ = false;
+  Mesh& mesh_;
+  boost::container::small_vector<Feed, members_max - 1> feeds_;
 };
 
 }  // namespace perdure::store

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/invariant.h"
+
 namespace perdure::store {
 namespace {
 
@@ -16,14 +18,14 @@ constexpr Ticks blob_wait_ticks = ticks(1s);
 
 void Intake::start(NodeId source) {
   stop();
-  source_ = source;
+  source_ = just_asked_ = source;
   ++ticket_;
   send_fetch(window_bytes, log_.head());
 }
 
 void Intake::stop() {
   for (const Arrival& arrival : queue_) {
-    for (const BlobId id : arrival.entry.blobs) shelf_.release(id);
+    for (const BlobId id : arrival.entry.blobs()) blob_store_.release(id);
   }
   queue_.clear();
   unsought_.clear();
@@ -34,95 +36,145 @@ void Intake::stop() {
   taken_bytes_ = 0;
 }
 
+std::optional<NodeId> Intake::next_source(const Roster& roster, NodeId self, bool needs_best) {
+  if (const Report* owner = roster.leader(log_.promise())) {
+    return source_ == owner->node ? std::nullopt : std::optional(owner->node);
+  }
+  if (!needs_best) stop();
+  if (!needs_best || source_) return std::nullopt;
+  const Report* best = roster.best_log(self);
+  // A log may be shorter than its last report says, so the same one is asked once a tick.
+  if (best == nullptr || best->head <= log_.head() || just_asked_ == best->node)
+    return std::nullopt;
+  return best->node;
+}
+
+void Intake::on_session(NodeId peer) {
+  if (source_ == peer) stop();
+  just_asked_.reset();
+}
+
+bool Intake::has_work() const {
+  return !queue_.empty() || feed_ended_ || taken_bytes_ >= window_bytes / 4;
+}
+
 void Intake::send_fetch(std::size_t credit_bytes, std::optional<Position> head) {
   wire::Fetch fetch;
   fetch.set_shard(log_.shard().value());
   fetch.set_ticket(ticket_);
   fetch.set_credit_bytes(credit_bytes);
   if (head) head->copy_to(fetch.mutable_head());
-  mesh_.send(*source_, std::move(fetch));
+  mesh_.send(*source_, fetch);
 }
 
-void Intake::on_slice(NodeId from, const wire::Slice& slice) {
-  if (from != source_ || slice.ticket() != ticket_) return;
-  auto entries = unpack(slice.entries());
-  if (!entries || (slice.has_base_config() && !check_shape(slice.base_config()))) return stop();
-  if (slice.has_base_config()) log_.rebase(Position::from(slice.base()), slice.base_config());
-  feed_ended_ = slice.last();
-  log_.await(slice.awaited());
+/// Of a source with that ballot, if it led, and that head.
+bool Intake::may_replace_ours(Ballot leading, Position head) const {
+  return leading == Ballot{} ? head > log_.head() : leading == log_.promise();
+}
 
-  Position previous = Position::from(slice.previous());
-  for (Entry& entry : *entries) {
-    for (const BlobId id : entry.blobs) {
-      // One that is here, or on its way to the disk, may yet turn out to need a source.
-      shelf_.retain(id, {});
-      if (shelf_.misses(id)) {
-        unsought_.push_back(id);
-      } else {
-        shelf_.add_sources(id, {&from, 1});
-      }
-    }
-    const Position position{entry.ballot, previous.index + 1};
-    queue_.push_back({std::move(entry), std::exchange(previous, position), Ballot{slice.ballot()},
-                      Position::from(slice.head())});
+bool Intake::follow_base(const SliceHeader& slice) {
+  ShardConfig config;
+  if (!config.ParseFromString(std::string(*slice.base_config)) || !check_shape(config) ||
+      config.shard() != log_.shard().value() || slice.base > slice.head) {
+    return false;
   }
+  log_.rebase(slice.base, std::move(config));
+  log_.erase_through(slice.erasure);
+  return true;
+}
+
+void Intake::on_slice(NodeId from, Slice& slice) {
+  if (from != source_ || slice.ticket != ticket_) return;
+  INVARIANT(slice.leading <= log_.promise() && slice.head.ballot <= log_.promise());
+  if (slice.base_config && !follow_base(slice)) return stop();
+  feed_ended_ = slice.is_last;
+  log_.await(slice.awaited);
+
+  Position previous = slice.previous;
+  for (Entry& entry : slice.entries) {
+    const Position position{entry.ballot(), previous.index + 1};
+    if (queue_.empty() && !is_paused_ && previous == log_.head() && !entry.is_config() &&
+        may_replace_ours(slice.leading, slice.head) && log_.has_blobs_of(entry)) {
+      taken_bytes_ += entry.weight();
+      has_taken_ = true;
+      log_.put(position.index, std::move(entry));
+    } else {
+      queue(from, {std::move(entry), previous, slice.leading, slice.head});
+    }
+    previous = position;
+  }
+}
+
+void Intake::queue(NodeId from, Arrival arrival) {
+  for (const BlobId id : arrival.entry.blobs()) {
+    // One that is here, or on its way to the disk, may yet turn out to need a source.
+    blob_store_.retain(id, {});
+    if (blob_store_.misses(id)) {
+      unsought_.push_back(id);
+    } else {
+      blob_store_.add_sources(id, {&from, 1});
+    }
+  }
+  queue_.push_back(std::move(arrival));
 }
 
 void Intake::seek_blobs(bool urgent) {
   if (unsought_.empty()) return;
-  std::erase_if(sought_, [&](BlobId id) { return !shelf_.misses(id); });
+  std::erase_if(sought_, [&](BlobId id) { return !blob_store_.misses(id); });
   Nodes sources = log_.participants();
   sources.insert(sources.begin(), *source_);
   for (; !unsought_.empty(); unsought_.pop_front()) {
     const BlobId id = unsought_.front();
-    if (shelf_.misses(id)) {
+    if (blob_store_.misses(id)) {
       if (sought_.size() >= sought_max || !(urgent || pace_.admit(id))) {
-        return shelf_.keep_released();
+        return blob_store_.keep_released();
       }
       sought_.push_back(id);
     }
-    if (shelf_.retains(id)) shelf_.add_sources(id, sources);
+    if (blob_store_.retains(id)) blob_store_.add_sources(id, sources);
   }
 }
 
 Intake::Outcome Intake::take(Arrival& arrival) {
-  const Position position{arrival.entry.ballot, arrival.previous.index + 1};
-  const std::vector<BlobId> blobs = arrival.entry.blobs;
+  const Position position{arrival.entry.ballot(), arrival.previous.index + 1};
+  const std::vector<BlobId> blobs = arrival.entry.blobs();
   const std::size_t weight = arrival.entry.weight();
   if (position.index > log_.base().index && !log_.holds(position)) {
-    const bool may_replace_ours = arrival.leading == Ballot{} ? arrival.head > log_.head()
-                                                              : arrival.leading == log_.promise();
-    if (!may_replace_ours || !log_.holds(arrival.previous)) return Outcome::refused;
-    if (!std::ranges::all_of(blobs, [&](BlobId id) { return shelf_.has(id); })) {
-      return Outcome::waiting;
+    if (!may_replace_ours(arrival.leading, arrival.head) || !log_.holds(arrival.previous)) {
+      return Outcome::refused;
     }
+    if (is_paused_ || !log_.has_blobs_of(arrival.entry)) return Outcome::waiting;
     log_.put(position.index, std::move(arrival.entry));
   }
-  for (const BlobId id : blobs) shelf_.release(id);
+  for (const BlobId id : blobs) blob_store_.release(id);
   taken_bytes_ += weight;
   return Outcome::taken;
 }
 
 bool Intake::step(bool urgent) {
-  bool took = false;
   Outcome outcome = Outcome::taken;
   for (; !queue_.empty(); queue_.pop_front()) {
     outcome = take(queue_.front());
     if (outcome != Outcome::taken) break;
-    took = true;
+    has_taken_ = true;
     waited_ = 0;
   }
   if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
   seek_blobs(urgent);
-  if (urgent && outcome == Outcome::waiting) pace_.give_way();
+  if (urgent && outcome == Outcome::waiting && !is_paused_) {
+    pace_.give_way();
+    blob_store_.await(queue_.front().entry.blobs());
+  }
   // A slow disk holds the credit back, so memory stays bounded here too.
   if (taken_bytes_ >= window_bytes / 4 && log_.unwritten_bytes() < window_bytes) {
     send_fetch(std::exchange(taken_bytes_, 0), std::nullopt);
   }
-  return took;
+  INVARIANT(source_ || queue_.empty());
+  return std::exchange(has_taken_, false);
 }
 
 void Intake::tick() {
+  just_asked_.reset();
   // The blob that we wait for may have been trimmed, and only an owner's feed is sure to say so.
   const bool is_in_the_dark = !queue_.empty() && (feed_ended_ || queue_.back().leading == Ballot{});
   if (is_in_the_dark && ++waited_ >= blob_wait_ticks) stop();

@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "store/log/log.h"
+#include "store/log/messages.h"
 #include "store/log/refill_pace.h"
+#include "store/log/roster.h"
 #include "store/peers/mesh.h"
 
 namespace perdure::store {
@@ -16,22 +18,34 @@ namespace perdure::store {
 /// only once its blobs are stored.
 class Intake {
  public:
-  Intake(Log& log, Shelf& shelf, Mesh& mesh, RefillPace& pace)
-      : log_(log), shelf_(shelf), mesh_(mesh), pace_(pace) {}
+  Intake(Log& log, BlobStore& blob_store, Mesh& mesh, RefillPace& pace)
+      : log_(log), blob_store_(blob_store), mesh_(mesh), pace_(pace) {}
 
   [[nodiscard]] std::optional<NodeId> source() const { return source_; }
   /// After a step: whether some entry waits for its blobs.
   [[nodiscard]] bool is_held_up() const { return !queue_.empty(); }
 
+  /// Whether a `step` has anything to do.
+  [[nodiscard]] bool has_work() const;
+
   /// Drops what has not been taken, and asks `source` for its log.
   void start(NodeId source);
   void stop();
+  /// Whom to `start` on, if not its present source: the owner, or else the best log if a proof or
+  /// an election `needs_best`. With no need of any, it stops.
+  [[nodiscard]] std::optional<NodeId> next_source(const Roster& roster, NodeId self,
+                                                  bool needs_best);
+  void on_session(NodeId peer);
 
-  /// Our promise must already be as high as any ballot in the slice.
-  void on_slice(NodeId from, const wire::Slice& slice);
-  /// Takes what it can, and returns whether it took anything. It stops at the end of the feed, and
-  /// at an entry that it may not take. Unless it is `urgent`, it fetches blobs at the node's pace.
+  /// Our promise must already be as high as any ballot in the slice. Records that follow our
+  /// head are taken at once, if their blobs are here.
+  void on_slice(NodeId from, Slice& slice);
+  /// Takes what it can, and returns whether anything was taken since the last step. It stops at the
+  /// end of the feed, and at an entry that it may not take. Unless it is `urgent`, it fetches blobs
+  /// at the node's pace.
   bool step(bool urgent);
+  /// While it is paused, it follows only the trims.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void tick();
 
  private:
@@ -46,22 +60,35 @@ class Intake {
     Position head;
   };
 
+  [[nodiscard]] bool may_replace_ours(Ballot leading, Position head) const;
+  [[nodiscard]] bool follow_base(const SliceHeader& slice);
+  void queue(NodeId from, Arrival arrival);
   void seek_blobs(bool urgent);
   Outcome take(Arrival& arrival);
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 
   Log& log_;
-  Shelf& shelf_;
+  std::optional<NodeId> source_;
+  /// Of the latest fetch. Slices under any other are ignored.
+  std::uint64_t ticket_ = 0;
+  /// Taken, and not yet given back to the source as credit.
+  std::size_t taken_bytes_ = 0;
+  bool has_taken_ = false;
+  /// The source has sent its last slice.
+  bool feed_ended_ = false;
+  bool is_paused_ = false;
+  /// The source's credit bounds it.
+  std::deque<Arrival> queue_;
+
+  BlobStore& blob_store_;
   Mesh& mesh_;
   RefillPace& pace_;
-  std::optional<NodeId> source_;
-  std::uint64_t ticket_ = 0;
-  std::size_t taken_bytes_ = 0;
-  std::deque<Arrival> queue_;
-  /// The blobs of those that were not here, and have not been asked for.
+  /// The queue's blobs that were not here: those that have not been asked for, and those that have.
   std::deque<BlobId> unsought_;
   std::vector<BlobId> sought_;
-  bool feed_ended_ = false;
+  /// The source that has been asked since the last tick or new session.
+  std::optional<NodeId> just_asked_;
+  /// For how long the queue has waited, with nobody to say that it need not.
   Ticks waited_ = 0;
 };
 

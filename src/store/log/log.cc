@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "store/log/change.pb.h"
 
 namespace perdure::store {
 namespace {
@@ -14,17 +15,19 @@ constexpr std::size_t unwritten_bytes_max = 256 << 10;
 
 }  // namespace
 
-Log::Log(SavedLog saved, Shelf& shelf)
-    : state_(std::move(saved)),
-      shelf_(shelf),
-      changed_(state_.batch == 0),
-      first_unwritten_(head().index + 1) {
-  for (std::uint64_t index = base().index + 1; index < first_unwritten_; ++index) {
-    if (at(index).is_config) configs_[index] = at(index).config().value();
+Log::Log(SavedLog saved, BlobStore& blob_store)
+    : shard_(saved.config.shard()),
+      changed_(saved.batch == 0),
+      state_(std::move(saved)),
+      blob_store_(blob_store) {
+  find_head();
+  first_unwritten_ = head_.index + 1;
+  for (std::uint64_t index = base().index + 1; index <= head_.index; ++index) {
+    if (at(index).is_config()) configs_[index] = at(index).config();
   }
   participants_ = store::participants(config());
   for (const SavedEntry& each : state_.entries) count_in(each.entry);
-  if (!changed_) syncing_ = {promise(), whole(), head(), config_changes_};
+  if (!changed_) syncing_ = {promise(), whole(), head_, config_changes_};
 }
 
 const ShardConfig& Log::config_at(std::uint64_t index) const {
@@ -35,11 +38,13 @@ const ShardConfig& Log::config_at(std::uint64_t index) const {
 std::uint64_t Log::config_index() const { return configs_.empty() ? 0 : configs_.rbegin()->first; }
 
 Position Log::position_at(std::uint64_t index) const {
-  return index == base().index ? base() : Position{at(index).ballot, index};
+  INVARIANT(index >= base().index && index <= head_.index);
+  if (index >= same_ballot_from_) return {head_.ballot, index};
+  return index == base().index ? base() : Position{at(index).ballot(), index};
 }
 
 const Entry& Log::at(std::uint64_t index) const {
-  INVARIANT(index > base().index && index - base().index <= state_.entries.size());
+  INVARIANT(index > base().index && index <= head_.index);
   return state_.entries[index - base().index - 1].entry;
 }
 
@@ -52,16 +57,20 @@ Position Log::shared_with(Position other_head) const {
   if (holds(other_head)) return other_head;
   // Both logs' entries of one ballot are prefixes of what its owner wrote.
   const auto later = std::ranges::partition_point(state_.entries, [&](const SavedEntry& each) {
-    return each.entry.ballot <= other_head.ballot;
+    return each.entry.ballot() <= other_head.ballot;
   });
   const Position last = position_at(base().index + (later - state_.entries.begin()));
   return last.ballot == other_head.ballot && last.index < other_head.index ? last : base();
 }
 
+bool Log::has_blobs_of(const Entry& entry) const {
+  return !entry.names_blobs() ||
+         std::ranges::all_of(entry.blobs(), [&](BlobId id) { return blob_store_.has(id); });
+}
+
 std::optional<std::uint64_t> Log::first_lacking_blob() const {
-  const auto found = std::ranges::find_if_not(state_.entries, [&](const SavedEntry& each) {
-    return std::ranges::all_of(each.entry.blobs, [&](BlobId id) { return shelf_.has(id); });
-  });
+  const auto found = std::ranges::find_if_not(
+      state_.entries, [&](const SavedEntry& each) { return has_blobs_of(each.entry); });
   if (found == state_.entries.end()) return std::nullopt;
   return base().index + 1 + (found - state_.entries.begin());
 }
@@ -73,58 +82,91 @@ void Log::raise_promise(Ballot ballot) {
 }
 
 void Log::make_whole() {
-  if (!whole()) note_pressing_change();
-  state_.whole = true;
+  if (!std::exchange(state_.whole, true)) note_pressing_change();
 }
 
 void Log::put(std::uint64_t index, Entry entry) {
-  INVARIANT(index > base().index && index <= head().index + 1);
-  INVARIANT(entry.ballot <= promise());
-  cut_from(index);
+  INVARIANT(index > base().index && index <= head_.index + 1);
+  INVARIANT(entry.ballot() <= promise());
+  if (index <= head_.index) {
+    // An entry gives way only to another ballot's.
+    INVARIANT(at(index).ballot() != entry.ballot());
+    cut_from(index);
+  }
+  INVARIANT(entry.ballot() >= head_.ballot && first_unwritten_ <= index);
+  if (entry.ballot() != head_.ballot) same_ballot_from_ = index;
+  head_ = {entry.ballot(), index};
+  changed_ = true;
   count_in(entry);
   unwritten_bytes_ += entry.weight();
-  state_.entries.push_back({std::move(entry)});
-  if (!at(index).is_config) return;
-  configs_[index] = at(index).config().value();
+  const Entry& added = state_.entries.emplace_back(std::move(entry)).entry;
+  if (!added.is_config()) return;
+  configs_[index] = added.config();
   on_config_changed();
 }
 
 void Log::rebase(Position base, ShardConfig config_at_base) {
   if (base.index <= state_.base.index && head().index > 0) return;
+  INVARIANT(base.ballot <= promise() && config_at_base.shard() == shard_.value());
   if (!holds(base)) {
     cut_from(state_.base.index + 1);
     note_pressing_change();
   }
   const ShardConfig before = config();
   for (auto index = state_.base.index; index < base.index && !state_.entries.empty(); ++index) {
-    count_out(state_.entries.front().entry);
+    count_out(state_.entries.front());
     state_.entries.pop_front();
   }
   state_.base = base;
   state_.config = std::move(config_at_base);
   configs_.erase(configs_.begin(), configs_.upper_bound(base.index));
+  find_head();
+  INVARIANT(!state_.entries.empty() || bytes_ == 0);
   first_unwritten_ = std::max(first_unwritten_, base.index + 1);
-  changed_ = true;
+  note_new_state();
   if (!same_config(before, config())) on_config_changed();
 }
 
 void Log::forget(const wire::Forget& forget) {
   if (!holds(Position::from(forget.after()))) return;
   for (const std::uint64_t index : forget.indexes()) {
-    if (index <= base().index || index >= forget.after().index() || at(index).is_config) continue;
-    Entry& entry = state_.entries[index - base().index - 1].entry;
-    entry.forgotten_bytes += std::exchange(entry.payload, {}).size();
+    if (index <= base().index || index >= forget.after().index()) continue;
+    SavedEntry& saved = state_.entries[index - base().index - 1];
+    if (!saved.entry.is_record()) continue;
+    saved.forgotten_bytes = saved.entry.payload().size();
+    saved.entry = saved.entry.without_payload();
   }
 }
 
+void Log::erase_through(std::uint64_t index) {
+  if (index <= erasure() || index > base().index) return;
+  state_.erasure = index;
+  state_.is_erased = false;
+  ++erasures_asked_;
+  note_new_state();
+}
+
+void Log::on_erased(std::uint64_t asked) {
+  if (asked != erasures_asked_) return;
+  state_.is_erased = true;
+  note_new_state();
+}
+
 void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
+  INVARIANT(config.shard() == shard_.value() && era >= state_.era);
+  // It will not hear of the shard's later erasures.
+  const bool is_erased = state_.is_erased && head().index == 0;
+  ++erasures_asked_;
   configs_.clear();
   cut_from(base().index + 1);
   state_ = {.config = std::move(config),
             .era = era,
             .removed = removed,
             .promise = promise(),
+            .is_erased = is_erased,
             .batch = state_.batch};
+  find_head();
+  INVARIANT(bytes_ == 0);
   first_unwritten_ = 1;
   disclaim();
   on_config_changed();
@@ -145,17 +187,21 @@ void Log::disclaim() {
 }
 
 void Log::begin_era(std::uint64_t era, Entry config) {
+  INVARIANT(era > state_.era && config.is_config());
   state_.era = era;
   state_.removed = false;
   put(head().index + 1, std::move(config));
 }
 
 void Log::cut_from(std::uint64_t index) {
+  // The base is committed.
+  INVARIANT(index > base().index);
   while (base().index + state_.entries.size() >= index) {
-    count_out(state_.entries.back().entry);
+    count_out(state_.entries.back());
     state_.entries.pop_back();
     note_pressing_change();
   }
+  find_head();
   first_unwritten_ = std::min(first_unwritten_, index);
   changed_ = true;
   if (config_index() < index) return;
@@ -164,23 +210,45 @@ void Log::cut_from(std::uint64_t index) {
   on_config_changed();
 }
 
+void Log::find_head() {
+  const auto& entries = state_.entries;
+  const Position head =
+      entries.empty() ? base()
+                      : Position{entries.back().entry.ballot(), base().index + entries.size()};
+  if (std::exchange(head_, head) != head) same_ballot_from_ = head.index;
+}
+
+void Log::note_new_state() {
+  encoded_state_.clear();
+  changed_ = true;
+}
+
+void Log::note_pressing_change() {
+  note_new_state();
+  pressing_ = true;
+}
+
 void Log::on_config_changed() {
   ++config_changes_;
   note_pressing_change();
   participants_ = store::participants(config());
   for (const SavedEntry& each : state_.entries) {
-    for (const BlobId id : each.entry.blobs) shelf_.add_sources(id, participants_);
+    for (const BlobId id : each.entry.blobs()) blob_store_.add_sources(id, participants_);
   }
 }
 
 void Log::count_in(const Entry& entry) {
   bytes_ += entry.weight();
-  for (const BlobId id : entry.blobs) shelf_.retain(id, participants_);
+  if (!entry.names_blobs()) return;
+  for (const BlobId id : entry.blobs()) blob_store_.retain(id, participants_);
 }
 
-void Log::count_out(const Entry& entry) {
-  bytes_ -= entry.weight() + entry.forgotten_bytes;
-  std::ranges::copy(entry.blobs, std::back_inserter(dropped_blobs_));
+void Log::count_out(const SavedEntry& saved) {
+  const std::size_t bytes = saved.entry.weight() + saved.forgotten_bytes;
+  INVARIANT(bytes <= bytes_);
+  bytes_ -= bytes;
+  if (!saved.entry.names_blobs()) return;
+  std::ranges::copy(saved.entry.blobs(), std::back_inserter(dropped_blobs_));
 }
 
 bool Log::is_pressing() const {
@@ -197,33 +265,44 @@ void Log::rewrite() {
   note_pressing_change();
 }
 
-disk::Change Log::take_change(std::uint64_t batch) {
-  INVARIANT(!syncing_);
+std::string Log::encode_state() const {
   disk::Change change;
   *change.mutable_config() = state_.config;
   change.set_era(era());
   change.set_removed(removed());
   change.set_promise(promise().value());
   change.set_whole(whole());
+  change.set_erasure(erasure());
+  change.set_is_erased(state_.is_erased);
   base().copy_to(change.mutable_base());
-  change.set_first_index(first_unwritten_);
-  for (const auto last = head().index; first_unwritten_ <= last; ++first_unwritten_) {
-    SavedEntry& saved = state_.entries[first_unwritten_ - base().index - 1];
+  return change.SerializeAsString();
+}
+
+Log::Change Log::take_change(std::uint64_t batch) {
+  INVARIANT(changed_ && !syncing_ && syncing_dropped_blobs_.empty() && batch > state_.batch);
+  INVARIANT(first_unwritten_ > base().index && first_unwritten_ <= head_.index + 1);
+  INVARIANT(head_.ballot <= promise() && erasure() <= base().index);
+  if (encoded_state_.empty()) encoded_state_ = encode_state();
+  const auto end = state_.entries.end();
+  const auto first = end - static_cast<std::ptrdiff_t>(head_.index + 1 - first_unwritten_);
+  Change change{encoded_state_, std::exchange(first_unwritten_, head_.index + 1), {first, end}};
+  for (SavedEntry& saved : std::ranges::subrange(first, end)) {
     saved.batch = batch;
-    pack(saved.entry, *change.mutable_entries());
+    change.entry_bytes += saved.entry.weight();
   }
   state_.batch = batch;
-  changed_ = pressing_ = false;
+  changed_ = pressing_ = is_claimed_ = false;
   unwritten_bytes_ = 0;
-  syncing_ = {promise(), whole(), head(), config_changes_};
-  syncing_dropped_blobs_ = std::exchange(dropped_blobs_, {});
+  syncing_ = {promise(), whole(), head_, config_changes_};
+  std::swap(syncing_dropped_blobs_, dropped_blobs_);
   return change;
 }
 
 void Log::on_synced() {
   INVARIANT(syncing_.has_value());
+  INVARIANT(!durable_ || durable_->promise <= syncing_->promise);
   durable_ = std::exchange(syncing_, std::nullopt);
-  for (const BlobId id : std::exchange(syncing_dropped_blobs_, {})) shelf_.release(id);
+  for (const BlobId id : std::exchange(syncing_dropped_blobs_, {})) blob_store_.release(id);
 }
 
 }  // namespace perdure::store

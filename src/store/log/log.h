@@ -3,10 +3,10 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <vector>
 
-#include "store/blobs/shelf.h"
-#include "store/log/change.pb.h"
+#include "store/blobs/blob_store.h"
 #include "store/log/config.h"
 #include "store/log/entry.h"
 #include "store/log/position.h"
@@ -17,6 +17,8 @@ struct SavedEntry {
   Entry entry;
   /// The batch of the write-ahead log that holds it.
   std::uint64_t batch = 0;
+  /// What the payload took before it was forgotten, and still takes on this disk.
+  std::uint32_t forgotten_bytes = 0;
 };
 
 /// All that a replica keeps on disk.
@@ -32,6 +34,10 @@ struct SavedLog {
   bool whole = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
+  /// The dropped entries through this one are to leave no trace on any replica.
+  std::uint64_t erasure = 0;
+  /// This node's files hold none of those, nor anything from before a `reset`.
+  bool is_erased = true;
   std::deque<SavedEntry> entries;
   /// The batch that holds the latest change, or 0.
   std::uint64_t batch = 0;
@@ -48,8 +54,17 @@ class Log {
     std::uint64_t config_changes = 0;
   };
 
+  /// What is to be written. It lasts until the log changes.
+  struct Change {
+    /// An encoded disk::Change, but for the two fields below.
+    std::string_view state;
+    std::uint64_t first_index = 0;
+    std::ranges::subrange<std::deque<SavedEntry>::const_iterator> entries;
+    std::size_t entry_bytes = 0;
+  };
+
   /// `saved` counts as durable after the next `on_synced`.
-  Log(SavedLog saved, Shelf& shelf);
+  Log(SavedLog saved, BlobStore& blob_store);
 
   /// The members in force are the latest in the log, committed or not.
   [[nodiscard]] const ShardConfig& config() const { return config_at(UINT64_MAX); }
@@ -59,13 +74,13 @@ class Log {
   /// Rises whenever `config`, `era` or `removed` may have changed.
   [[nodiscard]] std::uint64_t config_changes() const { return config_changes_; }
   [[nodiscard]] const Nodes& participants() const { return participants_; }
-  [[nodiscard]] ShardId shard() const { return ShardId{state_.config.shard()}; }
+  [[nodiscard]] ShardId shard() const { return shard_; }
   [[nodiscard]] std::uint64_t era() const { return state_.era; }
   [[nodiscard]] bool removed() const { return state_.removed; }
   [[nodiscard]] Ballot promise() const { return state_.promise; }
   [[nodiscard]] bool whole() const { return state_.whole; }
   [[nodiscard]] Position base() const { return state_.base; }
-  [[nodiscard]] Position head() const { return position_at(base().index + state_.entries.size()); }
+  [[nodiscard]] Position head() const { return head_; }
   /// From the base through the head.
   [[nodiscard]] Position position_at(std::uint64_t index) const;
   /// After the base, through the head.
@@ -73,6 +88,7 @@ class Log {
   [[nodiscard]] bool holds(Position position) const;
   /// A position that a log with this head shares with ours, or else our base.
   [[nodiscard]] Position shared_with(Position other_head) const;
+  [[nodiscard]] bool has_blobs_of(const Entry& entry) const;
   /// The first entry that names a blob which is not here.
   [[nodiscard]] std::optional<std::uint64_t> first_lacking_blob() const;
 
@@ -84,6 +100,13 @@ class Log {
   void rebase(Position base, ShardConfig config_at_base);
   /// Empties the payloads in memory, if the log holds what makes them needless.
   void forget(const wire::Forget& forget);
+  /// Raises the erasure, which is never beyond the base.
+  void erase_through(std::uint64_t index);
+  [[nodiscard]] std::uint64_t erasure() const { return state_.erasure; }
+  [[nodiscard]] bool awaits_erasure() const { return !state_.is_erased; }
+  /// Rises whenever there is more to erase.
+  [[nodiscard]] std::uint64_t erasures_asked() const { return erasures_asked_; }
+  void on_erased(std::uint64_t asked);
   /// Empties it, but for its promise. It is then no longer whole.
   void reset(ShardConfig config, std::uint64_t era, bool removed);
   /// Drops the entries from `index` on. It is then no longer whole.
@@ -94,6 +117,8 @@ class Log {
   /// Empty until the first sync.
   [[nodiscard]] const std::optional<Durable>& durable() const { return durable_; }
   [[nodiscard]] bool changed() const { return changed_; }
+  /// For the write-ahead log's list of those that have changed: true once for each `take_change`.
+  [[nodiscard]] bool claim_change() { return changed_ && !std::exchange(is_claimed_, true); }
   /// Whether somebody waits for a change to be synced.
   [[nodiscard]] bool is_pressing() const;
   [[nodiscard]] std::uint64_t awaited() const { return awaited_; }
@@ -107,36 +132,53 @@ class Log {
   /// Makes the next change hold everything, which frees the earlier batches.
   void rewrite();
   /// The next one is taken only after `on_synced`.
-  [[nodiscard]] disk::Change take_change(std::uint64_t batch);
+  [[nodiscard]] Change take_change(std::uint64_t batch);
   void on_synced();
 
  private:
   void count_in(const Entry& entry);
-  void count_out(const Entry& entry);
+  void count_out(const SavedEntry& saved);
   void cut_from(std::uint64_t index);
+  void find_head();
   void on_config_changed();
   void disclaim();
-  void note_pressing_change() { changed_ = pressing_ = true; }
+  /// Something other than the entries has changed.
+  void note_new_state();
+  void note_pressing_change();
+  [[nodiscard]] std::string encode_state() const;
 
+  // What a commit touches comes first.
+  ShardId shard_;
+  Position head_;
+  /// From this index through the head, all entries are of the head's ballot.
+  std::uint64_t same_ballot_from_ = 0;
+  /// The entries from this one on are in no batch yet. They weigh about `unwritten_bytes_`.
+  std::uint64_t first_unwritten_ = 0;
+  std::size_t unwritten_bytes_ = 0;
+  /// The weight of all entries, with what is forgotten of them.
+  std::size_t bytes_ = 0;
+  std::uint64_t awaited_ = 0;
+  std::uint64_t config_changes_ = 1;
+  /// Since the last `take_change`. It is `pressing_` if it has done more than grow at the head and
+  /// shrink at the base.
+  bool changed_;
+  bool pressing_ = changed_;
+  bool is_claimed_ = false;
+  /// What the batch under way will make durable.
+  std::optional<Durable> syncing_;
+  std::optional<Durable> durable_;
+  /// As in Change, or empty if it must be encoded again.
+  std::string encoded_state_;
+  /// Of dropped entries: those whose removal is in no batch yet, and those in the one under way.
+  std::vector<BlobId> dropped_blobs_;
+  std::vector<BlobId> syncing_dropped_blobs_;
   SavedLog state_;
-  Shelf& shelf_;
+
+  BlobStore& blob_store_;
   /// Those in the entries, by index.
   std::map<std::uint64_t, ShardConfig> configs_;
-  std::uint64_t config_changes_ = 1;
   Nodes participants_;
-  std::size_t bytes_ = 0;
-
-  bool changed_;
-  /// It has done more than grow at the head and shrink at the base.
-  bool pressing_ = changed_;
-  std::uint64_t awaited_ = 0;
-  std::uint64_t first_unwritten_;
-  std::size_t unwritten_bytes_ = 0;
-  std::vector<BlobId> dropped_blobs_;
-
-  std::optional<Durable> syncing_;
-  std::vector<BlobId> syncing_dropped_blobs_;
-  std::optional<Durable> durable_;
+  std::uint64_t erasures_asked_ = 0;
 };
 
 }  // namespace perdure::store

@@ -1,9 +1,11 @@
 #include "store/log/proof.h"
 
+#include <spdlog/spdlog.h>
+
 namespace perdure::store {
 
 void Proof::on_report(const Report& report) {
-  if (!report.whole) return;
+  if (is_proven_ || !report.whole) return;
   Answer& answer = answers_.try_emplace(report.node, report.promise, report.head).first->second;
   // Each report is a valid answer. The lowest head is a target that neither runs away from us
   // nor outlasts the sender's own log.
@@ -39,6 +41,20 @@ bool Proof::more_on_offer(const Log::Durable& ours, const Roster& roster) const 
   return std::ranges::any_of(answers_, [&](const auto& entry) {
     return roster.find(entry.first) != nullptr && !entry.second.covered_by(ours);
   });
+}
+
+void Proof::step(Log& log, const Roster& roster) {
+  if (is_proven_ || log.removed() || !holds(log)) return;
+  if (more_on_offer(*log.durable(), roster) && idle_ticks_ < stuck_ticks) return;
+  log.make_whole();
+  is_proven_ = log.durable()->whole;
+  if (is_proven_ && log.config().joint()) spdlog::debug("proven by two sets of members");
+}
+
+void Proof::tick(const Log& log) {
+  ++idle_ticks_;
+  const bool has_moved = std::exchange(last_head_, log.head()) != log.head();
+  starved_ticks_ = is_proven_ || has_moved || shortfall(log.config()) ? 0 : starved_ticks_ + 1;
 }
 
 }  // namespace perdure::store

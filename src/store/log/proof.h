@@ -4,6 +4,7 @@
 
 #include "store/log/log.h"
 #include "store/log/roster.h"
+#include "store/timing.h"
 
 namespace perdure::store {
 
@@ -28,13 +29,20 @@ class Proof {
   explicit Proof(NodeId self, std::uint64_t removed_at = 0)
       : self_(self), removed_at_(removed_at) {}
 
+  /// It stays so for the rest of this boot, unless the replica starts afresh with another Proof.
+  [[nodiscard]] bool is_proven() const { return is_proven_; }
+  /// It has had the answers that it needs for a good while, and cannot copy their logs.
+  [[nodiscard]] bool is_starved() const { return starved_ticks_ >= 2 * stuck_ticks; }
+
   void on_report(const Report& report);
+  /// The log has taken entries.
+  void on_progress() { idle_ticks_ = 0; }
+  /// Marks the log as whole once the proof holds, and is proven once that is synced.
+  void step(Log& log, const Roster& roster);
+  void tick(const Log& log);
 
   /// Whether enough answers are covered by what `log` has synced.
   [[nodiscard]] bool holds(const Log& log) const;
-  /// Whether a replica that is in touch has more. The rule does not need it, but taking it saves
-  /// the data when more disks are old than the rule allows for.
-  [[nodiscard]] bool more_on_offer(const Log::Durable& ours, const Roster& roster) const;
   /// Of a set that has given too few answers, covered or not.
   [[nodiscard]] std::optional<Tally> shortfall(const ShardConfig& config) const;
 
@@ -50,9 +58,19 @@ class Proof {
 
   [[nodiscard]] std::optional<Tally> shortfall(const ShardConfig& config, auto counts) const;
 
+  /// Whether a replica that is in touch has more. The rule does not need it, but taking it saves
+  /// the data when more disks are old than the rule allows for.
+  [[nodiscard]] bool more_on_offer(const Log::Durable& ours, const Roster& roster) const;
+
+  bool is_proven_ = false;
   NodeId self_;
   std::uint64_t removed_at_;
   std::map<NodeId, Answer> answers_;
+  /// Since the log last took an entry.
+  Ticks idle_ticks_ = 0;
+  /// For how long there have been enough answers, and the head has stayed at `last_head_`.
+  Ticks starved_ticks_ = 0;
+  Position last_head_;
 };
 
 }  // namespace perdure::store

@@ -17,7 +17,8 @@ constexpr Ticks pause_ticks = ticks(100ms);
 
 }  // namespace
 
-RefillPace::RefillPace(const Shelf& shelf) : shelf_(shelf), credit_bytes_(credit_bytes_max) {}
+RefillPace::RefillPace(const BlobStore& blob_store)
+    : blob_store_(blob_store), credit_bytes_(credit_bytes_max) {}
 
 bool RefillPace::admit(BlobId id) {
   settle();
@@ -30,8 +31,10 @@ bool RefillPace::admit(BlobId id) {
 
 void RefillPace::settle() {
   std::erase_if(awaited_, [&](const Admitted& blob) {
-    if (!shelf_.has(blob.id)) return now_ - blob.at >= patience_ticks;
-    credit_bytes_ -= static_cast<std::int64_t>(std::max(shelf_.size_of(blob.id), charge_bytes_min));
+    if (!blob_store_.has(blob.id))
+      return now_ - blob.at >= patience_ticks && !blob_store_.is_writing(blob.id);
+    credit_bytes_ -=
+        static_cast<std::int64_t>(std::max(blob_store_.size_of(blob.id), charge_bytes_min));
     return true;
   });
 }

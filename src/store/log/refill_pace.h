@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "store/blobs/shelf.h"
+#include "store/blobs/blob_store.h"
 
 namespace perdure::store {
 
@@ -10,7 +10,7 @@ namespace perdure::store {
 /// refilling a disk leaves room for the log and for restores.
 class RefillPace {
  public:
-  explicit RefillPace(const Shelf& shelf);
+  explicit RefillPace(const BlobStore& blob_store);
 
   /// Whether the blob may be fetched now. If so, it is charged for once it has come.
   [[nodiscard]] bool admit(BlobId id);
@@ -26,7 +26,7 @@ class RefillPace {
 
   void settle();
 
-  const Shelf& shelf_;
+  const BlobStore& blob_store_;
   Ticks now_ = 0;
   std::optional<Ticks> gave_way_;
   std::int64_t credit_bytes_;

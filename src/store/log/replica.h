@@ -1,171 +1,148 @@
 #pragma once
 
-#include <functional>
-#include <set>
-
-#include "store/log/circle.h"
+#include "store/log/contacts.h"
+#include "store/log/context.h"
+#include "store/log/election.h"
+#include "store/log/feed.h"
 #include "store/log/intake.h"
-#include "store/log/log.h"
 #include "store/log/proof.h"
-#include "store/log/roster.h"
+#include "store/log/tail_watch.h"
 #include "store/log/tenure.h"
 
 namespace perdure::store {
 
-/// What the replicas of one node share.
-struct ReplicaContext {
-  NodeId self;
-  Mesh& mesh;
-  Shelf& shelf;
-  Owner& owner;
-  /// The nodes that are to own nothing.
-  const std::set<NodeId>& drained;
-  RefillPace pace{shelf};
-  /// Asks for a `step` soon.
-  std::function<void(ShardId)> stir;
-  /// Runs before Owner::on_lost.
-  std::function<void(ShardId)> on_resigned;
-  std::function<void(ShardId)> on_members_changed;
-  /// Why the disk takes no writes, or empty.
-  std::string disk_trouble;
-  Ticks elections_held = 0;
-  CommitTime commit_time;
-  /// In how many of the shards that this node leads each node has a vote.
-  std::map<NodeId, int> shards_shared;
-  /// These two are of the present turn.
-  Instant now;
-  bool is_beat = false;
-};
-
-/// This node's member of one shard. Events only record facts; `step` then does whatever the facts
-/// call for and reports what has changed. So a lost message needs no retry beyond a new session.
+/// This node's member of one shard. It passes events to its parts, and has them act in order:
+///
+///   Log, Roster      what it has, and what each member has said
+///   Contacts         whom it reports to
+///   Feeds, Intake    its log to others, and another's log to it
+///   Proof            whether it counts yet
+///   Election         whether it stands, and wins
+///   Tenure, Partners while it leads: what is committed, and who is waited for
+///
+/// Events only record facts; `step` then does whatever the facts call for and reports what has
+/// changed. So a lost message needs no retry beyond a new session.
 ///
 /// It goes from unproven to proven, and then may stand for a ballot, adopt the best log among its
-/// voters, and lead. Once it is removed it is a tombstone, until it is invited again.
+/// voters, and lead. Once it is removed it is a tombstone, until it is invited again. Nearly always
+/// it is *steady*: it owns or follows, and nothing is under way but entries. Then `flow` does for
+/// `step`, and it needs no ticks.
 class Replica {
  public:
   Replica(ReplicaContext& context, SavedLog saved);
 
   [[nodiscard]] Log& log() { return log_; }
-  [[nodiscard]] bool owned() const { return tenure_ && tenure_->owned(); }
+  [[nodiscard]] const Log& log() const { return log_; }
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] const Proof& proof() const { return proof_; }
+  [[nodiscard]] const Election& election() const { return election_; }
+  /// Null unless it leads.
+  [[nodiscard]] const Tenure* leading() const { return lead_ ? &lead_->tenure : nullptr; }
+  [[nodiscard]] bool owned() const { return lead_ && lead_->tenure.owned(); }
   /// Only while the shard is owned.
   [[nodiscard]] Tenure& tenure();
-  [[nodiscard]] ShardStatus status() const;
+  /// The highest commit that it has heard of.
+  [[nodiscard]] std::uint64_t committed() const { return committed_; }
+  [[nodiscard]] bool is_parting() const { return lead_ && lead_->parting; }
+  /// Fails unless it owns the shard, with no hand-over or uncommitted change of members.
+  [[nodiscard]] Result<> check_is_steady_owner() const;
 
-  void on_new_addresses() { circle_.meet_members(); }
+  void on_new_addresses() { contacts_.meet_members(); }
   void on_session(NodeId peer, bool restarted);
-  void on_silence(NodeId peer);
+  void on_silence(NodeId peer) { on_session(peer, true); }
   void on_report(NodeId peer, const wire::Report& message);
   void on_advance(NodeId peer, Position head);
   void on_forget(NodeId peer, const wire::Forget& forget);
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
-  void on_slice(NodeId peer, const wire::Slice& slice);
+  void on_slice(NodeId peer, Slice& slice);
 
   /// admin.proto describes these three. They return once they have begun.
   [[nodiscard]] Result<> propose(const ShardConfig& wanted);
   [[nodiscard]] Result<> hand_over(NodeId heir);
   [[nodiscard]] Result<> accept_loss(Duration wall_time);
-  /// Begins a hand-over to the first member that can take the shard. Says whether there was one.
-  [[nodiscard]] bool give_away();
-  [[nodiscard]] bool is_parting() const { return parting_.has_value(); }
 
-  /// Sends off what has been appended, and says whether there was anything.
-  bool launch();
-  /// When it needs a `step` even if nothing happens.
-  [[nodiscard]] std::optional<Instant> deadline() const;
-
-  /// Adds to the context's `shards_shared`, which `tick` then reads.
-  void count_voters() const;
-  void tick();
-  /// Call it after any event, and after the log or the shelf has changed.
+  /// Lets what has been appended leave, at the next `flow` or `step`.
+  void launch();
+  /// The path of a commit: moves entries and acknowledgements on. Returns false if it is not
+  /// steady, and a `step` must follow.
+  [[nodiscard]] bool flow();
+  /// Call it after any other event, and after the blob store has changed.
   void step();
-  /// The same at less cost, if entries have only been launched, sent, synced or acknowledged since.
-  void flow();
+  /// When it needs a `flow` even if nothing happens.
+  [[nodiscard]] std::optional<Instant> deadline() const;
+  /// Whether it needs a `flow` at the next beat.
+  [[nodiscard]] bool needs_beat() const;
   /// Whether a blob that is stored may let it get further.
   [[nodiscard]] bool waits_for_blobs() const { return !is_steady_ || intake_.is_held_up(); }
-  /// Whether some member that keeps up has yet to sync all that this owner has written.
-  [[nodiscard]] bool is_spreading() const;
-  [[nodiscard]] bool leads() const { return tenure_.has_value(); }
+
+  /// Returns whether it needs a `step`, and further ticks. Otherwise time may stand still for it
+  /// until its next `step`, or until the disk is full or fails.
+  [[nodiscard]] bool tick();
+  /// Adds the peers that should soon notice this node's silence.
+  void list_close_peers(Nodes& peers) const;
+  /// By the context's `shards_shared`.
+  void choose_partners();
 
  private:
   /// A hand-over that waits for the Owner to bring the shard to rest.
   struct Parting {
     NodeId heir;
-    Ticks deadline;
+    /// Until it goes ahead anyway.
+    Ticks ticks_left;
     Lifetime lifetime;
   };
 
-  [[nodiscard]] bool standing() const { return claim_ != Ballot{}; }
-  [[nodiscard]] bool fit() const;
-  /// It owns or follows, and nothing is under way but entries.
-  [[nodiscard]] bool is_steady() const;
+  /// From a won election until it resigns.
+  struct Lead {
+    Lead(ReplicaContext& context, Log& log, std::uint64_t& probe)
+        : partners(log.promise(), context.commit_time), tenure(log, context.owner, probe) {}
+
+    Partners partners;
+    Tenure tenure;
+    std::optional<Parting> parting;
+  };
+
+  [[nodiscard]] bool find_is_steady() const;
   /// Whether a quorum may be waiting for this replica to catch up.
   [[nodiscard]] bool is_awaited() const;
-  [[nodiscard]] bool vacancy_agreed() const;
-  /// It has had the answers that a proof needs for a good while, and cannot copy their logs.
-  [[nodiscard]] bool is_starved() const;
-  [[nodiscard]] bool lacks_quorum() const;
-  [[nodiscard]] std::string trouble() const;
+  /// The owner that it follows, or null.
+  [[nodiscard]] const Report* leader() const { return roster_.leader(log_.promise()); }
 
+  void take_entries();
+  void commit();
+  void lead();
+  void refresh_own_report();
+  void choose_source();
   void raise_promise(Ballot ballot);
   void resign(std::string_view reason);
-  void refresh_own_report();
-  void prove();
-  void stand_if_due();
-  void lead_if_elected();
-  void lead();
-  void count_acknowledgements();
-  void forget_if_due();
-  void choose_partners();
-  void choose_source();
-
-  // In replica_members.cc.
-  [[nodiscard]] Result<> check_is_steady_owner() const;
+  void begin_parting(NodeId heir);
   void follow_config();
   void leave_or_return();
   void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
+  void give_up_from(std::uint64_t index);
   void forget_peers();
-  void shed_unreadable_tail();
-  void begin_parting(NodeId heir);
-  void part_if_due();
+  void begin_era();
 
   ReplicaContext& context_;
-  Log log_;
-  Roster roster_;
-  Circle circle_;
-  /// What Log::config_changes was when the others last heard of it.
-  std::uint64_t config_followed_ = 0;
-  Proof proof_;
-  bool proven_ = false;
-  /// As of the last step.
+  /// As of the last step, unless an event has cast doubt on it since.
   bool is_steady_ = false;
-  Intake intake_;
-  /// The source that was last asked, and when.
-  std::optional<std::pair<NodeId, Ticks>> asked_;
-
-  Ballot claim_;
-  /// These two come and go together.
-  std::optional<Tenure> tenure_;
-  std::optional<Dispatch> dispatch_;
-  std::optional<Parting> parting_;
-  /// Whom the holder of our promise has handed the shard to.
-  std::optional<NodeId> heir_;
-  /// Of the latest claim: the ballot that wrote last before it, and whether that named us its heir.
-  Ballot former_;
-  bool inherits_ = false;
-  std::uint64_t probe_ = 0;
-  /// The highest commit that we have heard of. It is only shown.
+  /// Its owner has yet to be told of a sync that it does not wait for.
+  bool owes_advance_ = false;
   std::uint64_t committed_ = 0;
+  /// What Log::config_changes was when the other parts last heard of it.
+  std::uint64_t config_followed_ = 0;
+  /// As in Report.
+  std::uint64_t probe_ = 0;
 
-  Ticks now_ = 0;
-  Ticks vacant_ticks_ = 0;
-  Ticks isolated_ticks_ = 0;
-  /// When the shard last had an owner or lacked a member, or the tail was last looked at.
-  Ticks tail_trusted_ = 0;
-  Ticks progressed_ = 0;
-  Position last_head_;
-  Ticks head_moved_ = 0;
-  Ticks rest_until_ = 0;
+  Log log_;
+  Intake intake_;
+  Contacts contacts_;
+  Roster roster_;
+  Feeds feeds_;
+  std::optional<Lead> lead_;
+  Proof proof_;
+  Election election_;
+  TailWatch tail_watch_;
 };
 
 }  // namespace perdure::store

@@ -1,10 +1,18 @@
 #include "store/log/roster.h"
 
-#include <bit>
-
 #include "base/invariant.h"
 
 namespace perdure::store {
+namespace {
+
+bool includes(unsigned set, std::size_t seat) { return (set >> seat & 1U) != 0; }
+
+bool agree_on_boots(const Report& one, const Report& other) {
+  return one.boots.of(one.node) == other.boots.of(one.node) &&
+         one.boots.of(other.node) == other.boots.of(other.node);
+}
+
+}  // namespace
 
 std::uint64_t Boots::of(NodeId node) const {
   for (std::size_t at = 0; at < size_; ++at) {
@@ -83,11 +91,21 @@ void Roster::configure(const ShardConfig& config) {
       quorums_.push_back(mask);
     }
   }
+  // All safety rests on this.
+  for (const unsigned one : quorums_) {
+    for (const unsigned other : quorums_) INVARIANT((one & other) != 0);
+  }
+  find_quorums_in_touch();
 }
 
 const Report& Roster::put(const Report& report) {
   const auto found = std::ranges::find(reports_, report.node, &Report::node);
-  return found == reports_.end() ? reports_.emplace_back(report) : *found = report;
+  const bool is_new = found == reports_.end();
+  const bool counts_as_before =
+      !is_new && found->proven == report.proven && found->boots == report.boots;
+  const Report& kept = is_new ? reports_.emplace_back(report) : * found = report;
+  if (!counts_as_before) find_quorums_in_touch();
+  return kept;
 }
 
 const Report* Roster::move_head(NodeId node, Position head) {
@@ -98,7 +116,15 @@ const Report* Roster::move_head(NodeId node, Position head) {
 }
 
 void Roster::erase(NodeId node) {
-  std::erase_if(reports_, [&](const Report& report) { return report.node == node; });
+  const auto found = std::ranges::find(reports_, node, &Report::node);
+  if (found == reports_.end()) return;
+  reports_.erase(found);
+  find_quorums_in_touch();
+}
+
+void Roster::clear() {
+  reports_.clear();
+  in_touch_.clear();
 }
 
 const Report* Roster::find(NodeId node) const {
@@ -106,28 +132,32 @@ const Report* Roster::find(NodeId node) const {
   return found == reports_.end() ? nullptr : &*found;
 }
 
-Roster::Seats Roster::seat_voters() const {
-  Seats seats;
-  for (std::size_t seat = 0; seat < voters_.size(); ++seat) {
-    const Report* ours = find(voters_[seat]);
-    if (ours == nullptr || !ours->proven) continue;
-    seats.reports[seat] = ours;
-    for (std::size_t other = 0; other <= seat; ++other) {
-      const Report* theirs = seats.reports[other];
-      if (theirs == nullptr || ours->boots.of(ours->node) != theirs->boots.of(ours->node) ||
-          ours->boots.of(theirs->node) != theirs->boots.of(theirs->node)) {
-        continue;
-      }
-      seats.agrees_with[seat] |= 1U << other;
-      seats.agrees_with[other] |= 1U << seat;
+void Roster::find_quorums_in_touch() {
+  in_touch_.clear();
+  for (const unsigned set : quorums_) {
+    Quorum quorum;
+    bool counts = true;
+    for (std::size_t seat = 0; counts && seat < voters_.size(); ++seat) {
+      if (!includes(set, seat)) continue;
+      const Report* report = find(voters_[seat]);
+      counts = report != nullptr && report->proven &&
+               std::ranges::all_of(quorum, [&](std::uint16_t place) {
+                 return agree_on_boots(*report, reports_[place]);
+               });
+      if (counts) quorum.push_back(report - reports_.data());
     }
+    if (counts) in_touch_.push_back(quorum);
   }
-  return seats;
 }
 
 const Report* Roster::claimant(Ballot ballot) const {
   const auto found = std::ranges::find(reports_, ballot, &Report::claim);
   return ballot == Ballot{} || found == reports_.end() ? nullptr : &*found;
+}
+
+const Report* Roster::leader(Ballot ballot) const {
+  const Report* report = claimant(ballot);
+  return report != nullptr && report->leading ? report : nullptr;
 }
 
 const Report* Roster::best_log(NodeId self) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
 #include <vector>
@@ -67,10 +69,12 @@ class Roster {
   /// Returns its report, or null if it is not in touch.
   const Report* move_head(NodeId node, Position head);
   void erase(NodeId node);
-  void clear() { reports_.clear(); }
+  void clear();
   /// Null if it is not in touch.
   [[nodiscard]] const Report* find(NodeId node) const;
-  [[nodiscard]] std::span<const Report> reports() const { return reports_; }
+  [[nodiscard]] std::span<const Report> reports() const {
+    return {reports_.data(), reports_.size()};
+  }
 
   /// The greatest `score` that every member of some quorum reaches, or 0.
   ///
@@ -80,14 +84,12 @@ class Roster {
   /// During a change it holds a majority of both sets, and the agreement spans them.
   template <typename Score>
   [[nodiscard]] std::uint64_t quorum_reaches(Score score) const {
-    const Seats seats = seat_voters();
     std::uint64_t best = 0;
-    for (const unsigned set : quorums_) {
+    for (const Quorum& quorum : in_touch_) {
       std::uint64_t least = UINT64_MAX;
-      for (std::size_t seat = 0; seat < voters_.size() && least > best; ++seat) {
-        if (!includes(set, seat)) continue;
-        const bool counts = (set & ~seats.agrees_with[seat]) == 0;
-        least = counts ? std::min<std::uint64_t>(least, score(*seats.reports[seat])) : 0;
+      for (const std::uint16_t place : quorum) {
+        least = std::min<std::uint64_t>(least, score(reports_[place]));
+        if (least <= best) break;
       }
       best = std::max(best, least);
     }
@@ -98,30 +100,27 @@ class Roster {
   [[nodiscard]] bool quorum_agrees(Test test) const {
     return quorum_reaches(test) > 0;
   }
-  [[nodiscard]] bool quorum_is_in_touch() const {
-    return quorum_agrees([](const Report&) { return true; });
-  }
+  [[nodiscard]] bool quorum_is_in_touch() const { return !in_touch_.empty(); }
 
   /// The replica that stands for or leads `ballot`, or null.
   [[nodiscard]] const Report* claimant(Ballot ballot) const;
+  /// The same, once it has won.
+  [[nodiscard]] const Report* leader(Ballot ballot) const;
   /// The replica other than `self` with the best log, or null.
   [[nodiscard]] const Report* best_log(NodeId self) const;
 
  private:
-  /// By place in `voters_`, which is also a bit of each mask.
-  struct Seats {
-    std::array<const Report*, members_max + 1> reports{};
-    /// Empty for a voter that is out of touch or unproven.
-    std::array<unsigned, members_max + 1> agrees_with{};
-  };
+  /// Its members' places in `reports_`.
+  using Quorum = boost::container::static_vector<std::uint16_t, members_max + 1>;
 
-  static bool includes(unsigned set, std::size_t seat) { return (set >> seat & 1U) != 0; }
-  [[nodiscard]] Seats seat_voters() const;
+  void find_quorums_in_touch();
 
+  /// The quorums that count. They change far more seldom than they are asked.
+  boost::container::small_vector<Quorum, members_max> in_touch_;
+  boost::container::small_vector<Report, members_max> reports_;
   Nodes voters_;
-  /// Each quorum that holds no smaller one.
+  /// Each quorum that holds no smaller one, as a bit for each place in `voters_`.
   std::vector<unsigned> quorums_;
-  std::vector<Report> reports_;
 };
 
 }  // namespace perdure::store

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "store/log/log.h"
 #include "store/log/roster.h"
 #include "store/store.h"
+#include "store/timing.h"
 
 namespace perdure::store {
 
@@ -16,12 +18,18 @@ class Tenure {
 
   /// Whether the Owner has been told.
   [[nodiscard]] bool owned() const { return owned_; }
+  /// The Owner is taking up the log, for which it needs another `step` soon.
+  [[nodiscard]] bool is_reading() const { return !is_read_; }
   [[nodiscard]] bool tail_committed() const { return committed_ >= opening_; }
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
 
-  LogIndex append(std::string payload, std::vector<BlobId> blobs);
+  /// As Store::is_congested.
+  [[nodiscard]] bool is_congested() const { return uncommitted_bytes_ > uncommitted_bytes_max; }
+
+  LogIndex append(std::string_view payload, std::span<const BlobId> blobs);
   void trim(LogIndex keep_from);
   void forget(const std::vector<LogIndex>& records);
+  void erase(LogIndex before) { erasures_.insert(before.value()); }
   void confirm(Task done);
   /// Forgets what is due, and returns it for the other members. That waits until all in touch have
   /// the log that far, so that any of them can go on alone if an operator says so.
@@ -37,7 +45,9 @@ class Tenure {
 
   /// Counts the reports, and makes the calls that are due.
   void step(const Roster& roster);
-  void tick();
+  /// Call it at each heartbeat for as long as it `needs_beats`.
+  void on_beat();
+  [[nodiscard]] bool needs_beats() const;
 
  private:
   struct Trim {
@@ -55,24 +65,44 @@ class Tenure {
     Task done;
   };
 
-  void hand_over_log();
+  void put(Entry entry);
+  void commit_through(std::uint64_t index);
+  void adopt(const Roster& roster);
+  [[nodiscard]] bool read_some();
   void apply_trims();
   void run_confirmations(const Roster& roster);
 
   Log& log_;
   Owner& owner_;
-  std::uint64_t& probe_;
   Ballot ballot_;
+  /// The index of the ballot's first entry.
   std::uint64_t opening_;
+  /// 0 until that entry is committed.
   std::uint64_t committed_ = 0;
+  /// The weight of this ballot's entries after `committed_`.
+  std::size_t uncommitted_bytes_ = 0;
   bool owned_ = false;
-  Ticks now_ = 0;
+  /// The Adoption has had every record, and has digested them.
+  bool is_read_ = false;
   /// What was committed at the last two multiples of `lag_ticks`, the earlier first. At first,
   /// the log that was adopted.
   std::array<Position, 2> lately_committed_;
+  /// The time since the last of those.
+  Ticks lately_ticks_ = 0;
+
+  /// Null once the shard is owned. It has been given the entries through `read_`.
+  std::unique_ptr<Adoption> adoption_;
+  std::uint64_t read_;
+
+  /// The Owner's requests that wait for a commit, in order. There are no more than records.
   std::deque<Trim> trims_;
   std::deque<Forgetting> forgettings_;
+  /// Those that wait for a quorum's echo. The probe outlasts the tenure, so that no old echo
+  /// counts.
   std::deque<Confirmation> confirmations_;
+  std::uint64_t& probe_;
+  /// An erasure is asked for once the entries before one of these are trimmed.
+  std::set<std::uint64_t> erasures_;
 };
 
 }  // namespace perdure::store

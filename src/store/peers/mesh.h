@@ -1,9 +1,12 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <protozero/pbf_writer.hpp>
+#include <span>
 
 #include "base/id.h"
 #include "io/loop.h"
@@ -29,7 +32,9 @@ class Mesh {
   struct Events {
     std::function<void(NodeId peer, bool restarted)> on_session;
     std::function<void(NodeId peer)> on_silence;
-    std::function<void(NodeId peer, const wire::Packet& packet)> on_packet;
+    std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
+    /// For each message in a wire::Packet, with its field's number. A failure ends the session.
+    std::function<Result<>(NodeId peer, int field, std::string_view message)> on_message;
   };
 
   Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options, Events events);
@@ -46,24 +51,34 @@ class Mesh {
   [[nodiscard]] bool connected(NodeId node) const;
 
   /// These queue for the next `flush`, and do nothing without a session.
-  void send(NodeId to, wire::Report report);
-  void send(NodeId to, wire::Advance advance);
-  void send(NodeId to, wire::Forget forget);
-  void send(NodeId to, wire::Fetch fetch);
-  void send(NodeId to, wire::Slice slice);
+  void send(NodeId to, const wire::Report& report);
+  void send(NodeId to, const wire::Forget& forget);
+  void send(NodeId to, const wire::Fetch& fetch);
   void send(NodeId to, wire::BlobNotice::Kind kind, BlobId id);
+  /// `encode(std::string&)` appends the message that goes in that field of a wire::Packet. Returns
+  /// whether there is a session.
+  bool send_encoded(NodeId to, int field, auto encode) {
+    Peer* peer = in_session(to);
+    if (peer == nullptr) return false;
+    {
+      protozero::pbf_writer packet(peer->outbox);
+      const protozero::pbf_writer message(packet, field);
+      encode(peer->outbox);
+    }
+    on_queued(*peer);
+    return true;
+  }
+  void send_room(NodeId to, std::uint64_t bytes);
 
   /// The same, for what nobody waits for: it leaves with the next packet or heartbeat.
   void send_later(NodeId to, wire::BlobNotice::Kind kind, BlobId id);
 
-  /// Call it between each two ticks, for the peers that should soon notice this node's silence.
-  void keep_close(NodeId node);
+  /// Only these, and any that are met later, are to notice this node's silence soon.
+  void keep_close(std::span<const NodeId> nodes);
 
   void flush();
   /// Follow it with a `flush`.
   void tick();
-  /// A heartbeat to every peer, from the middle of a turn.
-  void beat_now();
 
  private:
   /// Orders the opening of links and the learning of boots.
@@ -77,36 +92,47 @@ class Mesh {
   };
 
   struct Peer {
-    Presence presence = Presence::unheard;
-    std::uint64_t boot = 0;
-    Moment boot_learned = 0;
-    std::uint64_t session = 0;
+    NodeId node;
+    /// Null between sessions.
     std::unique_ptr<io::Link> link;
-    Moment link_opened = 0;
-    std::optional<wire::Packet> outbox;
-    std::size_t outbox_bytes = 0;
+    /// The encoded wire::Packet that is to leave next, and whether it leaves at the next `flush`.
+    std::string outbox;
     bool outbox_is_due = false;
+    /// When something last came from it, and last left for it.
+    Ticks heard = 0;
+    Ticks sent = 0;
+
+    Presence presence = Presence::unheard;
+    /// It is to get fast heartbeats.
     bool is_close = true;
     /// What each end has announced in this session.
     bool we_beat_slowly = false;
     bool it_beats_slowly = false;
-    Ticks heard = 0;
-    Ticks sent = 0;
+    std::uint64_t boot = 0;
+    Moment boot_learned = 0;
+    /// As in wire::Hello.
+    std::uint64_t session = 0;
+    Moment link_opened = 0;
     Ticks next_dial = 0;
   };
 
-  void dial(NodeId node, Peer& peer);
+  Peer& peer_of(NodeId node);
+  /// Null if it has not been met; or if there is no session.
+  [[nodiscard]] Peer* find(NodeId node) const;
+  [[nodiscard]] Peer* in_session(NodeId node) const;
+  void dial(Peer& peer);
   void greet(std::unique_ptr<io::Link> link, std::optional<NodeId> dialled);
   void send_hello(io::Link& link, std::uint64_t session) const;
   void on_hello(Moment opened, std::string_view message);
   void adopt(Moment opened, const wire::Hello& hello);
   void on_message(Moment opened, std::string_view message);
+  Result<> on_packet(Peer& peer, std::string_view packet);
   void on_close(Moment opened);
   void hang_up(Peer& peer);
   void transmit(Peer& peer);
-  void watch(NodeId node, Peer& peer);
-  /// Null without a session.
-  wire::Packet* outbox(NodeId node);
+  void watch(Peer& peer);
+  void send(NodeId to, int field, const google::protobuf::MessageLite& message);
+  void on_queued(Peer& peer);
   void make_due(Peer& peer);
 
   io::Loop& loop_;
@@ -115,12 +141,15 @@ class Mesh {
   Events events_;
   std::uint64_t boot_;
   Ticks now_ = 0;
+  /// The latest.
   Moment moment_ = 0;
-  std::map<NodeId, Peer> peers_;
+  /// None is ever removed.
+  boost::container::flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   /// Those whose outbox may be due.
   std::vector<Peer*> due_;
+  /// Both by when the link was opened.
   std::map<Moment, Handshake> handshakes_;
-  std::map<Moment, NodeId> sessions_;
+  boost::container::flat_map<Moment, Peer*> sessions_;
   Hold service_;
 };
 

@@ -9,24 +9,27 @@ constexpr Ticks keep_ticks = ticks(10min);
 
 }  // namespace
 
-DamagedFiles::DamagedFiles(io::Loop& loop, io::Disk& disk, std::vector<std::string> names,
-                           Task on_removed)
+DamagedFiles::DamagedFiles(io::Loop& loop, io::Disk& disk, std::vector<std::string> names)
     : disk_(disk),
       names_(std::move(names)),
-      on_removed_(std::move(on_removed)),
       worker_(empty() ? nullptr : loop.make_worker("log-remove", 1)) {}
 
 void DamagedFiles::tick(bool is_in_order) {
   in_order_ = is_in_order ? in_order_ + 1 : 0;
-  if (in_order_ < keep_ticks) return;
-  spdlog::info("removing {} files of a damaged log, which has been refilled", names_.size());
+  if (in_order_ >= keep_ticks) remove();
+}
+
+void DamagedFiles::remove() {
+  if (names_.empty()) return;
+  spdlog::info("removing {} files of a damaged log", names_.size());
+  is_removing_ = true;
   // The next start finds any that are left.
   worker_->run(
       [&disk = disk_, names = std::exchange(names_, {})] {
         for (const std::string& name : names) std::ignore = disk.remove(name);
         std::ignore = disk.sync();
       },
-      std::move(on_removed_));
+      [this] { is_removing_ = false; });
 }
 
 }  // namespace perdure::store

@@ -6,7 +6,8 @@
 
 #include "base/id.h"
 #include "io/disk.h"
-#include "store/wal/synced_writer.h"
+#include "store/wal/batch.h"
+#include "store/wal/open_file.h"
 #include "store/wal/wal.pb.h"
 
 namespace perdure::store {
@@ -26,8 +27,8 @@ struct WalFile {
   WalFileName name;
   disk::FileHeader header;
   std::uint64_t bytes = 0;
-  /// It is removed as soon as it is not needed.
-  bool rotten = false;
+  /// It has rotted or is to be erased, so it is removed as soon as it is not needed.
+  bool condemned = false;
   /// A file that a start has found may have been created just before a crash.
   bool name_is_synced = false;
 };
@@ -57,19 +58,14 @@ class WalWriter {
     std::uint64_t oldest_file_end = 0;
   };
 
-  /// Where a batch goes that needs nothing but one synced write.
-  struct Append {
-    OpenFile& to;
-    std::string frame;
-  };
-
   WalWriter(io::Disk& disk, NodeId node, std::uint64_t file_bytes, WalLayout layout);
 
   /// Blocks until the batch is durable. After a failure, pass the same batch again: it goes to
   /// another file, as the failed one can no longer be trusted with writes. `salt` is random.
-  [[nodiscard]] Result<Usage> write(disk::Batch& batch, std::uint64_t salt);
-  /// The same in two halves that do not block, unless files must be begun or retired.
-  [[nodiscard]] std::optional<Append> begin_append(disk::Batch& batch);
+  [[nodiscard]] Result<Usage> write(WalBatch& batch, std::uint64_t salt);
+  /// The same in two halves that do not block, between which the caller writes the staged frame.
+  /// Null if the batch is large, or files must be begun or retired.
+  [[nodiscard]] const OpenFile* begin_append(WalBatch& batch);
   [[nodiscard]] Result<Usage> end_append(const Result<>& written);
 
   [[nodiscard]] const WalLayout& layout() const { return layout_; }
@@ -80,13 +76,17 @@ class WalWriter {
   void add_spare(WalFile file) { layout_.spare.push_back(std::move(file)); }
   /// Gives up that file unless it has been reused or removed, and says whether it did.
   bool condemn(const WalFile& unsound);
+  /// Gives up every file that may hold a batch. The open one is written until `leave_condemned`.
+  void condemn_all();
+  void leave_condemned();
+  [[nodiscard]] bool has_condemned_files() const;
+  [[nodiscard]] bool has_spare() const;
 
  private:
-  [[nodiscard]] std::string payload_of(disk::Batch& batch) const;
+  [[nodiscard]] std::string_view payload_of(WalBatch& batch) const;
   [[nodiscard]] bool fits(std::size_t payload_bytes) const;
   [[nodiscard]] bool can_retire_a_file(std::uint64_t oldest_needed) const;
-  [[nodiscard]] std::string next_frame(std::string_view payload) const;
-  Result<> append(std::string_view payload);
+  [[nodiscard]] Usage usage() const;
   Result<WalFile> make_file(std::size_t first_payload_bytes);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
   Result<> fill(WalFile& file, std::string_view payload);

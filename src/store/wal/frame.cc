@@ -24,14 +24,18 @@ std::size_t frame_bytes(std::size_t payload_bytes) {
   return (sizeof(Prefix) + payload_bytes + sector_bytes - 1) / sector_bytes * sector_bytes;
 }
 
-std::string make_frame(std::string_view payload, std::uint64_t salt, std::uint64_t offset) {
+void write_frame(char* out, std::string_view payload, std::uint64_t salt, std::uint64_t offset) {
   INVARIANT(!payload.empty() && payload.size() <= INT32_MAX);
   const std::uint64_t seed = hash64(offset, salt);
   const auto length = static_cast<std::uint32_t>(payload.size());
   const Prefix prefix{hash64(payload, seed), length, checksum_of_length(length, seed)};
-  std::string frame(frame_bytes(length), '\0');
-  std::memcpy(frame.data(), &prefix, sizeof prefix);
-  payload.copy(frame.data() + sizeof prefix, length);
+  std::memcpy(out, &prefix, sizeof prefix);
+  payload.copy(out + sizeof prefix, length);
+}
+
+std::string make_frame(std::string_view payload, std::uint64_t salt, std::uint64_t offset) {
+  std::string frame(frame_bytes(payload.size()), '\0');
+  write_frame(frame.data(), payload, salt, offset);
   return frame;
 }
 

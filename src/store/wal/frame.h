@@ -15,6 +15,8 @@ inline constexpr std::size_t sector_bytes = 512;
 
 [[nodiscard]] std::size_t frame_bytes(std::size_t payload_bytes);
 
+/// `out` has `frame_bytes` of zeros.
+void write_frame(char* out, std::string_view payload, std::uint64_t salt, std::uint64_t offset);
 [[nodiscard]] std::string make_frame(std::string_view payload, std::uint64_t salt,
                                      std::uint64_t offset);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "base/formats.h"
 #include "store/wal/frame.h"
@@ -78,6 +79,41 @@ Result<> parse(const WalFile& file, const Frames& frames, std::size_t at, disk::
   return {};
 }
 
+Result<std::vector<Entry>> entries_in(const disk::EntryColumns& columns) {
+  const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0UZ); };
+  const int count = columns.ballots_size();
+  std::string_view payloads = columns.payloads();
+  std::string_view ids = columns.blob_ids();
+  if (columns.payload_sizes_size() != count || columns.blob_counts_size() != count ||
+      sum(columns.payload_sizes()) != payloads.size() ||
+      sum(columns.blob_counts()) * sizeof(BlobId) != ids.size() ||
+      std::ranges::any_of(columns.configs(), [&](std::int64_t at) { return at >= count; })) {
+    return fail(EIO, "the sizes of some log entries do not add up");
+  }
+  const auto take = [](std::string_view& from, std::size_t bytes) {
+    return std::exchange(from, from.substr(bytes)).substr(0, bytes);
+  };
+  std::vector<Entry> entries;
+  for (int at = 0; at < count; ++at) {
+    const bool is_config = std::ranges::count(columns.configs(), at) > 0;
+    entries.push_back(TRY(Entry::from_fields(Ballot{columns.ballots(at)}, is_config,
+                                             take(payloads, columns.payload_sizes(at)),
+                                             take(ids, columns.blob_counts(at) * sizeof(BlobId)))));
+  }
+  return entries;
+}
+
+Result<std::vector<Entry>> entries_in(const disk::Change& change) {
+  if (change.has_columns()) return entries_in(change.columns());
+  std::vector<Entry> entries;
+  entries.reserve(change.entries_size());
+  for (const wire::Entry& entry : change.entries()) {
+    entries.push_back(TRY(Entry::from_fields(Ballot{entry.ballot()}, entry.is_config(),
+                                             entry.payload(), entry.blob_ids())));
+  }
+  return entries;
+}
+
 /// Rebuilds a log from its changes. The earliest ones may be gone, so it can pass through states
 /// with gaps, which later changes trim away or rewrite.
 class Replay {
@@ -89,13 +125,15 @@ class Replay {
     log_.base = Position::from(change.base());
     log_.era = change.era();
     log_.removed = change.removed();
+    log_.erasure = change.erasure();
+    log_.is_erased = change.is_erased();
     log_.batch = batch;
     auto& entries = log_.entries;
     if (change.first_index() < first_ || change.first_index() > first_ + entries.size()) {
       first_ = change.first_index();
     }
-    entries.resize(change.first_index() - first_);
-    std::vector<Entry> added = TRY(unpack(change.entries()));
+    while (first_ + entries.size() > change.first_index()) entries.pop_back();
+    std::vector<Entry> added = TRY(entries_in(change));
     for (Entry& entry : added) entries.push_back({std::move(entry), batch});
     for (; first_ <= log_.base.index && !entries.empty(); ++first_) entries.pop_front();
     return {};

@@ -8,6 +8,7 @@
 #include "store/open.h"
 #include "store/wal/files.h"
 #include "store/wal/scrub.h"
+#include "store/wal/synced_writer.h"
 
 namespace perdure::store {
 
@@ -18,8 +19,8 @@ class Wal {
   using OnSynced = std::function<void(std::span<Log* const> logs)>;
 
   /// Starts by writing `first_batch`. `on_synced` follows each batch, with the logs that it covers.
-  Wal(io::Loop& loop, io::Disk& disk, const Options& options, WalLayout layout,
-      disk::Batch first_batch, OnSynced on_synced);
+  Wal(io::Loop& loop, io::Disk& disk, DiskRoom& room, const Options& options, WalLayout layout,
+      const disk::Batch& first_batch, OnSynced on_synced);
 
   ~Wal();
 
@@ -30,35 +31,70 @@ class Wal {
 
   /// Starts a batch, unless one is under way or no change is pressing. Other changes ride along.
   void flush();
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
   /// Makes all the changes so far pressing.
   void press() { is_pressed_ = true; }
   void tick();
+
+  [[nodiscard]] std::span<Log* const> logs() const { return logs_; }
+  [[nodiscard]] std::uint64_t live_bytes() const;
+  /// Whether some log does.
+  [[nodiscard]] bool awaits_erasure() const;
+
+  /// Starts to move the logs to fresh files and to remove all others, unless there is no room to.
+  [[nodiscard]] bool begin_erasing();
+  [[nodiscard]] bool is_erasing() const { return erasing_.has_value(); }
 
   /// Why the present batch has failed, or empty.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:
+  struct Erasing {
+    bool has_condemned = false;
+    /// Until its next step.
+    Ticks wait = 0;
+    /// Once the open file has been left.
+    std::optional<std::uint64_t> first_batch;
+  };
+
+  void begin_batch();
   void scrub();
+  void step_erasing();
+  [[nodiscard]] bool has_room_to_rewrite() const;
   void keep_a_spare();
   void rewrite(Log& log);
   void free_oldest_file();
   void write();
   void on_written(const Result<WalWriter::Usage>& usage);
 
-  io::Loop& loop_;
-  io::Disk& disk_;
-  std::uint64_t file_bytes_;
-  OnSynced on_synced_;
-  std::vector<Log*> logs_;
+  /// From the start of a batch until it is durable, however often it fails.
+  bool is_writing_ = true;
+  bool is_pressed_ = false;
+  /// The files are to be looked after, which happens between batches.
+  bool is_upkeep_due_ = true;
+  /// False once a look at all logs has found none, until one changes that does.
+  mutable bool may_await_erasure_ = false;
+  /// The logs that the next batch is to hold, and those that the present one does.
   std::vector<Log*> changed_;
   std::vector<Log*> syncing_;
   /// It lags, since finding it takes a look at every log. Empty when it is to be found again.
   std::optional<std::uint64_t> oldest_needed_;
-  std::uint64_t last_number_;
+  /// For how long it has lagged, and by about how many bytes.
+  Ticks oldest_lag_ticks_ = 0;
+  std::uint64_t oldest_lag_bytes_ = 0;
+  /// As of the last batch.
   WalWriter::Usage usage_;
+  std::optional<Erasing> erasing_;
   std::string trouble_;
+  /// Until the failed batch is written again, or 0.
   Ticks rewrite_in_ = 0;
-  bool is_pressed_ = false;
+
+  io::Loop& loop_;
+  io::Disk& disk_;
+  DiskRoom& room_;
+  std::uint64_t file_bytes_;
+  OnSynced on_synced_;
+  std::vector<Log*> logs_;
 
   std::unique_ptr<io::Worker> upkeep_;
   WalScrub scrub_;
@@ -67,7 +103,7 @@ class Wal {
   std::optional<WalFile> new_spare_;
 
   /// These two belong to the worker while it writes.
-  std::optional<disk::Batch> batch_;
+  WalBatch batch_;
   WalWriter writer_;
   std::unique_ptr<io::Worker> worker_;
   SyncedWriter appender_;

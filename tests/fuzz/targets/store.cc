@@ -7,6 +7,7 @@
 #include "store/blobs/blobs.pb.h"
 #include "store/blobs/pack.h"
 #include "store/blobs/transfer.h"
+#include "store/log/messages.h"
 #include "store/wal/frame.h"
 #include "store/wal/recovery.h"
 #include "tests/fuzz/target.h"
@@ -42,9 +43,20 @@ std::vector<disk::Batch> some_batches() {
     change.set_promise(7);
     change.set_first_index(number);
     change.mutable_base()->set_index(number / 3);
-    store::Entry entry{.ballot = Ballot{7}, .payload = fmt::format("entry {}", number++)};
-    entry.blobs.push_back(blob);
-    store::pack(entry, *change.mutable_entries());
+    const std::string payload = fmt::format("entry {}", number);
+    if (number++ == 2) {
+      disk::EntryColumns& columns = *change.mutable_columns();
+      columns.add_ballots(7);
+      columns.add_payload_sizes(payload.size());
+      columns.add_blob_counts(1);
+      columns.set_payloads(payload);
+      columns.set_blob_ids(blob.bytes());
+      continue;
+    }
+    store::wire::Entry& entry = *change.add_entries();
+    entry.set_ballot(7);
+    entry.set_payload(payload);
+    entry.set_blob_ids(blob.bytes());
   }
   return batches;
 }
@@ -86,14 +98,39 @@ bool recover_file(std::string_view input) {
   if (!recovered) return false;
   for (const store::SavedLog& log : recovered->logs) {
     std::uint64_t index = log.base.index;
-    for (const auto& [entry, batch] : log.entries) {
-      INVARIANT(entry.payload == fmt::format("entry {}", ++index));
+    for (const store::SavedEntry& saved : log.entries) {
+      INVARIANT(saved.entry.payload() == fmt::format("entry {}", ++index));
     }
   }
   return true;
 }
 
 const Registration wal_frames("wal_frames", {recover_file, file_seeds});
+
+Seeds slice_seeds() {
+  std::string slice;
+  store::Entry(Ballot{7}, "entry", std::array{blob}).append_to(slice);
+  store::SliceHeader{.ticket = 1, .head = {Ballot{7}, 1}, .base_config = ""}.append_to(slice);
+  return {slice};
+}
+
+/// Whatever is accepted reads the same once it has been passed on.
+bool read_slice(std::string_view input) {
+  const auto pass_on = [](std::string_view message) -> Result<std::string> {
+    store::Slice slice;
+    TRY(slice.parse(message));
+    std::string passed;
+    for (const store::Entry& entry : slice.entries) entry.append_to(passed);
+    slice.append_to(passed);
+    return passed;
+  };
+  std::ignore = store::Advance::parse(input);
+  const Result<std::string> passed = pass_on(input);
+  INVARIANT(!passed || pass_on(*passed).value() == *passed);
+  return passed.has_value();
+}
+
+const Registration log_slices("log_slices", {read_slice, slice_seeds});
 
 store::Blob blob_of(std::uint64_t size) {
   return {{size, size}, std::make_shared<const std::string>(size, static_cast<char>(size))};

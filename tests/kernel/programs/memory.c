@@ -54,7 +54,12 @@ static void of_files(void) {
 
   const int own = open("data", O_RDWR | O_CREAT, 0600);
   SHOW(pwrite(own, "second page", 11, page));
-  char* text = mmap(NULL, page, PROT_READ, MAP_SHARED, open("data", O_RDONLY), page);
+  char* text = mmap(NULL, page, PROT_READ, MAP_PRIVATE, open("data", O_RDONLY), page);
+  SHOW(madvise(text, page, MADV_DONTNEED));
+  puts(text);
+  const int unnamed = memfd_create("data", 0);
+  SHOW(pwrite(unnamed, "shared page", 11, page));
+  text = mmap(NULL, page, PROT_READ, MAP_SHARED, unnamed, page);
   SHOW(madvise(text, page, MADV_DONTNEED));
   puts(text);
   SHOW(mmap(NULL, page, PROT_READ, MAP_PRIVATE, 99, 0));

@@ -24,6 +24,7 @@ class FakeNames {
     return [this](const names::Registration& server, names::Registrar::Events events) {
       last_registration = std::move(events);
       if (!frozen) enter(server);
+      if (!frozen && last_registration.on_accepted) last_registration.on_accepted();
       return std::make_unique<names::Registrar>();
     };
   }

@@ -58,16 +58,15 @@ class Server {
 
  private:
   void answer() {
-    std::map<kit::ConnectionId, calls::ToClient> replies;
-    for (const auto& [connection, number, message] : front_->take()) {
-      if (!message) continue;
-      calls::ToClient& reply = replies[connection];
-      reply.set_finished(reply.finished() + 1);
-      for (const calls::Call& call : message->calls()) {
-        reply.add_answers()->set_ticket(call.ticket());
+    kit::Replies replies;
+    for (kit::Arrival& arrival : front_->take()) {
+      if (arrival.header.kind == kit::Arrival::Kind::call) {
+        replies.answer(arrival, calls::Answer::OUTCOME, "");
       }
+      replies.acknowledge(arrival);
     }
-    front_->send(std::move(replies));
+    front_->gather(replies);
+    front_->send();
   }
 
   std::unique_ptr<io::Port> port_;

@@ -43,4 +43,22 @@ bool InternetAddress::is_loopback() const {
 
 std::string InternetAddress::bytes() const { return is_v4_ ? to_bytes(v4_) : to_bytes(v6_); }
 
+InternetAddress InternetAddress::plain() const {
+  if (is_v4_) return *this;
+  InternetAddress address(IN6_IS_ADDR_V4MAPPED(&v6_.sin6_addr) ? AF_INET : AF_INET6);
+  address.v4_.sin_addr.s_addr = v6_.sin6_addr.s6_addr32[3];
+  address.v6_.sin6_addr = v6_.sin6_addr;
+  address.set_port(port());
+  return address;
+}
+
+InternetAddress InternetAddress::as_seen_by(int family) const {
+  if (!is_v4_ || family == AF_INET) return *this;
+  InternetAddress address(AF_INET6);
+  address.v6_.sin6_addr.s6_addr32[2] = htonl(UINT16_MAX);
+  address.v6_.sin6_addr.s6_addr32[3] = v4_.sin_addr.s_addr;
+  address.set_port(port());
+  return address;
+}
+
 }  // namespace perdure::kernel

@@ -1,11 +1,13 @@
 #include "kernel/objects/internet/internet_socket.h"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/stat.h>
 
 #include "kernel/bytes.h"
 #include "kernel/objects/internet/loopback.h"
 #include "kernel/objects/internet/options.h"
+#include "kernel/objects/unix_socket.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
 
@@ -42,6 +44,12 @@ Result<std::shared_ptr<InternetSocket>> InternetSocket::make(const Syscall& call
   return std::make_shared<InternetSocket>(std::move(state), flags);
 }
 
+InternetSocket::~InternetSocket() {
+  if (inner_ && state_.resets_at_close()) stand_in().reset_peer();
+}
+
+UnixSocket& InternetSocket::stand_in() const { return dynamic_cast<UnixSocket&>(*inner_); }
+
 template <typename T>
 Result<T> InternetSocket::if_ready(Result<T> result) const {
   return is_waiting(result) ? not_ready() : std::move(result);
@@ -51,14 +59,43 @@ bool InternetSocket::is_listening() const {
   return inner_ && inner_->option(SOL_SOCKET, SO_ACCEPTCONN) == to_bytes(1);
 }
 
+bool InternetSocket::is_on(int level, int name) const {
+  return leading<int>(kept_option(state_, level, name).value_or("")).value_or(0) != 0;
+}
+
+bool InternetSocket::wants_queued_errors() const {
+  return is_on(IPPROTO_IP, IP_RECVERR) || is_on(IPPROTO_IPV6, IPV6_RECVERR);
+}
+
+std::optional<InternetAddress> InternetSocket::inside(const Syscall& call,
+                                                      const InternetAddress& given) const {
+  const bool keeps_family = call.is_old_emulation() || (given.plain().family() != family() &&
+                                                        is_on(IPPROTO_IPV6, IPV6_V6ONLY));
+  const InternetAddress address = keeps_family ? given : given.plain();
+  return address.is_any() || address.is_loopback() ? std::optional(address) : std::nullopt;
+}
+
+Result<> InternetSocket::bind_inside(const Syscall& call, const InternetAddress& own) {
+  const bool takes_both =
+      own.family() == AF_INET6 && own.is_any() && !is_on(IPPROTO_IPV6, IPV6_V6ONLY);
+  const auto bound = loopback::bind(call, {own, takes_both});
+  if (!bound && is_on(SOL_SOCKET, SO_REUSEPORT)) {
+    return call.unsupported("sharing of a port with SO_REUSEPORT", bound.error().code);
+  }
+  inner_ = TRY(bound);
+  return {};
+}
+
 Result<> InternetSocket::bind(const Syscall& call, std::string_view address) {
   InternetAddress own = TRY(InternetAddress::parse(family(), address));
   if (!state_.bound_address().empty() || line_ || inner_) return fail(EINVAL);
   // A process moves between machines, so none of their addresses is its own.
-  if (!own.is_any() && !own.is_loopback()) return fail(EADDRNOTAVAIL);
+  const std::optional<InternetAddress> place = inside(call, own);
+  if (!place) return fail(EADDRNOTAVAIL);
   if (is_stream()) {
-    inner_ = TRY(loopback::bind(call, family(), own.port()));
-    own.set_port(loopback::port_in(inner_->own_address()));
+    TRY(bind_inside(call, *place));
+    state_.set_has_chosen_port(own.port() != 0);
+    own.set_port(loopback::address_in(inner_->own_address()).port());
   } else if (own.port() != 0 || !own.is_any()) {
     return call.unsupported("bind of a UDP socket to a port or an address", EADDRNOTAVAIL);
   }
@@ -82,6 +119,7 @@ Result<std::shared_ptr<Socket>> InternetSocket::accept(const Syscall& call, int 
   auto accepted = TRY(make(call, family(), type(), 0, flags));
   accepted->inner_ = std::move(inner);
   *accepted->state_.mutable_options() = state_.options();
+  accepted->state_.set_resets_at_close(state_.resets_at_close());
   accepted->timeouts = timeouts;
   return accepted;
 }
@@ -90,20 +128,24 @@ Result<> InternetSocket::connect(const Syscall& call, std::string_view address) 
   if (!is_stream()) return aim_datagrams(call, address);
   const InternetAddress peer = TRY(InternetAddress::parse(family(), address));
   if (is_connected_inside() || is_listening()) return fail(EISCONN);
-  const bool is_inside = !line_ && (peer.is_any() || peer.is_loopback()) &&
-                         loopback::is_bound(call, family(), peer.port());
-  return is_inside ? connect_inside(call, peer.port()) : connect_outside(call, peer);
+  std::optional<InternetAddress> place = inside(call, peer);
+  if (place && place->is_any()) place = InternetAddress::loopback(place->family(), peer.port());
+  const bool is_inside = !line_ && place && loopback::is_bound(call, *place);
+  return is_inside ? connect_inside(call, *place) : connect_outside(call, peer);
 }
 
-Result<> InternetSocket::connect_inside(const Syscall& call, std::uint16_t port) {
-  if (!inner_) inner_ = TRY(loopback::bind(call, family(), 0));
-  return if_ready(inner_->connect(call, loopback::address_of(family(), port)));
+Result<> InternetSocket::connect_inside(const Syscall& call, const InternetAddress& peer) {
+  if (!inner_) inner_ = TRY(loopback::bind(call, {InternetAddress::any(peer.family())}));
+  return if_ready(loopback::connect(call, *inner_, peer));
 }
 
 Result<> InternetSocket::connect_outside(const Syscall& call, const InternetAddress& peer) {
   files::Memo& memo = call.caller().memo;
   const files::Key awaits("connect");
   const bool is_first = !line_;
+  if (is_first && state_.has_chosen_port() && !call.is_old_emulation()) {
+    return call.unsupported("TCP connection from a chosen port", EADDRNOTAVAIL);
+  }
   if (is_first) TRY(open_line(call, peer.bytes()));
   const Result<> opened = line_->check_open();
   if (opened) return memo.note(awaits) != nullptr ? opened : fail(EISCONN);
@@ -133,7 +175,8 @@ Result<> InternetSocket::aim_datagrams(const Syscall& call, std::string_view add
 }
 
 Result<> InternetSocket::open_line(const Syscall& call, std::string_view peer) {
-  std::unique_ptr<Line> line = TRY(Line::open(call.vfs(), family(), is_stream(), peer));
+  const std::string options = call.is_old_emulation() ? "" : options_for_host(state_);
+  std::unique_ptr<Line> line = TRY(Line::open(call.vfs(), family(), is_stream(), peer, options));
   drop_line();
   if (inner_) state_.set_changes(state_.changes() + std::exchange(inner_, nullptr)->changes());
   line_ = std::move(line);
@@ -154,7 +197,7 @@ Result<> InternetSocket::shut_down(const Syscall& call, bool input, bool output)
 std::string InternetSocket::own_address() const {
   if (line_ && line_->check_open()) return line_->state().own_address();
   if (is_connected_inside()) {
-    return InternetAddress::loopback(family(), loopback::port_in(inner_->own_address())).bytes();
+    return loopback::address_in(inner_->own_address()).as_seen_by(family()).bytes();
   }
   const std::string& bound = state_.bound_address();
   return bound.empty() ? InternetAddress::any(family()).bytes() : bound;
@@ -165,13 +208,17 @@ Result<std::string> InternetSocket::peer_address() const {
     return line_->state().peer_address();
   }
   if (!inner_) return fail(ENOTCONN);
-  const std::uint16_t port = loopback::port_in(TRY(inner_->peer_address()));
-  return InternetAddress::loopback(family(), port).bytes();
+  return loopback::address_in(TRY(inner_->peer_address())).as_seen_by(family()).bytes();
 }
 
 Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& message) {
-  if (is_stream() || message.address.empty()) return write(call.caller().memo, message.bytes, {});
+  if (is_stream() || message.address.empty()) {
+    return send_to_peer(call.caller().memo, message.bytes, message.has_more);
+  }
   const std::string to = TRY(InternetAddress::parse(family(), message.address)).bytes();
+  if (wants_queued_errors() && !peer_address() && !call.is_old_emulation()) {
+    return call.unsupported("IP_RECVERR on a socket that is not connected", EOPNOTSUPP);
+  }
   if (!line_) TRY(open_line(call, {}));
   TRY(await_briefly(*line_));
   return if_ready(line_->send(message.bytes, to));
@@ -179,11 +226,19 @@ Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& mes
 
 Result<std::size_t> InternetSocket::write(files::Memo& memo, std::string_view bytes,
                                           files::Offset) {
-  if (is_connected_inside()) return if_ready(inner_->write(memo, bytes, {}));
+  return send_to_peer(memo, bytes, false);
+}
+
+Result<std::size_t> InternetSocket::send_to_peer(files::Memo& memo, std::string_view bytes,
+                                                 bool has_more) {
+  if (is_connected_inside()) {
+    if (has_more || is_on(IPPROTO_TCP, TCP_CORK)) return if_ready(stand_in().write_corked(bytes));
+    return if_ready(inner_->write(memo, bytes, {}));
+  }
   if (!line_ || line_->state().peer_address().empty()) {
     return fail(is_stream() ? EPIPE : EDESTADDRREQ);
   }
-  return if_ready(line_->send(bytes, {}));
+  return if_ready(line_->send(bytes, {}, has_more));
 }
 
 Result<Socket::Message> InternetSocket::receive(const Syscall& call, std::size_t size, bool peek) {
@@ -213,12 +268,29 @@ Result<std::string> InternetSocket::option(int level, int name) {
   }
 }
 
-Result<> InternetSocket::set_option(int level, int name, std::string_view value) {
-  return keep_option(state_, level, name, value);
+Result<> InternetSocket::set_option(const Syscall& call, int level, int name,
+                                    std::string_view value) {
+  if (call.is_old_emulation()) return keep_option(state_, level, name, value);
+  TRY(check_option(call, state_, level, name, value));
+  const std::string before = options_for_host(state_);
+  TRY(keep_option(state_, level, name, effective_value(level, name, value)));
+  if (level == SOL_SOCKET && name == SO_LINGER) state_.set_resets_at_close(is_on(level, name));
+  std::string after = options_for_host(state_);
+  // Either of these sends what has been held back.
+  if (level == IPPROTO_TCP && name == (is_on(level, name) ? TCP_NODELAY : TCP_CORK)) {
+    if (inner_) stand_in().uncork();
+    if (line_ && (line_->state().has_more() || is_on(level, TCP_CORK))) after += pushing_option();
+  }
+  return line_ && after != before ? line_->set_options(after) : Result<>{};
 }
 
 Result<files::Status> InternetSocket::stat(files::Memo&) {
   return files::Status{.inode = state_.inode(), .mode = S_IFSOCK | ACCESSPERMS};
+}
+
+std::optional<std::uint64_t> InternetSocket::edges(int events) const {
+  if (!inner_) return changes();
+  return changes() - inner_->changes() + *inner_->edges(events);
 }
 
 int InternetSocket::poll() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "files/saving.h"
 #include "kernel/objects/internet/address.h"
@@ -8,6 +9,8 @@
 #include "kernel/objects/socket.h"
 
 namespace perdure::kernel {
+
+class UnixSocket;
 
 /// A TCP or UDP socket. It leads out through a Line, unless it listens or connects to a listener of
 /// its own image: see loopback.h. Nothing outside can connect to it.
@@ -19,6 +22,7 @@ class InternetSocket final : public Socket {
   static void add_kind(files::Restorer& restorer, files::Vfs& vfs);
 
   InternetSocket(SavedInternetSocket state, int flags) : Socket(flags), state_(std::move(state)) {}
+  ~InternetSocket() override;
 
   [[nodiscard]] int family() const override { return state_.family(); }
   [[nodiscard]] int type() const override { return state_.type(); }
@@ -32,16 +36,18 @@ class InternetSocket final : public Socket {
   Result<std::size_t> send(const Syscall& call, const Message& message) override;
   Result<Message> receive(const Syscall& call, std::size_t size, bool peek) override;
   Result<std::string> option(int level, int name) override;
-  Result<> set_option(int level, int name, std::string_view value) override;
+  Result<> set_option(const Syscall& call, int level, int name, std::string_view value) override;
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   Result<files::Status> stat(files::Memo& memo) override;
   int poll() override;
+  [[nodiscard]] std::optional<std::uint64_t> edges(int events) const override;
   [[nodiscard]] bool has_arrival() const override { return line_ && line_->has_arrival(); }
   Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
   [[nodiscard]] std::uint64_t changes() const override;
   [[nodiscard]] std::string name() const override;
+  [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override { return "internet-socket"; }
   [[nodiscard]] std::string save(files::Saver& saver) const override;
 
@@ -49,11 +55,20 @@ class InternetSocket final : public Socket {
   [[nodiscard]] bool is_stream() const { return type() == SOCK_STREAM; }
   [[nodiscard]] bool is_connected_inside() const { return inner_ && inner_->peer_address(); }
   [[nodiscard]] bool is_listening() const;
-  Result<> connect_inside(const Syscall& call, std::uint16_t port);
+  [[nodiscard]] bool is_on(int level, int name) const;
+  /// IP_RECVERR or its like is on. There is no queue for those errors.
+  [[nodiscard]] bool wants_queued_errors() const;
+  /// Which of the image's own addresses a program means by this one. Empty if none.
+  [[nodiscard]] std::optional<InternetAddress> inside(const Syscall& call,
+                                                      const InternetAddress& given) const;
+  Result<> bind_inside(const Syscall& call, const InternetAddress& own);
+  Result<> connect_inside(const Syscall& call, const InternetAddress& peer);
   Result<> connect_outside(const Syscall& call, const InternetAddress& peer);
   Result<> aim_datagrams(const Syscall& call, std::string_view address);
   Result<> open_line(const Syscall& call, std::string_view peer);
   void drop_line();
+  Result<std::size_t> send_to_peer(files::Memo& memo, std::string_view bytes, bool has_more);
+  [[nodiscard]] UnixSocket& stand_in() const;
   /// A wait becomes EAGAIN under O_NONBLOCK.
   template <typename T>
   Result<T> if_ready(Result<T> result) const;

@@ -18,10 +18,11 @@ constexpr std::size_t datagram_bytes_max = 65507;
 }  // namespace
 
 Result<std::unique_ptr<Line>> Line::open(files::Vfs& vfs, int family, bool is_stream,
-                                         std::string_view peer) {
+                                         std::string_view peer, std::string_view options) {
   const auto code = is_stream ? outside::network_connect : outside::network_open_datagrams;
-  const Result<CallId> call =
-      vfs.outside().ask_network(files::make_operation(code, {family}, {peer}));
+  calls::Operation operation = files::make_operation(code, {family}, {peer});
+  if (!options.empty()) operation.add_strings(std::string(options));
+  const Result<CallId> call = vfs.outside().ask_network(std::move(operation));
   if (!call && call.error().code == EAGAIN) return fail(ENOBUFS);
   SavedLine state;
   state.set_is_stream(is_stream);
@@ -120,7 +121,7 @@ Result<> Line::check_open() {
   return {};
 }
 
-Result<std::size_t> Line::send(std::string_view bytes, std::string_view to) {
+Result<std::size_t> Line::send(std::string_view bytes, std::string_view to, bool has_more) {
   TRY(check_open());
   if (state_.output_ended()) return fail(EPIPE);
   if (state_.resumes() != vfs_.outside().resumes().count) return fail(ECONNRESET);
@@ -132,7 +133,9 @@ Result<std::size_t> Line::send(std::string_view bytes, std::string_view to) {
     return fail(EMSGSIZE);
   }
   if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
-  const CallId call = TRY(start(outside::network_send, {bytes, to}));
+  const CallId call =
+      TRY(start(has_more ? outside::network_send_more : outside::network_send, {bytes, to}));
+  state_.set_has_more(has_more);
   SavedLine::Send& send = *state_.add_sends();
   send.set_call(call.value());
   send.set_size(bytes.size());
@@ -156,6 +159,15 @@ Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
   if (first.bytes().empty()) state_.mutable_input()->erase(state_.input().begin());
   ask_for_input();
   return message;
+}
+
+Result<> Line::set_options(std::string_view options) {
+  refresh();
+  if (state_.opening_error() != 0) return {};
+  const Result<CallId> call = start(outside::network_set_options, {options});
+  if (!call) return fail(ENOBUFS);
+  state_.add_sends()->set_call(call->value());
+  return {};
 }
 
 Result<> Line::shut_down(bool input, bool output) {

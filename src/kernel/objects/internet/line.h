@@ -19,7 +19,7 @@ class Line {
  public:
   /// `peer` may be empty for datagrams.
   static Result<std::unique_ptr<Line>> open(files::Vfs& vfs, int family, bool is_stream,
-                                            std::string_view peer);
+                                            std::string_view peer, std::string_view options);
   Line(files::Vfs& vfs, SavedLine state) : vfs_(vfs), state_(std::move(state)) {}
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
@@ -29,8 +29,10 @@ class Line {
   /// Succeeds once it is connected.
   Result<> check_open();
 
-  Result<std::size_t> send(std::string_view bytes, std::string_view to);
+  Result<std::size_t> send(std::string_view bytes, std::string_view to, bool has_more = false);
   Result<Socket::Message> receive(std::size_t size, bool peek);
+  /// As outside/network.h has them.
+  Result<> set_options(std::string_view options);
   Result<> shut_down(bool input, bool output);
 
   [[nodiscard]] int poll();

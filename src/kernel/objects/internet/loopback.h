@@ -1,10 +1,9 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
-#include <string>
 #include <string_view>
 
+#include "kernel/objects/internet/address.h"
 #include "kernel/objects/socket.h"
 
 namespace perdure::kernel {
@@ -13,12 +12,21 @@ namespace perdure::kernel {
 /// these connections never touch the host, and outlive any crash.
 namespace loopback {
 
-/// The AF_UNIX address that stands for a port.
-[[nodiscard]] std::string address_of(int family, std::uint16_t port);
-[[nodiscard]] std::uint16_t port_in(std::string_view address);
-[[nodiscard]] bool is_bound(const Syscall& call, int family, std::uint16_t port);
-/// A new stand-in at this port, or at a free one for 0.
-Result<std::shared_ptr<Socket>> bind(const Syscall& call, int family, std::uint16_t port);
+/// The addresses at which a socket is reached.
+struct Binding {
+  /// It is not a mapped one.
+  InternetAddress address;
+  /// It is IPv6's wildcard, without IPV6_V6ONLY.
+  bool takes_both_families = false;
+};
+
+/// Where a connected stand-in is, given the AF_UNIX address of either end.
+[[nodiscard]] InternetAddress address_in(std::string_view stand_in);
+[[nodiscard]] bool is_bound(const Syscall& call, const InternetAddress& address);
+/// A new stand-in. A port of 0 is replaced by a free one.
+Result<std::shared_ptr<Socket>> bind(const Syscall& call, Binding binding);
+/// Connects a stand-in that `bind` gave.
+Result<> connect(const Syscall& call, Socket& socket, const InternetAddress& peer);
 
 }  // namespace loopback
 }  // namespace perdure::kernel

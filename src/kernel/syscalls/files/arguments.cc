@@ -1,5 +1,7 @@
 #include "kernel/syscalls/files/arguments.h"
 
+#include <sys/stat.h>
+
 #include <array>
 #include <climits>
 
@@ -14,6 +16,7 @@ Result<PathArgument> read_path(Syscall& call, int folder, Address address, int f
   }
 
   const std::string& text = *caller.memo.note(key);
+  if (folder == AT_FDCWD && !text.starts_with('/')) TRY(call.vfs().hold_working_folder(caller));
   if (!text.empty() || (flags & AT_EMPTY_PATH) == 0) {
     return PathArgument{text, folder, (flags & AT_SYMLINK_NOFOLLOW) == 0};
   }
@@ -26,6 +29,18 @@ Result<files::FileRef> opened_file(Syscall& call, int descriptor) {
   files::FileRef file = TRY(call.caller().file(descriptor));
   if ((file->flags() & O_PATH) != 0) return fail(EBADF);
   return file;
+}
+
+Result<files::Status> make_special(const Syscall& call, files::PathAt path, std::uint32_t mode) {
+  Result<files::Status> made = call.vfs().make_special(call.caller(), path, mode);
+  if (made || made.error().code != EPERM) return made;
+  return call.unsupported("named pipe or socket outside the private folders", EPERM);
+}
+
+std::unexpected<Error> refusal_of_mode(const Syscall& call, Error error, std::uint32_t mode) {
+  if (error.code != EPERM || (mode & (S_ISUID | S_ISGID)) == 0)
+    return std::unexpected(std::move(error));
+  return call.unsupported("set-ID bit on a mounted file", EPERM);
 }
 
 Reply open_pair(const Syscall& call, files::FileRef first, files::FileRef second,

@@ -26,6 +26,14 @@ struct PathArgument {
 /// The descriptor's file, or EBADF if it was opened with O_PATH.
 [[nodiscard]] Result<files::FileRef> opened_file(Syscall& call, int descriptor);
 
+/// files::Vfs::make_special, whose refusal is reported.
+[[nodiscard]] Result<files::Status> make_special(const Syscall& call, files::PathAt path,
+                                                 std::uint32_t mode);
+
+/// The failure of a call that gives a file this mode. It is reported if a set-ID bit was the cause.
+[[nodiscard]] std::unexpected<Error> refusal_of_mode(const Syscall& call, Error error,
+                                                     std::uint32_t mode);
+
 /// Opens both files or neither, and gives the program their numbers. `flags` may hold O_CLOEXEC.
 [[nodiscard]] Reply open_pair(const Syscall& call, files::FileRef first, files::FileRef second,
                               Address numbers_at, int flags);

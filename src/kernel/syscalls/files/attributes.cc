@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "kernel/limits.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
 
@@ -19,13 +20,18 @@ using Times = std::array<timespec, 2>;
 
 constexpr Times times_now{{{0, UTIME_NOW}, {0, UTIME_NOW}}};
 
+Reply reply_to(const Syscall& call, const Change& change, const Result<>& changed) {
+  return changed ? Reply(0) : refusal_of_mode(call, changed.error(), change.mode.value_or(0));
+}
+
 Reply change_path(Syscall& call, int folder, Address address, int flags, const Change& change) {
   const PathArgument path = TRY(read_path(call, folder, address, flags));
-  return zero_or_error(call.vfs().change(call.caller(), path.at(), change));
+  return reply_to(call, change, call.vfs().change(call.caller(), path.at(), change));
 }
 
 Reply change_file(Syscall& call, int descriptor, const Change& change) {
-  return zero_or_error(TRY(opened_file(call, descriptor))->change(call.caller().memo, change));
+  return reply_to(call, change,
+                  TRY(opened_file(call, descriptor))->change(call.caller().memo, change));
 }
 
 Reply sys_fchmodat(Syscall& call, int folder, Address path, std::uint32_t mode) {
@@ -70,8 +76,10 @@ Reply sys_fchown(Syscall& call, int descriptor, uid_t uid, gid_t gid) {
 Result<std::optional<Duration>> time_to_set(Syscall& call, const timespec& time) {
   if (time.tv_nsec == UTIME_OMIT) return std::nullopt;
   if (time.tv_nsec == UTIME_NOW) {
-    const Duration now = call.outside().last_clocks().wall;
-    return Duration(call.caller().memo.first(files::Key("now"), now.count()));
+    files::Memo& memo = call.caller().memo;
+    const files::Key key("now");
+    if (memo.note(key) == nullptr && !call.is_old_emulation()) call.outside().read_clocks();
+    return Duration(memo.first(key, call.outside().last_clocks().wall.count()));
   }
   if (time.tv_nsec < 0 || time.tv_nsec >= std::nano::den) return fail(EINVAL);
   constexpr std::int64_t seconds_max = INT64_MAX / std::nano::den - 1;
@@ -84,8 +92,9 @@ Reply set_times(Syscall& call, int folder, Address path, const Times& times, int
   const auto modified = TRY(time_to_set(call, times[1]));
   if (!accessed && !modified) return 0;
   const Change change{.accessed = accessed, .modified = modified};
-  if (path == 0 && folder != AT_FDCWD) return change_file(call, folder, change);
-  return change_path(call, folder, path, flags, change);
+  if (path != 0 || folder == AT_FDCWD) return change_path(call, folder, path, flags, change);
+  if (flags != 0 && !call.is_old_emulation()) return fail(EINVAL);
+  return change_file(call, folder, change);
 }
 
 Reply sys_utimensat(Syscall& call, int folder, Address path, Address times, int flags) {
@@ -116,16 +125,19 @@ Reply sys_utime(Syscall& call, Address path, Address address) {
 
 Reply sys_truncate(Syscall& call, Address path, std::int64_t size) {
   if (size < 0) return fail(EINVAL);
+  TRY(check_file_limit(call, size, [&]() -> Result<files::Status> {
+    return call.vfs().stat(call.caller(), {TRY(call.read_string(path, PATH_MAX))});
+  }));
   return change_path(call, AT_FDCWD, path, 0, {.size = size});
 }
 
 Reply sys_ftruncate(Syscall& call, int descriptor, std::int64_t size) {
   if (size < 0 || !TRY(opened_file(call, descriptor))->writable()) return fail(EINVAL);
+  const FileRef file = TRY(opened_file(call, descriptor));
+  TRY(check_file_limit(call, size, [&] { return file->stat(call.thread().memo); }));
   return change_file(call, descriptor, {.size = size});
 }
 
-/// Extends the file, but reserves nothing. It writes the last byte, since a truncation could cut
-/// off what another process has just added.
 Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset,
                     std::int64_t size) {
   const FileRef file = TRY(opened_file(call, descriptor));
@@ -133,24 +145,34 @@ Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset
   if (!file->writable()) return fail(EBADF);
   if (!file->seekable()) return fail(ESPIPE);
   if (file->mapping().kind != files::Mapping::Kind::copy) return fail(ENODEV);
-  if (mode != 0 || (file->flags() & O_APPEND) != 0) return fail(EOPNOTSUPP);
+  if (mode != 0) return call.unsupported("fallocate with flags", EOPNOTSUPP);
+  if ((file->flags() & O_APPEND) != 0 && call.is_old_emulation()) return fail(EOPNOTSUPP);
   if (offset > INT64_MAX - size) return fail(EFBIG);
 
   files::Memo& memo = call.caller().memo;
   const std::uint64_t end = offset + size;
+  TRY(check_file_limit(call, end, [&] { return file->stat(memo); }));
+  if (!call.is_old_emulation()) return zero_or_error(file->allocate(memo, offset, size));
   if (TRY(file->stat(memo)).size < end) TRY(file->write(memo, std::string(1, '\0'), end - 1));
   return 0;
 }
 
+Reply refuse_attribute_of_file(Syscall& call, int descriptor) {
+  TRY(opened_file(call, descriptor));
+  return fail(ENOTSUP);
+}
+
 void refuse_extended_attributes(Table& table) {
-  const std::initializer_list<std::pair<std::uint64_t, std::string_view>> calls{
-      {SYS_getxattr, "getxattr"},         {SYS_lgetxattr, "lgetxattr"},
-      {SYS_fgetxattr, "fgetxattr"},       {SYS_setxattr, "setxattr"},
-      {SYS_lsetxattr, "lsetxattr"},       {SYS_fsetxattr, "fsetxattr"},
-      {SYS_listxattr, "listxattr"},       {SYS_llistxattr, "llistxattr"},
-      {SYS_flistxattr, "flistxattr"},     {SYS_removexattr, "removexattr"},
-      {SYS_lremovexattr, "lremovexattr"}, {SYS_fremovexattr, "fremovexattr"}};
-  for (const auto& [number, name] : calls) table.add_constant(number, name, -ENOTSUP);
+  const std::initializer_list<std::pair<std::uint64_t, std::string_view>> of_paths{
+      {SYS_getxattr, "getxattr"},       {SYS_lgetxattr, "lgetxattr"},
+      {SYS_setxattr, "setxattr"},       {SYS_lsetxattr, "lsetxattr"},
+      {SYS_listxattr, "listxattr"},     {SYS_llistxattr, "llistxattr"},
+      {SYS_removexattr, "removexattr"}, {SYS_lremovexattr, "lremovexattr"}};
+  for (const auto& [number, name] : of_paths) table.add_constant(number, name, -ENOTSUP);
+  table.add(SYS_fgetxattr, "fgetxattr", refuse_attribute_of_file);
+  table.add(SYS_fsetxattr, "fsetxattr", refuse_attribute_of_file);
+  table.add(SYS_flistxattr, "flistxattr", refuse_attribute_of_file);
+  table.add(SYS_fremovexattr, "fremovexattr", refuse_attribute_of_file);
 }
 
 }  // namespace

@@ -1,7 +1,11 @@
 #include "kernel/syscalls/files/buffers.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <climits>
+
+#include "kernel/records.h"
 
 namespace perdure::kernel {
 namespace {
@@ -49,10 +53,33 @@ Result<std::string> Buffers::gather(std::uint64_t start, std::size_t size) const
   return bytes;
 }
 
+Result<std::size_t> Buffers::room(std::uint64_t start, std::size_t size) const {
+  std::size_t room = 0;
+  const Result<> whole = visit(start, size, [&](Address address, std::size_t, std::size_t part) {
+    const std::uint64_t writable = writable_bytes(call_, address, part, 0).value_or(0);
+    room += writable;
+    return writable == part ? Result<>{} : fail(EFAULT);
+  });
+  if (room == 0) TRY(whole);
+  return room;
+}
+
 Result<> Buffers::scatter(std::uint64_t start, std::string_view bytes) const {
   return visit(start, bytes.size(), [&](Address address, std::size_t done, std::size_t part) {
     return call_.write_bytes(address, bytes.substr(done, part));
   });
+}
+
+Result<std::uint64_t> writable_bytes(const Syscall& call, Address address, std::uint64_t size,
+                                     std::uint64_t least) {
+  if (call.is_old_emulation()) return size;
+  size = call.process().space->memory().accessible(address, size, PROT_WRITE);
+  if (size < least) return fail(EFAULT);
+  return size;
+}
+
+Result<> pace(const Syscall& call) {
+  return call.is_old_emulation() ? Result<>{} : call.caller().memo.pace();
 }
 
 Reply count_or_error(const files::Memo& memo, Error error) {

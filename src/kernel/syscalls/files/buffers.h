@@ -23,6 +23,8 @@ class Buffers {
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] Result<std::string> gather(std::uint64_t start, std::size_t size) const;
+  /// As `writable_bytes`, of `size` bytes from `start`, and with at least one of them.
+  [[nodiscard]] Result<std::size_t> room(std::uint64_t start, std::size_t size) const;
   [[nodiscard]] Result<> scatter(std::uint64_t start, std::string_view bytes) const;
 
  private:
@@ -33,6 +35,14 @@ class Buffers {
   std::vector<Range> ranges_;
   std::uint64_t size_ = 0;
 };
+
+/// Ask before taking anything that could not be put back: how much of the buffer can be written.
+/// EFAULT if that is under `least`.
+[[nodiscard]] Result<std::uint64_t> writable_bytes(const Syscall& call, Address address,
+                                                   std::uint64_t size, std::uint64_t least);
+
+/// files::Memo::pace, for the calling thread.
+[[nodiscard]] Result<> pace(const Syscall& call);
 
 /// A failure after some bytes have moved gives their count instead.
 [[nodiscard]] Reply count_or_error(const files::Memo& memo, Error error);

@@ -1,6 +1,6 @@
-// What is done to a descriptor or its open file: close, dup, seek, sync, fcntl, ioctl and locks.
+// What is done to a descriptor or its open file: close, dup, seek, sync, fcntl and ioctl.
 #include <linux/close_range.h>
-#include <sys/file.h>
+#include <linux/random.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -9,9 +9,14 @@
 #include <algorithm>
 #include <climits>
 
+#include "files/tree/named_file.h"
+#include "kernel/late_writes.h"
 #include "kernel/objects/pipe.h"
+#include "kernel/objects/socket.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
+#include "kernel/syscalls/files/locks.h"
+#include "kernel/system.h"
 
 namespace perdure::kernel {
 namespace {
@@ -28,13 +33,21 @@ constexpr std::size_t memfd_name_max = 250;
 Reply sys_close(Syscall& call, int descriptor) {
   const files::Caller caller = call.caller();
   const files::Key key("closing");
-  if (!caller.memo.held(key)) caller.memo.hold(key, TRY(caller.descriptors.remove(descriptor)));
+  if (!caller.memo.held(key)) {
+    const files::FileRef file = TRY(caller.descriptors.remove(descriptor));
+    prepare_to_close(call.system(), call.process(), file);
+    caller.memo.hold(key, file);
+  }
   return zero_or_error(caller.memo.held(key)->flush(caller.memo));
 }
 
 Reply sys_close_range(Syscall& call, unsigned first, unsigned last, unsigned flags) {
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) {
     return fail(EINVAL);
+  }
+  if ((flags & CLOSE_RANGE_UNSHARE) != 0 && !call.is_old_emulation() &&
+      call.system().threads_of(call.process()).size() > 1) {
+    return call.unsupported("CLOSE_RANGE_UNSHARE in a process with threads", EINVAL);
   }
   DescriptorTable& table = call.caller().descriptors;
   std::vector<int> numbers;
@@ -47,7 +60,7 @@ Reply sys_close_range(Syscall& call, unsigned first, unsigned last, unsigned fla
     if ((flags & CLOSE_RANGE_CLOEXEC) != 0) {
       TRY(table.set_close_on_exec(number, true));
     } else {
-      TRY(table.remove(number));
+      prepare_to_close(call.system(), call.process(), TRY(table.remove(number)));
     }
   }
   return 0;
@@ -72,7 +85,9 @@ Reply sys_dup2(Syscall& call, int from, int to) {
 }
 
 Reply sys_lseek(Syscall& call, int descriptor, std::int64_t offset, int whence) {
-  return TRY(opened_file(call, descriptor))->seek(call.caller().memo, offset, whence);
+  const FileRef file = TRY(opened_file(call, descriptor));
+  if ((whence < SEEK_SET || whence > SEEK_HOLE) && !call.is_old_emulation()) return fail(EINVAL);
+  return file->seek(call.caller().memo, offset, whence);
 }
 
 Reply sys_fsync(Syscall& call, int descriptor) {
@@ -86,70 +101,71 @@ Reply sys_syncfs(Syscall& call, int descriptor) {
   return sys_sync(call);
 }
 
-/// For advice, which changes nothing here.
-Reply check_seekable(Syscall& call, int descriptor) {
+/// Waits for the whole file, which is more than any of its flags asks.
+Reply sys_sync_file_range(Syscall& call, int descriptor, std::int64_t offset, std::int64_t size,
+                          unsigned flags) {
+  const FileRef file = TRY(opened_file(call, descriptor));
+  if (!call.is_old_emulation()) {
+    constexpr unsigned known =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if ((flags & ~known) != 0 || offset < 0 || size < 0 || offset > INT64_MAX - size)
+      return fail(EINVAL);
+    if (dynamic_cast<files::NamedFile*>(file.get()) == nullptr) return fail(ESPIPE);
+  }
+  return zero_or_error(file->sync(call.caller().memo));
+}
+
+/// These two only steer a cache, and there is none.
+Reply sys_fadvise(Syscall& call, int descriptor, std::int64_t /*offset*/, std::int64_t size,
+                  int advice) {
   if (!TRY(opened_file(call, descriptor))->seekable()) return fail(ESPIPE);
+  const bool is_known = advice >= POSIX_FADV_NORMAL && advice <= POSIX_FADV_NOREUSE;
+  return call.is_old_emulation() || (is_known && size >= 0) ? Reply(0) : fail(EINVAL);
+}
+
+Reply sys_readahead(Syscall& call, int descriptor) {
+  const FileRef file = TRY(opened_file(call, descriptor));
+  if (call.is_old_emulation()) return file->seekable() ? Reply(0) : fail(ESPIPE);
+  if (!file->readable()) return fail(EBADF);
+  const auto* named = dynamic_cast<files::NamedFile*>(file.get());
+  return named != nullptr && !named->is_folder() ? Reply(0) : fail(EINVAL);
+}
+
+Reply set_status_flags(Syscall& call, File& file, int flags) {
+  // On a file in the tree, Linux does nothing for O_ASYNC, and O_DIRECT only avoids a cache.
+  if (!call.is_old_emulation() && !file.seekable()) {
+    if ((flags & O_ASYNC) != 0) return call.unsupported("O_ASYNC", EINVAL);
+    if ((flags & O_DIRECT) != 0) return call.unsupported("O_DIRECT on a pipe or socket", EINVAL);
+  }
+  file.set_status_flags(flags);
   return 0;
 }
 
-Reply sys_flock(Syscall& call, int descriptor, int operation) {
-  const FileRef file = TRY(opened_file(call, descriptor));
-  const int kind = operation & ~LOCK_NB;
-  if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return fail(EINVAL);
-  if (!file->lockable()) return fail(ENOLCK);
-  return zero_or_error(file->lock(call.caller().memo, operation));
-}
-
-Result<LockRange> wanted_lock(Syscall& call, File& file, const struct flock& given) {
-  if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
-    return fail(EINVAL);
+/// Null unless Linux has the command, and it is not emulated.
+const char* missing_command(int command) {
+  switch (command) {
+    case F_OFD_GETLK:
+    case F_OFD_SETLK:
+    case F_OFD_SETLKW:
+      return "open-file-description lock";
+    case F_GETOWN:
+    case F_SETOWN:
+    case F_GETOWN_EX:
+    case F_SETOWN_EX:
+    case F_GETSIG:
+    case F_SETSIG:
+      return "fcntl for SIGIO";
+    case F_GETLEASE:
+    case F_SETLEASE:
+      return "file lease";
+    case F_NOTIFY:
+      return "F_NOTIFY";
+    case F_ADD_SEALS:
+    case F_GET_SEALS:
+      return "file seal";
+    default:
+      return nullptr;
   }
-  const files::Caller caller = call.caller();
-  std::int64_t origin = 0;
-  if (given.l_whence == SEEK_CUR) {
-    origin = static_cast<std::int64_t>(TRY(file.seek(caller.memo, 0, SEEK_CUR)));
-  } else if (given.l_whence == SEEK_END) {
-    origin = static_cast<std::int64_t>(TRY(file.stat(caller.memo)).size);
-  } else if (given.l_whence != SEEK_SET) {
-    return fail(EINVAL);
-  }
-  // Another thread may move the cursor while this one waits.
-  origin = static_cast<std::int64_t>(caller.memo.first(files::Key("lock's origin"), origin));
-
-  std::int64_t start = 0;
-  std::int64_t end = 0;
-  if (__builtin_add_overflow(origin, given.l_start, &start) ||
-      __builtin_add_overflow(start, given.l_len, &end)) {
-    return fail(EOVERFLOW);
-  }
-  if (end < start) std::swap(start, end);
-  if (start < 0) return fail(EINVAL);
-  return LockRange{given.l_type, static_cast<std::uint64_t>(start),
-                   given.l_len == 0 ? LockRange::no_end : static_cast<std::uint64_t>(end)};
-}
-
-Reply lock_records(Syscall& call, File& file, int command, Address address) {
-  auto given = TRY(call.read<struct flock>(address));
-  if (!file.lockable()) return fail(ENOLCK);
-  const LockRange wanted = TRY(wanted_lock(call, file, given));
-  if (command == F_GETLK) {
-    const std::optional<files::RecordLock> held = TRY(file.find_conflict(call.caller(), wanted));
-    given.l_type = static_cast<short>(held ? held->type : F_UNLCK);
-    if (held) {
-      given.l_whence = SEEK_SET;
-      given.l_start = static_cast<off_t>(held->start);
-      given.l_len =
-          held->end == LockRange::no_end ? 0 : static_cast<off_t>(held->end - held->start);
-      given.l_pid = held->pid;
-    }
-    return zero_or_error(call.write(address, given));
-  }
-
-  if ((wanted.type == F_RDLCK && !file.readable()) ||
-      (wanted.type == F_WRLCK && !file.writable())) {
-    return fail(EBADF);
-  }
-  return zero_or_error(file.lock_records(call.caller(), wanted, command == F_SETLKW));
 }
 
 Reply pipe_capacity(File& file, std::optional<std::uint32_t> wanted) {
@@ -178,8 +194,7 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
       return file->flags() |
              (file->seekable() && (file->flags() & O_PATH) == 0 ? large_file_flag : 0);
     case F_SETFL:
-      TRY(opened_file(call, descriptor))->set_status_flags(number);
-      return 0;
+      return set_status_flags(call, *TRY(opened_file(call, descriptor)), number);
     case F_GETPIPE_SZ:
       return pipe_capacity(*file, std::nullopt);
     case F_SETPIPE_SZ:
@@ -187,10 +202,26 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_GETLK:
     case F_SETLK:
     case F_SETLKW:
-      return lock_records(call, *TRY(opened_file(call, descriptor)), command, argument);
+      return lock_records(call, TRY(opened_file(call, descriptor)), command, argument);
     default:
+      if (!call.is_old_emulation()) TRY(opened_file(call, descriptor));
+      if (const char* what = missing_command(command)) return call.unsupported(what, EINVAL);
       return fail(EINVAL);
   }
+}
+
+/// ENOTTY would say that Linux has no such request for this file.
+Reply refuse_request(Syscall& call, files::File& file, unsigned request) {
+  if (call.is_old_emulation()) return fail(ENOTTY);
+  const bool is_socket = dynamic_cast<Socket*>(&file) != nullptr;
+  if (is_socket && (_IOC_TYPE(request) == _IOC_TYPE(SIOCGIFCONF) || request == TIOCOUTQ)) {
+    return call.unsupported(fmt::format("ioctl {:#x} on a socket", request), EOPNOTSUPP);
+  }
+  if (request == RNDGETENTCNT && file.name().ends_with("random") &&
+      S_ISCHR(TRY(file.stat(call.thread().memo)).mode)) {
+    return call.unsupported("ioctl RNDGETENTCNT", EOPNOTSUPP);
+  }
+  return fail(ENOTTY);
 }
 
 Reply sys_ioctl(Syscall& call, int descriptor, unsigned request) {
@@ -212,7 +243,7 @@ Reply sys_ioctl(Syscall& call, int descriptor, unsigned request) {
           call.write(address, static_cast<int>(std::min<std::uint64_t>(ready, INT_MAX))));
     }
     default:
-      return fail(ENOTTY);
+      return refuse_request(call, *file, request);
   }
 }
 
@@ -235,11 +266,11 @@ void add_file_descriptor_calls(Table& table) {
   table.add(SYS_lseek, "lseek", sys_lseek);
   table.add(SYS_fsync, "fsync", sys_fsync);
   table.add(SYS_fdatasync, "fdatasync", sys_fsync);
-  table.add(SYS_sync_file_range, "sync_file_range", sys_fsync);
+  table.add(SYS_sync_file_range, "sync_file_range", sys_sync_file_range);
   table.add(SYS_sync, "sync", sys_sync);
   table.add(SYS_syncfs, "syncfs", sys_syncfs);
-  table.add(SYS_fadvise64, "fadvise64", check_seekable);
-  table.add(SYS_readahead, "readahead", check_seekable);
+  table.add(SYS_fadvise64, "fadvise64", sys_fadvise);
+  table.add(SYS_readahead, "readahead", sys_readahead);
   table.add(SYS_flock, "flock", sys_flock);
   table.add(SYS_fcntl, "fcntl", sys_fcntl);
   table.add(SYS_ioctl, "ioctl", sys_ioctl);

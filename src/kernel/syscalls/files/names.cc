@@ -2,6 +2,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <cstdio>
+
 #include "kernel/objects/pipe.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
@@ -14,8 +16,16 @@ Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint
   const PathArgument path = TRY(read_path(call, folder, address));
   // Nothing is made or truncated if there is no number for it.
   TRY(caller.descriptors.next_free());
-  files::FileRef file = TRY(call.vfs().open(caller, path.at(), flags, mode));
-  if (const auto inode = file->named_pipe()) file = TRY(PipeEnd::open_named(call, *inode, flags));
+  Result<files::FileRef> opened = call.vfs().open(caller, path.at(), flags, mode);
+  if (!opened) return refusal_of_mode(call, opened.error(), (flags & O_CREAT) != 0 ? mode : 0);
+  files::FileRef file = std::move(*opened);
+  if (file->named_pipe()) {
+    file = TRY(PipeEnd::open_named(call, file, flags));
+  } else if (const auto* end = dynamic_cast<PipeEnd*>(file.get());
+             end != nullptr && !call.is_old_emulation()) {
+    // Through /proc/self/fd.
+    file = end->reopen(flags);
+  }
   return caller.descriptors.add(std::move(file), (flags & O_CLOEXEC) != 0);
 }
 
@@ -25,10 +35,14 @@ Reply sys_openat(Syscall& call, int folder, Address path, int flags) {
 }
 
 Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode) {
-  if ((mode & S_IFMT) != 0 && !S_ISREG(mode) && !S_ISFIFO(mode)) return fail(EPERM);
+  const bool is_old = call.is_old_emulation();
+  const bool is_special = S_ISFIFO(mode) || (S_ISSOCK(mode) && !is_old);
+  if ((mode & S_IFMT) != 0 && !S_ISREG(mode) && !is_special) {
+    return fail(is_old || S_ISCHR(mode) || S_ISBLK(mode) || S_ISDIR(mode) ? EPERM : EINVAL);
+  }
   const PathArgument path = TRY(read_path(call, folder, address));
-  if (S_ISFIFO(mode)) {
-    TRY(call.vfs().make_special(call.caller(), path.at(), mode));
+  if (is_special) {
+    TRY(make_special(call, path.at(), mode));
   } else {
     TRY(call.vfs().open(call.caller(), path.at(), O_CREAT | O_EXCL | O_WRONLY, mode));
   }
@@ -50,7 +64,12 @@ Reply sys_renameat2(Syscall& call, int from_folder, Address from, int to_folder,
                     unsigned flags) {
   const PathArgument source = TRY(read_path(call, from_folder, from));
   const PathArgument target = TRY(read_path(call, to_folder, to));
-  return zero_or_error(call.vfs().rename(call.caller(), source.at(), target.at(), flags));
+  const Result<> renamed = call.vfs().rename(call.caller(), source.at(), target.at(), flags);
+  if (!renamed && renamed.error().code == EINVAL && flags == RENAME_EXCHANGE) {
+    return call.unsupported(
+        "RENAME_EXCHANGE on this file system, or of a folder with what it holds", EINVAL);
+  }
+  return zero_or_error(renamed);
 }
 
 Reply sys_linkat(Syscall& call, int from_folder, Address from, int to_folder, Address to,
@@ -80,9 +99,7 @@ Reply sys_fchdir(Syscall& call, int descriptor) {
 }
 
 Reply sys_getcwd(Syscall& call, Address buffer, std::uint64_t size) {
-  const files::TrackedPath& folder = call.caller().context.working_folder;
-  if (folder.removed()) return fail(ENOENT);
-  const std::string text = folder.text() + '\0';
+  const std::string text = TRY(call.vfs().working_path(call.caller())) + '\0';
   if (text.size() > size) return fail(ERANGE);
   TRY(call.write_bytes(buffer, text));
   return text.size();

@@ -14,6 +14,7 @@
 
 #include "files/tree/named_file.h"
 #include "kernel/syscalls/files/arguments.h"
+#include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/files/calls.h"
 
 namespace perdure::kernel {
@@ -75,8 +76,12 @@ Reply sys_fstat(Syscall& call, int descriptor, Address out) {
   return write_stat(call, out, TRY(TRY(caller.file(descriptor))->stat(caller.memo)));
 }
 
-Reply sys_statx(Syscall& call, int folder, Address path, int flags, unsigned /*mask*/,
+Reply sys_statx(Syscall& call, int folder, Address path, int flags, unsigned mask,
                 Address address) {
+  if (!call.is_old_emulation() &&
+      ((mask & STATX__RESERVED) != 0 || (flags & AT_STATX_SYNC_TYPE) == AT_STATX_SYNC_TYPE)) {
+    return fail(EINVAL);
+  }
   const Status status = TRY(stat_path(call, folder, path, flags & ~AT_STATX_SYNC_TYPE));
   const outside::Spec& spec = call.vfs().spec();
   struct statx out{};
@@ -129,7 +134,14 @@ Reply sys_faccessat2(Syscall& call, int folder, Address address, int mode, int f
 Reply sys_readlinkat(Syscall& call, int folder, Address address, Address buffer, int size) {
   if (size <= 0) return fail(EINVAL);
   const PathArgument path = TRY(read_path(call, folder, address));
-  const std::string target = TRY(call.vfs().read_link(call.caller(), path.at())).substr(0, size);
+  files::PathAt at = path.at();
+  at.may_be_empty = !call.is_old_emulation();
+  const Result<std::string> whole = call.vfs().read_link(call.caller(), at);
+  if (!whole && path.text.empty() &&
+      (whole.error().code == EINVAL || whole.error().code == ENOTDIR)) {
+    return fail(ENOENT);
+  }
+  const std::string target = TRY(whole).substr(0, size);
   TRY(call.write_bytes(buffer, target));
   return target.size();
 }
@@ -159,6 +171,7 @@ Reply sys_getdents64(Syscall& call, int descriptor, Address buffer, unsigned siz
   files::Memo& memo = call.caller().memo;
   const host::Entry* entry = TRY(folder->peek_entry(memo));
   if (entry != nullptr && record_size(*entry) > size) return fail(EINVAL);
+  if (entry != nullptr) size = TRY(writable_bytes(call, buffer, size, record_size(*entry)));
   std::string records;
   for (; entry != nullptr && records.size() + record_size(*entry) <= size;
        entry = folder->entry_at_hand()) {

@@ -6,7 +6,9 @@
 namespace perdure::kernel {
 
 Result<std::shared_ptr<Socket>> socket_of(const Syscall& call, int descriptor) {
-  auto socket = std::dynamic_pointer_cast<Socket>(TRY(call.caller().file(descriptor)));
+  const files::FileRef file = TRY(call.caller().file(descriptor));
+  if ((file->flags() & O_PATH) != 0 && !call.is_old_emulation()) return fail(EBADF);
+  auto socket = std::dynamic_pointer_cast<Socket>(file);
   if (!socket) return fail(ENOTSOCK);
   return socket;
 }
@@ -31,8 +33,8 @@ Error limit_wait(const Syscall& call, Error error, int flags, Duration timeout) 
   if ((flags & MSG_DONTWAIT) != 0) return {EAGAIN};
   if (timeout == 0ns) return error;
   // The first attempts may have blocked on something else, such as a path.
-  Timeout& deadline = call.thread().progress->deadline;
-  if (!deadline) deadline = call.outside().read_clocks().running + timeout;
+  std::optional<Deadline>& deadline = call.thread().progress->deadline;
+  if (!deadline) deadline = {call.outside().read_clocks().running + timeout};
   const Wait wait(call);
   return wait.expired() ? Error{EAGAIN} : wait.block().error();
 }

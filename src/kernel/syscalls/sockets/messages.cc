@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "kernel/bytes.h"
 #include "kernel/records.h"
@@ -38,12 +39,18 @@ struct ControlHeader {
   int type;
 };
 
+Result<Buffers> buffers_of(const Syscall& call, const Header& header) {
+  if (header.vector_size > IOV_MAX && !call.is_old_emulation()) return fail(EMSGSIZE);
+  return Buffers::from_vector(call, header.vector, header.vector_size);
+}
+
 /// `message` has all but the bytes. Its files go with the first of those.
 Result<> send_pieces(const Syscall& call, Socket& socket, const Buffers& buffers,
                      Socket::Message message) {
   files::Memo& memo = call.thread().memo;
   if (socket.type() != SOCK_STREAM && buffers.size() > piece_bytes_max) return fail(EMSGSIZE);
   do {
+    TRY(pace(call));
     if (memo.progress() > 0) message.files.clear();
     const std::size_t size = std::min(buffers.size() - memo.progress(), piece_bytes_max);
     message.bytes = TRY(buffers.gather(memo.progress(), size));
@@ -55,6 +62,10 @@ Result<> send_pieces(const Syscall& call, Socket& socket, const Buffers& buffers
 Reply send(const Syscall& call, Socket& socket, const Buffers& buffers, Socket::Message message,
            int flags) {
   if ((flags & MSG_OOB) != 0) return call.unsupported("urgent data on a socket", EOPNOTSUPP);
+  message.has_more = (flags & MSG_MORE) != 0 && !call.is_old_emulation();
+  if (message.has_more && socket.type() == SOCK_DGRAM && socket.family() != AF_UNIX) {
+    return call.unsupported("MSG_MORE on a UDP socket", EOPNOTSUPP);
+  }
   const files::Memo& memo = call.thread().memo;
   const Result<> sent = send_pieces(call, socket, buffers, std::move(message));
   if (sent) return memo.progress();
@@ -95,10 +106,14 @@ Result<std::vector<files::FileRef>> files_to_send(const Syscall& call, const Hea
 Reply sys_sendmsg(Syscall& call, int descriptor, Address header_at, int flags) {
   const auto socket = TRY(socket_of(call, descriptor));
   const auto header = TRY(call.read<Header>(header_at));
-  const Buffers buffers = TRY(Buffers::from_vector(call, header.vector, header.vector_size));
+  const Buffers buffers = TRY(buffers_of(call, header));
   Socket::Message message;
   message.address = TRY(read_address(call, header.name, static_cast<int>(header.name_size)));
-  if (socket->family() == AF_UNIX) message.files = TRY(files_to_send(call, header));
+  if (socket->family() == AF_UNIX) {
+    message.files = TRY(files_to_send(call, header));
+  } else if (header.control_size >= sizeof(ControlHeader) && !call.is_old_emulation()) {
+    return call.unsupported("control message on a TCP or UDP socket", EINVAL);
+  }
   return send(call, *socket, buffers, std::move(message), flags);
 }
 
@@ -109,7 +124,8 @@ Result<Socket::Message> receive_pieces(const Syscall& call, Socket& socket, cons
   const bool peek = (flags & MSG_PEEK) != 0;
   const bool fills = (flags & MSG_WAITALL) != 0 && socket.type() == SOCK_STREAM && !peek;
   while (true) {
-    const std::size_t room = buffers.size() - memo.progress();
+    TRY(pace(call));
+    const std::size_t room = TRY(buffers.room(memo.progress(), buffers.size() - memo.progress()));
     Socket::Message message =
         TRY(socket.receive(call, std::min(room, files::transfer_bytes_max), peek));
     const std::string_view kept = std::string_view(message.bytes).substr(0, room);
@@ -128,8 +144,18 @@ struct Received {
 
 Result<Received> receive(const Syscall& call, int descriptor, const Buffers& buffers, int flags) {
   const auto socket = TRY(socket_of(call, descriptor));
-  if ((flags & MSG_OOB) != 0) return call.unsupported("urgent data on a socket", EOPNOTSUPP);
-  if ((flags & MSG_ERRQUEUE) != 0) return fail(EAGAIN);
+  if ((flags & MSG_OOB) != 0) {
+    // EINVAL says that none has come.
+    const bool could_have_some = socket->type() == SOCK_STREAM && !call.is_old_emulation();
+    return call.unsupported("urgent data on a socket", could_have_some ? EINVAL : EOPNOTSUPP);
+  }
+  if ((flags & MSG_ERRQUEUE) != 0) return call.unsupported("a socket's error queue", EAGAIN);
+  if (socket->type() == SOCK_STREAM && socket->family() != AF_UNIX && !call.is_old_emulation()) {
+    if ((flags & MSG_TRUNC) != 0) return call.unsupported("MSG_TRUNC on a TCP socket", EOPNOTSUPP);
+    if ((flags & MSG_WAITALL) != 0 && (flags & MSG_PEEK) != 0) {
+      return call.unsupported("MSG_WAITALL with MSG_PEEK on a TCP socket", EOPNOTSUPP);
+    }
+  }
   const files::Memo& memo = call.thread().memo;
   Result<Socket::Message> piece = receive_pieces(call, *socket, buffers, flags);
   if (!piece) {
@@ -172,7 +198,7 @@ Result<> give_files(const Syscall& call, const std::vector<files::FileRef>& file
 
 Reply sys_recvmsg(Syscall& call, int descriptor, Address header_at, int flags) {
   auto header = TRY(call.read<Header>(header_at));
-  const Buffers buffers = TRY(Buffers::from_vector(call, header.vector, header.vector_size));
+  const Buffers buffers = TRY(buffers_of(call, header));
   const Received received = TRY(receive(call, descriptor, buffers, flags));
   header.flags = (flags & MSG_CMSG_CLOEXEC) | (received.cut ? MSG_TRUNC : 0);
   TRY(give_files(call, received.last_piece.files, header, (flags & MSG_CMSG_CLOEXEC) != 0));

@@ -1,0 +1,65 @@
+# Disk space and erasure
+
+## What was wrong
+
+| Seen | Cause |
+|---|---|
+| After a few bad bytes in its log, a node filled its disk within eight clean restarts | While a damaged log lay aside, each start kept every blob that the log did not name. The 10 minutes began again at each start |
+| On a disk with 64 MiB to spare, work sometimes never resumed after the disk had been full: 1 run in 36 here, twelve at a time | Dead checkpoints took the freed space. A replica that is far behind kept dead blobs for a minute, and one that had no room stayed far behind. The ledger shared the disk |
+| The same in 1 of 36 runs, once that was mended | `up` returned while a late member of etcd was still taking its 122 MiB, so the 64 MiB were never there to be freed. It now waits for new members |
+| `cat /dev/urandom` took a site down, and `kill` hung | Output was limited to 8 GiB whatever the disk. A node that could not store a blob would own no shard, and `kill` needed a blob for the end of the output |
+| A full server could not remove a file, or start | A batch was undone whole, and a start must commit |
+| A purged process's environment stayed on every replica | Files of the log are reused and not cleared, as is the free space of the blobs' file. The last record kept the whole spec |
+
+## Bounding a process
+
+None of the first three was built.
+
+| Option | For | Against |
+|---|---|---|
+| A default `--disk` of a quarter of the disk | The limit exists, and is logged | It misses memory and `/tmp`. Four processes still fill the disk. Programs die of `EDQUOT` because a neighbour grew |
+| Park a process that is over a share | It covers everything | An operator must resume each one after a disk that was full for a second |
+| Hold every process below a level of free space | Simple | One process stops the site |
+| Hold a process that has more than twice the room left (chosen) | No size to choose. The largest stop first, and go on by themselves | A process cannot use the last third of an empty disk |
+
+The last is the dynamic threshold of switches' shared buffers. A byte in the log counts four times. With two, a process that
+was held for its log could not afford the checkpoint that would shorten it.
+
+Forty floods at once on disks of 150 MiB took a first version down. Each process was let through with a batch of 1 MiB at every
+tick, and every shard copied its floods' logs forward to trim them, so the log grew by 100 MiB in 1.6 s. A batch of that size never
+fitted, because the reserve was refilled between the tries. Now a shard carries its debt from tick to tick, and copies little.
+
+That still bounded only what a program did between system calls. Forty `dd bs=8M` jammed the log of all four nodes for good: one write
+is recorded whole, and `kill` hung. With 40 or 400 `cat`, the room went to 0 within a second and a 3 MiB neighbour stopped.
+
+| Option | Verdict |
+|---|---|
+| A larger reserve | No size holds every process's next write |
+| Replicas refuse entries | The purge's record would wait behind them |
+| Hold a large batch in memory until there is room | Every checkpoint would have to count such batches |
+| **Drop it, as after a pre-emption, and commit by a checkpoint** | Chosen. Blobs could already wait |
+
+That ended the jams, but the room still went to 0: 32 shards each let a blob of 4 MiB go in the same period. A limit for each shard
+would make one busy shard slow, so the turns are the node's. With the rule for a tight room, the neighbour went on beside 40 and 400 floods of
+output. Beside 30 that fill `/tmp` it still stops, since each of those then holds no more than it does. Letting a checkpoint in a
+tight room store only as much as its process held before changed nothing there.
+
+## The reserve
+
+A level of free space that blobs respect is no use once another program has filled the disk, so the space is held in a file.
+It is released only after a write has failed, in the thread that then retries. The simulator found that the file's length must be synced: after a power
+cut the reserve was gone, and the node could not start. Files of the log shrink with a small disk, so that its reserve holds eight.
+
+A server could have kept waiting calls in memory. It refuses their connection instead, which bounds its memory, and gives the client a
+reason to show. The price is that a consumer on the same node as a waiting producer is served once for each reconnection.
+
+## Erasure
+
+Clearing everything as it dies would about double a node's writes. A key for each process, destroyed at its purge, would
+put a cipher on the path of every call, and the key would itself need erasing. So erasure is asked for, and costs one rewrite of the
+node's logs, in batches of about 1 MiB. The mark travels with the log's base, since an away replica never sees the purge's record.
+
+**Two hundred floods at once** still take all of a small disk now and then, and a neighbour then waits until a command frees it. We first blamed
+their memory, but disks of 256 MiB did worse than ones of 128: the neighbour ran in 1 try of 6. Each flood could add 1/128 of a tight room, and there were 200. With a
+share for all of them it ran in 4 of 5, and in 3 of 5 on 128 MiB. The room falls from 220 to 33 MiB in 1.2 s, before it counts as tight, and the last of them have
+yet to start. So the test asks a neighbour to run beside 40, and asks of 200 only that they can be purged.

@@ -1,0 +1,21 @@
+# Changing the emulation under old logs
+
+A log replays only under the emulation that recorded it. Release 0.1.0 had dozens of wrong answers to fix, and its
+crashed sites had to carry on. None of the options below was timed: they were judged by what could go wrong.
+
+| Option | Verdict |
+|---|---|
+| Keep a second copy of the kernel for old logs | Exact, but thousands of lines twice, and its state would need translating |
+| Log the conversion as an event | Needs no checkpoint. But 0.1.0 would take the new entry for a divergence, not for a newer format |
+| Guard each difference, and convert at a checkpoint | Chosen. It uses what pre-emption already had: nothing is logged or let out until the next checkpoint |
+
+Two things were not obvious.
+
+- **A blocked call must end as it began.** Its memo names the calls that it has made by keys that the handler computes. A newer
+  handler could miss one and make it again. Waiting for a moment with no call in flight might take for ever, so each blocked call
+  carries a flag instead. The price is that objects of the old shape can appear after the conversion.
+- **The table of calls is part of the log.** A trap's fingerprint covers as many arguments as its handler takes. Giving `msync` its
+  third argument would have parked every process that had called it. So the old table is frozen.
+
+To check it, 0.1.0 ran eighteen programs that use the changed calls, with no checkpoint after their start, and was killed.
+The new build was then killed three times as it came up. None diverged.

@@ -1,0 +1,71 @@
+/*
+ * One message, and workers who take it, act on it and fail (docs/design/models.md).
+ *
+ * A worker's step is logged and replayed, so a crash of its node changes nothing here, except that
+ * an operator may then end it without a replay.
+ */
+
+#include "checking.pml"
+
+mtype = {
+  nothing,
+  aside_if_changed,   /* A message is set aside if its taker has changed anything since the take. */
+  mark_at_sending,    /* A write counts as a change when it is sent, and not when it is answered. */
+  mark_open_files,    /* So does a close of the queue while a file is open for writing. */
+  aside_if_unknown,   /* It is set aside if its taker was ended with writes in an unreplayed log. */
+  aside_at_rebind,    /* And if its server is rebound. */
+  delivery_limit      /* And once it has been delivered LIMIT times. */
+};
+
+hidden byte acted_on_once, takers_are_bounded;
+
+#define WAITING 0
+#define TAKEN 1
+#define ASIDE 2
+#define DONE 3
+
+byte message = WAITING, holder, deliveries, effects;
+
+inline give_up(is_suspect) {
+  skip;
+  if
+  :: message == TAKEN && holder == _pid ->
+     message = ((is_suspect) || keeps(delivery_limit) && deliveries >= LIMIT -> ASIDE : WAITING)
+  :: else
+  fi
+}
+
+inline send() {
+  sent = true;
+  marked = marked || keeps(mark_at_sending);
+  effects++;
+  check(acted_on_once, effects == 1)
+}
+
+active [WORKERS] proctype worker() {
+  bool marked, sent, buffered, closed;
+
+end_idle:
+  atomic {
+    message == WAITING -> message = TAKEN; holder = _pid; deliveries++;
+    check(takers_are_bounded, deliveries <= LIMIT)
+  }
+  do
+  :: atomic { !sent && !buffered && !closed -> send() }
+  :: atomic { !sent && !buffered && !closed -> buffered = true }
+  :: atomic { buffered -> buffered = false; send() }
+  :: atomic { sent && !marked -> marked = true }                       /* The write is answered. */
+  :: atomic { sent && message == TAKEN && holder == _pid -> message = DONE; break }
+  :: atomic {
+       !closed -> closed = true;
+       give_up(keeps(aside_if_changed) && (marked || keeps(mark_open_files) && buffered))
+     }
+  :: atomic { give_up(keeps(aside_if_changed) && marked); break }      /* It ends. */
+  :: atomic { give_up(keeps(aside_if_unknown) && sent); break }        /* It is ended, unreplayed. */
+  od
+}
+
+active proctype operator() {
+end_idle:
+  atomic { message == TAKEN -> message = (keeps(aside_at_rebind) -> ASIDE : WAITING) }
+}

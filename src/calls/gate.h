@@ -1,0 +1,97 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <string>
+
+#include "base/fifo.h"
+#include "calls/rpc.h"
+#include "io/timer.h"
+
+namespace perdure::calls {
+
+/// The output gate of one life of one caller: it decides when each call, cancel and settle may go
+/// to its server's Outbox. On each handle, calls leave in the order of their admission.
+///
+/// - A write, a cancel and a settle wait until their causes are committed.
+/// - A read has no effect, so it needs no commit. But a later write on its handle waits until the
+///   read's result is committed. Otherwise a replay could make the read again, and see that write.
+/// - Nothing follows a call that may wait, until that is answered. So a server holds at most one
+///   waiting call for each handle, and needs no credit for it. A close cancels such calls.
+///
+/// Marks must never decrease. Destroying the gate withdraws the calls in flight, whose successors
+/// in the next life carry the same IDs.
+class Gate {
+ public:
+  /// A caller with no log gives every mark as zero, and its writes do not wait for reads.
+  Gate(io::Loop& loop, Client& client, Caller caller, Sender& sender, bool has_log);
+  ~Gate();
+
+  [[nodiscard]] Mark committed() const { return committed_; }
+  /// Make one for each server, and keep it in place for as long as the gate lasts.
+  [[nodiscard]] Route make_route(const std::string& server);
+
+  /// The call is kept at, across lost connections and restarts, until the sender has its answer.
+  void admit(Rpc& rpc, Route& route, Mark causes);
+  /// It overtakes the handle's queue. The answer is ECANCELED, or a write's original outcome.
+  void cancel(Rpc& rpc, Mark causes);
+  /// Lets go of a call whose answer is recorded at `result`. If the caller has a log, a write is
+  /// then settled. True if other calls now wait for that commit.
+  bool retire(Rpc& rpc, Mark result);
+  /// Lets the server free the handle's records up to `sequence`, and its mark too if `closed`.
+  void settle(Route& route, HandleId handle, std::uint64_t sequence, bool closed, Mark causes);
+  /// A server has found this life fenced or diverged, so nothing more may leave.
+  void shut() { is_shut_ = true; }
+
+  void on_committed(Mark mark);
+
+ private:
+  using Calls = List<Rpc, &Rpc::in_gate>;
+
+  /// A handle that has calls.
+  struct Lane {
+    Calls gated;
+    /// Those that have left, or were cancelled before they could. Only the last may be a waiter.
+    Calls out;
+    std::uint32_t reads_out = 0;
+    /// Where the latest result of a read is recorded.
+    Mark read_result;
+  };
+
+  /// What to do once `causes` is committed.
+  struct Wait {
+    enum class For : std::uint8_t { lane, cancel, settle };
+    Mark causes;
+    For what = For::lane;
+    /// The settle frees a mark or much room, so it does not wait long for a call to ride with.
+    bool is_urgent = false;
+    bool closed = false;
+    HandleId handle;
+    std::uint64_t sequence = 0;
+    Route* route = nullptr;
+    /// To cancel. Null if it has been retired meanwhile.
+    Rpc* rpc = nullptr;
+  };
+
+  void wait(const Wait& wait);
+  void perform(const Wait& wait);
+  void drain(Lane& lane);
+  void cancel_now(Rpc& rpc);
+  void answer_cancelled_read();
+
+  io::Loop& loop_;
+  Mark committed_;
+  bool has_log_;
+  bool is_shut_ = false;
+  boost::unordered_flat_map<HandleId, Lane, std::hash<HandleId>> lanes_;
+  /// In the order of their causes. There are at most three for each call.
+  Fifo<Wait, 3> waits_;
+  Caller caller_;
+
+  Client& client_;
+  Sender& sender_;
+  /// Those whose sender has yet to be told.
+  Fifo<Rpc*, 1> cancelled_reads_;
+  io::Deferred answer_{loop_, [this] { answer_cancelled_read(); }};
+};
+
+}  // namespace perdure::calls

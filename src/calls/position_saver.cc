@@ -1,0 +1,79 @@
+#include "calls/position_saver.h"
+
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace perdure::calls {
+namespace {
+
+/// Then the next node is asked as well.
+constexpr Duration node_patience = 200ms;
+/// After every node has been asked.
+constexpr Duration rest = 50ms;
+
+}  // namespace
+
+PositionSaver::PositionSaver(io::Loop& loop, io::Network& network, std::vector<io::Address> nodes)
+    : loop_(loop), network_(network), nodes_(std::move(nodes)) {
+  INVARIANT(!nodes_.empty());
+  node_ = loop_.random() % nodes_.size();
+}
+
+Hold PositionSaver::save(const std::string& server, const Sighting& seen, Done done) {
+  request_.set_number(request_.number() + 1);
+  request_.set_server(server);
+  *request_.mutable_seen() = seen;
+  done_ = std::move(done);
+  asked_ = 0;
+  ask();
+  return Hold([this] {
+    done_ = nullptr;
+    next_ = {};
+  });
+}
+
+void PositionSaver::ask() {
+  ++asked_;
+  std::unique_ptr<io::Link>& link = links_[node_];
+  if (!link) {
+    link = network_.dial(nodes_[node_], save_service);
+    link->start({.on_message = std::bind_front(&PositionSaver::on_reply, this, node_),
+                 .on_close = std::bind_front(&PositionSaver::on_close, this, node_)});
+  }
+  link->send(request_.SerializeAsString());
+  ask_next_after(node_patience);
+}
+
+void PositionSaver::ask_next_after(Duration pause) {
+  next_ = loop_.after(pause, [this] {
+    node_ = (node_ + 1) % nodes_.size();
+    ask();
+  });
+}
+
+void PositionSaver::on_reply(std::size_t node, std::string_view bytes) {
+  SaveReply reply;
+  if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+  if (reply.number() != request_.number()) return;
+  reply.is_saved() ? finish(node, reply.incarnation()) : on_declined(node);
+}
+
+void PositionSaver::on_close(std::size_t node, const Error& error) {
+  // A node that has yet to be upgraded keeps no positions, and may own every shard.
+  error.code == EPROTONOSUPPORT ? finish(node, 0) : on_declined(node);
+  links_.erase(node);
+}
+
+void PositionSaver::on_declined(std::size_t node) {
+  if (done_ && node == node_) ask_next_after(asked_ % nodes_.size() == 0 ? rest : Duration{});
+}
+
+void PositionSaver::finish(std::size_t node, std::uint64_t incarnation) {
+  if (!done_) return;
+  node_ = node;
+  next_ = {};
+  std::exchange(done_, nullptr)(incarnation);
+}
+
+}  // namespace perdure::calls

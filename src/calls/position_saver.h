@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "calls/saving.pb.h"
+#include "io/loop.h"
+#include "io/network.h"
+
+namespace perdure::calls {
+
+inline constexpr std::string_view save_service = "calls.save/1";
+
+/// Has some node commit a server's position to the log of a shard, for a caller with no log. It
+/// asks one node, and more in turn for as long as none has done it.
+class PositionSaver {
+ public:
+  /// Gets SaveReply's `incarnation`.
+  using Done = std::function<void(std::uint64_t incarnation)>;
+
+  PositionSaver(io::Loop& loop, io::Network& network, std::vector<io::Address> nodes);
+
+  /// One at a time. With an empty sighting, it only finds a node that owns a shard. Dropping the
+  /// Hold gives it up.
+  Hold save(const std::string& server, const Sighting& seen, Done done);
+
+ private:
+  void ask();
+  void ask_next_after(Duration pause);
+  void on_reply(std::size_t node, std::string_view bytes);
+  void on_close(std::size_t node, const Error& error);
+  void on_declined(std::size_t node);
+  void finish(std::size_t node, std::uint64_t incarnation);
+
+  io::Loop& loop_;
+  io::Network& network_;
+  std::vector<io::Address> nodes_;
+  std::map<std::size_t, std::unique_ptr<io::Link>> links_;
+  /// The one that was asked last.
+  std::size_t node_;
+  std::size_t asked_ = 0;
+  SaveRequest request_;
+  Done done_;
+  Hold next_;
+};
+
+}  // namespace perdure::calls

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "remote/remote.pb.h"
+
+namespace perdure::cli {
+
+/// This command's standard input, in the pieces that a process asks for.
+///
+/// A command that did not start the process must be given the same input again from its first byte.
+/// What the process has had is then checked and skipped. So nothing is repeated, and no command
+/// ends an input merely because it has none itself.
+class InputFeed {
+ public:
+  enum class Role : std::uint8_t {
+    starter,
+    /// It has come later, and has the whole input.
+    whole,
+    /// The user says that this is what follows all that the process has had.
+    rest,
+  };
+
+  explicit InputFeed(Role role = Role::whole) : role_(role) {}
+
+  /// For a reply with a wanted offset. Empty if standard input must first become readable.
+  Result<std::optional<remote::Request::Feed>> piece_for(const remote::Reply& want);
+
+ private:
+  Result<> begin(const remote::Reply& want);
+  /// False if that would wait. At the end of the input it leaves the buffer empty.
+  Result<bool> fill();
+  void pass(std::size_t bytes);
+
+  Role role_;
+  bool has_begun_ = false;
+  bool has_read_ = false;
+  /// Its bytes go wherever the process has got to.
+  bool follows_on_ = false;
+  /// How much of the input is behind the buffer, and the digest of that.
+  std::uint64_t position_ = 0;
+  std::string digest_;
+  /// Kept until the process asks for what follows, since a crash may lose it.
+  std::string buffer_;
+};
+
+}  // namespace perdure::cli

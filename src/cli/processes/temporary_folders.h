@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "base/file.h"
+#include "outside/spec.pb.h"
+
+/// What a process sees of /tmp and /var/tmp on the machine of the command.
+namespace perdure::cli {
+
+/// For a personal site: mounts each, unless the user has put something else there. Call it before
+/// the current folder is mounted.
+void mount_temporary_folders(outside::Spec& spec);
+
+/// The files in them that the arguments name, and that the process would not find in its private
+/// ones. None is under a path in `passed_over`.
+[[nodiscard]] std::vector<Path> temporary_files_named(const outside::Spec& spec,
+                                                      std::vector<Path> passed_over);
+
+}  // namespace perdure::cli

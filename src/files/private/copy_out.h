@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "files/mounts/mount.h"
+#include "files/private/inodes.h"
+
+namespace perdure::files {
+
+/// Copies a private file, link or folder into the mount's own folder, and returns its name there:
+/// `name`, or that with a number if it is taken. It overwrites nothing, and follows no link.
+///
+/// A folder is emptied as it is copied, which is how a later run knows where to go on. Named pipes
+/// and sockets are passed over.
+Result<std::string> copy_out_to_free_name(Memo& memo, Mount& mount, Inodes& inodes, Inode& inode,
+                                          std::string_view name);
+
+/// Takes away the name of what has been copied, and forgets all that the copying noted.
+void finish_moving_out(Memo& memo, Inodes& inodes, Inode& folder, const std::string& name);
+
+}  // namespace perdure::files

@@ -1,0 +1,165 @@
+#include "files/systems/shared_tmp.h"
+
+#include <dirent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+#include "files/mounts/mounted_file.h"
+#include "files/private/copy_out.h"
+#include "files/private/private_file.h"
+
+namespace perdure::files {
+namespace {
+
+/// Every Java maps a file there that is named by its process ID, and removes those of processes
+/// that it cannot see. So the host's folder would be of no use to it, and it would do harm there.
+bool is_always_private(std::string_view name) { return name.starts_with("hsperfdata_"); }
+
+/// A lock is asked for just as a temporary file is, but excludes nobody unless others see it.
+bool names_a_lock(std::string_view name) {
+  constexpr std::array words{"lock", "Lock", "LOCK", ".lck", ".pid", "mutex"};
+  return std::ranges::any_of(words, [&](const char* word) { return name.contains(word); });
+}
+
+}  // namespace
+
+std::string_view SharedTmp::rest_of(const Place& place) const {
+  return std::string_view(place.path).substr(std::min(place.path.size(), path().size() + 1));
+}
+
+bool SharedTmp::is_own(Place& place) const {
+  if (place.anchor && place.anchor_size > path().size()) {
+    return dynamic_cast<PrivateFile*>(place.anchor.get()) != nullptr;
+  }
+  const std::string_view name = rest_of(place).substr(0, rest_of(place).find('/'));
+  // A call that has gone to the server must be found again, whatever is made here meanwhile.
+  const bool exists = top().names.contains(name) || is_always_private(name);
+  return place.caller.memo.first(Key("is own", path(), name), exists ? 1 : 0) != 0;
+}
+
+FileSystem& SharedTmp::system_for(Place& place) const {
+  return is_own(place) ? static_cast<FileSystem&>(own_) : mount_;
+}
+
+Result<bool> SharedTmp::is_free_at_top(Place& place) const {
+  if (rest_of(place).empty() || rest_of(place).contains('/')) return false;
+  const Result<Status> status = mount_.stat(place);
+  if (!status && status.error().code != ENOENT) return std::unexpected(status.error());
+  return !status;
+}
+
+Result<FileSystem*> SharedTmp::system_to_add(Place& place) const {
+  if (is_own(place) || TRY(is_free_at_top(place))) return &own_;
+  return &mount_;
+}
+
+Result<FileSystem*> SharedTmp::system_to_make(Place& place) const {
+  if (place.is_temporary && !names_a_lock(rest_of(place))) return system_to_add(place);
+  return &system_for(place);
+}
+
+Result<Status> SharedTmp::stat(Place& place) { return system_for(place).stat(place); }
+
+Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
+  if ((flags & O_TMPFILE) == O_TMPFILE && place.path == path())
+    return own_.open(place, flags, mode);
+  return TRY(system_to_make(place))->open(place, flags, mode);
+}
+
+std::vector<host::Entry> SharedTmp::extra_entries(std::string_view folder) {
+  std::vector<host::Entry> entries;
+  if (folder != path()) return entries;
+  for (const auto& [name, number] : top().names) {
+    const std::uint32_t mode = own_.inodes().find(number)->status.mode;
+    entries.push_back({name, static_cast<std::uint8_t>(IFTODT(mode)), number});
+  }
+  return entries;
+}
+
+Result<> SharedTmp::access(Place& place, int mode) { return system_for(place).access(place, mode); }
+
+Result<std::string> SharedTmp::read_link(Place& place) {
+  return system_for(place).read_link(place);
+}
+
+Result<> SharedTmp::change(Place& place, const Change& change) {
+  return system_for(place).change(place, change);
+}
+
+Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
+  return TRY(system_to_make(place))->make_folder(place, mode);
+}
+
+Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
+  return system_for(place).make_symlink(place, target);
+}
+
+Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
+  return TRY(system_to_add(place))->make_special(place, mode);
+}
+
+Result<> SharedTmp::remove(Place& place, bool folder) {
+  return system_for(place).remove(place, folder);
+}
+
+Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
+  if (is_own(from) == is_own(to)) return system_for(from).rename(from, to, flags);
+  // Links may yet lead either elsewhere.
+  const Status source = TRY(stat(from));
+  if (const Result<Status> target = stat(to); !target && target.error().code != ENOENT) {
+    return std::unexpected(target.error());
+  }
+  if (is_own(to) || (flags & RENAME_EXCHANGE) != 0) return fail(EXDEV);
+
+  Inode& inode = *own_.inodes().find(source.inode);
+  const bool is_closed_file = S_ISREG(source.mode) && inode.opens == 0;
+  if (from.caller.memo.first(Key("moves out"), is_closed_file ? 1 : 0) != 0) {
+    return move_out(from, inode, to, flags);
+  }
+  // A copy would not get what is written through its descriptors.
+  if (TRY(is_free_at_top(to))) return own_.rename(from, to, flags);
+  own_.inodes().note_could_not_move(inode);
+  return fail(EXDEV);
+}
+
+Result<> SharedTmp::move_out(Place& from, Inode& file, Place& to, unsigned flags) {
+  Memo& memo = from.caller.memo;
+  const std::string name =
+      TRY(copy_out_to_free_name(memo, mount_, own_.inodes(), file, ".perdure"));
+  Place draft{from.caller, from.walk, *this, fmt::format("{}/{}", path(), name), false};
+  const Result<> renamed = mount_.rename(draft, to, flags);
+  if (renamed) return own_.remove(from, false);
+  if (!must_run_again(renamed.error())) TRY(mount_.remove(draft, false));
+  return renamed;
+}
+
+Result<> SharedTmp::link(Place& from, Place& to) {
+  if (is_own(from) == is_own(to)) return system_for(from).link(from, to);
+  TRY(stat(from));
+  return fail(EXDEV);
+}
+
+Result<> SharedTmp::link_open_file(File& file, Place& to) {
+  return TRY(system_to_add(to))->link_open_file(file, to);
+}
+
+Result<> SharedTmp::hand_over(Memo& memo, outside::Outside& outside) {
+  Inodes& inodes = own_.inodes();
+  for (auto next = top().names.begin(); next != top().names.end();) {
+    const std::string name = (next++)->first;
+    if (is_always_private(name)) continue;
+    Inode& inode = *inodes.child(top(), name);
+    const std::string taken = TRY(copy_out_to_free_name(memo, mount_, inodes, inode, name));
+    if (taken != name) {
+      outside.report(
+          fmt::format("{0}/{1} was taken, so its own is left as {0}/{2}", path(), name, taken));
+    }
+    finish_moving_out(memo, inodes, top(), name);
+  }
+  return {};
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "files/mounts/mount.h"
+#include "files/private/private_system.h"
+
+namespace perdure::files {
+
+/// A mount at /tmp or /var/tmp, with the image's own temporary files laid over it.
+///
+/// Those are what mkstemp(3) and mkdtemp(3) make right in that folder, and named pipes and sockets.
+/// As private files they are quick, can be mapped, and outlast a reboot that empties the host's
+/// folder. Every other name is the server's.
+class SharedTmp final : public FileSystem {
+ public:
+  SharedTmp(Mount& mount, PrivateSystem& own) : mount_(mount), own_(own) {}
+
+  /// For an image that ends: moves to the server the temporary files that are left.
+  Result<> hand_over(Memo& memo, outside::Outside& outside);
+
+  Result<Status> stat(Place& place) override;
+  Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
+  Result<Space> space(Memo& memo) override { return mount_.space(memo); }
+  [[nodiscard]] bool holds_objects() const override { return true; }
+  [[nodiscard]] std::vector<host::Entry> extra_entries(std::string_view folder) override;
+  Result<> access(Place& place, int mode) override;
+  Result<std::string> read_link(Place& place) override;
+  Result<> change(Place& place, const Change& change) override;
+  Result<> make_folder(Place& place, std::uint32_t mode) override;
+  Result<> make_symlink(Place& place, std::string_view target) override;
+  Result<Status> make_special(Place& place, std::uint32_t mode) override;
+  Result<> remove(Place& place, bool folder) override;
+  Result<> rename(Place& from, Place& to, unsigned flags) override;
+  Result<> link(Place& from, Place& to) override;
+  Result<> link_open_file(File& file, Place& to) override;
+
+ private:
+  [[nodiscard]] const std::string& path() const { return mount_.spec().path(); }
+  [[nodiscard]] Inode& top() const { return own_.prepared_folder(path()); }
+  /// Its path from this folder.
+  [[nodiscard]] std::string_view rest_of(const Place& place) const;
+  [[nodiscard]] bool is_own(Place& place) const;
+  [[nodiscard]] FileSystem& system_for(Place& place) const;
+  /// The place is a name right in this folder, which the server does not have.
+  [[nodiscard]] Result<bool> is_free_at_top(Place& place) const;
+  /// Where a new name goes that may be private.
+  [[nodiscard]] Result<FileSystem*> system_to_add(Place& place) const;
+  /// The same for a file or folder, which is private only if it is temporary.
+  [[nodiscard]] Result<FileSystem*> system_to_make(Place& place) const;
+  /// Renames a private file to a name of the server's, as one step to those who watch that name.
+  Result<> move_out(Place& from, Inode& file, Place& to, unsigned flags);
+
+  Mount& mount_;
+  PrivateSystem& own_;
+};
+
+}  // namespace perdure::files

@@ -1,0 +1,179 @@
+#include "health/examiner.h"
+
+#include <algorithm>
+
+#include "site/etcd/member.h"
+#include "site/part_folder.h"
+
+namespace perdure::health {
+namespace {
+
+using site::Kind;
+
+constexpr Duration names_patience = 1s;
+/// A shard that is being handed over has no owner for a moment.
+constexpr Duration hand_over_time = 100ms;
+
+}  // namespace
+
+Examiner::Examiner(const site::Context& context, site::Site site, std::string self)
+    : context_(context),
+      site_(std::move(site)),
+      self_(std::move(self)),
+      table_(names::subscribe(*context.loop, *context.network, site_.addresses_of(Kind::names),
+                              [this](const std::vector<std::string>& names) {
+                                registered_.insert(names.begin(), names.end());
+                                advance();
+                              })),
+      nodes_(*context.loop, *context.network, {}) {}
+
+void Examiner::examine(Done done) {
+  waiting_.push_back(std::move(done));
+  if (waiting_.size() == 1) begin_round();
+}
+
+const Probe* Examiner::probe_of(const std::string& part) const {
+  const auto found = probes_.find(part);
+  return found == probes_.end() ? nullptr : &found->second;
+}
+
+void Examiner::begin_round() {
+  readings_.clear();
+  stores_.reset();
+  has_asked_servers_ = false;
+  std::map<NodeId, io::Address> nodes;
+  for (const site::Part& part : site_.parts) {
+    if (is_server(part.kind)) continue;
+    const Result<io::Address> address = locate(part);
+    if (address && part.kind == Kind::node) nodes.emplace(part.number, *address);
+    if (address && part.kind == Kind::etcd) {
+      ask_etcd(part);
+    } else {
+      ask(part.name, part.kind, address);
+    }
+  }
+  if (nodes != asked_nodes_) nodes_.set_nodes(asked_nodes_ = std::move(nodes));
+  ask_stores(false);
+  names_deadline_ = context_.loop->after(names_patience, [this] {
+    ask_servers();
+    advance();
+  });
+  etcd_deadline_ = context_.loop->after(Probe::patience, [this] {
+    if (std::erase_if(awaited_, [&](auto at) { return readings_[at].kind == Kind::etcd; }) > 0) {
+      members_.clear();
+    }
+    advance();
+  });
+}
+
+Result<io::Address> Examiner::locate(const site::Part& part) const {
+  // To look at its own lock would release it.
+  const std::optional<pid_t> pid = part.name == self_ ? std::nullopt : site::holder_of(part);
+  if (!pid) return part.address;
+  if (site::is_frozen(*pid)) return fail(EAGAIN, "it is frozen by a signal");
+  if (!is_server(part.kind)) return part.address;
+  return io::Address::parse(site::published_address(part, *pid).value_or(""))
+      .value_or(part.address);
+}
+
+void Examiner::ask_stores(bool is_second_look) {
+  nodes_.ask_all({}, Probe::patience, [this, is_second_look](const auto& replies) {
+    coordinator::Survey survey(replies, site_.shard_count);
+    const auto has_owner = [](const auto& shard) { return shard.owner.has_value(); };
+    if (!is_second_look && survey.answered.size() == asked_nodes_.size() &&
+        !std::ranges::all_of(survey.shards, has_owner)) {
+      second_look_ = context_.loop->after(hand_over_time, [this] { ask_stores(true); });
+      return;
+    }
+    stores_ = std::move(survey);
+    advance();
+  });
+}
+
+void Examiner::ask_servers() {
+  has_asked_servers_ = true;
+  names_deadline_ = {};
+  const auto ask_server = [&](const std::string& name, Kind kind, Result<io::Address> address) {
+    const names::Entry* entry = table_->find(name);
+    if (entry != nullptr && entry->volume().empty()) return;  // It has been retired.
+    if (!address || address->port != 0) return ask(name, kind, std::move(address));
+    if (entry != nullptr) address = io::Address::parse(entry->address());
+    if (address && address->port != 0) return ask(name, kind, std::move(address));
+    // Without the name service nothing is known of it.
+    if (table_->complete()) ask(name, kind, fail(ENOTCONN, "it is not running"));
+  };
+  std::set<std::string> unlisted = registered_;
+  for (const site::Part& part : site_.parts) {
+    if (!is_server(part.kind)) continue;
+    unlisted.erase(part.name);
+    ask_server(part.name, part.kind, locate(part));
+  }
+  for (const std::string& name : unlisted) ask_server(name, Kind::storage, io::Address{});
+}
+
+void Examiner::ask(const std::string& name, Kind kind, Result<io::Address> address) {
+  const Probe* known = probe_of(name);
+  if (known != nullptr && (!address || known->address() != *address)) probes_.erase(name);
+  if (!address) return readings_.push_back({name, kind, std::unexpected(address.error())});
+
+  const std::size_t at = readings_.size();
+  readings_.push_back({name, kind, {}});
+  awaited_.insert(at);
+  probes_.try_emplace(name, *context_.loop, *context_.network, name, *address)
+      .first->second.refresh([this, at](Result<metrics::Page> page) {
+        readings_[at].page = std::move(page);
+        awaited_.erase(at);
+        advance();
+      });
+}
+
+void Examiner::ask_etcd(const site::Part& member) {
+  const std::size_t at = readings_.size();
+  readings_.push_back({member.name, Kind::etcd, fail(ETIMEDOUT, "it serves no read")});
+  awaited_.insert(at);
+  control::Gateway& gateway =
+      members_.try_emplace(member.name, *context_.loop, context_.keys, std::vector{member.address})
+          .first->second;
+  site::check_health(gateway, [this, at](const Result<std::string>& reply) {
+    readings_[at].page = reply ? Result<metrics::Page>{} : std::unexpected(reply.error());
+    awaited_.erase(at);
+    advance();
+  });
+}
+
+void Examiner::advance() {
+  if (waiting_.empty()) return;
+  if (!has_asked_servers_) {
+    // One that is still awaited has a blank page.
+    const auto may_answer = [](const Reading& one) { return one.kind == Kind::names && one.page; };
+    if (!table_->complete() && std::ranges::any_of(readings_, may_answer)) return;
+    ask_servers();
+  }
+  if (!awaited_.empty() || !stores_) return;
+  etcd_deadline_ = {};
+  const Findings findings{judge(site_, *stores_, readings_), stores_->drained};
+  for (Done& done : std::exchange(waiting_, {})) {
+    context_.loop->post(lifetime_.guard([done = std::move(done), findings] { done(findings); }));
+  }
+}
+
+Problems examine(const site::Context& context) {
+  Examiner examiner(context, context.site);
+  return *context.wait_for<Problems>([&](auto done) {
+    examiner.examine([done](const Examiner::Findings& found) { done(found.problems); });
+  });
+}
+
+std::string ask_why_waiting(const site::Context& context, const site::Part& server,
+                            const io::Address& address) {
+  std::string why;
+  Probe probe(*context.loop, *context.network, server.name, address);
+  probe.refresh([&](const Result<metrics::Page>& page) {
+    if (page) why = page->note("perdure_server_ready");
+    context.loop->stop();
+  });
+  context.loop->run();
+  return why;
+}
+
+}  // namespace perdure::health

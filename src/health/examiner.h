@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "control/etcd/gateway.h"
+#include "health/judge.h"
+#include "health/probe.h"
+#include "names/subscriber.h"
+#include "site/context.h"
+
+namespace perdure::health {
+
+/// Asks every part of a site how it is, and judges the answers. It needs no quorum, etcd or
+/// coordinator. It keeps its links between rounds, and sends nothing then.
+class Examiner {
+ public:
+  struct Findings {
+    Problems problems;
+    std::set<NodeId> drained;
+  };
+  using Done = std::function<void(const Findings&)>;
+
+  /// `self` names the part that this process is, if it is one.
+  Examiner(const site::Context& context, site::Site site, std::string self = {});
+
+  /// Starts a round, or joins the one under way. It takes 3 s at most.
+  void examine(Done done);
+
+  /// Null if that part has not been asked.
+  [[nodiscard]] const Probe* probe_of(const std::string& part) const;
+
+ private:
+  void begin_round();
+  void ask_stores(bool is_second_look);
+  void ask_servers();
+  void ask(const std::string& name, site::Kind kind, Result<io::Address> address);
+  void ask_etcd(const site::Part& member);
+  /// Where the part is, as far as this machine's folders tell. Port 0 leaves it open.
+  [[nodiscard]] Result<io::Address> locate(const site::Part& part) const;
+  void advance();
+
+  const site::Context& context_;
+  site::Site site_;
+  std::string self_;
+  std::set<std::string> registered_;
+  std::unique_ptr<names::Subscriber> table_;
+  coordinator::NodeAdmin nodes_;
+  /// All but the frozen ones.
+  std::map<NodeId, io::Address> asked_nodes_;
+  std::map<std::string, Probe> probes_;
+  std::map<std::string, control::Gateway> members_;
+
+  // The rest are of the round under way.
+
+  std::vector<Done> waiting_;
+  std::vector<Reading> readings_;
+  /// The places in `readings_` that are still to be filled.
+  std::set<std::size_t> awaited_;
+  std::optional<coordinator::Survey> stores_;
+  bool has_asked_servers_ = false;
+  Hold names_deadline_;
+  Hold etcd_deadline_;
+  Hold second_look_;
+  Lifetime lifetime_;
+};
+
+/// One round, for a command.
+Problems examine(const site::Context& context);
+
+/// What a server says that it waits for. Empty if it is ready, or does not answer.
+std::string ask_why_waiting(const site::Context& context, const site::Part& server,
+                            const io::Address& address);
+
+}  // namespace perdure::health

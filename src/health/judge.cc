@@ -1,0 +1,229 @@
+#include "health/judge.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "site/shard_health.h"
+
+namespace perdure::health {
+namespace {
+
+using metrics::Page;
+using site::Kind;
+using Causes = std::vector<Problem::Cause>;
+
+/// "1 node", or "2 nodes".
+std::string counted(double count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : noun.ends_with('s') ? "es" : "s");
+}
+
+/// A problem that a part sees in itself.
+struct Symptom {
+  std::string_view kind;
+  bool is_urgent;
+  /// How many of `noun` have it there.
+  double (*count)(const Page&);
+  std::string_view noun;
+  std::string_view state;
+  /// The gauge whose note, if it has one, says why.
+  std::string_view gauge;
+  std::string_view advice;
+};
+
+double parked(const Page& page) { return page.value("perdure_processes", "parked"); }
+
+constexpr double disk_free_share_min = 0.1;
+constexpr double descriptor_share_max = 0.8;
+
+constexpr std::array symptoms{
+    Symptom{"disk-failing", true,
+            [](const Page& page) { return page.value("perdure_disk_failing"); }, "disk",
+            "full or failing", "perdure_disk_failing", "Make room, or replace the disk."},
+    Symptom{"server-waiting", true,
+            [](const Page& page) -> double {
+              return page.has("perdure_server_ready") && page.value("perdure_server_ready") == 0;
+            },
+            "server", "not ready", "perdure_server_ready", "Calls to it wait. Its log says more."},
+    Symptom{"server-hung", true, [](const Page& page) { return page.value("perdure_server_hung"); },
+            "server", "hung", "perdure_server_hung",
+            "Calls to it wait. Look at its disk, or at the locks and standbys of its database."},
+    Symptom{"parked", true, parked, "process", "parked", "", "`perdure ps --stuck` says why."},
+    Symptom{"failovers", true,
+            [](const Page& page) { return page.value("perdure_shards_unsteady"); }, "shard",
+            "failing over again and again", "", "See `perdure events --kind failover`."},
+    Symptom{"stuck", false,
+            [](const Page& page) { return page.value("perdure_processes_stuck") - parked(page); },
+            "process", "stuck", "", "`perdure ps --stuck` says why."},
+    Symptom{"set-aside", false,
+            [](const Page& page) { return page.value("perdure_queue_messages_set_aside"); }, "job",
+            "set aside", "", "`perdure queue list --server NAME` says why."},
+    Symptom{"checkpoints-late", false,
+            [](const Page& page) { return page.value("perdure_checkpoints_overdue"); }, "process",
+            "late with checkpoints", "perdure_checkpoints_overdue",
+            "A resume would take longer. Look at the load on the nodes' disks and cores."},
+    Symptom{"overloaded", false, [](const Page& page) { return page.value("perdure_overloaded"); },
+            "node", "overloaded", "perdure_overloaded",
+            "Calls go first, and checkpoints are taken less often. Add machines or faster disks."},
+    Symptom{"disk-filling", false,
+            [](const Page& page) -> double {
+              return page.value("perdure_disk_free_bytes") <
+                     disk_free_share_min * page.value("perdure_disk_size_bytes");
+            },
+            "part", "on a disk that is over 90% full", "", "Make room."},
+    Symptom{"descriptors-short", false,
+            [](const Page& page) -> double {
+              return page.value("process_open_fds") >
+                     descriptor_share_max * page.value("process_max_fds");
+            },
+            "part", "near the limit on open files", "", "Raise LimitNOFILE."},
+};
+
+class Judge {
+ public:
+  Judge(const site::Site& site, const coordinator::Survey& stores,
+        const std::vector<Reading>& readings)
+      : site_(site), stores_(stores), readings_(readings) {}
+
+  Problems judge() && {
+    if (stores_.answered.empty()) {
+      add("site-down", true, "No node answers", silent(is_kind(Kind::node)),
+          "`perdure up` starts the site.");
+      return std::move(problems_);
+    }
+    judge_shards();
+    judge_silent_parts();
+    for (const Symptom& symptom : symptoms) judge(symptom);
+    judge_coordinators();
+    std::ranges::stable_partition(problems_, &Problem::is_urgent);
+    return std::move(problems_);
+  }
+
+ private:
+  using Test = std::function<bool(const Reading&)>;
+
+  static Test is_kind(Kind kind) {
+    return [kind](const Reading& reading) { return reading.kind == kind; };
+  }
+
+  void add(std::string_view kind, bool is_urgent, std::string headline, Causes causes,
+           std::string_view advice) {
+    if (causes.empty()) return;
+    problems_.push_back({kind, is_urgent, std::move(headline), std::move(causes), advice});
+  }
+
+  [[nodiscard]] Causes silent(const Test& test) const {
+    Causes causes;
+    for (const Reading& one : readings_) {
+      if (!one.page && test(one)) causes.push_back({one.part, one.page.error().message});
+    }
+    return causes;
+  }
+
+  /// Any replicas that it still has are a problem of their own.
+  [[nodiscard]] bool is_retired(const std::string& node) const {
+    return std::ranges::any_of(readings_, [&](const Reading& one) {
+      return one.page && one.page->value("perdure_node_retired", node) != 0;
+    });
+  }
+
+  void judge_shards() {
+    const site::ShardHealth shards = site::judge_shards(stores_, site_);
+    const std::size_t unowned = shards.count - shards.owned;
+    if (shards.recorded_count != shards.count) {
+      add("shard-count", true, "site.toml has the wrong count of shards", {{"", shards.trouble}},
+          "Put it back.");
+    } else if (shards.without_quorum > 0) {
+      add("no-quorum", true, "No quorum for " + counted(shards.without_quorum, "shard"),
+          {{"", shards.trouble}},
+          "Start the missing nodes or, if their disks are lost for good, see "
+          "`perdure shard accept-loss`.");
+    } else if (unowned > 0) {
+      add("recovering", true, "Recovering " + counted(unowned, "shard"), {{"", shards.trouble}},
+          "Their processes run again once they have an owner.");
+    }
+    if (shards.degraded > 0) {
+      add("replicas-away", false, counted(shards.degraded, "shard") + " short of a replica",
+          {{"", shards.repair}}, "Another loss could stop them.");
+    }
+    Causes behind;
+    for (const auto& [node, count] : shards.behind) {
+      behind.push_back({fmt::format("node-{}", node.value()), counted(count, "replica")});
+    }
+    const std::string headline = counted(behind.size(), "node") + " catching up";
+    add("replicas-behind", false, headline, std::move(behind),
+        "Stop no other node until that is done.");
+  }
+
+  void judge_silent_parts() {
+    const auto add_silent = [&](std::string_view kind, bool is_urgent, std::string_view noun,
+                                std::string_view state, const Test& test) {
+      Causes causes = silent(test);
+      const std::string headline = fmt::format("{} {}", counted(causes.size(), noun), state);
+      add(kind, is_urgent, headline, std::move(causes),
+          "`perdure up` starts what is not running. The part's log may say why.");
+    };
+    const auto is_node = [&](bool is_drained) {
+      return [this, is_drained](const Reading& one) {
+        return one.kind == Kind::node && !is_retired(one.part) &&
+               stores_.drained.contains(NodeId{site_.find(one.part)->number}) == is_drained;
+      };
+    };
+    const auto answers = [](const Reading& one) { return one.kind == Kind::names && one.page; };
+    add_silent("server-down", true, "server", "down",
+               [](const Reading& one) { return is_server(one.kind); });
+    add_silent("node-down", false, "node", "down", is_node(false));
+    add_silent("drained-node-off", false, "drained node", "off", is_node(true));
+    // With none left, no server that restarts can be found.
+    add_silent("names-down", std::ranges::none_of(readings_, answers), "names replica", "down",
+               is_kind(Kind::names));
+    add_silent("etcd-down", false, "etcd member", "down", is_kind(Kind::etcd));
+    add_silent("coordinator-down", false, "coordinator", "down", is_kind(Kind::coordinator));
+  }
+
+  void judge(const Symptom& symptom) {
+    Causes causes;
+    double total = 0;
+    for (const Reading& one : readings_) {
+      const double count = one.page ? symptom.count(*one.page) : 0;
+      if (count <= 0) continue;
+      total += count;
+      const std::string& note = one.page->note(symptom.gauge);
+      const bool is_countable =
+          symptom.noun == "process" || symptom.noun == "shard" || symptom.noun == "job";
+      causes.push_back({one.part, !note.empty()  ? note
+                                  : is_countable ? counted(count, symptom.noun)
+                                                 : std::string(symptom.state)});
+    }
+    add(symptom.kind, symptom.is_urgent,
+        fmt::format("{} {}", counted(total, symptom.noun), symptom.state), std::move(causes),
+        symptom.advice);
+  }
+
+  void judge_coordinators() {
+    Causes idle;
+    for (const Reading& one : readings_) {
+      if (one.kind != Kind::coordinator || !one.page) continue;
+      if (one.page->value("perdure_coordinator_elected") != 0) return;
+      const bool has_etcd = one.page->value("perdure_control_store_up") != 0;
+      idle.push_back({one.part, has_etcd ? "it has yet to be elected" : "etcd does not answer it"});
+    }
+    add("no-coordinator", false, "No coordinator is elected", std::move(idle),
+        "Processes run on, but nothing is repaired or balanced.");
+  }
+
+  const site::Site& site_;
+  const coordinator::Survey& stores_;
+  const std::vector<Reading>& readings_;
+  Problems problems_;
+};
+
+}  // namespace
+
+Problems judge(const site::Site& site, const coordinator::Survey& stores,
+               const std::vector<Reading>& readings) {
+  return Judge(site, stores, readings).judge();
+}
+
+}  // namespace perdure::health

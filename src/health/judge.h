@@ -1,0 +1,21 @@
+#pragma once
+
+#include "coordinator/survey.h"
+#include "health/problem.h"
+#include "site/site.h"
+
+namespace perdure::health {
+
+/// What one part said of itself, or why it said nothing. A member of etcd has an empty page.
+struct Reading {
+  std::string part;
+  /// A server of a kind that site.toml does not know counts as `storage`.
+  site::Kind kind;
+  Result<metrics::Page> page;
+};
+
+/// The one judgement of health, which `status`, `ps --stuck`, the dashboard and the alerts share.
+[[nodiscard]] Problems judge(const site::Site& site, const coordinator::Survey& stores,
+                             const std::vector<Reading>& readings);
+
+}  // namespace perdure::health

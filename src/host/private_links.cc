@@ -1,0 +1,99 @@
+#include "host/private_links.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <mutex>
+#include <set>
+
+#include "base/hash.h"
+#include "base/time.h"
+
+namespace perdure::host {
+namespace {
+
+/// A folder may change again within one tick of its file system's clock, and keep its times.
+constexpr Duration clock_tick_max = 2s;
+
+/// All zeros for a folder that does not exist.
+struct Stamp {
+  dev_t device = 0;
+  ino_t inode = 0;
+  Duration changed_at{};
+
+  bool operator==(const Stamp&) const = default;
+};
+
+Stamp stamp_of(const Path& folder) {
+  struct stat status{};
+  if (::stat(folder.c_str(), &status) != 0) return {};
+  return {status.st_dev, status.st_ino, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns};
+}
+
+bool is_folder_of_links(const Path& path) { return path.filename() == private_links_in({}); }
+
+std::string link_name(const Path& target) {
+  return fmt::format("{:016x}", hash64(target.native()));
+}
+
+}  // namespace
+
+Result<> make_private(const Path& folder, const Path& target) {
+  const Path links = private_links_in(folder);
+  TRY(make_folders(links));
+  if (::symlink(target.c_str(), (links / link_name(target)).c_str()) != 0 && errno != EEXIST) {
+    return fail_errno("cannot hide {} from programs", target.string());
+  }
+  return {};
+}
+
+std::vector<Path> follow_private_links(std::vector<Path> hidden) {
+  std::set<Path> folders;
+  std::set<std::string> known;
+  for (const Path& path : hidden) {
+    if (is_folder_of_links(path)) folders.insert(path);
+    known.insert(link_name(path));
+  }
+  for (const Path& folder : folders) {
+    std::error_code ignored;
+    for (const auto& link : std::filesystem::directory_iterator(folder, ignored)) {
+      if (!known.contains(link.path().filename())) hidden.push_back(link.path());
+    }
+  }
+  return hidden;
+}
+
+struct HiddenPaths::State {
+  std::vector<Path> given;
+  std::set<Path> folders;
+  std::mutex mutex;
+  /// Null if the folders may have changed since without a change to their stamps.
+  std::shared_ptr<const std::vector<Path>> listed;
+  std::vector<Stamp> stamps;
+};
+
+HiddenPaths::HiddenPaths(std::vector<Path> hidden) : state_(std::make_shared<State>()) {
+  std::ranges::copy_if(hidden, std::inserter(state_->folders, state_->folders.end()),
+                       is_folder_of_links);
+  state_->given = std::move(hidden);
+}
+
+std::shared_ptr<const std::vector<Path>> HiddenPaths::current() const {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  std::vector<Stamp> stamps;
+  std::ranges::transform(state_->folders, std::back_inserter(stamps), stamp_of);
+  if (const std::scoped_lock lock(state_->mutex); state_->listed && state_->stamps == stamps) {
+    return state_->listed;
+  }
+  auto listed = std::make_shared<const std::vector<Path>>(follow_private_links(state_->given));
+  const bool has_settled = std::ranges::all_of(
+      stamps, [&](const Stamp& stamp) { return stamp.changed_at < now - clock_tick_max; });
+  const std::scoped_lock lock(state_->mutex);
+  state_->listed = has_settled ? listed : nullptr;
+  state_->stamps = std::move(stamps);
+  return listed;
+}
+
+}  // namespace perdure::host

@@ -1,0 +1,119 @@
+#include "kernel/file_mappings.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/file.h"
+#include "files/tree/named_file.h"
+#include "host/paths.h"
+#include "kernel/file_content.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Package managers replace these files, and never write to them. The C library and Java cannot do
+/// without sharing theirs.
+bool is_installed(std::string_view path, std::string_view executable) {
+  const auto holds = [&](std::string_view folder) { return host::is_within(path, folder); };
+  constexpr std::array system_folders{"/usr/lib", "/usr/lib64", "/usr/share", "/lib", "/nix/store"};
+  if (std::ranges::any_of(system_folders, holds)) return true;
+  const Path folder = Path(executable).parent_path();
+  return folder.filename() == "bin" && (holds((folder.parent_path() / "lib").native()) ||
+                                        holds((folder.parent_path() / "share").native()));
+}
+
+/// Maps a part of a shared region afresh, if it is not yet as it should be.
+void set_reach(System& system, Space& space, const guest::Region& region, guest::Range part,
+               bool is_past_end) {
+  if (part.size() == 0 || is_past_end == (region.file->offset >= past_shared_pages)) return;
+  const std::uint64_t offset =
+      region.file->offset % past_shared_pages + (part.start - region.range.start);
+  const guest::MappableFile pages{image::shared_pages_id, system.vfs().shared_pages().file()};
+  // With too many regions to split another, it stays as it is.
+  std::ignore =
+      space.memory().map({part.start, part.size(), region.protection, guest::Placement::fixed,
+                          pages, offset + (is_past_end ? past_shared_pages : 0)});
+}
+
+std::vector<guest::Region> regions_that_end(const Space& space, guest::Range range) {
+  std::vector<guest::Region> regions;
+  for (const guest::Range part : space.notes.marked(Mark::ends_with_file).within(range)) {
+    std::ranges::copy(space.memory().layout().within(part), std::back_inserter(regions));
+  }
+  return regions;
+}
+
+}  // namespace
+
+// Any pinned file will do, at an offset past its own end.
+Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address start,
+                     std::uint64_t file_bytes) {
+  const std::uint64_t kept = guest::page_ceil(file_bytes);
+  if (kept >= mapping.size || call.is_old_emulation()) return {};
+  const FileId id = *FileId::parse(call.system().spec().executable());
+  const image::PinnedFile any = call.outside().pinned(id);
+  TRY(call.process().space->memory().map({start + kept, mapping.size - kept, mapping.protection,
+                                          guest::Placement::fixed, guest::MappableFile{id, any},
+                                          guest::page_ceil(any.size)}));
+  return {};
+}
+
+void follow_file_ends(const Syscall& call, Space& space, guest::Range range) {
+  for (const guest::Region& region : regions_that_end(space, range)) {
+    const std::uint64_t offset = region.file->offset % image::SharedPages::window_bytes;
+    files::File& file = *space.notes.shared.at(guest::window_of(region.file->offset));
+    // A private file answers at once.
+    const std::uint64_t size = guest::page_ceil(file.stat(call.thread().memo).value().size);
+    const Address end =
+        region.range.start + std::min(size - std::min(size, offset), region.range.size());
+    set_reach(call.system(), space, region, {region.range.start, end}, false);
+    set_reach(call.system(), space, region, {end, region.range.end}, true);
+  }
+}
+
+void follow_file_ends(const Syscall& call) {
+  for (Space* space : call.system().spaces()) follow_file_ends(call, *space, guest::user_range);
+}
+
+void lift_file_ends(const Syscall& call, guest::Range range) {
+  Space& space = *call.process().space;
+  for (const guest::Region& region : regions_that_end(space, range)) {
+    set_reach(call.system(), space, region, region.range, false);
+  }
+}
+
+Result<> check_unchanging(const Syscall& call, const files::File& file) {
+  const auto& named = dynamic_cast<const files::NamedFile&>(file);
+  if (call.is_old_emulation() || named.is_uploaded() ||
+      is_installed(named.path().text(), call.process().context.executable)) {
+    return {};
+  }
+  return call.unsupported(
+      "MAP_SHARED of a mounted or host file: use MAP_PRIVATE, or --bundle its folder", ENODEV);
+}
+
+Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::FileRef& file) {
+  Space& space = *call.process().space;
+  files::Memo& memo = call.thread().memo;
+  const files::Key mapped_at("mapped at");
+  if (!is_loading(call)) {
+    const std::uint64_t offset = std::exchange(mapping.offset, 0);
+    const Excerpt excerpt = TRY(
+        read_excerpt(call, *file, files::Key("mapped"), offset, guest::page_ceil(mapping.size)));
+    TRY(call.system().check_memory_for(excerpt.size));
+    const Address address = TRY(space.map_copy(mapping, excerpt.start));
+    TRY(end_mapping(call, mapping, address, excerpt.size));
+    const std::uint64_t done = excerpt.start.size();
+    if (done == excerpt.size) return address;
+    std::ignore = memo.first(mapped_at, address);
+    load_later(call, file, {address + done, offset + done, excerpt.size - done});
+  }
+  const Address address = memo.first(mapped_at, 0);
+  const Result<> loaded = finish_loading(call);
+  if (!loaded && !files::must_run_again(loaded.error())) TRY(space.unmap(address, mapping.size));
+  TRY(loaded);
+  return address;
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,68 @@
+#include "kernel/kept_starts.h"
+
+#include <algorithm>
+
+#include "kernel/bytes.h"
+#include "kernel/objects/handle.h"
+#include "kernel/start_request.h"
+#include "kernel/system.h"
+#include "perdure/abi.h"
+
+namespace perdure::kernel {
+
+static_assert(sizeof(stub::Shared::starts) <= outside::small_calls.bytes);
+
+stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallId next_call) {
+  if (!is_wanted_ || system.requests().size() + outside::small_calls.count > requests_max)
+    return {};
+  if (process_ != process.id || descriptor_changes_ != process.descriptors.changes()) {
+    process_ = process.id;
+    descriptor_changes_ = process.descriptors.changes();
+    terms_ = {.calls_left = outside::small_calls.count};
+    for (const auto& [number, entry] : process.descriptors.entries()) {
+      if (std::cmp_greater_equal(number, stub::lent_handles_max)) break;
+      if (dynamic_cast<const Handle*>(entry.file.get()) != nullptr) {
+        terms_.handles[number / 64] |= 1ULL << number % 64;
+      }
+    }
+  }
+  terms_.next_call = static_cast<std::int64_t>(next_call.value());
+  return terms_;
+}
+
+void KeptStarts::take(std::string bytes) {
+  INVARIANT(!next_);
+  bytes_ = std::move(bytes);
+  rest_ = bytes_;
+  read_next();
+}
+
+void KeptStarts::read_next() {
+  next_ = leading<stub::KeptStart>(rest_);
+  if (next_) rest_.remove_prefix(sizeof *next_);
+}
+
+guest::Registers KeptStarts::registers() const {
+  return {.rdi = next_->requests,
+          .rsi = next_->count,
+          .rdx = next_->calls,
+          .rax = PERDURE_SYS_START,
+          .rip = next_->rip};
+}
+
+void KeptStarts::serve_next(System& system, Thread& thread) {
+  const std::string_view copies = rest_.substr(0, next_->size);
+  const Syscall call(system, thread, copies);
+  ++thread.calls_uncharged;
+  for (std::uint64_t index = 0; index < next_->count; ++index) {
+    const auto request = call.read<perdure_request>(index * sizeof(perdure_request));
+    const CallId told(static_cast<std::uint64_t>(next_->first_call) + index);
+    if (!request || start_request(call, *request).value_or(CallId{}) != told || told == CallId{}) {
+      return system.lose({EPROTO, "the program has tampered with its stub"});
+    }
+  }
+  rest_.remove_prefix(copies.size());
+  read_next();
+}
+
+}  // namespace perdure::kernel

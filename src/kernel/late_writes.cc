@@ -1,0 +1,62 @@
+#include "kernel/late_writes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "kernel/objects/handle.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Destructors close a queue before exit(3) flushes files, and nobody can see into those buffers.
+bool may_hold_writes(System& system) {
+  return std::ranges::any_of(system.processes(), [](const auto& process) {
+    return std::ranges::any_of(process.second.descriptors.entries(), [](const auto& entry) {
+      return entry.second.file->writable() && entry.second.file->is_outward();
+    });
+  });
+}
+
+/// It may have handed the work to any process but those that started it.
+bool may_have_helpers(System& system, const Process& process) {
+  auto others = std::ranges::count_if(system.processes(),
+                                      [](const auto& entry) { return !entry.second.wait_status; });
+  for (const Process* each = &process; each != nullptr; each = system.find_process(each->parent)) {
+    if (!each->wait_status) --others;
+  }
+  return others > 0;
+}
+
+/// The handles that close with all of its descriptors, or with those that are close-on-exec.
+std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
+  std::map<HandleId, long> dropped;
+  std::vector<HandleId> closing;
+  for (const auto& [number, entry] : process.descriptors.entries()) {
+    const auto* handle = dynamic_cast<const Handle*>(entry.file.get());
+    if (handle == nullptr || (is_exec && !entry.close_on_exec)) continue;
+    if (++dropped[handle->id()] == entry.file.use_count()) closing.push_back(handle->id());
+  }
+  return closing;
+}
+
+}  // namespace
+
+void prepare_to_close(System& system, const Process& process, const files::FileRef& file) {
+  const auto* handle = dynamic_cast<const Handle*>(file.get());
+  if (handle == nullptr || file.use_count() > 1) return;
+  if (may_hold_writes(system) || may_have_helpers(system, process)) {
+    system.outside().expect_late_writes(handle->id());
+  }
+}
+
+void prepare_handles_for_exit(System& system, const Process& process) {
+  const std::vector<HandleId> closing = closing_handles(process, false);
+  if (closing.empty() || !may_have_helpers(system, process)) return;
+  for (const HandleId id : closing) system.outside().expect_late_writes(id);
+}
+
+void prepare_handles_for_exec(System& system, const Process& process) {
+  for (const HandleId id : closing_handles(process, true)) system.outside().expect_late_writes(id);
+}
+
+}  // namespace perdure::kernel

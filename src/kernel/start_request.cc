@@ -1,0 +1,55 @@
+#include "kernel/start_request.h"
+
+#include "kernel/objects/handle.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+namespace {
+
+Result<> read_bytes(const Syscall& call, perdure_bytes bytes, std::string& into) {
+  if (bytes.size == 0) return {};
+  into.resize(bytes.size);
+  return call.read_into(reinterpret_cast<Address>(bytes.data), into);
+}
+
+bool belongs_to_runtime(std::uint32_t code) {
+  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS;
+}
+
+Result<> read_operation(const Syscall& call, const perdure_request& request,
+                        calls::Operation& operation) {
+  if (belongs_to_runtime(request.code) || request.number_count > PERDURE_NUMBERS_MAX ||
+      request.string_count > PERDURE_STRINGS_MAX || request.tag.size > PERDURE_TAG_MAX) {
+    return fail(EINVAL);
+  }
+  operation.Clear();
+  operation.set_code(request.code);
+  operation.mutable_numbers()->Add(request.numbers, request.numbers + request.number_count);
+  std::size_t room = PERDURE_BYTES_MAX;
+  for (const perdure_bytes& bytes : std::span(request.strings, request.string_count)) {
+    if (bytes.size > room) return fail(EMSGSIZE);
+    room -= bytes.size;
+    TRY(read_bytes(call, bytes, *operation.add_strings()));
+  }
+  TRY(read_bytes(call, request.tag, *operation.mutable_tag()));
+  operation.set_lease_token(request.lease_token);
+  return {};
+}
+
+}  // namespace
+
+Result<CallId> start_request(const Syscall& call, const perdure_request& request) {
+  const files::FileRef file = TRY(call.process().descriptors.get(request.handle));
+  const auto* handle = dynamic_cast<const Handle*>(file.get());
+  if (handle == nullptr) return fail(EBADF);
+  // It keeps its memory from one call to the next.
+  thread_local calls::Operation operation;
+  TRY(read_operation(call, request, operation));
+  Requests& requests = call.system().requests();
+  if (requests.full()) return fail(EAGAIN);
+  const CallId id = TRY(call.outside().call(handle->id(), operation));
+  requests.add(id, {call.process().id, handle->id(), std::max(Duration{request.timeout_ns}, 0ns)});
+  return id;
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "kernel/syscall.h"
+#include "perdure/perdure.h"
+
+namespace perdure::kernel {
+
+/// Checks one request of perdure.h, starts it, and adds it to the image's Requests.
+///
+/// The stub foresees which requests this accepts, so src/stub/starts.cc must refuse as many.
+Result<CallId> start_request(const Syscall& call, const perdure_request& request);
+
+}  // namespace perdure::kernel

@@ -1,0 +1,139 @@
+#include "kernel/syscalls/files/locks.h"
+
+#include <sys/file.h>
+
+#include <algorithm>
+#include <set>
+
+#include "kernel/bytes.h"
+#include "kernel/syscalls/files/arguments.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+namespace {
+
+using files::File;
+using files::FileRef;
+
+/// In the memo of a thread that waits for a record lock: the file, and the range as three numbers.
+const files::Key awaited("awaited lock");
+using RangeNumbers = std::array<std::uint64_t, 3>;
+
+Result<LockRange> wanted_lock(Syscall& call, File& file, const struct flock& given) {
+  if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
+    return fail(EINVAL);
+  }
+  const files::Caller caller = call.caller();
+  std::int64_t origin = 0;
+  if (given.l_whence == SEEK_CUR) {
+    origin = static_cast<std::int64_t>(TRY(file.seek(caller.memo, 0, SEEK_CUR)));
+  } else if (given.l_whence == SEEK_END) {
+    origin = static_cast<std::int64_t>(TRY(file.stat(caller.memo)).size);
+  } else if (given.l_whence != SEEK_SET) {
+    return fail(EINVAL);
+  }
+  // Another thread may move the cursor while this one waits.
+  origin = static_cast<std::int64_t>(caller.memo.first(files::Key("lock's origin"), origin));
+
+  std::int64_t start = 0;
+  std::int64_t end = 0;
+  if (__builtin_add_overflow(origin, given.l_start, &start) ||
+      __builtin_add_overflow(start, given.l_len, &end)) {
+    return fail(EOVERFLOW);
+  }
+  if (end < start) std::swap(start, end);
+  if (start < 0) return fail(EINVAL);
+  return LockRange{given.l_type, static_cast<std::uint64_t>(start),
+                   given.l_len == 0 ? LockRange::no_end : static_cast<std::uint64_t>(end)};
+}
+
+bool stands_in_the_way(const Process& process, const File& file, const LockRange& wanted) {
+  const File* holder = process.descriptors.find_record_locks(file);
+  return holder != nullptr && std::ranges::any_of(holder->held_locks(), [&](const LockRange& held) {
+           return held.excludes(wanted);
+         });
+}
+
+/// Whether that wait of `waiter` can end only after `first` has gone on.
+bool depends_on(System& system, const Process& first, const Process& waiter, const File& file,
+                const LockRange& wanted, std::set<int>& visited) {
+  for (const auto& [id, process] : system.processes()) {
+    if (id == waiter.id || !stands_in_the_way(process, file, wanted)) continue;
+    if (id == first.id) return true;
+    if (!visited.insert(id).second) continue;
+    for (const Thread* thread : system.threads_of(process)) {
+      const FileRef next = thread->memo.held(awaited);
+      if (!next) continue;
+      const auto [type, start, end] = *leading<RangeNumbers>(*thread->memo.note(awaited));
+      if (depends_on(system, first, process, *next, {static_cast<int>(type), start, end},
+                     visited)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+/// EDEADLK if the wait would close a circle among the image's processes.
+Result<> begin_waiting(Syscall& call, const FileRef& file, const LockRange& wanted) {
+  files::Memo& memo = call.thread().memo;
+  if (memo.held(awaited)) return {};
+  std::set<int> visited;
+  if (depends_on(call.system(), call.process(), call.process(), *file, wanted, visited)) {
+    return fail(EDEADLK);
+  }
+  memo.hold(awaited, file);
+  memo.set_note(awaited, to_bytes(RangeNumbers{static_cast<std::uint64_t>(wanted.type),
+                                               wanted.start, wanted.end}));
+  return {};
+}
+
+}  // namespace
+
+Reply sys_flock(Syscall& call, int descriptor, int operation) {
+  const FileRef file = TRY(opened_file(call, descriptor));
+  const int kind = operation & ~LOCK_NB;
+  if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return fail(EINVAL);
+  if (!file->lockable()) return fail(ENOLCK);
+  if (kind == LOCK_EX && file->lock_domain() == 0 && !call.is_old_emulation()) {
+    return call.unsupported("exclusive flock of a read-only file, which would exclude nobody",
+                            ENOLCK);
+  }
+  return zero_or_error(file->lock(call.caller().memo, operation));
+}
+
+Reply lock_records(Syscall& call, const FileRef& opened, int command, Address address) {
+  File& file = *opened;
+  auto given = TRY(call.read<struct flock>(address));
+  const bool is_old = call.is_old_emulation();
+  if (!is_old && (given.l_whence < SEEK_SET || given.l_whence > SEEK_END ||
+                  (command == F_GETLK && given.l_type == F_UNLCK))) {
+    return fail(EINVAL);
+  }
+  if (!file.lockable()) return fail(ENOLCK);
+  const LockRange wanted = TRY(wanted_lock(call, file, given));
+  if (command == F_GETLK) {
+    const std::optional<files::RecordLock> held = TRY(file.find_conflict(call.caller(), wanted));
+    given.l_type = static_cast<short>(held ? held->type : F_UNLCK);
+    if (held) {
+      given.l_whence = SEEK_SET;
+      given.l_start = static_cast<off_t>(held->start);
+      given.l_len =
+          held->end == LockRange::no_end ? 0 : static_cast<off_t>(held->end - held->start);
+      given.l_pid = held->pid;
+    }
+    return zero_or_error(call.write(address, given));
+  }
+
+  if ((wanted.type == F_RDLCK && !file.readable()) ||
+      (wanted.type == F_WRLCK && !file.writable())) {
+    return fail(EBADF);
+  }
+  const Result<> locked = file.lock_records(call.caller(), wanted, command == F_SETLKW);
+  if (!locked && locked.error().code == files::waiting_code && !is_old) {
+    TRY(begin_waiting(call, opened, wanted));
+  }
+  return zero_or_error(locked);
+}
+
+}  // namespace perdure::kernel

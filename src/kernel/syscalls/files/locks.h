@@ -1,0 +1,11 @@
+#pragma once
+
+#include "kernel/syscall.h"
+
+namespace perdure::kernel {
+
+Reply sys_flock(Syscall& call, int descriptor, int operation);
+/// F_GETLK, F_SETLK and F_SETLKW.
+Reply lock_records(Syscall& call, const files::FileRef& opened, int command, Address address);
+
+}  // namespace perdure::kernel

@@ -1,0 +1,84 @@
+#include "kit/core/inbox.h"
+
+namespace perdure::kit {
+namespace {
+
+/// A turn is four small calls, or one large one.
+constexpr std::size_t turn_bytes_max = 64 << 10;
+constexpr std::size_t call_bytes = turn_bytes_max / 4;
+
+}  // namespace
+
+Inbox::Lanes::iterator Inbox::lane_of(ProcessId process) {
+  const auto [entry, is_new] = lanes_.try_emplace(process);
+  if (is_new) {
+    if (spare_.empty()) spare_.emplace_front();
+    entry->second = spare_.begin();
+    entry->second->process = process;
+    turns_.splice(turns_.end(), spare_, entry->second);
+  }
+  return entry->second;
+}
+
+void Inbox::retire(Lanes::iterator lane) {
+  lanes_.erase(lane->process);
+  spare_.splice(spare_.begin(), turns_, lane);
+}
+
+void Inbox::count_in(const Arrival& arrival) {
+  ++size_;
+  bytes_ += calls::string_bytes(arrival.operation);
+}
+
+void Inbox::count_out(const Arrival& arrival) {
+  --size_;
+  bytes_ -= calls::string_bytes(arrival.operation);
+}
+
+void Inbox::add(Arrivals& from) {
+  count_in(from.front());
+  Arrivals& arrivals = lane_of(from.front().header.holder.process)->arrivals;
+  arrivals.splice(arrivals.end(), from, from.begin());
+}
+
+Arrivals Inbox::take_next() {
+  const auto lane = turns_.begin();
+  Arrivals one;
+  one.splice(one.end(), lane->arrivals, lane->arrivals.begin());
+  count_out(one.front());
+  turn_bytes_ += call_bytes + calls::string_bytes(one.front().operation);
+  if (lane->arrivals.empty()) {
+    retire(lane);
+  } else if (turn_bytes_ >= turn_bytes_max) {
+    turns_.splice(turns_.end(), turns_, lane);
+  } else {
+    return one;
+  }
+  turn_bytes_ = 0;
+  return one;
+}
+
+void Inbox::bring_back() {
+  while (!put_off_.empty()) {
+    const auto last = std::prev(put_off_.end());
+    const auto lane = lane_of(last->header.holder.process);
+    turns_.splice(last->header.is_sliced ? turns_.end() : turns_.begin(), turns_, lane);
+    count_in(*last);
+    lane->arrivals.splice(lane->arrivals.begin(), put_off_, last);
+  }
+}
+
+void Inbox::drop(ConnectionId connection) {
+  const auto is_its = [&](const Arrival& one) { return one.header.connection == connection; };
+  put_off_.remove_if(is_its);
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    const auto lane = next++;
+    lane->arrivals.remove_if([&](const Arrival& one) {
+      if (is_its(one)) count_out(one);
+      return is_its(one);
+    });
+    if (lane->arrivals.empty()) retire(lane);
+  }
+}
+
+}  // namespace perdure::kit

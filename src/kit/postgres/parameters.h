@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "kit/postgres/library.h"
+
+namespace perdure::kit::postgres {
+
+/// What libpq is to connect with. Beyond loopback that is TLS to a verified peer, unless the URL
+/// asks for less and there is no password to give away.
+class Parameters {
+ public:
+  /// No error's message holds the password.
+  static Result<Parameters> read(const Library& pq, const std::string& url,
+                                 const std::string& application);
+
+  /// `wanted` is a value of target_session_attrs.
+  [[nodiscard]] PGconn* connect(const char* wanted) const;
+  [[nodiscard]] bool is_up() const;
+
+ private:
+  using Values = std::map<std::string, std::string>;
+
+  Parameters(const Library& pq, Values values) : pq_(pq), values_(std::move(values)) {}
+
+  auto pass_to(const auto& function, const char* wanted) const;
+
+  const Library& pq_;
+  Values values_;
+};
+
+}  // namespace perdure::kit::postgres

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "kit/redis/connection.h"
+
+namespace perdure::kit::redis {
+
+/// Refuses a Redis that may lose confirmed writes. Its settings can change at any time, so each
+/// commit asks again.
+class SettingsCheck {
+ public:
+  /// Runs the commands, and in the same round trip finds out whether their writes are safe.
+  Result<> run_after(Connection& connection, std::vector<Command> commands);
+  /// Whether that found Redis past its `maxmemory`.
+  [[nodiscard]] bool is_full() const { return is_full_; }
+
+ private:
+  /// Redis's count of CONFIG SET when its log was last known to be in use.
+  std::string changes_;
+  bool is_full_ = false;
+};
+
+}  // namespace perdure::kit::redis

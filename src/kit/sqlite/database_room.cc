@@ -1,0 +1,78 @@
+#include "kit/sqlite/database_room.h"
+
+namespace perdure::kit::sqlite {
+namespace {
+
+constexpr std::uint64_t reserve_bytes = 4 << 20;
+/// The reserve is this part of a small disk.
+constexpr std::uint64_t reserve_divisor = 8;
+constexpr std::uint64_t start_bytes = 512 << 10;
+/// Less than a storage server needs free to make a new name, so that programs do not take it.
+constexpr std::uint64_t draw_bytes = 192 << 10;
+/// A byte goes into SQLite's log and into the main file, and takes parts of pages with it.
+constexpr std::uint64_t reserve_per_deferred_byte = 8;
+/// Calls wait while so much is copied.
+constexpr std::uint64_t vacuum_bytes_max = 64 << 20;
+
+std::uint64_t bytes_of(Database& database, const char* pragma) {
+  return database.value<std::uint64_t>(pragma).value_or(0) *
+         database.value<std::uint64_t>("PRAGMA page_size").value_or(0);
+}
+
+/// VACUUM may renumber the rows of a table whose row IDs are no column of its own.
+bool has_hidden_row_ids(Database& database) {
+  return database
+      .value<int>(
+          "SELECT 1 FROM pragma_table_list AS t WHERE type = 'table' AND NOT wr"
+          " AND name NOT LIKE 'sqlite_%' AND (SELECT group_concat(upper(c.type))"
+          " FROM pragma_table_info(t.name) AS c WHERE pk) IS NOT 'INTEGER' LIMIT 1")
+      .has_value();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DatabaseRoom>> DatabaseRoom::open(const Path& folder) {
+  auto room = std::make_unique<DatabaseRoom>(TRY(io::open_disk(folder)));
+  // Other servers on the same disk may be starting too.
+  if (TRY(room->disk_->space()).free_bytes < 3 * start_bytes) room->reserve_.release(start_bytes);
+  return room;
+}
+
+DatabaseRoom::DatabaseRoom(std::unique_ptr<io::Disk> disk)
+    : disk_(std::move(disk)), reserve_(*disk_, reserve_bytes, reserve_divisor) {}
+
+void DatabaseRoom::look() { level_ = reserve_.refill().value_or(level_); }
+
+bool DatabaseRoom::has_room(Database& database) {
+  look();
+  const Hold as_it_stands = database.ignore_deferred();
+  return level_.disk.free_bytes + level_.held_bytes + bytes_of(database, "PRAGMA freelist_count") >
+         level_.wanted_bytes + level_.wanted_bytes / 2;
+}
+
+bool DatabaseRoom::draw_on_reserve() { return reserve_.release(draw_bytes); }
+
+std::size_t DatabaseRoom::deferred_bytes_max() const {
+  return is_tight() ? 0 : level_.held_bytes / reserve_per_deferred_byte;
+}
+
+bool DatabaseRoom::is_tight() const { return level_.disk.free_bytes < 2 * level_.wanted_bytes; }
+
+Result<> DatabaseRoom::tidy(Database& database) {
+  look();
+  if (!is_tight()) return {};
+  const std::uint64_t unused = bytes_of(database, "PRAGMA freelist_count");
+  const std::uint64_t used = bytes_of(database, "PRAGMA page_count") - unused;
+  const std::uint64_t needed = used + used / 8 + draw_bytes;
+  if (unused < std::max(used, level_.wanted_bytes / 4) || used > vacuum_bytes_max ||
+      needed > level_.disk.free_bytes + level_.held_bytes / 2 || has_hidden_row_ids(database)) {
+    return database.status();
+  }
+  if (needed > level_.disk.free_bytes) reserve_.release(needed - level_.disk.free_bytes);
+  database.script("VACUUM");
+  TRY(database.checkpoint(Database::Log::emptied));
+  look();
+  return {};
+}
+
+}  // namespace perdure::kit::sqlite

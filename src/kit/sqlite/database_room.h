@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "io/reserve.h"
+#include "kit/sqlite/database.h"
+
+namespace perdure::kit::sqlite {
+
+/// Keeps a database able to start, and to commit what frees space, on a full disk. Use it between
+/// transactions.
+class DatabaseRoom {
+ public:
+  /// Before the database is opened, which takes some space.
+  static Result<std::unique_ptr<DatabaseRoom>> open(const Path& folder);
+  explicit DatabaseRoom(std::unique_ptr<io::Disk> disk);
+
+  /// Refills the reserve, and says whether there is room beyond it, on the disk or within the file.
+  [[nodiscard]] bool has_room(Database& database);
+  /// False if nothing is left of it.
+  bool draw_on_reserve();
+  /// How much may be confirmed before the database has taken it. The reserve covers that.
+  [[nodiscard]] std::size_t deferred_bytes_max() const;
+  /// So little is free that the log should start over after each commit, and not grow.
+  [[nodiscard]] bool is_tight() const;
+  /// Refills the reserve, and notes what is free.
+  void look();
+  /// After a checkpoint. On a tight disk, it gives back the free pages of a file that has few
+  /// others.
+  [[nodiscard]] Result<> tidy(Database& database);
+
+ private:
+  std::unique_ptr<io::Disk> disk_;
+  io::Reserve reserve_;
+  io::Reserve::Level level_;
+};
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,85 @@
+#include "kit/sqlite/statement_queue.h"
+
+#include <algorithm>
+#include <protozero/pbf_builder.hpp>
+
+namespace perdure::kit::sqlite {
+namespace {
+
+using Writer = protozero::pbf_builder<StatementField>;
+
+/// However short, a statement changes a row and its indexes.
+constexpr std::size_t statement_weight = 96;
+/// One large batch does not keep its memory for good.
+constexpr std::size_t idle_bytes_max = 1 << 20;
+
+}  // namespace
+
+void StatementQueue::add_argument(std::int64_t number) {
+  Writer(bytes_).add_sint64(StatementField::number, number);
+}
+
+void StatementQueue::add_argument(std::string_view text) {
+  Writer(bytes_).add_bytes(StatementField::text, text.data(), text.size());
+}
+
+void StatementQueue::add_argument(Blob blob) {
+  Writer(bytes_).add_bytes(StatementField::blob, blob.bytes.data(), blob.bytes.size());
+}
+
+Ticket StatementQueue::add(const char* sql) {
+  const std::size_t number =
+      std::ranges::find(texts_, sql, &std::string_view::data) - texts_.begin();
+  if (number == texts_.size()) texts_.emplace_back(sql);
+  Writer(bytes_).add_uint64(StatementField::run, number);
+  statements_.push_back({.end = bytes_.size()});
+  return Ticket{first_ticket_ + size() - 1};
+}
+
+void StatementQueue::supersede(Ticket earlier) {
+  // One that is committed already wraps round.
+  const std::uint64_t index = earlier.value() - first_ticket_;
+  if (index >= size() || statements_[index].moot_from != never) return;
+  statements_[index].moot_from = size();
+  moot_weight_ += weight_of(index, index + 1);
+}
+
+std::string_view StatementQueue::bytes(std::size_t first, std::size_t end) const {
+  const auto start_of = [&](std::size_t index) {
+    return index == 0 ? 0 : statements_[index - 1].end;
+  };
+  return std::string_view(bytes_).substr(start_of(first), start_of(end) - start_of(first));
+}
+
+std::size_t StatementQueue::weight_of(std::size_t first, std::size_t end) const {
+  return bytes(first, end).size() + (end - first) * statement_weight;
+}
+
+std::string StatementQueue::encode_texts(std::size_t first) const {
+  std::string fields;
+  for (std::size_t number = first; number < texts_.size(); ++number) {
+    Writer(fields).add_bytes(StatementField::sql, texts_[number].data(), texts_[number].size());
+  }
+  return fields;
+}
+
+void StatementQueue::truncate(std::size_t size) {
+  bytes_.resize(bytes(0, size).size());
+  statements_.resize(size);
+  moot_weight_ = 0;
+  for (std::size_t index = 0; index < size; ++index) {
+    if (is_moot(index, size)) {
+      moot_weight_ += weight_of(index, index + 1);
+    } else {
+      statements_[index].moot_from = never;
+    }
+  }
+}
+
+void StatementQueue::clear() {
+  first_ticket_ += size();
+  truncate(0);
+  if (bytes_.capacity() > idle_bytes_max) bytes_.shrink_to_fit();
+}
+
+}  // namespace perdure::kit::sqlite

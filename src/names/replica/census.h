@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/id.h"
+#include "names/witness.pb.h"
+
+namespace perdure::names {
+
+/// What the nodes have answered about some servers that are starting, and whether it is enough to
+/// know every position of theirs that any shard has committed or ever will.
+class Census {
+ public:
+  /// A shard that holds servers back.
+  struct Gap {
+    ShardId shard;
+    /// Its members, as far as they are known.
+    std::vector<NodeId> nodes;
+    /// Too few of them have answered. Otherwise it has no owner, and asking again may help.
+    bool lacks_answers = false;
+    /// If set, only these servers wait.
+    std::optional<std::set<std::string>> servers;
+    std::string reason;
+  };
+
+  struct Terms {
+    /// Every node of the site has answered.
+    bool all_heard = false;
+    /// Otherwise it makes do with the fewest replicas that hold all that was committed.
+    bool allows_for_old_disk = true;
+    /// Nodes of a release that keeps no positions. Their shards are not waited for.
+    std::set<NodeId> unable;
+  };
+
+  explicit Census(std::uint64_t shard_count);
+
+  void add(NodeId node, const Inquiry& inquiry, const Testimony& testimony);
+  [[nodiscard]] bool has_heard(NodeId node) const { return heard_.contains(node); }
+  /// If a shard lacks answers, every server waits, and that is the only gap that is given.
+  [[nodiscard]] std::vector<Gap> find_gaps(const Terms& terms);
+  /// Incarnation 0 if nobody has seen any.
+  [[nodiscard]] Position highest(const std::string& server) const;
+
+ private:
+  struct Answer {
+    Testimony::Replica replica;
+    std::set<std::string> writing;
+  };
+  using Answers = std::map<NodeId, Answer>;
+
+  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers,
+                                         bool allows_for_old_disk) const;
+
+  /// The shards that may have more to say.
+  std::map<ShardId, Answers> open_;
+  std::set<NodeId> heard_;
+  std::map<std::string, Position> highest_;
+};
+
+}  // namespace perdure::names

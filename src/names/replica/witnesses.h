@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "names/replica/census.h"
+#include "names/uplinks.h"
+
+namespace perdure::names {
+
+/// Asks the nodes how far a server that is starting had got. Servers that start together share one
+/// round, in which each node is asked once, and again only if one of its shards has no owner.
+class Witnesses {
+ public:
+  struct Options {
+    /// More are learnt from these.
+    std::map<NodeId, io::Address> nodes;
+    std::uint64_t shard_count = 0;
+  };
+  /// Neither is called inside `ask`. They may drop any Hold.
+  struct Events {
+    /// No shard has seen a later position of an earlier incarnation, or ever will.
+    std::function<void(const Position& highest)> on_highest;
+    /// Now and then, once it takes long.
+    std::function<void(const std::string& reason)> on_waiting;
+  };
+
+  Witnesses(io::Loop& loop, io::Network& network, Options options);
+
+  /// The Hold must not outlive this object.
+  Hold ask(const Entry& server, Events events);
+
+ private:
+  struct Question {
+    Inquiry::Server server;
+    Events events;
+    bool is_open = true;
+  };
+  using Questions = std::vector<std::shared_ptr<Question>>;
+
+  struct Round {
+    Questions questions;
+    Census census;
+    Instant began;
+    /// The nodes that owe an answer, and to what.
+    std::map<NodeId, std::shared_ptr<const Inquiry>> asked;
+    std::vector<Census::Gap> gaps;
+    bool lacks_answers = true;
+    Instant asked_all_at = began;
+    Hold retry;
+  };
+  struct Node {
+    io::Address address;
+    std::unique_ptr<Uplinks> link;
+    /// It does not offer the service, on the link that is just closing.
+    bool has_refused = false;
+  };
+
+  void begin_round_soon();
+  void begin_round();
+  void dial(NodeId id);
+  [[nodiscard]] std::shared_ptr<const Inquiry> compose(const Round& round);
+  void send(Round& round, const std::set<NodeId>& nodes);
+  void on_dial(NodeId node);
+  void on_message(NodeId node, std::string_view bytes);
+  void review_soon();
+  void review(Round& round);
+  void retry_later(Round& round);
+
+  io::Loop& loop_;
+  io::Network& network_;
+  std::map<NodeId, Node> nodes_;
+  std::uint64_t shard_count_;
+  /// For the next round.
+  Questions questions_;
+  std::list<Round> rounds_;
+  Instant last_round_at_;
+  std::uint64_t inquiries_ = 0;
+  /// Nodes of a release that keeps no positions.
+  std::set<NodeId> unable_;
+  Hold next_round_;
+  Hold next_review_;
+  Hold idle_;
+};
+
+}  // namespace perdure::names

@@ -1,0 +1,384 @@
+#include "node/command_handler.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "node/spec_check.h"
+#include "node/watching/diagnosis.h"
+#include "node/watching/process_status.h"
+#include "outside/uploads.h"
+#include "process/history/output_frames.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Standing;
+using remote::Reply;
+using remote::Request;
+
+constexpr std::size_t read_bytes_max = 4 << 20;
+constexpr Duration room_check_every = 1s;
+constexpr Duration room_wait_max = 5s;
+
+Reply reply_about(const Process& process) {
+  Reply reply;
+  *reply.mutable_process() = describe(process);
+  return reply;
+}
+
+remote::Extent extent_of(const process::Stream& stream) {
+  remote::Extent extent;
+  extent.set_stream(stream.name());
+  extent.set_start(stream.start());
+  extent.set_end(process::end_of(stream));
+  return extent;
+}
+
+Reply reply_with_journals(const Process& process) {
+  Reply reply = reply_about(process);
+  for (const auto& [name, stream] : process.history().streams().all()) {
+    if (outside::is_journal(name)) *reply.add_journals() = extent_of(stream);
+  }
+  const outside::Spec& spec = process.history().spec();
+  for (const outside::BundleEntry& root : spec.bundles().roots()) {
+    *(S_ISDIR(root.mode()) ? reply.add_bundles() : reply.add_bundled_files()) = root.name();
+  }
+  for (const outside::Mount& mount : spec.mounts()) reply.add_mounts(mount.path());
+  return reply;
+}
+
+Reply reply_with_retention(const Process& process) {
+  const process::History& history = process.history();
+  Reply reply = reply_with_journals(process);
+  reply.mutable_retention()->set_disk_bytes_max(history.spec().disk_bytes_max());
+  reply.mutable_retention()->MergeFrom(history.retention());
+  if (const process::Stream* output = history.streams().find(process::output_stream)) {
+    *reply.mutable_extent() = extent_of(*output);
+  }
+  return reply;
+}
+
+Error no_room(Shard& shard, std::string_view what) {
+  // The caller asks again, since dead blobs or another program may be about to free a full disk.
+  const process::ShardRoom& room = shard.log().room();
+  const int code = room.reported().bytes == 0 && !room.is_long_full() ? EAGAIN : ENOSPC;
+  return {code, fmt::format("the nodes' disks have {} MiB left, which is too little for {}; "
+                            "`perdure retain` or `perdure rm --purge` frees space",
+                            room.reported().bytes >> 20, what)};
+}
+
+/// What may still be asked of a process that has been removed.
+bool concerns_journals(const Request& request) {
+  return request.has_read() || request.has_retain() ||
+         (request.has_command() &&
+          (request.command() == Request::DESCRIBE || request.command() >= Request::REMOVE));
+}
+
+}  // namespace
+
+void CommandHandler::serve(Request request, Responder responder) {
+  auto job = std::make_unique<Job>(std::move(request), std::move(responder));
+  if (job->request.has_spawn()) return spawn(std::move(job));
+  act(std::move(job));
+}
+
+void CommandHandler::spawn(JobPtr job) {
+  const outside::Spec& spec = job->request.spawn().spec();
+  if (auto checked = check_spawn(job->request, facilities_); !checked) {
+    return job->responder.refuse(checked.error());
+  }
+  gather_files(std::move(job), spec);
+}
+
+void CommandHandler::gather_files(JobPtr job, const outside::Spec& spec) {
+  std::uint64_t total = 0;
+  std::uint64_t missing = 0;
+  for (const auto& [id, size] : outside::uploaded_files(spec)) {
+    auto pin = facilities_.pins.find(id);
+    if (!pin || pin->size != size) {
+      Reply reply;
+      reply.set_needs_executable(true);
+      return job->responder.reply(std::move(reply));
+    }
+    total += size;
+    missing += shard_.uploads().missing_bytes(*pin);
+    job->to_store.push_back(std::move(pin));
+  }
+  if (missing > 0 && !shard_.log().room().affords(total, missing)) {
+    return job->responder.refuse(no_room(shard_, fmt::format("its files, of {} MiB", total >> 20)));
+  }
+  store_files(std::move(job));
+}
+
+void CommandHandler::store_files(JobPtr job) {
+  Job& waiting = *job;
+  waiting.room_check = {};
+  if (waiting.responder.is_answered()) return;
+  if (waiting.to_store.empty()) {
+    return waiting.request.has_spawn() ? create(std::move(job)) : act(std::move(job));
+  }
+  auto pin = std::move(waiting.to_store.back());
+  waiting.to_store.pop_back();
+  watch_room(waiting, pin, facilities_.loop.now());
+  waiting.stored.push_back(shard_.uploads().upload(
+      pin,
+      lifetime_.guard([this, job = std::move(job)]() mutable { store_files(std::move(job)); })));
+}
+
+void CommandHandler::watch_room(Job& job, std::shared_ptr<const process::Pin> pin,
+                                Instant fitted_at) {
+  const Instant now = facilities_.loop.now();
+  if (shard_.log().room().affords(pin->size, shard_.uploads().missing_bytes(*pin))) fitted_at = now;
+  if (now - fitted_at >= room_wait_max) {
+    job.responder.refuse(no_room(shard_, "its files"));
+    // The upload owns the job, so this may end both.
+    const auto claims = std::move(job.stored);
+    return;
+  }
+  job.room_check = facilities_.loop.after(
+      room_check_every, lifetime_.guard([this, &job, pin = std::move(pin), fitted_at] {
+        watch_room(job, pin, fitted_at);
+      }));
+}
+
+void CommandHandler::create(JobPtr job) {
+  const Request::Spawn& spawn = job->request.spawn();
+  const std::string& name = job->request.name();
+  const auto id = process::stored_id<ProcessId>(spawn.process());
+  Process* earlier = shard_.find(name);
+  if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
+    const bool is_repeat =
+        !spawn.replace() && !earlier->has_ended() && is_same_run(earlier->history().spec(), spawn);
+    if (is_repeat || earlier->history().origin() == spawn.process())
+      return confirm(std::move(job), reply_about(*earlier));
+    if (!spawn.replace()) {
+      return confirm(
+          std::move(job),
+          fail(EEXIST, "{} {}; use --replace to start afresh, or another --name", name,
+               earlier->has_ended()
+                   ? "has already run and exited"
+                   : "is already running with another program, arguments, options or input"));
+    }
+    if (!earlier->has_ended()) {
+      earlier->kill();
+      job->must_finish = true;
+      return retry_on_change(std::move(job), *earlier, &CommandHandler::create);
+    }
+    if (const Result<> sealed = earlier->check_journals_are_sealed(); !sealed) {
+      return confirm(std::move(job), std::unexpected(sealed.error()));
+    }
+    if (earlier->is_unsealed()) earlier->remove(false);
+  }
+  if (shard_.log().room().reported().bytes == 0) {
+    return job->responder.refuse(no_room(shard_, "another process"));
+  }
+  shard_.create(id, spawn.spec());
+  Reply reply = reply_about(*shard_.find(name));
+  confirm(std::move(job), std::move(reply));
+}
+
+void CommandHandler::act(JobPtr job) {
+  const Request& request = job->request;
+  Process* process = shard_.find(request.name());
+  if (process == nullptr ||
+      (process->state() == Standing::REMOVED && !concerns_journals(request))) {
+    return confirm(std::move(job),
+                   fail(ENOENT, "no process is named {}; `perdure ps` lists them", request.name()));
+  }
+  switch (request.kind_case()) {
+    case Request::kCommand:
+      return command(std::move(job), *process);
+    case Request::kFollow:
+      return follow(std::move(job), *process);
+    case Request::kRead:
+      return read(std::move(job), *process);
+    case Request::kInspect: {
+      Reply reply = reply_with_journals(*process);
+      if (request.inspect().has_stuck_after_ns()) {
+        *reply.mutable_process() = describe(*process, Duration(request.inspect().stuck_after_ns()));
+      }
+      *reply.mutable_inspection() = inspect(process->history(), process->live(), facilities_);
+      for (const std::string& report : process->reports()) {
+        reply.mutable_inspection()->add_reports(report);
+      }
+      return job->responder.reply(std::move(reply));
+    }
+    case Request::kImage:
+      return loans_.serve(request.image(), *process, std::move(job->responder));
+    case Request::kFeed:
+      return feed(std::move(job), *process);
+    case Request::kRetain:
+      process->retain(request.retain());
+      return confirm(std::move(job), reply_with_retention(*process));
+    case Request::kUpgrade:
+      return upgrade(std::move(job), *process);
+    case Request::kWithdrawUpgrade:
+      shard_.upgrades().on_input(*process, UpgradeInput::withdrawal);
+      return confirm(std::move(job), reply_about(*process));
+    case Request::kSignal:
+      if (request.signal() < 1 || request.signal() > SIGRTMAX) break;
+      return signal(std::move(job), *process);
+    default:
+      break;
+  }
+  job->responder.refuse({EINVAL, "the node does not know this request"});
+}
+
+void CommandHandler::command(JobPtr job, Process& process) {
+  const bool needs_checkpoint =
+      job->request.command() == Request::PAUSE || job->request.command() == Request::CHECKPOINT;
+  if (needs_checkpoint && process.is_long_without_room()) {
+    return job->responder.refuse(no_room(shard_, "a checkpoint of " + job->request.name()));
+  }
+  bool is_done = true;
+  switch (job->request.command()) {
+    case Request::KILL:
+      process.kill();
+      is_done = process.has_ended();
+      break;
+    case Request::PAUSE:
+      process.pause();
+      is_done = process.state() != Standing::RUNNING;
+      break;
+    case Request::RESUME:
+      process.resume();
+      break;
+    case Request::CHECKPOINT:
+      // One that is resuming gets its checkpoint once it has caught up.
+      is_done = process.state() != Standing::RUNNING;
+      if (process.live() == nullptr) break;
+      job->request.set_command(Request::DESCRIBE);
+      return process.live()->checkpoint(
+          lifetime_.guard([this, job = std::move(job)]() mutable { act(std::move(job)); }));
+    case Request::REMOVE:
+    case Request::PURGE:
+      if (!process.has_ended()) {
+        return confirm(std::move(job),
+                       fail(EBUSY, "{0} has not exited; end it with `perdure kill {0}`",
+                            process.history().spec().name()));
+      }
+      if (const Result<> sealed = process.check_journals_are_sealed();
+          !sealed && job->request.command() == Request::REMOVE) {
+        return confirm(std::move(job), std::unexpected(sealed.error()));
+      }
+      process.remove(job->request.command() == Request::PURGE);
+      facilities_.note_event(
+          "removed", job->request.name(),
+          job->request.command() == Request::PURGE ? "with its journals" : "but for any journals");
+      break;
+    default:
+      break;
+  }
+  if (!is_done) return retry_on_change(std::move(job), process, &CommandHandler::act);
+  confirm(std::move(job), reply_with_journals(process));
+}
+
+void CommandHandler::signal(JobPtr job, Process& process) {
+  if (process.has_ended()) return confirm(std::move(job), {});
+  if (process.state() != Standing::RUNNING) {
+    const std::string name = job->request.name();
+    return confirm(
+        std::move(job),
+        fail(EBUSY, "{0} is not running, so it cannot take a signal; `perdure resume {0}` first",
+             name));
+  }
+  if (process.live() == nullptr)
+    return retry_on_change(std::move(job), process, &CommandHandler::act);
+  // It may end a new program through no fault of the program's own.
+  shard_.upgrades().on_input(process, UpgradeInput::change);
+  // If the life ends first, the job is dropped and the caller asks again.
+  const int number = job->request.signal();
+  const std::uint64_t nonce = job->request.nonce();
+  process.live()->signal(number, nonce,
+                         [job = std::move(job)]() mutable { job->responder.reply({}); });
+}
+
+void CommandHandler::feed(JobPtr job, Process& process) {
+  const Request::Feed& piece = job->request.feed();
+  process::Life* life = process.live();
+  if (life == nullptr || life->wanted_input() != piece.offset()) return job->responder.reply({});
+  life->feed(piece.bytes());
+  if (!piece.bytes().empty()) return job->responder.reply({});
+  // The caller may leave once the end is safe. If the life ends first, it asks again.
+  life->checkpoint(lifetime_.guard([this, job = std::move(job)]() mutable {
+    Reply reply;
+    reply.mutable_extent()->set_end(job->request.feed().offset());
+    confirm(std::move(job), std::move(reply));
+  }));
+}
+
+void CommandHandler::follow(JobPtr job, Process& process) {
+  const Request::Follow& follow = job->request.follow();
+  const process::Stream* output = process.history().streams().find(process::output_stream);
+  Reply reply;
+  if (follow.feeds()) process.note_feeder();
+  for (std::size_t i = follow.known_reports(); i < process.reports().size(); ++i) {
+    reply.add_reports(process.reports()[i]);
+  }
+  if (const auto wanted = process.live() ? process.live()->wanted_input() : std::nullopt) {
+    const bool is_known = follow.has_known_input_offset() && follow.known_input_offset() == *wanted;
+    if (follow.feeds() && !is_known) {
+      reply.set_wanted_input_offset(*wanted);
+      reply.set_input_digest(process.live()->dispatcher().table().input_digest());
+      reply.set_input_is_typed(process.history().spec().input_is_typed());
+    }
+  }
+  const bool has_output = follow.has_output_offset() && output != nullptr &&
+                          process::end_of(*output) > follow.output_offset();
+  const bool has_news = has_output || !reply.reports().empty() || reply.has_wanted_input_offset() ||
+                        process.has_ended() || process.state() == Standing::PARKED;
+  if (follow.wait() && !has_news)
+    return retry_on_change(std::move(job), process, &CommandHandler::act);
+
+  *reply.mutable_process() = describe(process);
+  reply.mutable_process()->set_input_bytes(process.history().checkpoint().input_bytes());
+  const std::uint64_t offset = follow.output_offset();
+  send_stream(std::move(job), std::move(reply), has_output ? output : nullptr, offset);
+}
+
+void CommandHandler::read(JobPtr job, const Process& process) {
+  const Request::Read& read = job->request.read();
+  const process::Stream* stream = process.history().streams().find(read.stream());
+  std::uint64_t offset = read.offset();
+  if (stream != nullptr && read.between_appends()) {
+    const auto later = std::ranges::upper_bound(stream->mark_offsets(), offset);
+    offset = later == stream->mark_offsets().begin() ? 0 : *std::prev(later);
+  }
+  send_stream(std::move(job), reply_about(process), stream, offset);
+}
+
+void CommandHandler::send_stream(JobPtr job, Reply reply, const process::Stream* stream,
+                                 std::uint64_t offset) {
+  reply.set_offset(stream == nullptr ? offset : std::max(offset, stream->start()));
+  if (stream == nullptr) return confirm(std::move(job), std::move(reply));
+  *reply.mutable_extent() = extent_of(*stream);
+  process::Excerpt excerpt(*stream, reply.offset(), read_bytes_max);
+  facilities_.reader.compute(
+      [excerpt = std::move(excerpt), &store = facilities_.store] { return excerpt.read(store); },
+      lifetime_.guard([this, job = std::move(job),
+                       reply = std::move(reply)](Result<std::string> bytes) mutable {
+        if (!bytes && bytes.error().code == ENOTSUP) return job->responder.refuse(bytes.error());
+        // The blob was merged away meanwhile, or is being repaired.
+        if (!bytes) return job->responder.refuse({EAGAIN, bytes.error().message});
+        reply.set_bytes(std::move(*bytes));
+        confirm(std::move(job), std::move(reply));
+      }));
+}
+
+void CommandHandler::retry_on_change(JobPtr job, Process& process,
+                                     void (CommandHandler::*step)(JobPtr)) {
+  process.watch(lifetime_.guard([this, step, job = std::move(job)]() mutable {
+    if (job->must_finish || job->responder.is_wanted()) (this->*step)(std::move(job));
+  }));
+}
+
+void CommandHandler::confirm(JobPtr job, Result<Reply> reply) {
+  shard_.log().when_confirmed([job = std::move(job), reply = std::move(reply)]() mutable {
+    if (!reply) return job->responder.refuse(reply.error());
+    job->responder.reply(std::move(*reply));
+  });
+}
+
+}  // namespace perdure::node

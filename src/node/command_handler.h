@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "node/responder.h"
+#include "node/shard.h"
+#include "node/watching/image_loans.h"
+
+namespace perdure::node {
+
+/// Carries out commands on one owned shard's processes. A reply leaves only once a quorum has
+/// confirmed what it shows, but for an inspection, which must answer without one.
+class CommandHandler {
+ public:
+  CommandHandler(process::Facilities& facilities, Shard& shard)
+      : facilities_(facilities), shard_(shard) {}
+
+  void serve(remote::Request request, Responder responder);
+
+ private:
+  struct Job {
+    remote::Request request;
+    Responder responder;
+    /// A spawn's or an upgrade's files: those still to be stored, and what keeps the others in the
+    /// store.
+    std::vector<std::shared_ptr<const process::Pin>> to_store;
+    std::vector<process::Uploads::Claim> stored;
+    /// While one is being stored.
+    Hold room_check;
+    /// It is half done, so it goes on even if its caller has left.
+    bool must_finish = false;
+  };
+  using JobPtr = std::unique_ptr<Job>;
+
+  void spawn(JobPtr job);
+  /// Puts the spec's uploaded files into the shard, or else asks for them.
+  void gather_files(JobPtr job, const outside::Spec& spec);
+  void store_files(JobPtr job);
+  /// Refuses the job if the disks fill while `pin` is on its way, and stay full.
+  void watch_room(Job& job, std::shared_ptr<const process::Pin> pin, Instant fitted_at);
+  void create(JobPtr job);
+  void act(JobPtr job);
+  void command(JobPtr job, Process& process);
+  void signal(JobPtr job, Process& process);
+  /// In command_handler_upgrade.cc.
+  void upgrade(JobPtr job, Process& process);
+  void feed(JobPtr job, Process& process);
+  void follow(JobPtr job, Process& process);
+  void read(JobPtr job, const Process& process);
+  /// Adds the stream's bytes from `offset`, or from its start if that is later, and replies.
+  void send_stream(JobPtr job, remote::Reply reply, const process::Stream* stream,
+                   std::uint64_t offset);
+
+  /// Runs the job again after the process's next change.
+  void retry_on_change(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
+  void confirm(JobPtr job, Result<remote::Reply> reply);
+
+  process::Facilities& facilities_;
+  Shard& shard_;
+  ImageLoans loans_{facilities_, shard_};
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::node

@@ -1,0 +1,82 @@
+#include <algorithm>
+
+#include "node/command_handler.h"
+#include "node/spec_check.h"
+#include "node/watching/process_status.h"
+#include "outside/variables.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Upgrade;
+
+constexpr Duration watch_max = 1h;
+
+/// All that a process has, but with another program.
+outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
+  spec.set_executable(program.executable());
+  spec.set_executable_size(program.executable_size());
+  spec.set_executable_path(program.executable_path());
+  *spec.mutable_arguments() = program.arguments();
+  if (program.has_bundles()) *spec.mutable_bundles() = program.bundles();
+  for (const std::string& variable : program.environment()) outside::set_variable(spec, variable);
+  for (const std::string& grant : program.grants()) {
+    if (std::ranges::count(spec.grants(), grant) == 0) spec.add_grants(grant);
+  }
+  return spec;
+}
+
+bool are_same(const outside::Spec& one, const outside::Spec& other) {
+  return one.SerializeAsString() == other.SerializeAsString();
+}
+
+Result<> check(const remote::Request& request, const outside::Spec& spec,
+               const process::Facilities& facilities) {
+  const Duration watch(request.upgrade().watch_ns());
+  if (watch < Duration{} || watch > watch_max) {
+    return fail(EINVAL, "--watch must be between 0 and {} seconds", watch_max / 1s);
+  }
+  remote::Request as_spawn;
+  as_spawn.set_name(request.name());
+  as_spawn.mutable_spawn()->set_process(request.upgrade().process());
+  *as_spawn.mutable_spawn()->mutable_spec() = spec;
+  return check_spawn(as_spawn, facilities);
+}
+
+}  // namespace
+
+void CommandHandler::upgrade(JobPtr job, Process& process) {
+  const remote::Request::Upgrade& asked = job->request.upgrade();
+  const process::History& history = process.history();
+  const outside::Spec spec = with_program(history.spec(), asked.program());
+  if (auto checked = check(job->request, spec, facilities_); !checked) {
+    // ENOENT would say that the process has gone.
+    return job->responder.refuse({EINVAL, checked.error().message});
+  }
+  remote::Reply reply;
+  const bool is_repeat =
+      history.upgrade().successor() == asked.process() || are_same(spec, history.upgrade().spec());
+  const bool is_running = process.state() == process::Standing::RUNNING;
+  // A successor that has failed must stop a repeat of its command too.
+  const bool has_failed = !is_running && history.is_at(Upgrade::FAILED) &&
+                          history.upgrade().successor() == history.id().bytes();
+  const bool is_redone = asked.even_if_same() && !process.has_ended() && !has_failed;
+  if (!is_repeat && !is_redone && are_same(spec, history.spec())) {
+    shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
+    reply.set_has_program(true);
+  } else if (!is_repeat && is_running) {
+    if (history.is_at(Upgrade::WATCHED)) {
+      return retry_on_change(std::move(job), process, &CommandHandler::act);
+    }
+    if (job->stored.empty()) return gather_files(std::move(job), asked.program());
+    Upgrade upgrade;
+    upgrade.set_successor(asked.process());
+    upgrade.set_watch_ns(asked.watch_ns());
+    *upgrade.mutable_spec() = spec;
+    shard_.upgrades().on_input(process, UpgradeInput::request, std::move(upgrade));
+  }
+  *reply.mutable_process() = describe(process);
+  confirm(std::move(job), std::move(reply));
+}
+
+}  // namespace perdure::node

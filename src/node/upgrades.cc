@@ -1,0 +1,152 @@
+#include "node/upgrades.h"
+
+#include "base/invariant.h"
+#include "node/shard.h"
+
+namespace perdure::node {
+namespace {
+
+using process::History;
+using process::Standing;
+using process::Upgrade;
+
+std::string failure_of(const Standing& standing) {
+  const std::string& reason = standing.reason();
+  if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
+  return fmt::format("the new program exited with status {}{}", standing.exit_status(),
+                     reason.empty() ? "" : fmt::format(" ({})", reason));
+}
+
+UpgradeInput news_of(const Process& process) {
+  const History& history = process.history();
+  if (process.state() == Standing::PARKED || history.standing().exit_status() != 0) {
+    return UpgradeInput::failure;
+  }
+  const Duration age = process.facilities().loop.now() - process.restarts().life_began();
+  const bool has_passed = process.live() && age >= Duration(history.upgrade().watch_ns());
+  return has_passed || process.has_ended() ? UpgradeInput::success : UpgradeInput::no_news;
+}
+
+void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
+  Upgrade moved = history.upgrade();
+  moved.set_stage(stage);
+  moved.set_failure(std::move(failure));
+  if (stage != Upgrade::ASKED && stage != Upgrade::REACHED) moved.clear_spec();
+  history.append(std::move(moved));
+}
+
+}  // namespace
+
+UpgradePhase Upgrades::phase_of(const Process& process) const {
+  switch (process.history().upgrade().stage()) {
+    case Upgrade::ASKED:
+      return UpgradePhase::asked;
+    case Upgrade::REACHED:
+      return UpgradePhase::reached;
+    case Upgrade::WATCHED: {
+      const Process* predecessor = predecessor_of(process);
+      return predecessor != nullptr && predecessor->is_dormant() ? UpgradePhase::on_trial
+                                                                 : UpgradePhase::committed;
+    }
+    default:
+      return UpgradePhase::none;
+  }
+}
+
+Process* Upgrades::predecessor_of(const Process& successor) const {
+  const std::optional<ProcessId> id = ProcessId::parse(successor.history().upgrade().predecessor());
+  Process* found = id ? shard_.with_id(*id) : nullptr;
+  return found == &successor ? nullptr : found;
+}
+
+void Upgrades::resume(Process& process) {
+  if (Process* predecessor = predecessor_of(process)) process.await_farewell_of(*predecessor);
+  on_input(process, news_of(process));
+}
+
+void Upgrades::review(const std::string& name) {
+  const auto named = shard_.named().find(name);
+  if (named != shard_.named().end()) on_input(*named->second, news_of(*named->second));
+}
+
+void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
+  History& history = process.history();
+  const UpgradePhase phase = phase_of(process);
+  switch (next_step(phase, input)) {
+    case UpgradeStep::none:
+      return;
+    case UpgradeStep::record_request:
+      detail.set_stage(Upgrade::ASKED);
+      detail.set_predecessor(history.id().bytes());
+      history.append(std::move(detail));
+      if (process.live()) process.live()->on_upgrade_changed();
+      return;
+    case UpgradeStep::cancel:
+      record(history, Upgrade::FAILED, detail.failure());
+      if (process.live()) process.live()->on_upgrade_changed();
+      return;
+    case UpgradeStep::record_point:
+      INVARIANT(process.is_at_rest());
+      process.note_event("upgraded", "to " + history.upgrade().spec().executable_path());
+      return record(history, Upgrade::REACHED);
+    case UpgradeStep::start_successor:
+      return shard_.adopt(History::create(
+          history.log(), process::stored_id<ProcessId>(history.upgrade().successor()),
+          history.successor()));
+    case UpgradeStep::commit:
+      return commit(process);
+    case UpgradeStep::finish:
+      if (phase == UpgradePhase::on_trial) commit(process);
+      return record(history, Upgrade::DONE);
+    case UpgradeStep::go_back:
+      return go_back(process);
+    case UpgradeStep::give_up:
+      return record(history, Upgrade::FAILED,
+                    failure_of(history.standing()) + ", too late to go back to the old one");
+  }
+}
+
+void Upgrades::commit(Process& successor) {
+  Process& predecessor = *predecessor_of(successor);
+  process::Checkpoint remains = predecessor.history().remains();
+  remains.clear_streams();
+  remains.mutable_parting()->set_manner(calls::Parting::UPGRADED);
+  Standing standing;
+  standing.set_state(Standing::PURGED);
+  predecessor.history().append(std::move(remains), std::move(standing));
+  predecessor.remains().say_farewell();
+  successor.await_farewell_of(predecessor);
+  INVARIANT(phase_of(successor) == UpgradePhase::committed);
+}
+
+void Upgrades::go_back(Process& successor) {
+  const Standing& standing = successor.history().standing();
+  // A parked one is ended first, and the review that follows comes here again.
+  if (!successor.has_ended()) {
+    if (!successor.remains().is_ending()) successor.end_without_life(standing.reason());
+    return;
+  }
+  const std::string failure = failure_of(standing) + ", so the old one carries on";
+  Process& predecessor = *predecessor_of(successor);
+  predecessor.history().take_back(successor.history(), failure);
+  predecessor.report(failure);
+  predecessor.restart();
+  shard_.give_name_to(predecessor);
+  successor.remove(true);
+}
+
+void describe_upgrade(const History& history, remote::ProcessInfo& info) {
+  using remote::UpgradeInfo;
+  info.set_origin(history.origin());
+  info.set_program(history.spec().executable_path());
+  const Upgrade::Stage stage = history.upgrade().stage();
+  if (stage == Upgrade::NONE) return;
+  UpgradeInfo& shown = *info.mutable_upgrade();
+  shown.set_successor(history.upgrade().successor());
+  shown.set_failure(history.upgrade().failure());
+  if (stage == Upgrade::REACHED || stage == Upgrade::WATCHED) shown.set_stage(UpgradeInfo::watched);
+  if (stage == Upgrade::DONE) shown.set_stage(UpgradeInfo::done);
+  if (stage == Upgrade::FAILED) shown.set_stage(UpgradeInfo::failed);
+}
+
+}  // namespace perdure::node

@@ -1,0 +1,110 @@
+#include "node/watching/process_status.h"
+
+#include "node/upgrades.h"
+#include "node/watching/diagnosis.h"
+
+namespace perdure::node {
+namespace {
+
+using process::Life;
+using process::Standing;
+using remote::ProcessInfo;
+using remote::Stuck;
+
+std::optional<Stuck> find_unfed(const Process& process, Instant now, Duration after) {
+  const Life& life = *process.live();
+  // A feeder's question is looked at again at least once in `wait_max`.
+  const Duration unfed = now - std::max(process.feeder_seen_at(), process.restarts().life_began());
+  if (!life.wanted_input() || now - life.stirred_at() < after ||
+      unfed < std::max(after, 2 * Watchers::wait_max)) {
+    return std::nullopt;
+  }
+  return make_stuck(Stuck::input,
+                    "waits for standard input, which no command gives it; see `perdure feed`",
+                    unfed);
+}
+
+std::optional<Stuck> find_slow_resume(const Process& process, Instant now, Duration after) {
+  const std::optional<Instant> due_since = process.restarts().due_since();
+  if (shown_state(process) != ProcessInfo::resuming || !due_since || now - *due_since < after) {
+    return std::nullopt;
+  }
+  const std::string trouble = process.restarts().trouble();
+  const bool is_restored = process.life() != nullptr && process.life()->has_kernel();
+  return make_stuck(Stuck::resume,
+                    !trouble.empty() ? "it has yet to resume: " + trouble
+                    : is_restored    ? "it is still replaying its log"
+                                     : "it is still being restored",
+                    now - *due_since);
+}
+
+}  // namespace
+
+ProcessInfo::State shown_state(const Process& process) {
+  switch (process.state()) {
+    case Standing::RUNNING:
+      return process.life() != nullptr && process.life()->has_caught_up() ? ProcessInfo::running
+                                                                          : ProcessInfo::resuming;
+    case Standing::PAUSED:
+      return ProcessInfo::paused;
+    case Standing::PARKED:
+      return ProcessInfo::parked;
+    case Standing::ENDED:
+      return ProcessInfo::exited;
+    default:
+      return ProcessInfo::removed;
+  }
+}
+
+std::optional<Stuck> find_stuck(const Process& process, Duration after) {
+  process::History& history = process.history();
+  if (process.state() == Standing::PARKED) {
+    return make_stuck(Stuck::parked, "it is parked: " + history.standing().reason());
+  }
+  const Instant now = process.facilities().loop.now();
+  const bool is_running = process.state() == Standing::RUNNING;
+  if (is_running && process.restarts().is_looping(now)) {
+    return make_stuck(Stuck::resume, "it has been " + process.restarts().describe_losses());
+  }
+  const Life* life = process.live();
+  if (const auto since = process.stopping_since(); is_running && since && now - *since >= after) {
+    return make_stuck(
+        Stuck::quorum,
+        life != nullptr ? "it is held until its checkpoint is saved, for a pause, a move or `down`"
+                        : "it has been stopped for a move or `down`, which is unfinished",
+        now - *since);
+  }
+  if (process.room_wait().has_lasted(after, now)) return process.room_wait().explain(history, now);
+  if (life == nullptr) return find_slow_resume(process, now, after);
+  if (auto unfed = find_unfed(process, now, after)) return unfed;
+  return diagnose(*life, process.facilities(), history.log().shard(), after);
+}
+
+ProcessInfo describe(const Process& process, Duration stuck_after) {
+  const process::History& history = process.history();
+  const Life* life = process.live();
+  ProcessInfo info;
+  info.set_name(history.spec().name());
+  info.set_id(history.id().bytes());
+  info.set_shard(history.log().shard().value());
+  info.set_pid(process.life() != nullptr ? process.life()->host_pid() : 0);
+  info.set_resumes(life != nullptr ? life->resumes() : history.checkpoint().resumes());
+  const CheckpointAge& checkpoint = process.checkpoint_age();
+  info.set_checkpoints(checkpoint.count());
+  info.set_checkpoint_pause_ns(history.checkpoint().pause_ns());
+  if (checkpoint.is_known()) {
+    info.set_checkpoint_age_ns((process.facilities().loop.now() - checkpoint.taken_at()).count());
+  }
+  info.set_reason(history.standing().reason());
+  info.set_exit_status(history.standing().exit_status());
+  describe_upgrade(history, info);
+  info.set_state(shown_state(process));
+  if (info.state() == ProcessInfo::resuming) info.set_reason(process.restarts().trouble());
+  if (process.state() == Standing::RUNNING && life != nullptr) {
+    info.set_waiting_for(life->waiting_for());
+  }
+  if (auto stuck = find_stuck(process, stuck_after)) *info.mutable_stuck() = std::move(*stuck);
+  return info;
+}
+
+}  // namespace perdure::node

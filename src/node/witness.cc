@@ -1,0 +1,133 @@
+#include "node/witness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "calls/position_saver.h"
+#include "names/protocol.h"
+#include "names/table.h"
+
+namespace perdure::node {
+namespace {
+
+constexpr Duration readings_life = 5s;
+
+void raise(names::Position& highest, const calls::Sighting* seen) {
+  if (seen == nullptr) return;
+  names::Position position;
+  position.set_incarnation(seen->incarnation());
+  position.set_nonce(seen->nonce());
+  position.set_commit(seen->commit());
+  if (names::is_later(position, highest)) highest = position;
+}
+
+}  // namespace
+
+Witness::Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
+                 OwnedLogs owned)
+    : loop_(loop),
+      store_(store),
+      client_(client),
+      owned_(std::move(owned)),
+      testifying_(port.serve(std::string(names::witness_service),
+                             [this](std::unique_ptr<io::Link> link) {
+                               beat(accept(std::move(link), &Witness::testify));
+                             })),
+      saving_(port.serve(std::string(calls::save_service), [this](std::unique_ptr<io::Link> link) {
+        accept(std::move(link), &Witness::save);
+      })) {}
+
+template <typename Request>
+Witness::Caller& Witness::accept(std::unique_ptr<io::Link> link,
+                                 void (Witness::*serve)(Caller&, const Request&)) {
+  const auto caller = callers_.emplace(callers_.end());
+  caller->link = std::move(link);
+  const auto on_message = [this, caller, serve](std::string_view bytes) {
+    Request request;
+    if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      (this->*serve)(*caller, request);
+    } else {
+      callers_.erase(caller);
+    }
+  };
+  caller->link->start({.on_message = on_message,
+                       .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+  return *caller;
+}
+
+void Witness::beat(Caller& caller) {
+  caller.link->send(names::Testimony().SerializeAsString());
+  caller.heartbeat = loop_.after(names::table_heartbeat, [this, &caller] { beat(caller); });
+}
+
+void Witness::testify(Caller& caller, const names::Inquiry& inquiry) {
+  names::Testimony testimony;
+  testimony.set_number(inquiry.number());
+  for (const names::Inquiry::Server& server : inquiry.servers()) {
+    client_.expect(server.name(), server.volume(), server.incarnation());
+    // A reply that no process took is still presented to the server later.
+    const calls::Sighting seen = client_.last_seen(server.name());
+    raise(*testimony.add_seen(), seen.volume() == server.volume() ? &seen : nullptr);
+  }
+
+  std::map<ShardId, const process::Positions*> owned;
+  for (process::ShardLog* log : owned_()) owned[log->shard()] = &log->positions();
+  const std::set<std::uint64_t> to_read(inquiry.shards_to_read().begin(),
+                                        inquiry.shards_to_read().end());
+  for (store::ShardStatus& status : store_.status()) {
+    names::Testimony::Replica& replica = *testimony.add_replicas();
+    const ShardId shard{status.config().shard()};
+    replica.set_is_owner(owned.contains(shard));
+    replica.set_is_read(replica.is_owner() || to_read.contains(shard.value()));
+    if (replica.is_read()) {
+      const process::Positions& positions = replica.is_owner() ? *owned[shard] : read(status);
+      for (int place = 0; place < inquiry.servers_size(); ++place) {
+        const names::Inquiry::Server& server = inquiry.servers(place);
+        raise(*testimony.mutable_seen(place), positions.find(server.volume()));
+        if (positions.is_writing_to(server.name())) replica.add_writing(place);
+      }
+    }
+    status.clear_trouble();
+    *replica.mutable_status() = std::move(status);
+  }
+
+  const std::set<std::uint64_t> known(inquiry.known_nodes().begin(), inquiry.known_nodes().end());
+  for (const auto& [node, address] : store_.addresses()) {
+    if (!known.contains(node.value())) (*testimony.mutable_addresses())[node.value()] = address;
+  }
+  caller.link->send(testimony.SerializeAsString());
+}
+
+const process::Positions& Witness::read(const store::ShardStatus& status) {
+  readings_expiry_ = loop_.after(readings_life, [this] { readings_.clear(); });
+  const ShardId shard{status.config().shard()};
+  const std::tuple head(status.era(), status.head_ballot(), status.head_index());
+  Reading& reading = readings_[shard];
+  if (!reading.positions || reading.head != head) {
+    reading = {head, std::make_unique<process::Positions>()};
+    store_.peek(shard, [&](std::string_view record) { reading.positions->read(record); });
+  }
+  return *reading.positions;
+}
+
+void Witness::save(Caller& caller, const calls::SaveRequest& request) {
+  const auto reply = [this, &caller, request](bool is_saved) {
+    calls::SaveReply message;
+    message.set_number(request.number());
+    message.set_is_saved(is_saved);
+    message.set_incarnation(client_.latest_incarnation(request.server(), request.seen().volume()));
+    caller.link->send(message.SerializeAsString());
+  };
+  const std::vector<process::ShardLog*> logs = owned_();
+  if (request.seen().incarnation() == 0) {
+    // A full disk makes an owner resign, and the command may be the one that frees it.
+    return reply(!logs.empty() ||
+                 std::ranges::any_of(store_.status(), &store::ShardStatus::disk_fails));
+  }
+  if (logs.empty()) return reply(false);
+  process::ShardLog& log = *logs[loop_.random() % logs.size()];
+  log.positions().note(request.seen());
+  log.when_committed(log.append_positions(), caller.lifetime.guard([reply] { reply(true); }));
+}
+
+}  // namespace perdure::node

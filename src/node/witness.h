@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "calls/client.h"
+#include "calls/saving.pb.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "names/witness.pb.h"
+#include "process/history/shard_log.h"
+
+namespace perdure::node {
+
+/// Tells the name service what this node's replicas have seen of a server that is starting, and
+/// saves what commands have seen: docs/design/old-copies.md.
+class Witness {
+ public:
+  /// Gives the logs of the shards that this node owns now.
+  using OwnedLogs = std::function<std::vector<process::ShardLog*>()>;
+
+  Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
+          OwnedLogs owned);
+
+ private:
+  struct Caller {
+    std::unique_ptr<io::Link> link;
+    Hold heartbeat;
+    Lifetime lifetime;
+  };
+  /// What a log that this node does not own held at some head.
+  struct Reading {
+    std::tuple<std::uint64_t, std::uint64_t, std::uint64_t> head;
+    std::unique_ptr<process::Positions> positions;
+  };
+
+  template <typename Request>
+  Caller& accept(std::unique_ptr<io::Link> link, void (Witness::*serve)(Caller&, const Request&));
+  void beat(Caller& caller);
+  void testify(Caller& caller, const names::Inquiry& inquiry);
+  [[nodiscard]] const process::Positions& read(const store::ShardStatus& status);
+  void save(Caller& caller, const calls::SaveRequest& request);
+
+  io::Loop& loop_;
+  store::Store& store_;
+  calls::Client& client_;
+  OwnedLogs owned_;
+  std::list<Caller> callers_;
+  /// Every replica of the name service asks, and more than once.
+  std::map<ShardId, Reading> readings_;
+  Hold readings_expiry_;
+  Hold testifying_;
+  Hold saving_;
+};
+
+}  // namespace perdure::node

@@ -1,0 +1,106 @@
+#include "process/history/allowance.h"
+
+#include <algorithm>
+
+namespace perdure::process {
+namespace {
+
+/// A logged byte counts for so many: its next checkpoint may hold it again, and must be affordable.
+constexpr std::uint64_t log_weight = 4;
+/// A process may record so much between two ticks, whatever its neighbours do.
+constexpr std::uint64_t little_bytes = 8 << 10;
+/// A blob of this size waits for no turn.
+constexpr std::uint64_t little_blob_bytes = 64 << 10;
+
+}  // namespace
+
+void Allowance::on_base(std::span<const BlobId> blobs) {
+  const std::uint64_t before = std::exchange(named_bytes_, 0);
+  for (const BlobId id : blobs) named_bytes_ += log_.store().size_of(id);
+  if (named_bytes_ < before) log_.room().on_garbage(before - named_bytes_);
+}
+
+void Allowance::on_recorded(std::uint64_t bytes) {
+  const std::uint64_t before = std::exchange(recorded_bytes_, bytes);
+  const std::uint64_t added = bytes >= before ? bytes - before : bytes;
+  recent_bytes_ += added;
+  log_.room().on_recorded(added);
+}
+
+void Allowance::on_streams(std::uint64_t bytes, std::uint64_t unlogged_bytes) {
+  settled_bytes_ = log_.room().reported().is_tight ? std::min(settled_bytes_, bytes) : bytes;
+  grown_bytes_ = bytes - settled_bytes_;
+  if (grown_bytes_ < ShardRoom::flood_bytes_min) {
+    flood_ = {};
+  } else if (!flood_) {
+    flood_ = log_.room().count_flood();
+  }
+  unlogged_bytes_ = unlogged_bytes;
+}
+
+bool Allowance::admits_batch(std::uint64_t bytes) const {
+  return bytes < little_bytes || log_.room().admits_batch(bytes);
+}
+
+bool Allowance::has_credit() const {
+  return recent_bytes_ < little_bytes || !log_.room().is_in_debt();
+}
+
+Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, Task done) {
+  const std::size_t size = bytes->size();
+  const auto put = puts_.insert(puts_.end(), {id, std::move(bytes), size, hints, std::move(done)});
+  if (++waiting_ == 1) try_start(*put);
+  return Hold(lifetime_.guard([this, put] {
+    if (put->bytes) {
+      --waiting_;
+    } else {
+      put_bytes_ -= put->size;
+    }
+    puts_.erase(put);
+  }));
+}
+
+bool Allowance::try_start(Put& put) {
+  const ShardRoom& room = log_.room();
+  is_short_ =
+      !room.affords(held_bytes() + put.size, put.size) || unlogged_bytes_ > room.growth_bytes_max();
+  if (is_short_) {
+    put.turn.reset();
+    return false;
+  }
+  if (put.size > little_blob_bytes) {
+    if (!put.turn) put.turn = log_.store().take_turn(put.size, room.reported());
+    if (!log_.store().has_come(*put.turn)) return false;
+  }
+  --waiting_;
+  put_bytes_ += put.size;
+  put.unstored = log_.room().on_put(put.size);
+  put.hold = log_.store().put_blob(log_.shard(), put.id, std::exchange(put.bytes, nullptr),
+                                   put.hints, [&put] {
+                                     put.unstored = {};
+                                     std::exchange(put.done, nullptr)();
+                                   });
+  return true;
+}
+
+bool Allowance::has_room(std::uint64_t log_bytes) const {
+  return !is_short() && log_.room().affords(held_bytes() + log_weight * log_bytes) &&
+         grown_bytes_ + log_bytes <= log_.room().growth_bytes_max();
+}
+
+bool Allowance::is_blocked() const {
+  // Other shards may have taken the room since it began.
+  const auto is_too_large = [&](const Put& put) {
+    return put.unstored && put.size >= log_.room().reported().bytes;
+  };
+  return is_short() || std::ranges::any_of(puts_, is_too_large);
+}
+
+void Allowance::tick() {
+  recent_bytes_ -= log_.room().is_in_debt() ? std::min(recent_bytes_, little_bytes) : recent_bytes_;
+  for (auto put = puts_.begin(); waiting_ > 0; ++put) {
+    if (put->bytes && !try_start(*put)) return;
+  }
+}
+
+}  // namespace perdure::process

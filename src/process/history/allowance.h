@@ -1,0 +1,79 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "process/history/shard_log.h"
+
+namespace perdure::process {
+
+/// Keeps one process within its share of its shard's disks (ShardRoom::affords). Past that its
+/// blobs wait here and its program is held, until there is room again. It sees no error, and loses
+/// nothing.
+class Allowance {
+ public:
+  explicit Allowance(ShardLog& log) : log_(log) {}
+  ~Allowance() { lifetime_.renew(); }
+
+  /// Its latest base names these blobs.
+  void on_base(std::span<const BlobId> blobs);
+  /// Its life has recorded so much since its last checkpoint began, logged yet or not.
+  void on_recorded(std::uint64_t bytes);
+  /// Its life's output and journals keep so much, of which `unlogged_bytes` is on no disk yet.
+  void on_streams(std::uint64_t bytes, std::uint64_t unlogged_bytes);
+  void on_life_ended() {
+    unlogged_bytes_ = 0;
+    flood_ = {};
+  }
+  /// As the store's, once the process can afford it.
+  Hold put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, Task done);
+
+  /// Of blobs, not counting those that it no longer needs.
+  [[nodiscard]] std::uint64_t held_bytes() const { return named_bytes_ + put_bytes_; }
+  /// Whether it may go on, with `log_bytes` logged since its checkpoint.
+  [[nodiscard]] bool has_room(std::uint64_t log_bytes) const;
+  /// Whether the log can take a batch of this size now.
+  [[nodiscard]] bool admits_batch(std::uint64_t bytes) const;
+  /// Otherwise it has recorded too much of late, and must wait for a later `tick`.
+  [[nodiscard]] bool has_credit() const;
+  /// A blob will not be stored until there is more room.
+  [[nodiscard]] bool is_blocked() const;
+
+  /// Follows each ShardRoom::refresh.
+  void tick();
+
+ private:
+  struct Put {
+    BlobId id;
+    /// Null once the store has it.
+    store::Bytes bytes;
+    std::size_t size = 0;
+    store::PutHints hints;
+    Task done;
+    Hold unstored;
+    Hold hold;
+    std::optional<std::uint64_t> turn;
+  };
+
+  bool try_start(Put& put);
+  [[nodiscard]] bool is_short() const { return waiting_ > 0 && is_short_; }
+
+  ShardLog& log_;
+  std::uint64_t named_bytes_ = 0;
+  std::uint64_t put_bytes_ = 0;
+  std::uint64_t recorded_bytes_ = 0;
+  /// Those that the ticks have yet to forgive.
+  std::uint64_t recent_bytes_ = 0;
+  /// The least that its streams have kept since the room became tight.
+  std::uint64_t settled_bytes_ = UINT64_MAX;
+  std::uint64_t grown_bytes_ = 0;
+  Hold flood_;
+  std::uint64_t unlogged_bytes_ = 0;
+  std::size_t waiting_ = 0;
+  /// The first that waits lacks room, and not just its turn.
+  bool is_short_ = false;
+  Lifetime lifetime_;
+  std::list<Put> puts_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,276 @@
+#include "process/history/history.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "calls/encoding.h"
+#include "outside/outside.h"
+#include "outside/uploads.h"
+#include "process/history/file_chunks.h"
+#include "process/history/output_frames.h"
+
+namespace perdure::process {
+namespace {
+
+std::vector<BlobId> blobs_of(const Checkpoint& checkpoint) {
+  std::vector<BlobId> blobs;
+  const auto add = [&](const std::string& id) { blobs.push_back(stored_id<BlobId>(id)); };
+  std::ranges::for_each(checkpoint.image(), add);
+  std::ranges::for_each(checkpoint.blobs(), add);
+  for (const Stream& stream : checkpoint.streams()) {
+    for (const auto& chunk : stream.chunks()) add(chunk.blob());
+  }
+  for (const FileRef& file : checkpoint.files()) {
+    std::ranges::copy(chunks_of(file), std::back_inserter(blobs));
+  }
+  return blobs;
+}
+
+std::vector<BlobId> blobs_of(const Base& base) {
+  std::vector<BlobId> blobs = blobs_of(base.checkpoint());
+  if (!base.upgrade().has_spec()) return blobs;
+  for (const auto& [file, size] : outside::uploaded_files(base.upgrade().spec())) {
+    std::ranges::copy(chunks_of(file, size), std::back_inserter(blobs));
+  }
+  return blobs;
+}
+
+std::vector<BlobId> blobs_of(const Batch& batch) {
+  std::vector<BlobId> blobs;
+  for (const Entry& entry : batch.entries()) {
+    if (!entry.answered().has_pinned()) continue;
+    std::ranges::copy(chunks_of(entry.answered().pinned()), std::back_inserter(blobs));
+  }
+  return blobs;
+}
+
+/// How many of a checkpoint's chunks lie before the stream's present start.
+int count_cut_chunks(const Stream& saved, const Streams& streams) {
+  const auto is_cut = [start = streams.find(saved.name())->start()](const Stream::Chunk& chunk) {
+    return chunk.offset() + chunk.size() <= start;
+  };
+  return static_cast<int>(std::ranges::find_if_not(saved.chunks(), is_cut) -
+                          saved.chunks().begin());
+}
+
+void keep_only_name(Base& base) {
+  outside::Spec spec;
+  spec.set_name(base.spec().name());
+  *base.mutable_spec() = std::move(spec);
+  base.mutable_standing()->clear_reason();
+}
+
+}  // namespace
+
+Base first_base(const outside::Spec& spec) {
+  Base base;
+  *base.mutable_spec() = spec;
+  if (spec.has_retention()) *base.mutable_retention() = spec.retention();
+  for (const auto& [file, size] : outside::uploaded_files(spec)) {
+    FileRef& uploaded = *base.mutable_checkpoint()->add_files();
+    uploaded.set_id(file.bytes());
+    uploaded.set_size(size);
+  }
+  return base;
+}
+
+History::History(ShardLog& log, Saved saved)
+    : log_(log),
+      id_(saved.id),
+      base_(std::move(saved.base)),
+      base_index_(saved.base_index),
+      batches_(std::move(saved.batches)),
+      streams_(std::move(saved.streams)) {
+  for (const LoggedBatch& logged : batches_) batch_bytes_ += logged.batch.bytes().size();
+}
+
+std::unique_ptr<History> History::create(ShardLog& log, ProcessId id, Base base) {
+  Streams streams(base.checkpoint().streams());
+  std::unique_ptr<History> history(
+      new History(log, {.id = id, .base = std::move(base), .streams = std::move(streams)}));
+  history->write_base();
+  return history;
+}
+
+std::unique_ptr<History> History::load(ShardLog& log, Saved saved) {
+  std::unique_ptr<History> history(new History(log, std::move(saved)));
+  history->allowance_.on_base(blobs_of(history->base_));
+  return history;
+}
+
+LogIndex History::oldest() const {
+  LogIndex oldest = base_index_;
+  // A crash in the middle of carrying forward leaves early batches behind later ones.
+  for (const LoggedBatch& logged : batches_) oldest = std::min(oldest, logged.index);
+  return oldest;
+}
+
+bool History::names_cut_chunks() const {
+  return std::ranges::any_of(checkpoint().streams(), [&](const Stream& stream) {
+    return count_cut_chunks(stream, streams_) > 0;
+  });
+}
+
+/// A replay reads no stream, so it does not miss them.
+void History::drop_cut_chunks() {
+  for (Stream& stream : *base_.mutable_checkpoint()->mutable_streams()) {
+    stream.mutable_chunks()->DeleteSubrange(0, count_cut_chunks(stream, streams_));
+  }
+}
+
+Checkpoint History::remains() const {
+  Checkpoint remains;
+  remains.set_next_batch(next_batch());
+  remains.set_count(checkpoint().count());
+  remains.set_wall_ns(checkpoint().wall_ns());
+  remains.set_resumes(checkpoint().resumes());
+  streams_.save(*remains.mutable_streams());
+  *remains.mutable_servers() = checkpoint().servers();
+  *remains.mutable_parting() = checkpoint().parting();
+  remains.set_input_bytes(checkpoint().input_bytes());
+  bool is_tracked = checkpoint().has_parting();
+  for (const LoggedBatch& logged : batches_) {
+    const Batch batch = logged.batch.decode();
+    for (const Entry& entry : batch.entries()) {
+      if (!entry.sending().empty()) remains.add_servers(entry.sending());
+      if (entry.has_resumed_ns()) remains.set_resumes(remains.resumes() + 1);
+      // Only a replay could tell what these were, and what had been taken by then.
+      if (entry.has_sending() ||
+          (entry.has_append() && outside::is_journal(entry.append().stream()))) {
+        is_tracked = false;
+      }
+    }
+  }
+  if (!is_tracked) remains.mutable_parting()->set_manner(calls::Parting::UNKNOWN);
+  return remains;
+}
+
+std::string History::origin() const {
+  return base_.origin().empty() ? std::string(id_.bytes()) : base_.origin();
+}
+
+Base History::successor() const {
+  INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
+  Base base = first_base(upgrade().spec());
+  base.set_generation(generation() + 1);
+  base.set_running_ns(base_.running_ns());
+  base.set_origin(origin());
+  if (has_retention()) *base.mutable_retention() = retention();
+  if (retention().has_disk_bytes_max()) {
+    base.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
+  }
+  *base.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
+  *base.mutable_upgrade() = upgrade();
+  base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
+  base.mutable_upgrade()->clear_spec();
+  return base;
+}
+
+LogIndex History::append(const outside::Retention& retention) {
+  *base_.mutable_retention() = retention;
+  return append(standing());
+}
+
+LogIndex History::append(Upgrade upgrade) {
+  *base_.mutable_upgrade() = std::move(upgrade);
+  return append(standing());
+}
+
+LogIndex History::take_back(const History& successor, std::string failure) {
+  INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
+  base_.set_generation(successor.generation() + 1);
+  if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
+  successor.streams().save(*base_.mutable_checkpoint()->mutable_streams());
+  Upgrade& failed = *base_.mutable_upgrade();
+  failed.set_stage(Upgrade::FAILED);
+  failed.set_failure(std::move(failure));
+  failed.clear_spec();
+  return append(standing());
+}
+
+LogIndex History::append(EncodedBatch batch) {
+  std::vector<BlobId> blobs;
+  if (!batch.is_plain()) {
+    const Batch decoded = batch.decode();
+    blobs = blobs_of(decoded);
+    apply(decoded);
+  }
+  const LogIndex index = write_batch(next_batch(), batch, blobs);
+  log_.room().on_record(batch.bytes().size());
+  batch_bytes_ += batch.bytes().size();
+  batches_.push_back({index, std::move(batch)});
+  on_append_();
+  return index;
+}
+
+LogIndex History::append(Checkpoint checkpoint, Standing standing) {
+  INVARIANT(checkpoint.next_batch() >= this->checkpoint().next_batch());
+  INVARIANT(checkpoint.next_batch() <= next_batch());
+  std::uint64_t number = this->checkpoint().next_batch();
+  *base_.mutable_checkpoint() = std::move(checkpoint);
+  *base_.mutable_standing() = std::move(standing);
+  if (upgrade().has_spec() && base_.standing().state() >= Standing::ENDED) base_.clear_upgrade();
+  if (base_.standing().state() == Standing::PURGED) keep_only_name(base_);
+  streams_ = Streams(base_.checkpoint().streams());
+  batch_bytes_ = 0;
+  std::vector<LogIndex> superseded{base_index_};
+  for (LoggedBatch& logged : std::exchange(batches_, {})) {
+    if (number++ >= base_.checkpoint().next_batch()) {
+      add(std::move(logged));
+    } else {
+      superseded.push_back(logged.index);
+    }
+  }
+  drop_cut_chunks();
+  write_base();
+  log_.forget(superseded);
+  on_append_();
+  return base_index_;
+}
+
+void History::on_tick(Duration running) {
+  base_.set_running_ns(std::max(running, ticked()).count());
+}
+
+void History::carry_forward() {
+  std::uint64_t number = checkpoint().next_batch();
+  for (auto& [index, batch] : batches_) {
+    index = write_batch(number++, batch, blobs_of(batch.is_plain() ? Batch{} : batch.decode()));
+  }
+  write_base();
+}
+
+void History::write_base() {
+  Record record;
+  record.set_process(id_.bytes());
+  *record.mutable_base() = base_;
+  std::vector<BlobId> blobs = blobs_of(base_);
+  allowance_.on_base(blobs);
+  base_index_ = log_.append(record, blobs);
+}
+
+LogIndex History::write_batch(std::uint64_t number, const EncodedBatch& batch,
+                              const std::vector<BlobId>& blobs) {
+  std::string numbered;
+  calls::append_field(numbered, Batch::kNumberFieldNumber, number);
+  // The store copies it, so one buffer serves every batch.
+  thread_local std::string record;
+  record.clear();
+  calls::append_field(record, Record::kVersionFieldNumber, record_version);
+  calls::append_field(record, Record::kProcessFieldNumber, calls::bytes_of(id_));
+  calls::begin_field(record, Record::kBatchFieldNumber, numbered.size() + batch.bytes().size());
+  record.append(numbered).append(batch.bytes());
+  return log_.append(std::move(record), blobs);
+}
+
+void History::add(LoggedBatch logged) {
+  if (!logged.batch.is_plain()) apply(logged.batch.decode());
+  batch_bytes_ += logged.batch.bytes().size();
+  batches_.push_back(std::move(logged));
+}
+
+void History::apply(const Batch& batch) {
+  for (const Entry& entry : batch.entries()) streams_.apply(entry);
+}
+
+}  // namespace perdure::process

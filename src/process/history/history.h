@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/time.h"
+#include "calls/client.h"
+#include "process/history/allowance.h"
+#include "process/history/encoded_batch.h"
+#include "process/history/shard_log.h"
+#include "process/history/streams.h"
+
+namespace perdure::process {
+
+/// Of a process that has yet to run.
+[[nodiscard]] Base first_base(const outside::Spec& spec);
+
+/// All that a shard's log says of one process, kept in step with what is appended. The newest part
+/// may not be committed yet, so confirm it before showing it outside.
+class History {
+ public:
+  struct LoggedBatch {
+    LogIndex index;
+    EncodedBatch batch;
+  };
+
+  /// What a HistoryReader finds of a process. The streams are as its batches leave them.
+  struct Saved {
+    ProcessId id;
+    Base base;
+    LogIndex base_index;
+    std::vector<LoggedBatch> batches;
+    Streams streams;
+  };
+
+  /// Appends a new process's first record.
+  static std::unique_ptr<History> create(ShardLog& log, ProcessId id, Base base);
+  static std::unique_ptr<History> load(ShardLog& log, Saved saved);
+
+  [[nodiscard]] ShardLog& log() const { return log_; }
+  [[nodiscard]] Allowance& allowance() { return allowance_; }
+  [[nodiscard]] ProcessId id() const { return id_; }
+  [[nodiscard]] calls::Caller caller() const {
+    return {id_, spec().name(), log_.shard(), log_.ballot()};
+  }
+  [[nodiscard]] const outside::Spec& spec() const { return base_.spec(); }
+  [[nodiscard]] std::uint64_t generation() const { return base_.generation(); }
+  [[nodiscard]] const Standing& standing() const { return base_.standing(); }
+  [[nodiscard]] const Checkpoint& checkpoint() const { return base_.checkpoint(); }
+  [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
+  [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
+  [[nodiscard]] const outside::Retention& retention() const { return base_.retention(); }
+  [[nodiscard]] bool has_retention() const { return base_.has_retention(); }
+  /// The same across upgrades.
+  [[nodiscard]] std::string origin() const;
+  /// Those after the checkpoint, whose numbers follow from its `next_batch`.
+  [[nodiscard]] const std::vector<LoggedBatch>& batches() const { return batches_; }
+  [[nodiscard]] std::uint64_t next_batch() const {
+    return checkpoint().next_batch() + batches_.size();
+  }
+  [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
+  [[nodiscard]] const Streams& streams() const { return streams_; }
+  /// Running time has reached at least this.
+  [[nodiscard]] Duration ticked() const { return Duration(base_.running_ns()); }
+  /// The earliest record that it still needs.
+  [[nodiscard]] LogIndex oldest() const;
+
+  /// About what `carry_forward` would write.
+  [[nodiscard]] std::size_t logged_bytes() const { return base_.ByteSizeLong() + batch_bytes_; }
+  /// Its checkpoint names chunks of a stream that later batches have cut off. The next base will
+  /// not.
+  [[nodiscard]] bool names_cut_chunks() const;
+
+  /// The streams and servers as the log has them, with no image: what is left of a process that
+  /// ends without running again.
+  [[nodiscard]] Checkpoint remains() const;
+
+  /// The first record of the process that takes over from one that has REACHED its upgrade point.
+  [[nodiscard]] Base successor() const;
+
+  /// `listener` is called inside each later append.
+  void on_append(std::function<void()> listener) { on_append_ = std::move(listener); }
+
+  LogIndex append(EncodedBatch batch);
+  LogIndex append(const Batch& batch) { return append(EncodedBatch(batch)); }
+  /// The checkpoint's new blobs are on a quorum. Of a purged process only the name is kept.
+  LogIndex append(Checkpoint checkpoint, Standing standing);
+  LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
+  LogIndex append(const outside::Retention& retention);
+  /// The files of a new spec are on a quorum.
+  LogIndex append(Upgrade upgrade);
+  /// Takes the name and the streams back from a successor that has ended.
+  LogIndex take_back(const History& successor, std::string failure);
+  void on_tick(Duration running);
+  /// Appends it all again, so that the log before it can be trimmed.
+  void carry_forward();
+
+ private:
+  History(ShardLog& log, Saved saved);
+
+  void drop_cut_chunks();
+  void write_base();
+  LogIndex write_batch(std::uint64_t number, const EncodedBatch& batch,
+                       const std::vector<BlobId>& blobs);
+  void add(LoggedBatch logged);
+  void apply(const Batch& batch);
+
+  ShardLog& log_;
+  ProcessId id_;
+  Base base_;
+  LogIndex base_index_;
+  std::vector<LoggedBatch> batches_;
+  std::size_t batch_bytes_ = 0;
+  Streams streams_;
+  Allowance allowance_{log_};
+  std::function<void()> on_append_ = [] {};
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,95 @@
+#include "process/history/history_reader.h"
+
+#include "base/fields.h"
+#include "base/formats.h"
+#include "base/invariant.h"
+
+namespace perdure::process {
+namespace {
+
+/// What a step costs, however few its bytes.
+constexpr std::size_t step_bytes = 64;
+
+}  // namespace
+
+void HistoryReader::read(LogIndex index, std::string_view payload) {
+  INVARIANT(index > last_index_ && digested_.empty());
+  last_index_ = index;
+  if (outcome_) outcome_ = gather(index, payload);
+}
+
+Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
+  Record record;
+  // It has passed its checksum, so this is no damage.
+  if (!record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return fail(ENOTSUP, "its log is in an unknown format; run the release that wrote that");
+  }
+  TRY(check_format("its log", record.version(), record_version));
+  positions_.read(payload);
+  for (const auto& sleeper : record.tick().sleepers()) {
+    gathered_[stored_id<ProcessId>(sleeper.process())].ticked = Duration(sleeper.running_ns());
+  }
+  if (record.has_tick()) return {};
+  Gathered& process = gathered_[stored_id<ProcessId>(record.process())];
+  if (record.has_base()) {
+    process.base = std::move(*record.mutable_base());
+    process.base_index = index;
+  } else {
+    const std::string_view bytes = find_bytes(payload, Record::kBatchFieldNumber).value_or("");
+    process.batches[record.batch().number()] = {index, {record.batch(), bytes}};
+  }
+  return {};
+}
+
+bool HistoryReader::digest() {
+  for (std::size_t bytes = 0; outcome_ && !gathered_.empty();) {
+    if (bytes >= store::adoption_step_bytes) return false;
+    const Result<std::size_t> taken = digest_next();
+    if (!taken) outcome_ = std::unexpected(taken.error());
+    bytes += step_bytes + taken.value_or(0);
+  }
+  return true;
+}
+
+Result<std::size_t> HistoryReader::digest_next() {
+  auto& [id, process] = *gathered_.begin();
+  const bool has_begun = !digested_.empty() && digested_.back().id == id;
+  if (!has_begun && process.base) {
+    Base& base = *process.base;
+    base.set_running_ns(std::max(Duration(base.running_ns()), process.ticked).count());
+    Streams streams(base.checkpoint().streams());
+    const std::uint64_t bytes = base.ByteSizeLong();
+    digested_.push_back({id, std::move(base), process.base_index, {}, std::move(streams)});
+    return bytes;
+  }
+  // Without a base, they are the last traces of one that was purged.
+  if (!has_begun || process.batches.empty()) {
+    gathered_.erase(gathered_.begin());
+    return 0;
+  }
+  History::Saved& saved = digested_.back();
+  const auto next = process.batches.extract(process.batches.begin());
+  const std::uint64_t first = saved.base.checkpoint().next_batch();
+  if (next.key() < first) return 0;
+  if (next.key() != first + saved.batches.size()) {
+    return fail(EIO, "the log of {} lacks batch {}", saved.base.spec().name(),
+                first + saved.batches.size());
+  }
+  const EncodedBatch& batch = saved.batches.emplace_back(std::move(next.mapped())).batch;
+  if (batch.is_plain()) return 0;
+  const Batch decoded = batch.decode();
+  for (const Entry& entry : decoded.entries()) saved.streams.apply(entry);
+  return batch.bytes().size();
+}
+
+Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& log) {
+  TRY(outcome_);
+  INVARIANT(gathered_.empty());
+  log.positions() = std::move(positions_);
+  std::vector<std::unique_ptr<History>> histories;
+  histories.reserve(digested_.size());
+  for (History::Saved& saved : digested_) histories.push_back(History::load(log, std::move(saved)));
+  return histories;
+}
+
+}  // namespace perdure::process

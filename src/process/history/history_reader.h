@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "process/history/history.h"
+
+namespace perdure::process {
+
+/// Finds every process in a log that is being adopted. No call does more than a bounded piece of
+/// the work, so that a long log does not hold up the loop.
+class HistoryReader {
+ public:
+  /// Give it each record, in order.
+  void read(LogIndex index, std::string_view payload);
+  /// Then call this until it says that it is done.
+  [[nodiscard]] bool digest();
+
+  [[nodiscard]] LogIndex last_index() const { return last_index_; }
+  /// And then this, once. It also gives `log` its positions.
+  [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
+
+ private:
+  /// The latest of everything that the log holds for one process.
+  struct Gathered {
+    std::optional<Base> base;
+    LogIndex base_index;
+    /// By number.
+    std::map<std::uint64_t, History::LoggedBatch> batches;
+    Duration ticked{};
+  };
+
+  Result<> gather(LogIndex index, std::string_view payload);
+  /// Takes one step with the first that is gathered, and returns how many bytes that looked at.
+  Result<std::size_t> digest_next();
+
+  /// Once it has failed, nothing more is done.
+  Result<> outcome_;
+  LogIndex last_index_;
+  Positions positions_;
+  /// Processes move from one to the other. The last to arrive may still lack batches.
+  std::map<ProcessId, Gathered> gathered_;
+  std::vector<History::Saved> digested_;
+};
+
+}  // namespace perdure::process

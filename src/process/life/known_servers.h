@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "calls/rpc.h"
+#include "process/history/positions.h"
+#include "process/life/image.pb.h"
+
+namespace perdure::process {
+
+/// What a process knows of one server. Its handles and calls point here, so no call looks a name
+/// up.
+struct KnownServer {
+  /// Puts `latest` into the form for the log: just the commit, if the rest is known already.
+  void abridge(const calls::Sighting& latest, calls::Sighting& abridged) const;
+  /// Takes up what `abridge` gave.
+  void note(const calls::Sighting& abridged);
+
+  std::string name;
+  /// How far it had got when it last answered. This outlives the node's own memory of it, so that
+  /// a resumed process is never served from a copy of a disk that it has seen past.
+  calls::Sighting seen;
+  /// It may hold something for the process, and must be told of its end.
+  bool is_written_to = false;
+
+  /// These two are the Dispatcher's, and unset until this life first calls it.
+  std::optional<calls::Route> route;
+  Positions::Server* positions = nullptr;
+};
+
+class KnownServers {
+ public:
+  void restore(const Image& image, const Checkpoint& checkpoint);
+  void save(Image& image, Checkpoint& checkpoint) const;
+
+  /// It is added if it is new, and stays in place.
+  KnownServer& operator[](std::string_view name);
+  [[nodiscard]] const auto& all() const { return servers_; }
+
+ private:
+  std::map<std::string, KnownServer, std::less<>> servers_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,90 @@
+#include "process/life/local_reader.h"
+
+#include "base/invariant.h"
+#include "host/query.h"
+#include "outside/uploads.h"
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t input_piece_bytes = 512 << 10;
+
+struct HostAnswer {
+  calls::Outcome outcome;
+  std::shared_ptr<const Pin> pin;
+};
+
+HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewer, Pins& pins) {
+  host::Reply reply = host::answer(query, viewer);
+  if (!reply.to_pin) return {std::move(reply.outcome)};
+  auto pin = pins.pin(reply.to_pin.get());
+  if (!pin) return {outcome_of(pin.error())};
+  return {std::move(reply.outcome), std::move(*pin)};
+}
+
+}  // namespace
+
+calls::Outcome outcome_of(const Error& error) {
+  calls::Outcome outcome;
+  outcome.set_error(error.code);
+  outcome.set_message(error.message);
+  return outcome;
+}
+
+calls::Outcome outcome_of(std::string bytes) {
+  calls::Outcome outcome;
+  outcome.add_strings(std::move(bytes));
+  return outcome;
+}
+
+void LocalReader::ask_host(CallId id, calls::Request request) {
+  facilities_.reader.compute(
+      [request = std::move(request), &pins = facilities_.pins,
+       viewer = host::Viewer{spec_.uid(), spec_.gid(), facilities_.hidden}] {
+        return look_at_host(request.operation(), viewer, pins);
+      },
+      lifetime_.guard([this, id](HostAnswer found) {
+        if (found.pin && !files_.contains(found.pin->id)) {
+          return answer_when_stored(id, std::move(found.outcome), found.pin);
+        }
+        answer_(id, found.outcome, found.pin);
+      }));
+}
+
+void LocalReader::answer_when_stored(CallId id, calls::Outcome outcome,
+                                     const std::shared_ptr<const Pin>& pin) {
+  claims_[id] = uploads_.upload(pin, lifetime_.guard([this, id, pin, outcome = std::move(outcome)] {
+    files_[pin->id] = {pin, std::move(claims_.extract(id).mapped())};
+    answer_(id, outcome, pin);
+  }));
+}
+
+bool LocalReader::read_input(CallId id, std::uint64_t offset) {
+  const auto stored = files_.find(outside::stored_input(spec_));
+  if (stored == files_.end()) return false;
+  facilities_.reader.compute([pin = stored->second.pin,
+                              offset] { return read_at(pin->fd.get(), offset, input_piece_bytes); },
+                             lifetime_.guard([this, id](Result<std::string> bytes) {
+                               INVARIANT(bytes.has_value());  // It is in memory.
+                               answer_(id, outcome_of(std::move(*bytes)), nullptr);
+                             }));
+  return true;
+}
+
+void LocalReader::read_stream(CallId id, const calls::Operation& operation,
+                              const Streams& streams) {
+  const Stream* stream = streams.find(operation.strings(0));
+  const auto offset = static_cast<std::uint64_t>(operation.numbers(0));
+  if (stream == nullptr || offset < stream->start()) {
+    return answer_(id, outcome_of(Error{stream == nullptr ? ENOENT : ERANGE}), nullptr);
+  }
+  facilities_.reader.compute(
+      [excerpt = Excerpt(*stream, offset, operation.numbers(1)), &store = facilities_.store] {
+        return excerpt.read(store);
+      },
+      lifetime_.guard([this, id](Result<std::string> bytes) {
+        answer_(id, bytes ? outcome_of(std::move(*bytes)) : outcome_of(bytes.error()), nullptr);
+      }));
+}
+
+}  // namespace perdure::process

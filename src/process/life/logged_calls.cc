@@ -1,0 +1,246 @@
+#include "process/life/logged_calls.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "io/loop_lock.h"
+#include "perdure/ops.h"
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t stream_read_bytes_max = 1 << 20;
+
+bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
+  const auto grants = [&](const std::string& pattern) {
+    return ::fnmatch(pattern.c_str(), server.c_str(), 0) == 0;
+  };
+  const auto mounts = [&](const outside::Mount& mount) {
+    return mount.server() == server && mount.folder() == folder;
+  };
+  // The name goes into text fields, and fnmatch would stop at a zero.
+  const bool is_plain = std::ranges::all_of(server, [](char c) { return c > ' ' && c <= '~'; });
+  return is_plain &&
+         (std::ranges::any_of(spec.grants(), grants) || std::ranges::any_of(spec.mounts(), mounts));
+}
+
+bool is_runtimes_own(std::uint32_t code) {
+  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
+         code == PERDURE_OP_STAND_BY;
+}
+
+}  // namespace
+
+void LoggedCalls::restore(const Image& image) {
+  servers_.restore(image, history_.checkpoint());
+  table_.emplace(history_.id(), servers_, image.calls());
+}
+
+void LoggedCalls::save(Image& image, Checkpoint& checkpoint) const {
+  servers_.save(image, checkpoint);
+  checkpoint.set_input_bytes(table_->input_offset());
+  // Requests and answers may be many megabytes. Only the process's own job changes what is saved.
+  const io::OffLoop off_loop;
+  *image.mutable_calls() = table_->save();
+}
+
+void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
+  dispatcher_ = std::move(dispatcher);
+  for (const auto& [server, handle, sequence] : std::exchange(closed_, {})) {
+    dispatcher_->settle_close(*server, handle, sequence);
+  }
+}
+
+Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
+  if (!may_attach(history_.spec(), std::string(server), folder)) {
+    return fail(EACCES, "{} was not granted; run with --grant {}", server, server);
+  }
+  return start(SavedCall::SERVER, server, calls::make_operation(PERDURE_OP_ATTACH, {}, {folder}));
+}
+
+Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operation) {
+  if (is_runtimes_own(operation.code())) return fail(EINVAL);
+  TRY(table_->check_room());
+  release_held(handle);
+  return start(table_->prepare(handle, operation));
+}
+
+Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
+  TRY(table_->check_room());
+  release_held(handle);
+  CallPtr call = table_->prepare(handle, operation);
+  if (call->is_answered) return start(std::move(call));
+  call->gathered.emplace();
+  takes_.on_call(*call);
+  return table_->add(std::move(call)).id;
+}
+
+bool LoggedCalls::extend(CallId id, std::string_view bytes) {
+  takes_.on_change();
+  return table_->extend(id, bytes);
+}
+
+void LoggedCalls::hasten(CallId id) {
+  if (const Call* call = table_->find(id); call != nullptr && call->gathered) {
+    release_held(call->handle);
+  }
+}
+
+void LoggedCalls::release_held(HandleId handle) {
+  const Call* held = table_->held_on(handle);
+  if (held == nullptr) return;
+  CallPtr completed = table_->completed(*held);
+  // While it is still held, for the reason that `start` gives.
+  log_sending(*completed, completed->fingerprint);
+  Call& call = table_->release(std::move(completed));
+  if (live()) dispatcher_->start(call);
+}
+
+Result<CallId> LoggedCalls::read_input() {
+  if (history_.spec().has_input()) {
+    upgrade_point_.on_change();
+    return start(SavedCall::INPUT, {}, {});
+  }
+  TRY(table_->check_room());
+  return start(answered_call(outcome_of(std::string())));
+}
+
+Result<CallId> LoggedCalls::read_stream(std::string_view stream, std::uint64_t offset,
+                                        std::size_t size) {
+  const auto count = static_cast<std::int64_t>(std::min(size, stream_read_bytes_max));
+  return start(SavedCall::STREAM, {},
+               calls::make_operation(0, {static_cast<std::int64_t>(offset), count}, {stream}));
+}
+
+Result<CallId> LoggedCalls::start(Target target, std::string_view server,
+                                  const calls::Operation& operation) {
+  TRY(table_->check_room());
+  return start(table_->prepare(target, server, operation));
+}
+
+CallId LoggedCalls::start(CallPtr prepared) {
+  // Before it is added, since this may end the replay, and a new dispatcher starts what it finds.
+  if (!prepared->is_answered && prepared->has_effect()) {
+    takes_.on_call(*prepared);
+    log_sending(*prepared, prepared->fingerprint);
+  }
+  Call& call = table_->add(std::move(prepared));
+  if (call.is_answered) {
+    announce(call.id);
+  } else if (live()) {
+    dispatcher_->start(call);
+  }
+  return call.id;
+}
+
+void LoggedCalls::log_sending(const Call& call, std::uint64_t fingerprint) {
+  upgrade_point_.on_call(call);
+  const bool is_first = call.is_write() && !std::exchange(call.server->is_written_to, true);
+  tape_.observe(Entry::kSending, fingerprint, [&](Entry& entry) {
+    entry.mutable_sending()->assign(is_first ? call.server->name : std::string_view());
+  });
+}
+
+void LoggedCalls::apply(const Entry& event) {
+  Call* call =
+      table_->find(CallId{event.has_answered() ? event.answered().call() : event.timed_out()});
+  if (call == nullptr || call->is_answered || call->fingerprint != event.fingerprint()) {
+    return tape_.diverge("it made another call than the one that was answered");
+  }
+  if (event.has_answered()) return on_answered(*call, event.answered());
+  call->timed_out = true;
+  announce(call->id);
+}
+
+void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
+  if (dispatcher_) {
+    dispatcher_->on_recorded(call);
+  } else if (call.is_write() && call.code == PERDURE_OP_CLOSE) {
+    closed_.push_back({call.server, call.handle, call.sequence});
+  }
+  table_->answer(call, answered);
+  const calls::Outcome& outcome = call.answer.outcome;
+  if ((call.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE && outcome.error() == 0) {
+    upgrade_point_.on_message_taken();
+  }
+  if (call.server != nullptr) call.server->note(answered.seen());
+  takes_.on_answered(call, outcome);
+  release_held(call.handle);
+  if (!call.forgotten) return announce(call.id);
+  const std::optional<HandleId> unwanted = call.answer.opened;
+  table_->erase(call.id);
+  if (unwanted) close(*unwanted);
+}
+
+void LoggedCalls::announce(CallId id) {
+  news_.push_back(id);
+  has_changed_ = true;
+}
+
+const outside::Answer* LoggedCalls::answer(CallId id) const {
+  const Call* call = table_->find(id);
+  return call != nullptr && call->is_answered ? &call->answer : nullptr;
+}
+
+void LoggedCalls::set_timeout(CallId id, Duration allowance) {
+  Call* call = table_->find(id);
+  if (call == nullptr || call->is_answered) return;
+  call->allowance = std::clamp<Duration>(allowance, 1ns, std::chrono::years(100));
+  call->timed_out = false;
+  if (live()) dispatcher_->start_timeout(*call);
+}
+
+bool LoggedCalls::timed_out(CallId id) const {
+  const Call* call = table_->find(id);
+  return call != nullptr && call->timed_out;
+}
+
+void LoggedCalls::cancel(CallId id) {
+  Call* call = table_->find(id);
+  if (call == nullptr || call->is_answered || call->cancelled) return;
+  if (call->target != SavedCall::SERVER) return;
+  if (call->is_write()) log_sending(*call, hash64(id.value(), call->fingerprint));
+  call->cancelled = true;
+  if (live()) dispatcher_->cancel(*call);
+}
+
+void LoggedCalls::forget(CallId id) {
+  Call* call = table_->find(id);
+  if (call == nullptr) return;
+  call->forgotten = true;
+  if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
+  if (call->is_answered) return table_->erase(id);
+  // It has no effect, and might never end.
+  if (call->may_wait() && !call->is_write()) cancel(id);
+}
+
+void LoggedCalls::close(HandleId handle) {
+  release_held(handle);
+  if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle))) {
+    start(std::move(call));
+  }
+}
+
+void LoggedCalls::cancel_waits() {
+  for (const Call& call : table_->unanswered()) {
+    if (call.may_wait()) cancel(call.id);
+  }
+}
+
+bool LoggedCalls::awaits_answer() const {
+  return table_->has_unanswered([](const Call&) { return true; });
+}
+
+bool LoggedCalls::awaits_host() const {
+  return table_->has_unanswered([](const Call& call) { return call.target == SavedCall::HOST; });
+}
+
+bool LoggedCalls::has_writes_outstanding() const {
+  return table_->has_unanswered([](const Call& call) {
+    return call.has_effect() && !call.may_wait() && call.code != PERDURE_OP_CLOSE;
+  });
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,94 @@
+#include "process/life/logged_clocks.h"
+
+#include <numeric>
+
+namespace perdure::process {
+namespace {
+
+/// Readings come from the program's own memory, and may be anything.
+template <typename Operation>
+std::int64_t wrapping(std::uint64_t one, std::uint64_t other) {
+  return static_cast<std::int64_t>(Operation{}(one, other));
+}
+
+}  // namespace
+
+void LoggedClocks::restore(const Image& image) {
+  if (image.has_wake_at_ns()) alarm_ = Duration(image.wake_at_ns());
+  owed_.assign(image.readings().begin(), image.readings().end());
+  lent_at_step_ = image.position().step();
+  cpu_offset_ = Duration(image.position().cpu_ns());
+}
+
+void LoggedClocks::save(Image& image) const {
+  image.mutable_position()->set_cpu_ns(cpu_time_now().count());
+  if (alarm_) image.set_wake_at_ns(alarm_->count());
+  image.mutable_readings()->Assign(owed_.begin(), owed_.end());
+}
+
+void LoggedClocks::on_live() { cpu_offset_ = cpu_time_now() - host_cpu_time_(); }
+
+outside::Clocks LoggedClocks::read() {
+  tape_.observe(Entry::kClocks, 0, [](Entry& entry) { entry.mutable_clocks(); });
+  return last();
+}
+
+Duration LoggedClocks::cpu_time_now() const {
+  return std::max(cpu_offset_ + host_cpu_time_(), Duration(tape_.position().cpu_ns()));
+}
+
+Duration LoggedClocks::read_cpu_time() {
+  tape_.observe(Entry::kCpuNs, 0, [&](Entry& entry) { entry.set_cpu_ns(cpu_time_now().count()); });
+  return Duration(tape_.position().cpu_ns());
+}
+
+outside::Clocks LoggedClocks::last() const {
+  const Position& position = tape_.position();
+  return {.running = Duration(position.running_ns()),
+          .boot = Duration(position.running_ns() + position.away_ns()),
+          .wall = Duration(position.wall_ns())};
+}
+
+outside::Resumes LoggedClocks::resumes() const {
+  return {tape_.position().resumes(), Duration(tape_.position().away_ns())};
+}
+
+void LoggedClocks::on_alarm() {
+  if (alarm_ <= last().running) alarm_.reset();
+}
+
+// A replay gives all of a step's readings in one run, so each step has only one loan of fresh ones.
+outside::LoanTerms LoggedClocks::lend() {
+  const Position& position = tape_.position();
+  const bool is_first_run = std::exchange(lent_at_step_, position.step()) != position.step();
+  if (!owed_.empty()) return {.replay = owed_};
+  if ((!is_first_run && tape_.is_logged()) || !tape_.is_live()) return {};
+  const Duration offset = tape_.running_offset();
+  return {.offsets = {{.running = offset, .boot = offset + Duration(position.away_ns())}},
+          .doze_until = tape_.running_now() + unlogged_sleep_max};
+}
+
+const Entry* LoggedClocks::take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+                                         std::string_view output) {
+  if (!owed_.empty() || !tape_.is_live()) {
+    owed_.erase(owed_.begin(), owed_.begin() + std::min(readings.size(), owed_.size()));
+    return nullptr;
+  }
+  // The run may have taken steps since its loan.
+  lent_at_step_ = tape_.position().step();
+  std::adjacent_difference(readings.begin(), readings.end(), readings.begin(),
+                           wrapping<std::minus<>>);
+  Entry& entry = reused_entry(Entry::kReadings);
+  Entry::Readings& fresh = *entry.mutable_readings();
+  fresh.mutable_steps()->Assign(readings.begin(), readings.end());
+  fresh.set_cpu_ns(has_cpu_time ? cpu_time_now().count() : 0);
+  fresh.mutable_output()->assign(output);
+  return &tape_.record(entry);
+}
+
+void LoggedClocks::on_readings(const Entry::Readings& logged) {
+  std::partial_sum(logged.steps().begin(), logged.steps().end(), std::back_inserter(owed_),
+                   wrapping<std::plus<>>);
+}
+
+}  // namespace perdure::process

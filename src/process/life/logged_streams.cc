@@ -1,0 +1,142 @@
+#include "process/life/logged_streams.h"
+
+#include "base/hash.h"
+#include "io/loop_lock.h"
+#include "process/history/output_frames.h"
+#include "process/history/retention.h"
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t streams_max = 256;
+constexpr std::size_t name_bytes_max = 255;
+
+/// A journal's name must serve as a file's, inside a process and for `perdure journal --into`.
+bool is_journal_name(std::string_view name) {
+  return !name.empty() && name.size() <= name_bytes_max && name != "." && name != ".." &&
+         !name.contains('/') && !name.contains('\0');
+}
+
+}  // namespace
+
+void LoggedStreams::restore(const Image& image) {
+  output_bytes_ = image.output_bytes();
+  error_bytes_ = image.error_bytes();
+  if (image.has_disk_bytes_max()) disk_bytes_max_ = image.disk_bytes_max();
+}
+
+void LoggedStreams::save(Image& image, Checkpoint& checkpoint) const {
+  image.set_output_bytes(output_bytes_);
+  image.set_error_bytes(error_bytes_);
+  image.set_disk_bytes_max(disk_bytes_max_);
+  // The tails may hold all that was written since the last checkpoint.
+  const io::OffLoop off_loop;
+  streams_.save(*checkpoint.mutable_streams());
+}
+
+Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes) {
+  if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
+  TRY(check_room_for(bytes.size()));
+  const bool is_error = stream == outside::standard_error;
+  if (is_error || stream == outside::standard_output) {
+    write(output_stream, OutputFrame{is_error, bytes}.encode());
+    return (is_error ? error_bytes_ : output_bytes_) += bytes.size();
+  }
+  const bool is_journal = stream != outside::leftovers;
+  if (is_journal && !is_journal_name(stream)) return fail(EINVAL);
+  const std::optional<std::uint64_t> old_end = end(stream);
+  if (is_journal && !old_end && streams_.all().size() >= streams_max) return fail(ENOSPC);
+  if (is_journal && !bytes.empty()) {
+    upgrade_point_.on_change();
+    takes_.on_change();
+  }
+  write(stream, bytes);
+  return old_end.value_or(0) + bytes.size();
+}
+
+std::string_view LoggedStreams::acceptable_part_of(std::string_view output) const {
+  // Only a program that forges its stub's notes could come past its limit.
+  if (output.empty() || (!has_new_limit_ && !has_room_for(output.size()))) return {};
+  std::string_view malformed = output;
+  while (OutputFrame::take(malformed)) continue;
+  return output.substr(0, output.size() - malformed.size());
+}
+
+void LoggedStreams::apply(const Entry& event) {
+  if (event.has_expired()) return streams_.apply(event);
+  if (event.has_disk_bytes_max()) {
+    disk_bytes_max_ = event.disk_bytes_max();
+    has_new_limit_ = true;
+    return;
+  }
+  std::string_view frames = event.readings().output();
+  if (frames.empty()) return;
+  while (const auto frame = OutputFrame::take(frames)) {
+    (frame->is_error ? error_bytes_ : output_bytes_) += frame->bytes.size();
+  }
+  streams_.apply(event);
+  if (tape_.is_live()) recorder_.hurry_gently();
+}
+
+/// One program's endless output must not fill the disks that its neighbours' logs need.
+bool LoggedStreams::has_room_for(std::size_t bytes) const {
+  return disk_bytes_max_ == 0 || streams_.kept_bytes() + bytes <= disk_bytes_max_;
+}
+
+std::vector<Entry> LoggedStreams::retention_events(Duration wall_time) const {
+  const outside::Retention& retention = history_.retention();
+  std::vector<Entry> events = expiries(streams_, retention, wall_time);
+  if (retention.has_disk_bytes_max() && retention.disk_bytes_max() != disk_bytes_max_) {
+    events.emplace_back().set_disk_bytes_max(retention.disk_bytes_max());
+  }
+  return events;
+}
+
+Result<> LoggedStreams::check_room_for(std::size_t bytes) const {
+  if (has_room_for(bytes)) return {};
+  on_report_(
+      fmt::format("its output and journals have reached their limit of {} MiB, so writes to "
+                  "them fail. `perdure retain` can drop the oldest, or set a higher --disk",
+                  disk_bytes_max_ >> 20));
+  return fail(EDQUOT);
+}
+
+void LoggedStreams::write(std::string_view stream, std::string_view bytes) {
+  const Entry* entry =
+      tape_.observe(Entry::kAppend, hash64(bytes, hash64(stream)), [&](Entry& fresh) {
+        fresh.mutable_append()->mutable_stream()->assign(stream);
+        fresh.mutable_append()->mutable_bytes()->assign(bytes);
+      });
+  if (entry != nullptr) streams_.apply(*entry);
+  has_unhurried_bytes_ = !tape_.is_logged();
+  if (tape_.is_live() && tape_.is_logged()) recorder_.hurry_gently();
+}
+
+Result<> LoggedStreams::trim(std::string_view stream, std::uint64_t offset) {
+  if (!is_journal_name(stream) || !end(stream)) return fail(ENOENT);
+  upgrade_point_.on_change();
+  const Entry* entry = tape_.observe(Entry::kTrim, hash64(stream, offset), [&](Entry& fresh) {
+    fresh.mutable_trim()->mutable_stream()->assign(stream);
+    fresh.mutable_trim()->set_offset(offset);
+  });
+  if (entry != nullptr) streams_.apply(*entry);
+  return {};
+}
+
+std::optional<std::uint64_t> LoggedStreams::end(std::string_view stream) const {
+  if (stream == outside::standard_output) return output_bytes_;
+  if (stream == outside::standard_error) return error_bytes_;
+  const Stream* found = streams_.find(stream);
+  if (found == nullptr) return std::nullopt;
+  return end_of(*found);
+}
+
+std::vector<std::string> LoggedStreams::journals() const {
+  std::vector<std::string> names;
+  for (const auto& [name, stream] : streams_.all()) {
+    if (outside::is_journal(name)) names.push_back(name);
+  }
+  return names;
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "process/life/takes.h"
+#include "process/life/tape.h"
+#include "process/life/upgrade_point.h"
+
+namespace perdure::process {
+
+/// A process's output and journals, and the limit on their size. Each change is on the tape.
+/// outside::Outside explains the requests.
+class LoggedStreams {
+ public:
+  LoggedStreams(const History& history, Tape& tape, Recorder& recorder, Takes& takes,
+                UpgradePoint& upgrade_point, std::function<void(std::string)> on_report)
+      : history_(history),
+        tape_(tape),
+        recorder_(recorder),
+        takes_(takes),
+        upgrade_point_(upgrade_point),
+        on_report_(std::move(on_report)),
+        streams_(history.checkpoint().streams()),
+        disk_bytes_max_(history.spec().disk_bytes_max()) {}
+
+  void restore(const Image& image);
+  void save(Image& image, Checkpoint& checkpoint) const;
+  /// Lets go of the bytes that the history's new checkpoint has in blobs.
+  void on_checkpoint_appended() { streams_.adopt(history_.checkpoint().streams()); }
+
+  [[nodiscard]] const Streams& all() const { return streams_; }
+  [[nodiscard]] std::optional<std::uint64_t> end(std::string_view stream) const;
+  [[nodiscard]] std::vector<std::string> journals() const;
+  [[nodiscard]] bool has_room_for(std::size_t bytes) const;
+
+  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes);
+  Result<> trim(std::string_view stream, std::uint64_t offset);
+
+  /// The program's stub may take output by itself, under the present limit.
+  void on_loan() { has_new_limit_ = false; }
+  /// The whole frames of what it took, if they fit.
+  [[nodiscard]] std::string_view acceptable_part_of(std::string_view output) const;
+  /// Acts on an entry with such output, an expiry or a new limit.
+  void apply(const Entry& event);
+
+  /// The events that would bring the streams into line with the history's Retention.
+  [[nodiscard]] std::vector<Entry> retention_events(Duration wall_time) const;
+  /// For a parallel process, whose every commit is a checkpoint: true once after it has added to a
+  /// stream. Nothing else would have that committed before the next periodic one.
+  bool take_unhurried_bytes() { return std::exchange(has_unhurried_bytes_, false); }
+
+ private:
+  Result<> check_room_for(std::size_t bytes) const;
+  void write(std::string_view stream, std::string_view bytes);
+
+  const History& history_;
+  Tape& tape_;
+  Recorder& recorder_;
+  Takes& takes_;
+  UpgradePoint& upgrade_point_;
+  std::function<void(std::string)> on_report_;
+
+  Streams streams_;
+  /// How much has been written to standard output and to standard error, which share a stream.
+  std::uint64_t output_bytes_ = 0;
+  std::uint64_t error_bytes_ = 0;
+  /// Zero for no limit.
+  std::uint64_t disk_bytes_max_;
+  /// The stub may hold output that it took under a higher limit.
+  bool has_new_limit_ = false;
+  bool has_unhurried_bytes_ = false;
+};
+
+}  // namespace perdure::process

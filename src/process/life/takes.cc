@@ -1,0 +1,79 @@
+#include "process/life/takes.h"
+
+#include <algorithm>
+
+#include "perdure/ops.h"
+
+namespace perdure::process {
+
+void Takes::restore(const calls::Parting& saved, const CallTable& table) {
+  for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
+  has_fresh_ = !handles_.empty();
+  if (saved.manner() == calls::Parting::TRACKED) return;
+  // Nobody kept track before this checkpoint, so any write may have been a take that was acted on.
+  for (const auto& [id, handle] : table.handles()) {
+    if (handle.is_root) continue;
+    calls::Parting::Takes& takes = handles_[id];
+    takes.set_handle(id.value());
+    takes.set_seen(handle.sequence);
+    takes.set_acted_on(handle.sequence);
+  }
+}
+
+// The next taker can repeat any of these without harm.
+bool Takes::changes_something(const Call& call) {
+  if (call.leaves_no_trace) return false;
+  if (call.target != SavedCall::SERVER) return true;
+  switch (call.code) {
+    case PERDURE_OP_ACK:
+    case PERDURE_OP_RELEASE:
+    case PERDURE_OP_SET_ASIDE:
+    case PERDURE_OP_LEASE_ACQUIRE:
+    case PERDURE_OP_LEASE_RENEW:
+    case PERDURE_OP_LEASE_RELEASE:
+    case PERDURE_OP_LOCK:
+      return false;
+    default:
+      return true;
+  }
+}
+
+void Takes::on_change() {
+  if (!std::exchange(has_fresh_, false)) return;
+  for (auto& [id, takes] : handles_) takes.set_acted_on(takes.seen());
+}
+
+void Takes::on_change_for(HandleId handle) {
+  const auto found = handles_.find(handle);
+  if (found != handles_.end()) found->second.set_acted_on(found->second.seen());
+}
+
+void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
+  if (call.target != SavedCall::SERVER) return;
+  if (call.code == PERDURE_OP_CLOSE) handles_.erase(call.handle);
+  const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
+  if (code != PERDURE_OP_TAKE || outcome.error() != 0 || call.forgotten) return;
+  calls::Parting::Takes& takes = handles_[call.handle];
+  takes.set_handle(call.handle.value());
+  takes.set_seen(call.sequence);
+  takes.set_acted_on(std::min(takes.acted_on(), takes.seen() - 1));
+  has_fresh_ = true;
+}
+
+calls::Parting Takes::parting() const {
+  calls::Parting parting;
+  parting.set_manner(calls::Parting::TRACKED);
+  for (const auto& [id, takes] : handles_) *parting.add_takes() = takes;
+  return parting;
+}
+
+calls::Parting Takes::parting_with(HandleId handle) const {
+  calls::Parting parting;
+  parting.set_manner(calls::Parting::TRACKED);
+  if (const auto found = handles_.find(handle); found != handles_.end()) {
+    *parting.add_takes() = found->second;
+  }
+  return parting;
+}
+
+}  // namespace perdure::process

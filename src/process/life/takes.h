@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "calls/call.pb.h"
+#include "process/life/call_table.h"
+
+namespace perdure::process {
+
+/// Which of the messages that a process has taken it may have acted on. When it leaves one without
+/// an ack, its queue is told, and so does not hand half-done work to the next taker.
+///
+/// It moves on only with the program and the log, so a replay comes to the same state.
+class Takes {
+ public:
+  /// `saved` is the checkpoint's, and `table` is of the same instant.
+  void restore(const calls::Parting& saved, const CallTable& table);
+
+  /// A call that may have an effect is about to be made.
+  void on_call(const Call& call) {
+    if (has_fresh_ && changes_something(call)) on_change();
+  }
+  void on_change();
+  void on_change_for(HandleId handle);
+  void on_answered(const Call& call, const calls::Outcome& outcome);
+
+  /// For the process's end, or for the close of one handle.
+  [[nodiscard]] calls::Parting parting() const;
+  [[nodiscard]] calls::Parting parting_with(HandleId handle) const;
+
+ private:
+  static bool changes_something(const Call& call);
+
+  std::map<HandleId, calls::Parting::Takes> handles_;
+  /// A message has been taken since the last change.
+  bool has_fresh_ = false;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "process/life/call_table.h"
+
+namespace perdure::process {
+
+/// Where a program is in relation to its upgrade points, whether it has changed anything yet, and
+/// whether it is being held at a point so that its life can end there.
+class UpgradePoint {
+ public:
+  /// If an upgrade has started the program, `on_first_change` is called before it records its
+  /// first lasting change in this life.
+  UpgradePoint(bool is_on_trial, std::function<void()> on_first_change)
+      : is_on_trial_(is_on_trial), on_first_change_(std::move(on_first_change)) {}
+
+  void restore(const Image& image);
+  void save(Image& image) const;
+
+  /// The program has come to a point.
+  void on_arrival() { stands_at_point_ = is_idle_since_point_ = true; }
+  void on_proceed() { stands_at_point_ = false; }
+  /// Before a call with an effect is recorded.
+  void on_call(const Call& call) {
+    if ((is_idle_since_point_ || is_on_trial_) && !call.leaves_no_trace) on_change();
+  }
+  /// Before any other change is.
+  void on_change();
+  void on_message_taken() { is_idle_since_point_ = false; }
+
+  /// Another program could take its place, once its writes are answered. `is_waiting` counts a wait
+  /// for a message to take, if the program has changed nothing since its upgrade point.
+  [[nodiscard]] bool is_reached(const CallTable& table, bool is_waiting) const;
+
+  // A hold is no part of the image, since the program cannot tell.
+
+  [[nodiscard]] bool is_held() const { return is_held_; }
+  /// Holds a program that is at its point while an upgrade is asked for, and lets any other go.
+  void update_hold(const CallTable& table, bool is_asked, bool is_blocked) {
+    is_held_ = is_asked && is_reached(table, is_held_ || is_blocked);
+  }
+  /// It must first run on, and act on the signal.
+  void on_signal() { is_held_ = stands_at_point_ = false; }
+  /// True if the checkpoint to end with should be asked for now. `mark` is the recorder's.
+  bool begin_saving(Mark mark);
+  /// That checkpoint has been appended. True if the program is still held, with nothing after it.
+  bool finish_saving(Mark mark) {
+    return std::exchange(saving_at_, std::nullopt) == mark && is_held_;
+  }
+
+ private:
+  bool is_held_ = false;
+  /// How far it had come when that checkpoint was asked for.
+  std::optional<Mark> saving_at_;
+  /// It has not run on from its latest point.
+  bool stands_at_point_ = false;
+  /// It has changed nothing and taken no message since that point.
+  bool is_idle_since_point_ = false;
+  /// An upgrade has started it, and it has changed nothing in this life.
+  bool is_on_trial_;
+  std::function<void()> on_first_change_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace perdure::process {
+
+/// What a program held of the host when it was last weighed, and had been using until then.
+class Weight {
+ public:
+  /// While it runs. One that does not is not weighed at all.
+  static constexpr Duration weigh_every = 2s;
+
+  [[nodiscard]] bool is_due(Instant now) const { return now >= at_ + weigh_every; }
+  [[nodiscard]] std::uint64_t resident_bytes() const { return resident_bytes_; }
+  [[nodiscard]] double cores(Instant now) const { return now < at_ + 2 * weigh_every ? cores_ : 0; }
+
+  void note(Instant now, std::uint64_t resident_bytes, Duration cpu_time) {
+    cores_ =
+        at_ != Instant{} && cpu_time > cpu_time_ ? 1.0 * (cpu_time - cpu_time_) / (now - at_) : 0;
+    at_ = now;
+    resident_bytes_ = resident_bytes;
+    cpu_time_ = cpu_time;
+  }
+
+ private:
+  Instant at_;
+  std::uint64_t resident_bytes_ = 0;
+  Duration cpu_time_{};
+  double cores_ = 0;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "kit/sqlite/database.h"
+#include "servers/storage/inode.h"
+
+namespace perdure::servers::storage {
+
+/// While no server runs, the host's programs can take a process's locks, and that leaves no trace.
+/// What they changed meanwhile does. A lock may guard any file, so its holder must not replace
+/// bytes from such a gap that it has not read.
+class LockGaps {
+ public:
+  explicit LockGaps(kit::sqlite::Database& database) : database_(database) {}
+
+  /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
+  /// That time is of a file in the server's `folder`. The files under `root` may have another
+  /// clock.
+  void start(std::optional<std::int64_t> began_ns, const Inode& folder, const Inode& root);
+  /// Call it after a release. A process's gaps end with its last lock.
+  void forget_if_unlocked(ProcessId process);
+
+  void note_read(ProcessId process, const Inode& file);
+  /// EIO if that may undo what another holder of the lock did.
+  Result<> may_overwrite(ProcessId process, const Inode& file, const Status& status);
+
+ private:
+  struct Holder {
+    /// Each from its beginning to its end, since 1970.
+    std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
+    /// The devices and numbers of the files from those gaps that it has read since this start.
+    std::set<std::pair<std::uint64_t, std::uint64_t>> read;
+
+    [[nodiscard]] bool has_missed(const Stamp& file) const;
+  };
+
+  kit::sqlite::Database& database_;
+  std::map<ProcessId, Holder> holders_;
+};
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,253 @@
+#include "servers/storage/relocation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/hash.h"
+#include "base/time.h"
+#include "kit/sqlite/open.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+constexpr std::int64_t second_ns = Duration(1s).count();
+
+std::int64_t modified_ns(const Result<Inode>& inode) {
+  return inode ? inode->stamp().modified_ns : 0;
+}
+
+std::int64_t whole_seconds(std::int64_t time_ns) { return time_ns / second_ns * second_ns; }
+
+/// Archives keep whole seconds, or about microseconds.
+bool is_same_time(std::int64_t original_ns, std::int64_t copy_ns) {
+  return std::abs(original_ns - copy_ns) <= 1000 || copy_ns == whole_seconds(original_ns);
+}
+
+/// Of a file's first and last bytes. 0 for anything else.
+std::uint64_t digest_of(const Inode& inode) {
+  constexpr std::int64_t sample_bytes = 4096;
+  if (!inode.is_file()) return 0;
+  const int reader = inode.reader().value_or(-1);
+  const std::int64_t size = inode.stamp().size;
+  return hash64(
+      read_at(reader, std::max<std::int64_t>(size - sample_bytes, 0), sample_bytes).value_or(""),
+      hash64(read_at(reader, 0, sample_bytes).value_or("")));
+}
+
+/// The whole seconds of the birth time that follows an identity's number.
+std::int64_t born_ns(const std::string& identity) {
+  return std::strtoll(identity.c_str() + identity.find(':') + 1, nullptr, 10) * second_ns;
+}
+
+bool was_modified_since_birth(const Inode& inode) {
+  const Status& status = inode.first_status();
+  return status.stx_btime.tv_sec != 0 && to_ns(status.stx_mtime) >= to_ns(status.stx_btime);
+}
+
+/// Whether a crash can have left these bytes where the edits added theirs.
+bool can_have_left(Edits edits, const Inode& file) {
+  return std::ranges::all_of(surviving_pieces(edits), [&](const Piece& piece) {
+    const Intent& write = *piece.write;
+    const bool extends = write.has_found() && piece.offset >= write.found().size();
+    if (write.kind() != Intent::APPEND && !extends) return true;
+    const auto present = read_at(file.reader().value_or(-1), piece.offset, piece.bytes.size());
+    return present && piece.can_leave(*present);
+  });
+}
+
+}  // namespace
+
+Relocation::Found Relocation::look_at(const Path& folder) {
+  Found found{folder};
+  for (const char* name : {"applied", "server.db", "server.db-wal", "server.db-redo"}) {
+    found.last_active_ns = std::max(found.last_active_ns, modified_ns(Inode::at(folder / name)));
+  }
+  const auto database = Inode::at(kit::sqlite::database_file(folder));
+  found.have_old_times = database && !was_modified_since_birth(*database);
+  return found;
+}
+
+Result<> Relocation::start() {
+  // An archive that is unpacked over the folder replaces the files, and keeps the folders.
+  const std::string here = TRY(Inode::at(kit::sqlite::database_file(found_.folder))).identity() +
+                           ' ' + tree_.root().identity();
+  if (const auto home = database_.row<std::string, int>("SELECT identity, stopped FROM home")) {
+    has_moved_ = std::get<0>(*home) != here;
+    was_stopped_cleanly_ = std::get<1>(*home) != 0;
+  } else {
+    has_moved_ = convert_version_3() || found_.have_old_times;
+  }
+  if (has_moved_) TRY(adopt_copies());
+  database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
+  return database_.status();
+}
+
+std::optional<std::int64_t> Relocation::down_since() const {
+  if (has_moved_) return std::nullopt;
+  return found_.last_active_ns;
+}
+
+void Relocation::note_clean_stop() {
+  for (const Record& record : records()) {
+    objects_.note_stamp(record.id);
+    const auto inode = objects_.open(record.id);
+    if (!inode) continue;
+    objects_.follow(record.id, *inode);
+    ObjectState state = objects_.state_of(record.id);
+    state.digest = digest_of(*inode);
+    objects_.update(record.id, state);
+  }
+  database_.run("UPDATE home SET stopped = 1");
+}
+
+std::vector<Relocation::Record> Relocation::records() {
+  std::vector<Record> found;
+  for (const ObjectId id : objects_.ids()) {
+    found.push_back({objects_.state_of(id), id, objects_.identity_of(id)});
+  }
+  return found;
+}
+
+bool Relocation::convert_version_3() {
+  bool finds_any = false;
+  bool misses_kept = false;
+  for (Record& record : records()) {
+    const auto inode = objects_.open(record.id);
+    finds_any |= inode.has_value();
+    misses_kept |= record.is_kept && !inode;
+    // It showed the ID for a file of another device, or a copy of one.
+    const bool is_own = inode ? numbers_.fixed(*inode).has_value() : owns_tree_ || record.is_kept;
+    const bool was_hosts = is_own && number_from(record.identity) == record.id.value();
+    record.number = was_hosts ? number_in(record.identity) : record.id.value();
+    objects_.update(record.id, record);
+  }
+  return !finds_any || misses_kept;
+}
+
+Result<> Relocation::adopt_copies() {
+  std::map<ObjectId, std::vector<Edit>> edits;
+  std::vector<Edit> changes;
+  for (std::vector<Edit> log = TRY(log_.load()); Edit & edit : log) {
+    (is_edit(edit.intent) ? edits[ObjectId{edit.intent.object()}] : changes)
+        .push_back(std::move(edit));
+  }
+  const std::vector<Intent> renames = carry_over(std::move(changes));
+  // An object has its new path from the commit on, and its file only once the rename is made.
+  for (const Intent& rename : renames) objects_.move_paths(rename.path(), rename.source());
+  numbers_.unpin_all();
+  for (const Record& record : records()) {
+    Result<Inode> inode = objects_.open(record.id);
+    if (!inode) {
+      const auto copy = find_copy(record, edits[record.id]);
+      if (!copy) continue;
+      inode = *copy;
+      objects_.replace(record.id, *copy, record.is_kept);
+      // Its time may differ from the original's, though nobody has written to it.
+      objects_.note_stamp(record.id);
+      copies_.insert(record.id);
+    }
+    const std::uint64_t number = objects_.number_of(record.id);
+    if (numbers_.fixed(*inode).value_or(number) != number) numbers_.pin(*inode, number);
+  }
+  if (!copies_.empty()) {
+    spdlog::info("this is a copy, in which {} open files were found again", copies_.size());
+  }
+  for (const Intent& rename : renames) objects_.move_paths(rename.source(), rename.path());
+  return {};
+}
+
+std::vector<Intent> Relocation::carry_over(std::vector<Edit> changes) {
+  std::vector<Intent> renames;
+  if (!owns_tree_) return renames;
+  for (auto& [number, intent, left] : changes) {
+    const auto place = tree_.find(intent.path());
+    if (!place) continue;
+    intent.set_folder(place->folder.identity());
+    std::optional<Inode> subject;
+    if (intent.kind() == Intent::RENAME || intent.kind() == Intent::LINK) {
+      if (const auto source = tree_.find(intent.source())) subject = source->entry;
+    }
+    const bool is_at_source = subject.has_value();
+    if (!subject && intent.kind() != Intent::CREATE) subject = place->entry;
+    // A file that is newer than the crash is another program's.
+    if (subject && (subject->stamp().modified_ns <= found_.last_active_ns || subject->is_folder() ||
+                    has_copiers_time(*subject))) {
+      intent.set_identity(subject->identity());
+      if (is_at_source && intent.kind() == Intent::RENAME) renames.push_back(intent);
+    }
+    log_.save(number, intent);
+  }
+  return renames;
+}
+
+std::optional<Inode> Relocation::find_copy(const Record& record, Edits edits) {
+  if (record.is_kept) {
+    // Only the server puts files there.
+    const auto kept = Inode::at(objects_.kept_path(record.id));
+    return kept ? std::optional(*kept) : std::nullopt;
+  }
+  for (const std::string& path : objects_.paths_of(record.id)) {
+    const auto place = tree_.find(path);
+    if (!place || !place->entry) continue;
+    const bool is_own_root = owns_tree_ && path.empty();
+    if ((is_own_root || is_copy(record, edits, *place)) && !objects_.id_of(*place->entry))
+      return place->entry;
+    spdlog::warn("/{} is not the file that was open under that name, whose handles are stale",
+                 path);
+  }
+  return std::nullopt;
+}
+
+bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) const {
+  const Inode& entry = *place.entry;
+  const std::optional<Stamp>& stamp = record.stamp;
+  if (stamp && (stamp->size == Objects::size_if_gone || record.is_folder != entry.is_folder())) {
+    return false;
+  }
+  if (entry.is_folder()) return is_copy_of_folder(record, entry);
+
+  const Stamp found = entry.stamp();
+  const bool is_timeless = owns_tree_ && has_copiers_time(entry);
+  if (stamp && edits.empty()) {
+    const bool has_time = is_same_time(stamp->modified_ns, found.modified_ns) ||
+                          (has_copiers_time(entry) &&
+                           whole_seconds(found.modified_ns) == whole_seconds(stamp->modified_ns));
+    return found.size == stamp->size && (has_time || is_timeless) &&
+           (!was_stopped_cleanly_ || digest_of(entry) == record.digest);
+  }
+  if (is_timeless) return can_have_left(edits, entry);
+
+  // The record is behind. The file must be from the time in which the server had it open.
+  if (found.modified_ns > found_.last_active_ns) return false;
+  if (stamp && !owns_tree_) {
+    return found.modified_ns >= stamp->modified_ns ||
+           (found.size == stamp->size && is_same_time(stamp->modified_ns, found.modified_ns));
+  }
+  if (stamp) return found.modified_ns >= whole_seconds(stamp->modified_ns);
+  return owns_tree_ && (found.modified_ns >= born_ns(record.identity) ||
+                        modified_ns(place.folder) <= found_.last_active_ns ||
+                        was_modified_since_birth(place.folder));
+}
+
+// Others may add and remove its files at any time. What must not pass is a bare mount point.
+bool Relocation::is_copy_of_folder(const Record& record, const Inode& folder) const {
+  const std::int64_t modified = folder.stamp().modified_ns;
+  if (record.stamp && is_same_time(record.stamp->modified_ns, modified)) return true;
+  const bool is_bare = folder.entries(1).value_or(std::vector<FolderEntry>{}).empty();
+  const std::int64_t earliest =
+      record.stamp ? whole_seconds(record.stamp->modified_ns) : born_ns(record.identity);
+  if (owns_tree_) return !is_bare || modified >= earliest;
+  return record.stamp && !is_bare && modified >= earliest &&
+         (modified <= found_.last_active_ns || has_copiers_time(folder));
+}
+
+// `cp -r` keeps no time, and rsync does not set one that is right to the second.
+bool Relocation::has_copiers_time(const Inode& file) const {
+  return was_modified_since_birth(file) &&
+         ((owns_tree_ && !found_.have_old_times) ||
+          whole_seconds(to_ns(file.first_status().stx_mtime)) <= found_.last_active_ns);
+}
+
+}  // namespace perdure::servers::storage

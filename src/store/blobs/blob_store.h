@@ -1,0 +1,172 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "io/loop.h"
+#include "store/blobs/pack.h"
+#include "store/blobs/scrub.h"
+#include "store/blobs/write_pace.h"
+#include "store/blobs/write_queue.h"
+#include "store/disk_room.h"
+#include "store/timing.h"
+
+namespace perdure::store {
+
+/// The blobs on this node: one copy of each, kept while anything retains it.
+///
+/// The pack's index may list blobs that are gone. So after a restart only those that the log names
+/// are believed, as a record is written only after its blobs are durable. Any other
+/// is read and checked if it is wanted again, as all are once a damaged log has been set aside.
+class BlobStore {
+ public:
+  struct Events {
+    std::function<void(BlobId)> on_stored;
+    /// The blob is retained and is not here: it is new, or it could not be written, or it rotted.
+    std::function<void(BlobId)> on_missing;
+  };
+
+  BlobStore(io::Loop& loop, std::unique_ptr<Pack> pack, DiskRoom& room, Events events);
+
+  /// Call it once the blobs that the saved logs name are retained.
+  void finish_loading();
+  /// Removes the other blobs that were found. Call it once the saved logs are known to be durable.
+  void remove_strays();
+
+  /// `sources` may have the blob, the first most likely.
+  void retain(BlobId id, std::span<const NodeId> sources);
+  /// Of a retained blob. It is not sought until it has a source.
+  void add_sources(BlobId id, std::span<const NodeId> sources);
+  void release(BlobId id);
+  /// A replica is far behind. The entries that it has yet to see may name what was pushed here, or
+  /// what its old entries named, so for now those blobs linger for up to a minute, if there is
+  /// room. Old blobs linger until it has caught up.
+  void keep_released() { keep_until_ = now_ + ticks(1s); }
+
+  /// A quorum waits for these retained blobs to be here. They go first, even while others rest.
+  void await(std::span<const BlobId> ids);
+  /// Calls `done` once the blobs that are released by now have left no trace.
+  void erase(Task done);
+  /// They linger no longer.
+  void hurry_erasing() { erase_at_ = std::min(erase_at_, now_); }
+
+  /// Writes a retained blob, unless it is here or on its way to the disk, or does not fit.
+  void store(const Blob& blob, Need need);
+  /// It is to be told of the log's writes.
+  [[nodiscard]] WritePace& pace() { return pace_; }
+
+  [[nodiscard]] bool has(BlobId id) const;
+  /// 0 if it has never been here.
+  [[nodiscard]] std::size_t size_of(BlobId id) const;
+  [[nodiscard]] bool retains(BlobId id) const;
+  [[nodiscard]] bool misses(BlobId id) const;
+  [[nodiscard]] bool is_writing(BlobId id) const;
+  [[nodiscard]] std::vector<NodeId> sources(BlobId id) const;
+
+  /// Passes them in order, without bytes where there is no good copy.
+  void load(std::span<const BlobId> ids, std::function<void(std::vector<Blob>)> done);
+  /// These block, and are safe on any thread.
+  [[nodiscard]] Result<std::string> read(BlobId id);
+  [[nodiscard]] std::vector<Result<std::string>> read(std::span<const BlobPart> parts,
+                                                      Urgency urgency);
+
+  /// False while many such bytes wait for the disk, and for a while after a write has failed.
+  [[nodiscard]] bool has_room(Need need) const;
+  /// Whether a retained blob fits on the disk, as far as its size is known.
+  [[nodiscard]] bool fits(BlobId id) const;
+  /// Even if a later write has succeeded.
+  [[nodiscard]] bool has_failed_lately() const;
+  /// Whether the disk has been busy with blobs, or resting from them, nearly all the time lately.
+  [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }
+  /// Why a recent write failed, other than for lack of space, or empty.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+
+  void tick();
+
+ private:
+  enum class State { absent, writing, stored };
+
+  struct Item {
+    State state = State::absent;
+    bool is_awaited = false;
+    /// It was here at the start, or has been retained for long. So it is likely to be named again.
+    bool is_lasting = false;
+    std::size_t retainers = 0;
+    std::size_t size = 0;
+    Ticks written = 0;
+    Ticks released = 0;
+    boost::container::small_vector<NodeId, 4> sources;
+    /// Spares a read while someone still has the bytes.
+    std::weak_ptr<const std::string> bytes;
+  };
+
+  struct Release {
+    Ticks at = 0;
+    BlobId id;
+    std::size_t bytes = 0;
+  };
+
+  template <typename Value>
+  using ById = boost::unordered_flat_map<BlobId, Value, std::hash<BlobId>>;
+
+  void salvage_next();
+  void start_writing_soon();
+  void start_writing();
+  void rest_after(std::size_t bytes);
+  void on_written(const std::vector<Blob>& blobs, const Result<>& result);
+  void tidy();
+  void note_release(BlobId id, Item& item);
+  void sweep();
+  void finish_erasing();
+  [[nodiscard]] std::vector<BlobId> list() const;
+  void on_damaged(BlobId id);
+
+  io::Loop& loop_;
+  std::unique_ptr<Pack> pack_;
+  DiskRoom& room_;
+  Events events_;
+  Ticks now_ = 0;
+  Ticks keep_until_ = 0;
+  bool loading_ = true;
+  ById<Item> items_;
+  /// Those that the index lists and no saved log names, with their sizes.
+  ById<std::size_t> strays_;
+  /// Strays that are wanted after all. They count as being written, and the first is being checked.
+  std::deque<BlobId> unchecked_;
+  std::deque<Release> released_;
+  std::uint64_t released_bytes_ = 0;
+  /// Set until the pack is told to erase, which is once the blobs released by then have gone.
+  Task on_erased_;
+  Ticks erasing_since_ = 0;
+  Ticks erase_at_ = 0;
+  /// The pack is told of these with the next job that it is given.
+  std::vector<BlobId> removed_;
+
+  WriteQueue queue_;
+  WritePace pace_;
+  /// Some of the queue's blobs have waited long enough for company.
+  bool background_due_ = false;
+  Hold rest_;
+  Ticks awaited_until_ = 0;
+  /// A moving average over the ticks.
+  double busy_share_ = 0;
+  std::size_t unwritten_bytes_ = 0;
+  bool writing_ = false;
+  std::string trouble_;
+  std::optional<Ticks> failed_;
+  Ticks rewrite_at_ = 0;
+
+  /// Before the workers, whose jobs use it.
+  std::optional<BlobScrub> scrub_;
+
+  Lifetime lifetime_;
+  /// One thread, so that the writes, checks and removals of a blob keep their order.
+  std::unique_ptr<io::Worker> writer_;
+  std::unique_ptr<io::Worker> reader_;
+};
+
+}  // namespace perdure::store

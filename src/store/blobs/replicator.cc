@@ -1,0 +1,220 @@
+#include "store/blobs/replicator.h"
+
+#include <algorithm>
+
+namespace perdure::store {
+namespace {
+
+/// Well within the time that a pushed blob lingers.
+constexpr Ticks offer_after_ticks = ticks(1s);
+/// An offer has the peer fetch the blob, which is a waste while its push is only slow.
+constexpr Ticks push_lost_ticks = ticks(6s);
+
+/// How long a put that has its quorum waits for the other peers.
+constexpr Ticks grace_ticks(Urgency urgency) {
+  if (urgency == Urgency::urgent) return ticks(200ms);
+  return urgency == Urgency::background ? ticks(3s) : ticks(5s);
+}
+
+}  // namespace
+
+Replicator::Replicator(Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
+                       std::function<void()> wake)
+    : mesh_(mesh), blob_store_(blob_store), pusher_(pusher), wake_(std::move(wake)) {}
+
+Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
+                     const Blob& blob, PutHints hints, Task done) {
+  const BlobId id = blob.id;
+  blob_store_.retain(id, {});
+  blob_store_.store(blob, need_of(hints.urgency, /*is_own=*/true));
+  if (!blob_store_.has(id)) unwritten_.insert(id);
+  Spread& spread = spreads_[id];
+  send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, peers);
+  pushed_.emplace_back(now_, id);
+  const std::uint64_t number = ++puts_made_;
+  spread.puts[number] = {shard,         std::move(peers), peers_needed,
+                         hints.urgency, blob.bytes,       std::move(done)};
+  changed_.push_back(id);
+  wake_();
+  return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
+}
+
+void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers) {
+  const auto& [id, bytes] = transfer.blob;
+  for (const NodeId peer : peers) {
+    Target& target = spreads_.at(id).targets[peer];
+    if (target.puts++ > 0) continue;
+    // One push at a time shows when a laggard has recovered.
+    const bool has_backlog = transfer.urgency != Urgency::urgent &&
+                             laggards_.contains({peer, transfer.urgency}) &&
+                             !pusher_.is_idle(peer, transfer.urgency);
+    if (!bytes || has_backlog || !pusher_.push(peer, transfer)) offer(id, peer, target);
+  }
+}
+
+void Replicator::offer(BlobId id, NodeId peer, Target& target) {
+  if (!std::exchange(target.offered, true)) mesh_.send(peer, wire::BlobNotice::OFFER, id);
+}
+
+void Replicator::withdraw(BlobId id, const std::vector<NodeId>& peers) {
+  auto& targets = spreads_.at(id).targets;
+  for (const NodeId peer : peers) {
+    if (--targets.at(peer).puts > 0) continue;
+    if (targets.extract(peer).mapped().offered)
+      mesh_.send_later(peer, wire::BlobNotice::WITHDRAW, id);
+  }
+}
+
+void Replicator::redirect(ShardId shard, const std::vector<NodeId>& peers,
+                          std::size_t peers_needed) {
+  for (auto& [id, spread] : spreads_) {
+    for (auto& [number, put] : spread.puts) {
+      if (put.shard != shard) continue;
+      send({{id}}, peers);
+      withdraw(id, std::exchange(put.peers, peers));
+      put.peers_needed = peers_needed;
+      changed_.push_back(id);
+    }
+  }
+  wake_();
+}
+
+void Replicator::release(BlobId id, std::uint64_t number) {
+  Spread& spread = spreads_.at(id);
+  // Destroyed last, since its callback may own other Holds.
+  const Put put = std::move(spread.puts.extract(number).mapped());
+  withdraw(id, put.peers);
+  if (spread.puts.empty()) {
+    spreads_.erase(id);
+    unwritten_.erase(id);
+  }
+  blob_store_.release(id);
+}
+
+void Replicator::abandon(ShardId shard) {
+  std::vector<Task> dropped;
+  for (auto& [id, spread] : spreads_) {
+    for (auto& [number, put] : spread.puts) {
+      if (put.shard != shard) continue;
+      dropped.push_back(std::exchange(put.done, nullptr));
+      put.bytes.reset();
+    }
+  }
+}
+
+void Replicator::on_stored_here(BlobId id) {
+  unwritten_.erase(id);
+  if (spreads_.contains(id)) changed_.push_back(id);
+}
+
+void Replicator::on_missing_here(BlobId id) {
+  if (spreads_.contains(id)) unwritten_.insert(id);
+}
+
+void Replicator::on_stored_there(NodeId peer, BlobId id) {
+  const auto spread = spreads_.find(id);
+  if (spread == spreads_.end() || !spread->second.targets.contains(peer)) return;
+  Target& target = spread->second.targets.at(peer);
+  target.stored = true;
+  if (spread->second.is_held_long) offer(id, peer, target);
+  for (const auto& [number, put] : spread->second.puts) {
+    if (put.done) laggards_.erase({peer, put.urgency});
+  }
+  changed_.push_back(id);
+}
+
+void Replicator::on_push_stored(NodeId peer, BlobId id) {
+  for (const Urgency urgency : {Urgency::background, Urgency::bulk}) {
+    if (pusher_.is_idle(peer, urgency)) laggards_.erase({peer, urgency});
+  }
+  on_stored_there(peer, id);
+}
+
+void Replicator::on_push_refused(NodeId peer) {
+  for (auto& [id, spread] : spreads_) {
+    if (spread.targets.contains(peer)) offer(id, peer, spread.targets.at(peer));
+  }
+  wake_();
+}
+
+void Replicator::on_session(NodeId peer) {
+  for (auto& [id, spread] : spreads_) {
+    if (!spread.targets.contains(peer)) continue;
+    Target& target = spread.targets.at(peer);
+    target = {.puts = target.puts};
+    offer(id, peer, target);
+  }
+}
+
+bool Replicator::is_due(BlobId id, Put& put) {
+  std::vector<NodeId> awaited = put.peers;
+  std::erase_if(awaited, [&](NodeId peer) { return spreads_.at(id).targets.at(peer).stored; });
+  if (put.peers.size() - awaited.size() < put.peers_needed) return false;
+  std::erase_if(awaited, [&](NodeId peer) {
+    return !mesh_.connected(peer) || laggards_.contains({peer, put.urgency});
+  });
+  if (awaited.empty()) return true;
+  if (!put.deadline) put.deadline = deadlines_.emplace(now_ + grace_ticks(put.urgency), id)->first;
+  if (now_ < *put.deadline) return false;
+  for (const NodeId peer : awaited) laggards_.emplace(peer, put.urgency);
+  return true;
+}
+
+Task Replicator::take_due_callback(BlobId id) {
+  const auto found = spreads_.find(id);
+  if (found == spreads_.end()) return nullptr;
+  if (!blob_store_.has(id)) {
+    unwritten_.insert(id);
+    return nullptr;
+  }
+  for (auto& [number, put] : found->second.puts) {
+    if (!put.done || !is_due(id, put)) continue;
+    put.bytes.reset();
+    return std::exchange(put.done, nullptr);
+  }
+  return nullptr;
+}
+
+void Replicator::step() {
+  for (const BlobId id : std::exchange(changed_, {})) {
+    while (Task done = take_due_callback(id)) done();
+  }
+}
+
+void Replicator::offer_old_pushes() {
+  for (; !pushed_.empty() && now_ - pushed_.front().first >= offer_after_ticks;
+       pushed_.pop_front()) {
+    const auto spread = spreads_.find(pushed_.front().second);
+    if (spread == spreads_.end()) continue;
+    spread->second.is_held_long = true;
+    for (auto& [peer, target] : spread->second.targets) {
+      if (target.stored) offer(spread->first, peer, target);
+    }
+    overdue_.push_back(pushed_.front());
+    wake_();
+  }
+  for (; !overdue_.empty() && now_ - overdue_.front().first >= push_lost_ticks;
+       overdue_.pop_front()) {
+    const auto spread = spreads_.find(overdue_.front().second);
+    if (spread == spreads_.end()) continue;
+    for (auto& [peer, target] : spread->second.targets) offer(spread->first, peer, target);
+    wake_();
+  }
+}
+
+void Replicator::tick() {
+  ++now_;
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now_) {
+    changed_.push_back(deadlines_.extract(deadlines_.begin()).mapped());
+    wake_();
+  }
+  offer_old_pushes();
+  if (!blob_store_.has_room(Need::urgent)) return;
+  for (const BlobId id : unwritten_) {
+    for (const auto& [number, put] : spreads_.at(id).puts) {
+      if (put.bytes) blob_store_.store({id, put.bytes}, Need::urgent);
+    }
+  }
+}
+
+}  // namespace perdure::store

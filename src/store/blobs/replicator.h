@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "store/blobs/blob_store.h"
+#include "store/blobs/pusher.h"
+#include "store/peers/mesh.h"
+
+namespace perdure::store {
+
+/// The owner's side of Store::put_blob: brings a blob to a shard's other members, and waits until a
+/// quorum has stored it. A new blob is pushed. It is offered if that cannot be done or fails, and
+/// if the put is held for long, since only an offer makes a peer keep it.
+///
+/// No rule of safety rests on their answers. A replica that has lost the blob by the time that a
+/// record names it fetches it again, and accepts the record only then.
+class Replicator {
+ public:
+  /// `wake` asks for a `step` soon.
+  Replicator(Mesh& mesh, BlobStore& blob_store, Pusher& pusher, std::function<void()> wake);
+
+  /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`. It waits for the
+  /// rest too, since a record that reached one of them before its blob would hold up that log:
+  /// briefly if it is urgent, and otherwise unless one has all but stopped.
+  Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
+           PutHints hints, Task done);
+  /// Gives the shard's puts other peers.
+  void redirect(ShardId shard, const std::vector<NodeId>& peers, std::size_t peers_needed);
+  /// Drops the callbacks of the shard's puts. Their Holds stay in force.
+  void abandon(ShardId shard);
+
+  void on_stored_here(BlobId id);
+  /// A copy that the blob store believed in may turn out to be rotten, while a put still has the
+  /// bytes.
+  void on_missing_here(BlobId id);
+  void on_stored_there(NodeId peer, BlobId id);
+  void on_push_stored(NodeId peer, BlobId id);
+  void on_push_refused(NodeId peer);
+  void on_session(NodeId peer);
+
+  /// Runs the callbacks that are due.
+  void step();
+  void tick();
+
+ private:
+  struct Put {
+    ShardId shard;
+    std::vector<NodeId> peers;
+    std::size_t peers_needed = 0;
+    Urgency urgency = Urgency::urgent;
+    /// These two are kept until the put is complete.
+    Bytes bytes;
+    Task done;
+    /// Set once a quorum has the blob.
+    std::optional<Ticks> deadline;
+  };
+
+  /// A peer that should have the blob.
+  struct Target {
+    std::size_t puts = 0;
+    bool offered = false;
+    bool stored = false;
+  };
+
+  struct Spread {
+    std::map<std::uint64_t, Put> puts;
+    std::map<NodeId, Target> targets;
+    /// It has been held for so long that a peer must be asked to keep it.
+    bool is_held_long = false;
+  };
+
+  /// Without its bytes, the blob is only offered.
+  void send(const Transfer& transfer, const std::vector<NodeId>& peers);
+  void offer(BlobId id, NodeId peer, Target& target);
+  void offer_old_pushes();
+  void withdraw(BlobId id, const std::vector<NodeId>& peers);
+  void release(BlobId id, std::uint64_t number);
+  bool is_due(BlobId id, Put& put);
+  Task take_due_callback(BlobId id);
+
+  Mesh& mesh_;
+  BlobStore& blob_store_;
+  Pusher& pusher_;
+  std::function<void()> wake_;
+  Ticks now_ = 0;
+  std::uint64_t puts_made_ = 0;
+  std::map<BlobId, Spread> spreads_;
+  std::deque<std::pair<Ticks, BlobId>> pushed_;
+  /// Those that were still held when they left `pushed_`.
+  std::deque<std::pair<Ticks, BlobId>> overdue_;
+  std::multimap<Ticks, BlobId> deadlines_;
+  /// A peer that has missed a deadline is not waited for by such puts, until it is in time for one.
+  /// In the background, it is enough that it has stored all that was pushed to it.
+  std::set<std::pair<NodeId, Urgency>> laggards_;
+  std::set<BlobId> unwritten_;
+  std::vector<BlobId> changed_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::store

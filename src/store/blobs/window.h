@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/id.h"
+#include "io/loop.h"
+
+namespace perdure::store {
+
+/// Bounds the bytes that are under way by those that were finished lately, and a few more. So work
+/// takes little more than `Limits::span` from its beginning to its end, however slow the machines
+/// are, and the rest waits where it can still be put in order. Windows that feed the same slow disk
+/// come to share it in proportion to their extra bytes.
+///
+/// Work that stops, as for want of a quorum, holds up its own shard and no other.
+class Window {
+ public:
+  struct Limits {
+    Duration span;
+    std::size_t extra_bytes = 0;
+    std::size_t bytes_max = 0;
+  };
+  using Ticket = std::uint64_t;
+
+  Window(const io::Loop& loop, Limits limits) : loop_(loop), limits_(limits) {}
+
+  /// Multiplies its extra bytes.
+  void set_weight(double weight) { weight_ = weight; }
+  [[nodiscard]] std::size_t size() const;
+  /// Within the last span.
+  [[nodiscard]] std::size_t finished_bytes() const { return finished_bytes_; }
+  [[nodiscard]] bool has_room() const { return charged_bytes_ < size(); }
+  /// Whether some of its work has stopped, so that no more should begin.
+  [[nodiscard]] bool is_stuck(ShardId shard) const { return stuck_.contains(shard); }
+
+  /// Begins some work, or changes its charge.
+  void charge(Ticket ticket, ShardId shard, std::size_t bytes);
+  /// Some work has got this much further.
+  void on_progress(Ticket ticket, std::size_t bytes);
+  /// It does nothing if there is no such charge.
+  void release(Ticket ticket);
+  /// Call it a few times a second while there is work.
+  void review();
+
+ private:
+  struct Charge {
+    ShardId shard;
+    std::size_t bytes = 0;
+    Instant moved;
+    bool is_stuck = false;
+  };
+
+  const io::Loop& loop_;
+  Limits limits_;
+  double weight_ = 1;
+  std::map<Ticket, Charge> charges_;
+  /// Of the charges that are not stuck.
+  std::size_t charged_bytes_ = 0;
+  /// How many stuck charges each shard has.
+  std::map<ShardId, int> stuck_;
+  std::deque<std::pair<Instant, std::size_t>> finished_;
+  std::size_t finished_bytes_ = 0;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,59 @@
+#include "store/blobs/write_pace.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace perdure::store {
+namespace {
+
+/// A write of the log that takes this much over three times the usual has been held up.
+constexpr Duration delay_allowed = 25ms;
+/// Other blobs wait for a batch, however urgent they are. This is over twice the least.
+constexpr Duration batch_time_allowed = 200ms;
+/// A disk that stalled once is no reason to leave it idle afterwards.
+constexpr Duration rest_max = 500ms;
+/// A disk on which so many writes of the log in a row take this long is slow, or busy with others.
+/// A wait for a CPU, or for a throttle's next period, slows only some.
+constexpr std::size_t slow_streak_min = 24;
+constexpr Duration slow_log_write = 10ms;
+/// If its writes also queue behind each other, blobs get a quarter of its time.
+constexpr int shared_rest_per_work = 3;
+constexpr Duration shared_rest_max = 1s;
+constexpr std::size_t batch_bytes_min = 512 << 10;
+
+}  // namespace
+
+void WritePace::on_log_written(Instant now) {
+  if (!log_began_) return;
+  const Instant began = *std::exchange(log_began_, std::nullopt);
+  held_up_ = std::max(held_up_, now - began);
+  if (batch_ended_ && began >= *batch_ended_) usual_ += (now - began - usual_) / 16;
+  slow_streak_ = now - began >= slow_log_write ? slow_streak_ + 1 : 0;
+}
+
+void WritePace::on_batch_begun(Instant now) {
+  batch_began_ = now;
+  batch_ended_.reset();
+  held_up_ = {};
+}
+
+Duration WritePace::on_batch_written(Instant now, std::size_t bytes) {
+  batch_ended_ = now;
+  const Duration took = now - batch_began_;
+  // The batch is to blame for no more than its own length.
+  const Duration held_up = std::min(std::max(held_up_, now - log_began_.value_or(now)), took);
+  const bool is_contended = slow_streak_ >= slow_streak_min && held_up >= usual_ + delay_allowed;
+  const bool is_to_blame = is_contended || held_up >= 3 * usual_ + delay_allowed;
+  if (std::min(bytes, batch_bytes_) <= batch_bytes_min) least_batch_time_ = took;
+  if (is_to_blame || took >= 2 * least_batch_time_ + batch_time_allowed) {
+    batch_bytes_ = std::max(std::min(batch_bytes_, bytes) / 2, batch_bytes_min);
+  } else if (bytes >= batch_bytes_) {
+    // Where even the smallest batch is slow, small steps would take many seconds.
+    const std::size_t step = batch_bytes_ / (least_batch_time_ > batch_time_allowed ? 1 : 4);
+    batch_bytes_ = std::min(batch_bytes_ + step, batch_bytes_max);
+  }
+  if (is_contended) return std::min(shared_rest_per_work * took, shared_rest_max);
+  return is_to_blame ? std::min(held_up, rest_max) : Duration{};
+}
+
+}  // namespace perdure::store

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/time.h"
+
+namespace perdure::store {
+
+/// Keeps blobs from crowding the log off a disk that cannot carry both. After a batch of blobs that
+/// held up a write of the log, blobs rest for as long again, and come in smaller batches. So a call
+/// meets one such delay and not one at each of its syncs, and blobs still get half of the time.
+///
+/// They get less on a disk that is slow even without them, since servers may be queueing for it.
+class WritePace {
+ public:
+  /// A write of the log is under way. Only the first call for each counts.
+  void on_log_writing(Instant now) { log_began_ = log_began_.value_or(now); }
+  void on_log_written(Instant now);
+
+  void on_batch_begun(Instant now);
+  /// Returns how long to rest.
+  [[nodiscard]] Duration on_batch_written(Instant now, std::size_t bytes);
+
+  /// A batch ends with the blob that passes this.
+  [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
+
+ private:
+  static constexpr std::size_t batch_bytes_max = 8 << 20;
+
+  std::optional<Instant> log_began_;
+  /// A moving average of the log's writes that met no batch. Blobs are not to blame for that much.
+  Duration usual_{};
+  /// How many of the log's latest writes were slow, with or without a batch.
+  std::size_t slow_streak_ = 0;
+
+  Instant batch_began_;
+  /// Empty while a batch is being written.
+  std::optional<Instant> batch_ended_ = Instant{};
+  /// The slowest write of the log that has ended since.
+  Duration held_up_{};
+  std::size_t batch_bytes_ = batch_bytes_max;
+  /// What the last of the smallest batches took, which no shrinking can save.
+  Duration least_batch_time_{};
+};
+
+}  // namespace perdure::store

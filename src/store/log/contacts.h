@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+
+#include "store/log/log.h"
+#include "store/log/roster.h"
+#include "store/peers/mesh.h"
+
+namespace perdure::store {
+
+/// The nodes that a replica deals with, and what each has been told.
+///
+/// They are those that its log names, and *guests*: any others that report to it. Either side's
+/// log may be out of date, so a guest may be the owner, or a member that has yet to hear of its
+/// removal. A former member is a guest once in each session, in case it has lost its tombstone: an
+/// old disk could otherwise enlist it, and revive the old set.
+class Contacts {
+ public:
+  Contacts(const Log& log, Mesh& mesh, NodeId self) : log_(log), mesh_(mesh), self_(self) {}
+
+  /// Call it whenever the log's members may have changed, or more nodes have addresses.
+  void meet_members();
+  void on_session(NodeId peer);
+
+  /// Notes the members that the report names. Returns false if the rest of it is to be ignored.
+  [[nodiscard]] bool on_report(NodeId peer, const wire::Report& message);
+  [[nodiscard]] bool knows(NodeId peer) const { return contacts_.contains(peer); }
+  /// Whether its last report counted.
+  [[nodiscard]] bool heeds(NodeId peer) const;
+  /// Whether its last report counted, and it has had ours.
+  [[nodiscard]] bool is_in_touch(NodeId peer) const;
+  /// What its log says the members are. It must have reported.
+  [[nodiscard]] const ShardConfig& config_of(NodeId peer) const;
+
+  /// The latest members that are known to be committed, in this era.
+  [[nodiscard]] const std::optional<ShardConfig>& settled() const { return settled_; }
+  void settle(const ShardConfig& config);
+  /// Forgets what was heard in the era that has ended.
+  void begin_era();
+  /// A peer's members, if they include us and are newer than the settled ones. Or null.
+  [[nodiscard]] const ShardConfig* invitation() const;
+
+  [[nodiscard]] Boots boots() const;
+  /// Adds all that it deals with.
+  void list(Nodes& nodes) const;
+
+  /// Sends each peer what is news to it.
+  void send_reports(const Roster& roster, bool is_beat);
+  /// The part of that which a follower needs while only its log grows: it tells the owner that the
+  /// last `send_reports` found. Returns whether the news was left for a beat.
+  bool acknowledge(Position head, bool is_beat);
+
+ private:
+  /// Our dealings with one peer in the present session.
+  struct Contact {
+    /// Our last report to it, with the head of any advance since.
+    std::optional<Report> told;
+    /// What `config_news` was when it was last sent our members.
+    std::uint64_t told_config = 0;
+    /// The members by its log. Empty until it has reported, and if it is of another site.
+    std::optional<ShardConfig> config;
+    /// Its last report was of our era and our site.
+    bool heeded = false;
+  };
+
+  [[nodiscard]] bool seeks(NodeId node) const;
+  /// It is told the settled members, until it answers as a tombstone.
+  [[nodiscard]] bool reminds(NodeId node) const;
+  [[nodiscard]] bool is_rival(const ShardConfig& config) const;
+  [[nodiscard]] std::uint64_t config_news() const { return log_.config_changes() + settlings_; }
+  void send_report(NodeId peer, Contact& contact, const Roster& roster, bool is_beat);
+  bool send_advance(NodeId owner, Report& told, Position head, bool is_beat);
+  void drop(NodeId peer);
+
+  const Log& log_;
+  Mesh& mesh_;
+  /// Our `told` of the peer that leads, or null.
+  Report* told_owner_ = nullptr;
+  NodeId owner_;
+  NodeId self_;
+  std::map<NodeId, Contact> contacts_;
+  std::optional<ShardConfig> settled_;
+  /// How often `settled_` has changed.
+  std::uint64_t settlings_ = 0;
+};
+
+}  // namespace perdure::store

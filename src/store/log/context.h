@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "store/log/partners.h"
+#include "store/log/refill_pace.h"
+#include "store/peers/mesh.h"
+#include "store/store.h"
+
+namespace perdure::store {
+
+/// What the replicas of one node share.
+struct ReplicaContext {
+  NodeId self;
+  /// These two are of the present turn. At a beat, what nobody waits for is sent too.
+  Instant now;
+  bool is_beat = false;
+  CommitTime commit_time;
+
+  Mesh& mesh;
+  BlobStore& blob_store;
+  const DiskRoom& room;
+  Owner& owner;
+  /// The nodes that are to own nothing.
+  const std::set<NodeId>& drained;
+  RefillPace pace{blob_store};
+  /// Asks for a `step` soon.
+  std::function<void(ShardId)> stir;
+  /// Runs before Owner::on_lost.
+  std::function<void(ShardId)> on_resigned;
+  std::function<void(ShardId)> on_members_changed;
+  /// Why the disk takes no writes, or empty. One that is only full still takes the log's.
+  std::string disk_trouble;
+  /// For how much longer no election may begin, as the site is being stopped.
+  Ticks elections_held = 0;
+  /// In how many of the shards that this node leads each node has a vote.
+  std::map<NodeId, int> shards_shared;
+};
+
+}  // namespace perdure::store

@@ -1,0 +1,89 @@
+#include "store/log/status.h"
+
+namespace perdure::store {
+namespace {
+
+std::string why_unproven(const Replica& replica) {
+  if (const auto tally = replica.proof().shortfall(replica.log().config())) {
+    return fmt::format("{} of the {} other replicas needed have answered with their data",
+                       tally->answers, tally->needed);
+  }
+  return replica.proof().is_starved() ? "stalled on a blob that no running replica supplies"
+                                      : "catching up";
+}
+
+std::string trouble_of(const Replica& replica, const ReplicaContext& context) {
+  const Log& log = replica.log();
+  if (log.removed()) return "";
+  if (!context.disk_trouble.empty()) return context.disk_trouble;
+  if (context.room.is_full()) return disk_is_full;
+  if (!replica.proof().is_proven()) return "unproven: " + why_unproven(replica);
+  if (replica.owned()) return replica.election().is_isolated() ? "out of touch with a quorum" : "";
+  if (const Tenure* tenure = replica.leading()) {
+    if (tenure->is_reading()) return "reading the log";
+    return tenure->tail_committed() ? "fetching lost blobs" : "committing the tail";
+  }
+  if (const Report* claimant = replica.roster().claimant(log.promise())) {
+    return claimant->leading ? "" : "an election is under way";
+  }
+  if (context.elections_held > 0) return "elections are held for a planned stop";
+  if (replica.election().is_vacant()) return "waiting for a preferred owner";
+  return fmt::format("no owner is in touch, and an election needs {} proven replicas",
+                     quorum_of(log.config().members_size()));
+}
+
+}  // namespace
+
+ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
+  const Log& log = replica.log();
+  ShardStatus status;
+  *status.mutable_config() = log.config();
+  status.set_owned(replica.owned());
+  status.set_proven(replica.proof().is_proven());
+  status.set_whole(log.whole());
+  status.set_ballot(log.promise().value());
+  status.set_committed(replica.committed());
+  status.set_trouble(trouble_of(replica, context));
+  status.set_disk_fails(!context.disk_trouble.empty() || context.room.is_full());
+  status.set_removed(log.removed());
+  status.set_era(log.era());
+  status.set_head_ballot(log.head().ballot.value());
+  status.set_head_index(log.head().index);
+  status.set_lacks_quorum(lacks_quorum(replica));
+  if (!replica.owned()) return status;
+  const Election& election = replica.election();
+  if (election.former() != Ballot{}) status.set_former_owner(node_of(election.former()).value());
+  status.set_inherited(election.inherits());
+  status.set_changing(!replica.check_is_steady_owner() || !log.config().next().empty());
+  for (const NodeId node : log.participants()) {
+    if (!replica.leading()->keeps_up(replica.roster().find(node))) status.add_ailing(node.value());
+  }
+  return status;
+}
+
+bool lacks_quorum(const Replica& replica) {
+  const Log& log = replica.log();
+  const Proof& proof = replica.proof();
+  if (replica.election().has_claim() || replica.roster().claimant(log.promise()) != nullptr) {
+    return false;
+  }
+  if (log.removed()) return true;
+  return proof.is_proven() ? !replica.roster().quorum_is_in_touch()
+                           : proof.shortfall(log.config()) || proof.is_starved();
+}
+
+std::uint64_t room_bytes_of(const Replica& replica, const DiskRoom& room) {
+  const std::uint64_t above = replica.roster().quorum_reaches(
+      [&](const Report& report) { return room.room_of(report.node) + 1; });
+  return above > 0 ? above - 1 : room.room_bytes();
+}
+
+bool is_spreading(const Replica& replica) {
+  const Tenure* tenure = replica.leading();
+  return tenure != nullptr &&
+         std::ranges::any_of(replica.roster().reports(), [&](const Report& report) {
+           return tenure->keeps_up(&report) && report.head != replica.log().head();
+         });
+}
+
+}  // namespace perdure::store

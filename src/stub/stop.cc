@@ -1,0 +1,144 @@
+#include "stub/stop.h"
+
+#include <linux/audit.h>
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "perdure/abi.h"
+#include "stub/clocks.h"
+#include "stub/commands.h"
+#include "stub/copy.h"
+#include "stub/doze.h"
+#include "stub/excerpts.h"
+#include "stub/linux.h"
+#include "stub/output.h"
+#include "stub/starts.h"
+
+namespace perdure::stub {
+namespace {
+
+constexpr std::size_t frame_registers_bytes = offsetof(Registers, fs_base);
+constexpr std::size_t own_xsave_offset = sizeof(Shared::stack) - xsave_bytes_max;
+
+void save_vectors(std::uint64_t features) {
+  char* const area = shared().stack + own_xsave_offset;
+  // XSAVE leaves most of its header alone, and XRSTOR refuses anything but zeros there.
+  *reinterpret_cast<_xsave_hdr*>(area + sizeof(_fpstate)) = {};
+  asm volatile("xsave64 (%0)" : : "r"(area), "a"(features), "d"(features >> 32) : "memory");
+}
+
+void load_vectors(std::uint64_t features) {
+  asm volatile("xrstor64 (%0)"
+               :
+               : "r"(shared().stack + own_xsave_offset), "a"(features), "d"(features >> 32)
+               : "memory");
+}
+
+void describe(const Cause& cause, const mcontext_t& frame) {
+  Mailbox& mailbox = shared().mailbox;
+  Registers& registers = mailbox.registers;
+  mailbox.signal = cause.signal;
+  mailbox.signal_code = cause.code;
+  mailbox.signal_detail = cause.detail;
+  mailbox.excerpt_slots = 0;
+  mailbox.wait_began_at = 0;
+  mailbox.xsave_offset = frame.fpregs != nullptr
+                             ? address_of(frame.fpregs) - address_of(shared().stack)
+                             : own_xsave_offset;
+  __builtin_memcpy(&registers, frame.gregs, frame_registers_bytes);
+  asm volatile("rdfsbase %0; rdgsbase %1" : "=r"(registers.fs_base), "=r"(registers.gs_base));
+}
+
+/// Hands the node its turn, and waits to have it back.
+void ring(Mailbox& mailbox) {
+  if (mailbox.loan.start_bytes != 0) on_starts_handed_over();
+  __atomic_store_n(&mailbox.turn, nodes_turn, __ATOMIC_RELEASE);
+  do {
+    require(Step::talk_to_node, system_call(doorbell_call));
+  } while (__atomic_load_n(&mailbox.turn, __ATOMIC_ACQUIRE) == nodes_turn);
+}
+
+/// Once the stub has the turn again: does what the node asks, until that is to run the program.
+void obey(Mailbox& mailbox) {
+  for (run_commands(mailbox); mailbox.resume == 0; run_commands(mailbox)) ring(mailbox);
+  mailbox.has_dozed = 0;
+  shared().notes.idle_poll[0] = 0;
+}
+
+void load(const Registers& registers, mcontext_t& frame) {
+  __builtin_memcpy(frame.gregs, &registers, frame_registers_bytes);
+  asm volatile("wrfsbase %0; wrgsbase %1" : : "r"(registers.fs_base), "r"(registers.gs_base));
+}
+
+/// After a restore a page may be absent, and a system call would fail on it rather than wait.
+void touch(std::uint64_t address, std::uint64_t size) {
+  char byte = 0;
+  for (std::uint64_t next = address; next < address + size; next = (next | (page_bytes - 1)) + 1) {
+    if (!copy_carefully(address_of(&byte), next, 1)) return;
+  }
+}
+
+/// Waits while the socket is full, so that the record has no gaps. The outcome stays hidden, since
+/// replay could not repeat it.
+void serve_trace(mcontext_t& frame) {
+  const auto size = static_cast<std::uint64_t>(frame.gregs[REG_RSI]);
+  if (size > 0 && size <= trace_bytes_max) {
+    const auto address = static_cast<std::uint64_t>(frame.gregs[REG_RDI]);
+    touch(address, size);
+    system_call(SYS_sendto, trace_fd, address, size, MSG_NOSIGNAL);
+  }
+  frame.gregs[REG_RAX] = 0;
+}
+
+bool serve_heap_shrink(mcontext_t& frame) {
+  Mailbox& mailbox = shared().mailbox;
+  const auto end = static_cast<std::uint64_t>(frame.gregs[REG_RDI]);
+  if (end <= mailbox.heap_start || end > mailbox.heap_end) return false;
+  mailbox.heap_end = end;
+  frame.gregs[REG_RAX] = frame.gregs[REG_RDI];
+  return true;
+}
+
+/// False leaves the system call to the node.
+bool serve(int number, mcontext_t& frame) {
+  if (number == SYS_brk) return serve_heap_shrink(frame);
+  if (number == SYS_write) return serve_output(frame);
+  if (number == PERDURE_SYS_START) return keep_start(frame);
+  if (number == PERDURE_SYS_TRACE) {
+    serve_trace(frame);
+    return true;
+  }
+  const auto result = serve_clock_read(number, frame.gregs[REG_RDI], frame.gregs[REG_RSI]);
+  if (result) frame.gregs[REG_RAX] = *result;
+  return result.has_value();
+}
+
+}  // namespace
+
+void stop_for_node(const Cause& cause, mcontext_t& frame) {
+  Mailbox& mailbox = shared().mailbox;
+  describe(cause, frame);
+  ring(mailbox);
+  obey(mailbox);
+  load(mailbox.registers, frame);
+}
+
+void on_system_call(int number, mcontext_t& frame) {
+  if (serve(number, frame)) return;
+  Mailbox& mailbox = shared().mailbox;
+  const std::uint64_t features = frame.fpregs == nullptr ? mailbox.loan.xsave_features : 0;
+  if (features != 0) save_vectors(features);
+  describe({.signal = SIGSYS, .detail = AUDIT_ARCH_X86_64}, frame);
+  take_excerpts(number, frame);
+
+  const Doze doze = try_to_doze(number, frame);
+  if (doze == Doze::over) return;
+  if (doze == Doze::refused) ring(mailbox);
+  obey(mailbox);
+  note_idle_poll(number, frame, mailbox.registers);
+  load(mailbox.registers, frame);
+  if (features != 0) load_vectors(features);
+}
+
+}  // namespace perdure::stub

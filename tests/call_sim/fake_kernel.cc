@@ -1,0 +1,150 @@
+#include "tests/call_sim/fake_kernel.h"
+
+#include <csignal>
+
+#include "base/invariant.h"
+
+namespace perdure::call_sim {
+
+class FakeKernels::FakeKernel final : public kernel::Kernel {
+ public:
+  FakeKernel(FakeKernels& factory, outside::Outside& outside, const outside::Spec& spec,
+             Snapshot from)
+      : factory_(factory),
+        shard_(factory.shard_),
+        outside_(outside),
+        is_parallel_(spec.has_parallel_cores()),
+        image_(std::make_shared<Snapshot>(std::move(from))),
+        state_(image_->is_blocked ? State::blocked : State::ready) {}
+
+  void attach(io::Loop& loop, Task on_stop) override {
+    loop_ = &loop;
+    on_stop_ = std::move(on_stop);
+    factory_.latest_ = image_;
+    factory_.lose_ = lifetime_.guard([this] { stop_after({}, State::lost); });
+    if (!program().is_idle()) count("a restored checkpoint held calls in flight");
+  }
+
+  [[nodiscard]] State state() const override { return state_; }
+
+  void proceed() override {
+    INVARIANT(state_ == State::ready);
+    state_ = State::executing;
+    const bool computes = loop_->random() % 40 == 0;
+    stop_after(loop_->random() % (computes ? 100'000 : 300) * 1us, State::trapped);
+  }
+
+  void interrupt() override {
+    // It may reach its next system call first.
+    if (state_ == State::executing && loop_->random() % 4 != 0) stop_after(20us, State::ready);
+  }
+
+  [[nodiscard]] std::uint64_t trap_fingerprint() const override { return program().state(); }
+
+  void step() override {
+    INVARIANT(state_ == State::trapped);
+    if (!take_signals()) return;
+    if (is_parallel_) program().perturb(loop_->random());
+    program().step(outside_, shard_.record, !std::exchange(has_stepped_, true));
+    shard_.issued_max = std::max(shard_.issued_max, program().history().size());
+    state_ = program().state() % 4 == 0 ? State::ready : State::blocked;
+  }
+
+  void wake() override {
+    INVARIANT(state_ == State::blocked);
+    if (take_signals()) state_ = State::ready;
+  }
+
+  [[nodiscard]] bool can_wake() const override { return state_ == State::blocked; }
+  void signal(int number) override { image_->signals.push_back(number); }
+
+  [[nodiscard]] bool wants_preemption() const override {
+    return !image_->signals.empty() || program().state() % 3 == 0;
+  }
+
+  void preempt() override {
+    INVARIANT(state_ == State::ready);
+    count("a program was pre-empted");
+    program().perturb(loop_->random());
+    take_signals();
+  }
+
+  [[nodiscard]] Result<std::string> save(image::Snapshot&) override {
+    INVARIANT(state_ == State::ready || state_ == State::blocked);
+    image_->is_blocked = state_ == State::blocked;
+    return keep_snapshot();
+  }
+
+  [[nodiscard]] kernel::Ending ending() const override { return ending_; }
+
+  [[nodiscard]] bool is_old_emulation() const override { return false; }
+  void convert() override { INVARIANT(is_old_emulation()); }
+  [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override { return {}; }
+  [[nodiscard]] std::vector<std::string> servers_with_locks() const override { return {}; }
+  [[nodiscard]] bool has_untold_failure() const override { return false; }
+  [[nodiscard]] Duration host_cpu_time() const override { return {}; }
+  [[nodiscard]] int host_pid() const override { return 0; }
+  [[nodiscard]] std::uint64_t resident_bytes() const override { return 0; }
+  [[nodiscard]] std::vector<kernel::ThreadInfo> threads() const override { return {}; }
+  [[nodiscard]] kernel::HandlePaths handle_paths() const override { return {}; }
+
+ private:
+  [[nodiscard]] Program& program() const { return image_->program; }
+  void count(const std::string& what) { ++shard_.record.counts[what]; }
+
+  std::string keep_snapshot() {
+    shard_.snapshots.push_back(*image_);
+    return std::to_string(shard_.snapshots.size() - 1);
+  }
+
+  void stop_after(Duration delay, State next) {
+    if (is_doomed_) return;
+    is_doomed_ = next == State::lost;
+    run_ = loop_->after(delay, [this, next] {
+      state_ = next;
+      on_stop_();
+    });
+  }
+
+  /// False if one ends the program.
+  bool take_signals() {
+    for (const int number : std::exchange(image_->signals, {})) {
+      if (number == SIGTERM) program().drain();
+      if (number != SIGKILL) continue;
+      program().exit();
+      ending_ = {.status = 128 + SIGKILL, .reason = keep_snapshot()};
+      state_ = State::ended;
+    }
+    return state_ != State::ended;
+  }
+
+  FakeKernels& factory_;
+  Shard& shard_;
+  outside::Outside& outside_;
+  bool is_parallel_;
+  std::shared_ptr<Snapshot> image_;
+  State state_;
+  kernel::Ending ending_{.reason = "the host killed it"};
+  bool has_stepped_ = false;
+  bool is_doomed_ = false;
+  io::Loop* loop_ = nullptr;
+  Task on_stop_;
+  Hold run_;
+  Lifetime lifetime_;
+};
+
+Result<std::unique_ptr<kernel::Kernel>> FakeKernels::create(outside::Outside& outside,
+                                                            const outside::Spec& spec, Fd,
+                                                            const kernel::Origin&) {
+  return std::make_unique<FakeKernel>(*this, outside, spec, Snapshot{Program(shard_.number)});
+}
+
+Result<std::unique_ptr<kernel::Kernel>> FakeKernels::restore(outside::Outside& outside,
+                                                             const outside::Spec& spec, Fd,
+                                                             std::string_view saved,
+                                                             image::Source&) {
+  return std::make_unique<FakeKernel>(*this, outside, spec,
+                                      shard_.snapshots.at(std::stoul(std::string(saved))));
+}
+
+}  // namespace perdure::call_sim

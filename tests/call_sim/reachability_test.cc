@@ -1,0 +1,233 @@
+// A call times out if its server is down, and not if a live one only cannot be found.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "calls/make_client.h"
+#include "names/node_table.h"
+#include "process/life/timeouts.h"
+#include "tests/call_sim/services.h"
+#include "tests/control/memory_store.h"
+
+namespace perdure::call_sim {
+namespace {
+
+constexpr Duration allowance = 2s;
+constexpr const char* server_name = "ledger-0";
+
+/// A node's name table, call client and timeouts, with calls that need no commit.
+class Caller final : private calls::Sender {
+ public:
+  explicit Caller(sim::Machine& machine)
+      : loop_(machine.loop()),
+        port_(machine.network().listen({machine.host(), 1}).value()),
+        client_(calls::make_client(loop_, machine.network(), [&](auto on_change) {
+          return names::subscribe_node(loop_, machine.network(), *port_, replica_addresses(),
+                                       {.save = [](auto&&...) -> Result<> { return {}; }},
+                                       std::move(on_change), {{"node-0", 1}, {"node-1", 1}});
+        })) {
+    servers_[server_name].route.emplace(gate_.make_route(server_name));
+  }
+
+  void call() {
+    process::Call& call =
+        table_.add(table_.prepare(process::SavedCall::SERVER, server_name,
+                                  calls::make_operation(PERDURE_OP_ATTACH, {}, {""})));
+    call.allowance = allowance;
+    gate_.admit(call, *call.server->route, {});
+    timeouts_.start(call, {});
+  }
+
+  [[nodiscard]] std::size_t waiting() const { return table_.calls().size(); }
+
+  /// For each call that timed out: when it was made, and when that was.
+  std::vector<std::pair<Instant, Instant>> timed_out;
+
+ private:
+  void on_answer(calls::Rpc& rpc, calls::Answer::Kind) override {
+    gate_.retire(rpc, {});
+    table_.answer(static_cast<process::Call&>(rpc), {});
+    table_.erase(rpc.id);
+  }
+
+  io::Loop& loop_;
+  std::unique_ptr<io::Port> port_;
+  std::unique_ptr<calls::Client> client_;
+  process::KnownServers servers_;
+  process::CallTable table_{ProcessId{1, 1}, servers_, {}};
+  calls::Gate gate_{
+      loop_, *client_, {.process = ProcessId{1, 1}, .shard = calls::no_shard}, *this, false};
+  process::Timeouts timeouts_{loop_, *client_, table_, gate_, [this](CallId id) {
+                                timed_out.emplace_back(table_.find(id)->released_at, loop_.now());
+                              }};
+};
+
+enum class Absence : std::uint8_t { killed, unpowered, frozen };
+
+class Site {
+ public:
+  explicit Site(std::uint64_t seed) : world(seed) {
+    spdlog::set_level(spdlog::level::off);
+    for (std::size_t i = 0; i < replica_count; ++i) {
+      replicas.emplace_back(world, i, control).start();
+    }
+    server.start();
+    caller = &node.start<Caller>();
+    world.clock.run_for(5s + world.chance.between({}, 1s));
+    call_for(1s);
+  }
+  ~Site() { server.crash(false); }
+
+  [[nodiscard]] Instant now() const { return world.clock.now(); }
+
+  void call_for(Duration span) {
+    for (const Instant end = now() + span; now() < end;) {
+      caller->call();
+      world.clock.run_for(std::min<Duration>(100ms, end - now()));
+    }
+  }
+
+  /// Calls go on meanwhile, and `meanwhile` runs at its start.
+  void keep_names_away(Absence how, Duration span, const std::function<void()>& meanwhile) {
+    const Instant end = now() + span;
+    for (NamesHost& replica : replicas) {
+      if (how == Absence::killed) replica.machine.kill();
+      if (how == Absence::unpowered) replica.machine.cut_power();
+      if (how == Absence::frozen) replica.machine.loop().pause(span);
+    }
+    meanwhile();
+    call_for(end - now());
+    for (NamesHost& replica : replicas) {
+      if (!replica.machine.running()) replica.start();
+    }
+  }
+
+  /// Of the calls that were made at `from` or later.
+  [[nodiscard]] std::size_t timeouts_since(Instant from) const {
+    return std::ranges::count_if(caller->timed_out,
+                                 [&](const auto& call) { return call.first >= from; });
+  }
+
+  void expect_all_answered() {
+    call_for(10s);
+    EXPECT_EQ(caller->waiting(), 0);
+  }
+
+  sim::World world;
+  Record record;
+  testing::ControlData control;
+  std::deque<NamesHost> replicas;
+  ServerHost server{world, 0, server_name, record};
+  sim::Machine node{world, "node-0"};
+  Caller* caller = nullptr;
+};
+
+class NamesAway : public ::testing::TestWithParam<Absence> {};
+
+TEST_P(NamesAway, NoCallTimesOutOnAServerThatHasRestarted) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    Instant launched;
+    site.keep_names_away(GetParam(), 1500ms + seed * 60ms, [&] {
+      site.call_for(site.world.chance.between({}, 1s));
+      site.server.crash(seed % 2 == 0);
+      site.server.start();
+      launched = site.now();
+    });
+    site.expect_all_answered();
+    EXPECT_EQ(site.timeouts_since(launched), 0);
+  }
+}
+
+TEST_P(NamesAway, EveryCallTimesOutOnAServerThatIsDown) {
+  for (const bool power_cut : {false, true}) {
+    for (const bool had_restarted : {false, true}) {
+      Site site(1);
+      Instant lost;
+      site.keep_names_away(GetParam(), 40s, [&] {
+        if (had_restarted) {
+          site.server.crash(false);
+          site.server.start();
+          site.call_for(10s);
+        }
+        site.server.crash(power_cut);
+        lost = site.now();
+      });
+      const std::size_t calls = site.caller->waiting();
+      site.world.clock.run_for(allowance + 4100ms);
+      EXPECT_EQ(site.caller->timed_out.size(), calls);
+      for (const auto& [made, ended] : site.caller->timed_out) {
+        EXPECT_LE(ended - std::max(made, lost), allowance + 4100ms);
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, NamesAway,
+                         ::testing::Values(Absence::killed, Absence::unpowered, Absence::frozen));
+
+TEST(NamesFrozen, ButForOneNoCallTimesOutOnAServerThatHasRestarted) {
+  for (int seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    for (std::size_t i = 1; i < replica_count; ++i) site.replicas[i].machine.loop().pause(1min);
+    site.call_for(20s);
+    site.server.crash(false);
+    site.server.start();
+    const Instant launched = site.now();
+    site.expect_all_answered();
+    EXPECT_EQ(site.timeouts_since(launched), 0);
+  }
+}
+
+TEST_P(NamesAway, ANodeThatHasLostItsTableFindsServersThroughOtherNodes) {
+  Site site(1);
+  sim::Machine wiped(site.world, "node-1");
+  site.keep_names_away(GetParam(), 30s, [&] {
+    Caller& caller = wiped.start<Caller>();
+    site.caller = &caller;
+    site.expect_all_answered();
+    EXPECT_THAT(caller.timed_out, ::testing::IsEmpty());
+  });
+}
+
+TEST(NamesThere, ACallToAServerThatIsDownTimesOutOnTime) {
+  for (const bool power_cut : {false, true}) {
+    Site site(1);
+    site.server.crash(power_cut);
+    site.call_for(40s);
+    EXPECT_EQ(site.caller->timed_out.size(), 381);
+    for (const auto& [made, ended] : site.caller->timed_out) EXPECT_EQ(ended - made, allowance);
+  }
+}
+
+TEST(FlappingLink, NoCallThatIsMadeAfterItsReturnTimesOut) {
+  for (int seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    const Duration outage = seed * seed * 20ms;
+    site.world.fabric.isolate(site.server.machine.host());
+    site.call_for(outage);
+    site.world.fabric.heal();
+    const Instant healed = site.now();
+    site.expect_all_answered();
+    EXPECT_EQ(site.timeouts_since(healed), 0);
+    EXPECT_TRUE(outage < 3s || site.timeouts_since({}) > 0);
+  }
+}
+
+TEST(FlappingLink, ANodeFindsTheServerAgainBeforeTheNameServiceDoes) {
+  Site site(1);
+  const std::string& host = site.server.machine.host();
+  site.world.fabric.isolate(host);
+  site.call_for(1min);
+  site.world.fabric.heal();
+  for (NamesHost& replica : site.replicas) site.world.fabric.cut(host, replica.machine.host());
+  const Instant healed = site.now();
+  site.expect_all_answered();
+  EXPECT_EQ(site.timeouts_since(healed), 0);
+}
+
+}  // namespace
+}  // namespace perdure::call_sim

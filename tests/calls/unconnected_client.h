@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "calls/channel.h"
+#include "calls/encoding.h"
+
+namespace perdure::testing {
+
+/// A client whose servers have no address, so that calls stay in their outboxes.
+class UnconnectedClient final : public calls::Client, private io::Network {
+ public:
+  explicit UnconnectedClient(io::Loop& loop) : loop_(loop) {}
+
+  std::unique_ptr<calls::Session> open_session(calls::Caller, calls::Session::Events) override {
+    return nullptr;
+  }
+  calls::Channel& channel_to(const std::string& server) override {
+    io::Network& network = *this;
+    return channels_.try_emplace(server, loop_, network, server, [] { return true; }).first->second;
+  }
+  void prepare(const std::string&) override {}
+  ServerState state_of(const std::string&) const override { return state; }
+  calls::Sighting last_seen(const std::string&) const override { return {}; }
+  void recall(const std::string&, const calls::Sighting&) override {}
+
+  ServerState state{.volume = "volume"};
+
+ private:
+  std::unique_ptr<io::Link> dial(const io::Address&, std::string_view) override { return nullptr; }
+  Result<std::unique_ptr<io::Port>> listen(const io::Address&) override { return fail(ENOTSUP); }
+
+  io::Loop& loop_;
+  std::map<std::string, calls::Channel> channels_;
+};
+
+/// Notes which calls have been answered.
+struct NotingSender final : calls::Sender {
+  void on_answer(calls::Rpc& rpc, calls::Answer::Kind) override {
+    answered.push_back(rpc.id.value());
+  }
+  std::vector<std::uint64_t> answered;
+};
+
+inline void set_request(calls::Rpc& rpc, std::uint32_t code, std::uint64_t handle,
+                        std::uint64_t sequence, const std::string& volume = "volume",
+                        std::size_t payload_bytes = 0) {
+  calls::Request request;
+  request.set_handle(handle);
+  request.set_sequence(sequence);
+  request.mutable_capability()->set_volume(volume);
+  *request.mutable_operation() = calls::make_operation(code, {}, {std::string(payload_bytes, 'x')});
+  rpc.request = calls::encode(request);
+  rpc.index_request();
+}
+
+}  // namespace perdure::testing

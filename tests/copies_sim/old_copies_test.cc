@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+
+#include "tests/copies_sim/site.h"
+
+namespace perdure::copies_sim {
+namespace {
+
+using ::testing::HasSubstr;
+
+void strike(Site& site) {
+  sim::Chance& chance = site.world.chance;
+  sim::Machine& node = site.nodes[chance.below(node_count)];
+  sim::Machine& names = site.names[chance.below(site.names.size())];
+  switch (chance.below(8)) {
+    case 0:
+      return node.cut_power();
+    case 1:
+      if (node.running()) node.loop().pause(chance.between(1ms, 2s));
+      return;
+    case 2:
+      return site.world.fabric.isolate(node.host());
+    case 3:
+      return site.world.fabric.cut(node.host(), site.nodes[chance.below(node_count)].host());
+    case 4:
+      return site.world.fabric.delay(site.ledger.host(), node.host(), chance.between(1ms, 500ms));
+    case 5:
+      for (const sim::Machine& each : site.names) site.world.fabric.cut(node.host(), each.host());
+      return;
+    case 6:
+      return names.cut_power();
+    default:
+      for (sim::Machine& each : site.nodes) {
+        if (chance.percent(70)) each.cut_power();
+      }
+  }
+}
+
+enum class Verdict { refused, admitted, lost_a_write };
+
+/// Swaps the ledger's disk for a copy of a few milliseconds before, amid faults.
+Verdict swap_amid_faults(std::uint64_t seed, bool asks_shards) {
+  Site site(seed, asks_shards);
+  sim::Chance& chance = site.world.chance;
+  const auto strike_some = [&](Duration span) {
+    for (std::uint64_t left = chance.below(3); left > 0; --left) strike(site);
+    site.world.clock.run_for(chance.between({}, span));
+  };
+  strike_some(chance.percent(50) ? 20ms : 1500ms);
+  const sim::Disk::Image copy = site.ledger.disk().image();
+  strike_some(30ms);
+  site.stop_ledger();
+  const sim::Disk::Image original = site.ledger.disk().image();
+  site.ledger.disk().restore(copy);
+  strike_some(2ms);
+  site.start_ledger();
+  site.world.clock.run_until([&] { return site.fate.is_admitted; }, chance.between({}, 3s));
+  // Stopped at once, it repeats no lost write, which would hide that the write was lost.
+  const bool is_admitted_early = site.fate.is_admitted;
+  if (is_admitted_early) site.stop_ledger();
+  site.mend();
+  EXPECT_TRUE(site.await_verdict()) << site.fate.waits_for;
+  const bool is_admitted = site.fate.is_admitted;
+  if (!is_admitted) {
+    site.stop_ledger();
+    site.ledger.disk().restore(original);
+    site.start_ledger();
+    EXPECT_TRUE(site.await_exposed(5)) << "the right disk does not serve";
+  }
+  const std::set<std::string> accounts = site.read_accounts();
+  site.world.clock.run_for(5s);
+  if (!std::ranges::includes(accounts, site.load.exposed)) return Verdict::lost_a_write;
+  return is_admitted ? Verdict::admitted : Verdict::refused;
+}
+
+std::map<Verdict, int> count_verdicts(std::uint64_t seeds, bool asks_shards) {
+  std::map<Verdict, int> counts;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const Verdict verdict = swap_amid_faults(seed, asks_shards);
+    EXPECT_FALSE(asks_shards && verdict == Verdict::lost_a_write);
+    ++counts[verdict];
+  }
+  return counts;
+}
+
+TEST(OldCopies, NoCopyIsAdmittedThatLacksAWriteWhichIsEverExposed) {
+  const char* seeds = std::getenv("PERDURE_SIM_COPIES");
+  auto counts = count_verdicts(seeds != nullptr ? std::stoul(seeds) : 150, true);
+
+  EXPECT_GT(counts[Verdict::refused], 0);
+  EXPECT_GT(counts[Verdict::admitted], 0);
+}
+
+TEST(OldCopies, WithoutTheShardsTheSameSeedsLoseWrites) {
+  EXPECT_GT(count_verdicts(10, false)[Verdict::lost_a_write], 0);
+}
+
+/// Stops the ledger at rest, and gives it a copy that lacks the last few writes.
+void put_back_a_fresh_copy(Site& site) {
+  const sim::Disk::Image copy = site.ledger.disk().image();
+  ASSERT_TRUE(site.await_exposed(4));
+  site.load.shards = 0;
+  site.world.clock.run_for(100ms);
+  site.stop_ledger();
+  site.ledger.disk().restore(copy);
+}
+
+TEST(OldCopies, TwoReplicasOfEachShardRefuseACopyWithNoElection) {
+  Site site(1);
+  put_back_a_fresh_copy(site);
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.start_node(1);
+  site.start_node(2);
+
+  site.start_ledger();
+
+  ASSERT_TRUE(site.await_verdict());
+  ASSERT_TRUE(site.fate.failure);
+  EXPECT_THAT(site.fate.failure->message, HasSubstr("old copy"));
+}
+
+TEST(OldCopies, TheRightDiskWaitsForOneReplicaAndSaysWhyButNotForTwo) {
+  Site site(1);
+  site.load.shards = 0;
+  site.world.clock.run_for(1s);
+  site.stop_ledger();
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.start_node(1);
+
+  site.start_ledger();
+  EXPECT_FALSE(site.await_verdict());
+  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: 1 of the 2 replicas needed"));
+
+  site.start_node(2);
+  EXPECT_TRUE(site.await_verdict());
+  EXPECT_TRUE(site.fate.is_admitted);
+}
+
+TEST(OldCopies, AWriteWhoseReplyOnlyAMissingOwnerMayHaveHoldsTheServerBack) {
+  Site site(1);
+  site.world.fabric.delay(site.ledger.host(), site.nodes[0].host(), 1s);
+  site.world.clock.run_for(1500ms);
+  site.stop_ledger();
+  site.nodes[0].cut_power();
+  site.nodes[3].cut_power();
+
+  site.start_ledger();
+  EXPECT_FALSE(site.await_verdict());
+  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: it was writing to this server"));
+
+  site.start_node(3);
+  EXPECT_TRUE(site.await_verdict());
+  EXPECT_TRUE(site.fate.is_admitted);
+}
+
+// The reply reaches the owner after the name service's question, and before its verdict.
+TEST(OldCopies, AReplyThatIsOnItsWayWhenItsNodeIsAskedIsNeverTaken) {
+  int admitted_without_the_write = 0;
+  for (Duration phase = 0ms; phase < 640ms; phase += 40ms) {
+    Site site(1);
+    site.load.shards = 1;
+    const std::string& owner = site.nodes[0].host();
+    site.world.fabric.delay(site.ledger.host(), owner, 300ms);
+    for (const sim::Machine& names : site.names)
+      site.world.fabric.delay(names.host(), owner, 200ms);
+    site.world.clock.run_for(1s + phase);
+    const sim::Disk::Image copy = site.ledger.disk().image();
+    site.world.clock.run_for(50ms);
+    const std::set<std::string> original = site.read_accounts();
+    site.ledger.disk().restore(copy);
+
+    site.start_ledger();
+    ASSERT_TRUE(site.await_verdict());
+    if (!site.fate.is_admitted) continue;
+    const std::set<std::string> accounts = site.read_accounts();
+    site.world.clock.run_for(1s);
+
+    EXPECT_TRUE(std::ranges::includes(accounts, site.load.exposed));
+    admitted_without_the_write += accounts != original ? 1 : 0;
+  }
+  EXPECT_GT(admitted_without_the_write, 0);
+}
+
+TEST(OldCopies, ANodeWhoseDiskIsAsOldAsTheCopyIsOutvoted) {
+  Site site(1);
+  site.world.fabric.isolate(site.nodes[2].host());
+  const sim::Disk::Image old_node = site.nodes[1].disk().image();
+  put_back_a_fresh_copy(site);
+  for (sim::Machine& machine : site.nodes) machine.cut_power();
+  site.world.fabric.heal();
+  site.nodes[1].disk().restore(old_node);
+  site.start_node(1);
+  site.start_node(2);
+
+  site.start_ledger();
+  EXPECT_FALSE(site.await_verdict(500ms));
+  site.mend();
+
+  ASSERT_TRUE(site.await_verdict());
+  EXPECT_FALSE(site.fate.is_admitted);
+}
+
+}  // namespace
+}  // namespace perdure::copies_sim

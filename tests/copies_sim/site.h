@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "names/names.pb.h"
+#include "sim/machine.h"
+#include "tests/base/scratch_folder.h"
+#include "tests/control/memory_store.h"
+
+/// The real store, shard logs, witnesses, call clients, name replicas and a ledger, under the
+/// simulator. Only the processes are a model: each shard's owner opens accounts, one at a time, and
+/// keeps nothing of them but what its log says of positions.
+namespace perdure::copies_sim {
+
+inline constexpr std::size_t node_count = 5;
+inline constexpr std::size_t shard_count = 2;
+
+/// What the processes share with the test. No fault touches it.
+struct Load {
+  /// The shards below this number open accounts.
+  std::size_t shards = shard_count;
+  /// The accounts whose opening a log has committed, so that anyone may have been told.
+  std::set<std::string> exposed;
+};
+
+/// What became of the ledger's latest start.
+struct Fate {
+  bool is_admitted = false;
+  std::string waits_for;
+  std::optional<Error> failure;
+};
+
+class Site {
+ public:
+  /// Without `asks_shards`, the name replicas go by their own memory. Shard N is on all nodes but
+  /// node 4 - N, and its home is node N.
+  explicit Site(std::uint64_t seed, bool asks_shards = true);
+  ~Site();
+
+  void start_node(std::size_t number);
+  void start_names(std::size_t number);
+  void start_ledger();
+  void stop_ledger();
+  /// Ends every fault, and starts the nodes and name replicas that are stopped.
+  void mend();
+  /// Stops the ledger, and gives the accounts that its disk has.
+  [[nodiscard]] std::set<std::string> read_accounts();
+  [[nodiscard]] bool await_exposed(std::size_t more);
+  [[nodiscard]] bool await_verdict(Duration patience = 30s);
+
+  sim::World world;
+  std::deque<sim::Machine> nodes;
+  std::deque<sim::Machine> names;
+  sim::Machine ledger{world, "ledger"};
+  Load load;
+  Fate fate;
+
+ private:
+  void create_shards();
+
+  bool asks_shards_;
+  testing::ControlData control_;
+  std::deque<std::vector<names::Entry>> caches_;
+  testing::ScratchFolder folder_;
+  Hold sqlite_;
+};
+
+}  // namespace perdure::copies_sim

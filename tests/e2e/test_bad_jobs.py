@@ -1,0 +1,204 @@
+"""A message whose taker fails, and the commands that deal with it."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import struct
+import termios
+import urllib.request
+
+import pytest
+from conftest import BUILD, PROGRAMS, eventually
+
+TAKE = """
+import os, perdure, sys, time
+jobs, ledger = perdure.Queue.open("queue-0", "jobs"), perdure.Ledger.open("ledger-0")
+def pay(): ledger.transfer("firm", "carrier", 10)
+def linger():
+    print("lingering", flush=True)
+    time.sleep(1e6)
+job = jobs.take()
+"""
+
+
+@pytest.fixture
+def site(lone):
+    shutil.copytree(BUILD / "python" / "perdure", lone.work / "app" / "perdure")
+    lone.run("ledger", "open", "firm", 1000)
+    lone.run("ledger", "open", "carrier")
+    return lone
+
+
+def work(site, rest, *options):
+    site.run("run", "--detach", "--name", "w", "--bundle", "app", "--grant", "*-0", "--env",
+             f"PYTHONPATH={site.work / 'app'}", "--mount", "/m=storage-0", *options, "--",
+             "/usr/bin/python3", "-c", TAKE + rest)
+
+
+def counts(site):
+    found = site.json("queue", "length", "jobs")
+    return found["waiting"], found["taken"], found.get("set_aside", 0)
+
+
+def at_rest(site):
+    eventually(lambda: counts(site)[1] == 0, "the message to be given up")
+    return counts(site)
+
+
+@pytest.mark.parametrize("rest, options", [
+    ("pay(); 1 / 0", ()),
+    ("pay(); os.abort()", ()),
+    ("pay(); sys.exit(0)", ()),
+    ("pay(); 1 / 0", ("--parallel=2",)),
+    ("ledger.start_transfer('firm', 'carrier', 10).wait(); jobs.handle.close(); pay()", ()),
+    ("perdure.journal('j').append('x'); os._exit(1)", ()),
+    ("os.system('echo x >> /m/file'); os._exit(1)", ())])
+def test_a_job_is_set_aside_if_its_taker_had_changed_something(site, rest, options):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, rest, *options)
+    site.run("wait", "w", check=False)
+
+    assert at_rest(site) == (0, 0, 1)
+    [message] = site.json("queue", "list")["messages"]
+    assert [message[key] for key in ("queue", "body", "taker", "deliveries")] == [
+        "jobs", "bad", "w", 1]
+
+
+@pytest.mark.parametrize("rest, expected", [("pay()", (0, 0, 1)), ("pass", (1, 0, 0))])
+@pytest.mark.parametrize("paused", [False, True])
+def test_what_a_taker_has_done_is_known_after_a_crash(site, rest, expected, paused):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, f"{rest}; linger()", "--checkpoint-every", 1000)
+    site.wait_for_lines("w", 1)
+    site.kill()
+    site.run("up")
+    site.wait_for_state("w", "running")
+    if paused:
+        site.run("pause", "w")
+
+    site.run("kill", "w")
+
+    assert at_rest(site) == expected
+
+
+def test_a_write_that_python_flushes_as_it_ends_counts(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, "os.log = open('/m/file', 'a'); job.ack(); job = jobs.take(); os.log.write('x')")
+    site.run("wait", "w", check=False)
+
+    assert (at_rest(site), site.run("storage", "cat", "file").stdout) == ((0, 0, 1), "x")
+
+
+@pytest.mark.parametrize("file, expected", [
+    ("/m/file", (0, 0, 1)), ("/perdure/journal/j", (0, 0, 1)), ("/tmp/file", (1, 0, 0))])
+def test_a_write_that_is_still_buffered_when_the_queue_closes_counts(site, file, expected):
+    site.run("queue", "enqueue", "jobs", "bad")
+    site.refusal("run", "--grant", "queue-0", "--mount", "/m=storage-0", PROGRAMS / "quitter", file)
+
+    assert at_rest(site) == expected
+
+
+@pytest.mark.parametrize("rest", [
+    "child = Popen(LATE, stdin=PIPE); os._exit(1)",
+    "child = Popen(LATE, stdin=PIPE); jobs.handle.close(); child.communicate()",
+    "os.execvp('sh', LATE)"])
+def test_a_job_is_set_aside_if_its_work_goes_on_after_its_queue_has_closed(site, rest):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, "from subprocess import *; LATE = ['sh', '-c', 'cat; echo x > /m/file']; " + rest)
+    site.run("wait", "w", check=False)
+
+    assert (at_rest(site), site.run("storage", "cat", "file").stdout) == ((0, 0, 1), "x\n")
+
+
+def test_a_takers_parent_and_its_ended_children_do_not_keep_a_job_from_returning(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    site.run("run", "--bundle", "app", "--grant", "*-0", "--env", f"PYTHONPATH={site.work / 'app'}",
+             "--", "sh", "-c", '/usr/bin/python3 -c "$0"; true',
+             TAKE + "os.system('/bin/true'); os._exit(1)")
+
+    assert at_rest(site) == (1, 0, 0)
+
+
+def test_a_rebind_hands_out_no_job_that_was_paid_for(site):
+    site.run("queue", "enqueue", "jobs", "paid")
+    work(site, "pay(); linger()")
+    site.wait_for_lines("w", 1)
+    site.run("down", "--only", "queue-0")
+    site.run("server", "rebind", "queue-0")
+    site.run("up")
+
+    assert counts(site) == (0, 0, 1)
+    assert "1 job set aside" in site.run("status").stdout
+
+
+def test_a_change_for_an_earlier_job_does_not_count(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, "pay(); later = jobs.take(); job.ack(); print('x'); open('/tmp/x', 'w'); 1 / 0")
+    site.run("wait", "w", check=False)
+
+    assert at_rest(site) == (1, 0, 0)
+
+
+def test_a_job_that_ends_every_taker_ends_three_and_waits_for_an_operator(site):
+    work(site, "print(job.deliveries); 1 / 0", "--count", 5)
+    site.run("queue", "enqueue", "jobs", "bad")
+    eventually(lambda: counts(site) == (0, 0, 1), "the job to be set aside")
+
+    def ended():
+        return [name for name, one in site.processes().items() if one["state"] == "exited"]
+
+    eventually(lambda: len(ended()) == 3)
+    assert sorted(site.run("logs", name).stdout for name in ended()) == ["1\n", "2\n", "3\n"]
+    assert site.run("queue", "length", "jobs").stdout == "0 waiting, 0 taken, 1 set aside\n"
+    address = site.parts()["queue-0"]["address"]
+    with urllib.request.urlopen(f"http://{address}/metrics") as page:
+        assert "\nperdure_queue_messages_set_aside 1\n" in page.read().decode()
+    assert site.run("queue", "show", "jobs", 1).stdout == "bad"
+    assert "IDs or --all" in site.refusal("queue", "requeue", "jobs")
+
+    assert site.run("queue", "requeue", "jobs", "--all").stdout == "1\n"
+    eventually(lambda: len(ended()) == 4 and counts(site) == (0, 0, 1), "one more try")
+    site.run("queue", "discard", "jobs", 1)
+    assert counts(site) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL], ids=lambda one: one.name)
+def test_the_message_of_a_dequeue_that_is_cut_short_returns(site, number):
+    body = "x" * 300_000
+    site.run("queue", "enqueue", "jobs", "-", input=body)
+    with site.start("queue", "dequeue", "jobs") as command:
+        eventually(lambda: struct.unpack(
+            "i", fcntl.ioctl(command.stdout, termios.FIONREAD, bytes(4)))[0], "its first bytes")
+        [held] = site.json("queue", "list", "jobs", "--taken")["messages"]
+        assert held["taker"] == "(command line)"
+        command.send_signal(number)
+        assert command.wait() == -number
+
+    assert at_rest(site) == (1, 0, 0)
+    assert site.run("queue", "dequeue", "jobs").stdout == body
+
+
+def test_a_body_that_is_not_text_leaves_as_json_whole(site):
+    site.run("queue", "enqueue", "jobs", os.fsdecode(b"a\xff"))
+    assert json.loads(site.run("queue", "dequeue", "jobs", "--json").stdout)["body_hex"] == "61ff"
+
+
+def test_an_accounts_entries_add_up_to_its_balance(site):
+    for repeated in (False, True):
+        done = site.json("ledger", "transfer", "firm", "carrier", 30, "--key", "a-17")
+        assert done == {"id": 1, "from_balance": 970, "to_balance": 30, "repeated": repeated}
+    assert "entry 1" in site.refusal("ledger", "transfer", "firm", "carrier", 31, "--key", "a-17")
+    site.refusal("ledger", "transfer", "firm", "carrier", 30, "--key", "")
+    site.run("ledger", "open", "bank", 5)
+    site.run("ledger", "transfer", "bank", "firm", 5)
+
+    def entries(*options):
+        return [(one["from"], one["to"], one["cents"])
+                for one in site.json("ledger", "entries", *options)["entries"]]
+
+    assert entries() == [(None, "firm", 1000), ("firm", "carrier", 30), (None, "bank", 5),
+                         ("bank", "firm", 5)]
+    assert entries("--account", "bank") == [(None, "bank", 5), ("bank", "firm", 5)]
+    assert "opening balance" in site.run("ledger", "entries").stdout

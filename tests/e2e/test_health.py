@@ -1,0 +1,163 @@
+"""`status`, `ps --stuck`, the dashboard and the alerts' metrics give one judgement of health."""
+
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+from browsing import dashboard
+from conftest import PROGRAMS, eventually
+from test_dashboard import api
+from test_disks import image  # noqa: F401
+from test_metrics import get, metrics_url
+
+
+def pairs(problems):
+    return {(one["problem"], part) for one in problems for part in one["parts"] or [""]}
+
+
+@pytest.fixture
+def expect(site):
+    """Waits until all four have exactly these problems, as (problem, part)."""
+    metrics = metrics_url(site, "coordinator-0")
+    with dashboard(site) as url:
+        def expect(*wanted):
+            views = [lambda: pairs(site.json("status")["problems"]),
+                     lambda: pairs(site.json("ps", "--stuck")["problems"]),
+                     lambda: pairs((page := api(url, "site"))["problems"]) | (
+                         set() if page["has_looked"] else {"it has yet to look"}),
+                     lambda: set(re.findall(r'_problem{problem="(.*?)"(?:,part="(.*?)")?}',
+                                            get(metrics)))]
+            for number, view in enumerate(views):
+                # The machine's own disk is not the test's business.
+                eventually(lambda view=view: {
+                    one for one in view() if one[0] != "disk-filling"} == set(wanted),
+                    f"view {number} to have {wanted}")
+
+        expect()
+        yield expect
+
+
+def test_frozen_and_dead_parts_are_problems_until_they_are_back(site, expect):
+    ledger = site.parts()["ledger-0"]["pid"]
+    os.kill(ledger, signal.SIGSTOP)
+    site.kill("etcd-1", "names-2")
+
+    expect(("server-down", "ledger-0"), ("etcd-down", "etcd-1"), ("names-down", "names-2"))
+    assert "ledger-0: it is frozen" in site.run("status").stdout
+    assert "Nothing is stuck" not in site.run("ps", "--stuck").stderr
+
+    os.kill(ledger, signal.SIGCONT)
+    site.run("up")
+    expect()
+
+
+def test_a_lost_quorum_is_no_recovery_and_a_drain_is_no_loss(site, expect):
+    site.run("drain", "node-3")
+    expect()
+    site.run("down", "--only", "node-3")
+    expect(("drained-node-off", "node-3"), ("replicas-away", ""))
+
+    site.kill("node-2")
+    expect(("drained-node-off", "node-3"), ("node-down", "node-2"), ("no-quorum", ""))
+
+
+def test_a_retired_server_is_not_down(site, expect):
+    site.kill("queue-0")
+    expect(("server-down", "queue-0"))
+    site.run("server", "retire", "queue-0", "--yes")
+    expect()
+
+
+def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expect):
+    site.run("queue", "enqueue", "jobs", "bad")
+    site.refusal("run", "--grant", "queue-0", PROGRAMS / "quitter", "/perdure/journal/j")
+    expect(("set-aside", "queue-0"))
+    site.run("queue", "discard", "jobs", 1)
+    expect()
+
+
+def test_a_server_that_answers_while_its_disk_hangs_is_a_problem(lone, image):  # noqa: F811
+    folder = lone.dir / "storage-0/files"
+    lone.run("down", "--only", "storage-0")
+    if subprocess.run(["mount", *image, folder], capture_output=True).returncode != 0:
+        pytest.skip("cannot mount a file system")
+    try:
+        lone.run("up")
+        # Small batches would run on the loop, and stop that too.
+        with lone.start("run", "--mount", "/m=storage-0", "sh", "-c",
+                        "exec 3>/m/file; echo open; read go; dd if=/dev/zero bs=1M count=1 >&3",
+                        stdin=subprocess.PIPE) as writer:
+            assert writer.stdout.readline() == "open\n"
+            subprocess.run(["/sbin/fsfreeze", "--freeze", folder], check=True)
+            try:
+                print("go", file=writer.stdin, flush=True)
+                eventually(lambda: "1 server hung" in lone.run("status").stdout)
+            finally:
+                subprocess.run(["/sbin/fsfreeze", "--unfreeze", folder], check=True)
+            assert writer.wait() == 0
+        assert "server hung" not in lone.run("status").stdout
+    finally:
+        lone.kill()
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_a_command_that_waits_says_what_for(lone):
+    lone.run("run", "--detach", "--name", "writer", "--mount", "/m=storage-0", "--",
+             "sh", "-c", "until [ -e /m/stop ]; do sleep 0.1; done")
+    storage = lone.parts()["storage-0"]["pid"]
+    os.kill(storage, signal.SIGSTOP)
+    with lone.start("wait", "writer") as wait, lone.start("storage", "ls") as listing:
+        try:
+            assert "waiting for storage-0" in listing.stderr.readline()
+            assert re.match("perdure: writer: waits for storage-0", wait.stderr.readline())
+        finally:
+            wait.kill()
+            listing.kill()
+
+
+def test_a_process_that_keeps_being_lost_is_stuck(lone):
+    lone.run("run", "--detach", "--name", "victim", "--", "sleep", "inf")
+    killed = set()
+    while len(killed) < 3:
+        pid = lone.wait_for("victim", lambda one: one["pid"] and one["pid"] not in killed)["pid"]
+        killed.add(pid)
+        os.kill(pid, signal.SIGKILL)
+
+    eventually(lambda: "lost 3 times in a row" in lone.run("ps", "--stuck").stdout)
+
+
+def test_a_process_whose_input_has_lost_its_command_is_stuck(lone):
+    with (lone.start("run", "--name", "fed", "cat", stdin=subprocess.PIPE),
+          lone.start("run", "--name", "unfed", "cat", stdin=subprocess.PIPE) as lost):
+        print("first", file=lost.stdin, flush=True)
+        assert lost.stdout.readline() == "first\n"
+        lost.kill()
+
+        [stuck] = eventually(lambda: lone.json("ps", "--stuck")["processes"])
+        assert (stuck["name"], stuck["stuck"]["cause"]) == ("unfed", "input")
+        eventually(lambda: ("stuck", "node-0") in pairs(lone.json("status")["problems"]))
+
+
+def test_a_command_that_waits_for_etcd_says_so(site):
+    site.kill("etcd-0", "etcd-1", "etcd-2")
+    with site.start("undrain", "node-0") as undrain:
+        assert "waiting for the control store" in undrain.stderr.readline()
+        undrain.kill()
+
+
+def test_a_command_with_no_terminal_says_that_it_waits_for_a_quorum(site):
+    site.run("run", "--detach", "--name", "p", "--", "sleep", "inf")
+    site.kill("node-1", "node-2")
+    with site.start("logs", "p") as logs:
+        assert "waiting for the site" in logs.stderr.readline()
+        logs.kill()
+
+
+def test_a_retired_node_is_not_down(empty_site):
+    site = empty_site.up(nodes=5, racks=5)
+    site.run("node", "retire", "node-4")
+    site.run("down", "--only", "node-4")
+
+    eventually(lambda: ("node-down", "node-4") not in pairs(site.json("status")["problems"]))

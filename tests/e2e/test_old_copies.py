@@ -1,0 +1,150 @@
+"""A server's data is swapped for a copy that lacks only its very last write."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+from caller import Caller
+from conftest import eventually
+from test_databases import copy, make_database  # noqa: F401
+
+
+class Books:
+    """ledger-0's folder, a copy of it, and a name service that hears of nothing after the copy."""
+
+    def __init__(self, site):
+        self.site = site
+        self.folder = site.dir / "ledger-0"
+        self.copy, self.original = site.work / "copy", site.work / "original"
+        site.run("ledger", "open", "customer", 100)
+        site.run("ledger", "open", "carrier")
+        site.run("down")
+        shutil.copytree(self.folder, self.copy)
+        self.caches = {cache: cache.read_bytes() for cache in site.dir.glob("names-*/cache")}
+        site.run("up")
+
+    def swap(self):
+        """The site must be stopped. Nobody but the shards remembers anything later."""
+        self.folder.rename(self.original)
+        self.copy.rename(self.folder)
+        for cache, content in self.caches.items():
+            cache.write_bytes(content)
+
+    def log(self):
+        with contextlib.suppress(FileNotFoundError):
+            return (self.folder / "log").read_text()
+        return ""
+
+    def assert_copy_is_refused_and_original_serves(self):
+        eventually(lambda: "is an old copy" in self.log() or self.log().count("registered") > 1)
+        assert "is an old copy" in self.log()
+        eventually(lambda: not self.site.parts()["ledger-0"]["pid"], "the copy's end")
+        shutil.rmtree(self.folder)
+        self.original.rename(self.folder)
+        self.site.run("up")
+        assert self.site.run("ledger", "balance", "customer").stdout.split()[0] == "0"
+
+
+def pay_from_a_process(site):
+    with Caller(site, "payer", "--grant", "ledger-0") as payer:
+        payer.must(payer.ask("attach", "ledger-0"), "transfer", 100, "customer", "carrier", "")
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_a_copy_that_lacks_a_commands_transfer_is_refused(empty_site, nodes):
+    site = empty_site.up(nodes=nodes)
+    books = Books(site)
+    site.run("ledger", "transfer", "customer", "carrier", 100)
+    site.kill()
+    books.swap()
+
+    site.run("up", "--no-wait")
+
+    books.assert_copy_is_refused_and_original_serves()
+
+
+@pytest.mark.parametrize("stop", ["kill", "down"])
+def test_a_copy_that_lacks_the_transfer_of_a_purged_payer_is_refused(site, stop):
+    books = Books(site)
+    pay_from_a_process(site)
+    site.run("kill", "payer")
+    site.run("rm", "--purge", "payer")
+    # Each shard runs something else for long enough to trim the payer's records away.
+    site.run("run", "--detach", "--name", "other", "--count", 32, "--", "sleep", 1.5)
+    site.run("wait", "other-*")
+    site.kill() if stop == "kill" else site.run("down")
+    books.swap()
+
+    site.run("up", "--no-wait")
+
+    books.assert_copy_is_refused_and_original_serves()
+
+
+def test_two_replicas_refuse_a_copy_and_with_one_a_server_waits_and_says_why(site):
+    books = Books(site)
+    pay_from_a_process(site)
+    site.run("down")
+    books.swap()
+
+    with contextlib.ExitStack() as parts:
+        def start(*words):
+            part = parts.enter_context(site.start(*words, stderr=log, stdout=subprocess.DEVNULL))
+            parts.callback(part.kill)
+
+        log = parts.enter_context((books.folder / "log").open("a"))
+        start("serve", "ledger", "--name", "ledger-0")
+        for name in sorted(cache.parent.name for cache in books.caches):
+            start("names", "--name", name)
+        start("node", "--name", "node-3")
+        eventually(lambda: "ledger-0 waits: every shard must say" in books.log())
+        assert "1 of the 2 replicas needed" in books.log()
+        start("node", "--name", "node-2")
+        eventually(lambda: "is an old copy" in books.log())
+
+
+def test_a_command_changes_nothing_while_no_shard_could_record_it(lone):
+    lone.run("ledger", "open", "customer", 100)
+    lone.run("ledger", "open", "carrier")
+    lone.kill("node-0")
+
+    assert "nothing was changed" in lone.refusal("ledger", "transfer", "customer", "carrier", 100)
+    assert lone.run("ledger", "balance", "customer").stdout.split()[0] == "100"
+
+
+def test_files_and_queues_can_be_read_while_no_node_runs(empty_site):
+    site = empty_site
+    site.up(nodes=1)
+    (site.work / "plan").write_text("route")
+    site.run("storage", "put", "plan", "/")
+    site.run("queue", "enqueue", "jobs", "first")
+    site.kill("node-0")
+
+    assert "plan" in site.run("storage", "ls").stdout
+    assert site.run("storage", "cat", "/plan").stdout == "route"
+    assert '"waiting":1' in site.run("queue", "length", "jobs", "--json").stdout.replace(" ", "")
+
+
+@pytest.mark.parametrize("kind, server, write", [
+    ("postgres", "ledger-0", ("ledger", "open", "account")),
+    ("redis", "queue-0", ("queue", "enqueue", "jobs", "job"))])
+def test_a_database_that_lacks_the_last_write_is_refused(empty_site, make_database,  # noqa: F811
+                                                         kind, server, write):
+    database = make_database(kind).start()
+    site = empty_site.up(nodes=1, **{kind: f"file:{database.folder}/url"})
+    site.run("down")
+    database.order("kill")
+    copy(database.data, site.work / "backup")
+    cache = site.dir / "names-0/cache"
+    remembered = cache.read_bytes()
+    database.start()
+    site.run("up")
+    site.run(*write)
+    site.kill()
+    database.order("kill")
+    shutil.rmtree(database.data)
+    copy(site.work / "backup", database.data)
+    database.start()
+    cache.write_bytes(remembered)
+
+    assert f"{server} is an old copy" in site.refusal("up")

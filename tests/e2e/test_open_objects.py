@@ -1,0 +1,56 @@
+"""What a process has open on a real server, and what it asks of the host's sockets."""
+
+import socket
+import subprocess
+from pathlib import Path
+
+from conftest import ROOT
+
+MOUNTS = ["--mount", "/data=storage-0", "--mount", "/again=storage-0", "--workdir", "/data"]
+
+DEADLOCK = """
+import errno, fcntl, os
+file = os.open("locked", os.O_RDWR | os.O_CREAT)
+(from_child, to_parent), (from_parent, to_child) = os.pipe(), os.pipe()
+is_child = os.fork() == 0
+fcntl.lockf(file, fcntl.LOCK_EX, 1, is_child)
+os.write(to_parent if is_child else to_child, b".")
+os.read(from_parent if is_child else from_child, 1)
+try:
+    fcntl.lockf(file, fcntl.LOCK_EX, 1, not is_child)
+    print("granted", flush=True)
+except OSError as error:
+    print(errno.errorcode[error.errno], flush=True)
+os.close(file)
+if not is_child:
+    os.wait()
+"""
+
+
+def test_what_is_open_stays_itself_whatever_others_rename(lone, tmp_path):
+    program = ["python3", "-c", Path(ROOT, "tests/kernel/programs/open_objects.py").read_text()]
+    (tmp_path / "native").mkdir()
+    native = subprocess.check_output(program, cwd=tmp_path / "native", env=lone.env, text=True)
+
+    assert lone.run("run", *MOUNTS, "--", *program, "/again").stdout == native
+
+
+def test_a_deadlock_of_record_locks_between_its_processes_is_broken(lone):
+    for where in (MOUNTS, []):
+        done = lone.run("run", *where, "--", "python3", "-c", DEADLOCK)
+
+        assert sorted(done.stdout.split()) == ["EDEADLOCK", "granted"]
+
+
+def test_a_sockets_options_act_on_the_wire(lone):
+    with socket.socket(type=socket.SOCK_DGRAM) as peer:
+        peer.bind(("127.0.0.1", 0))
+        peer.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+        lone.run("run", "--", "python3", "-c", f"""
+import socket
+own = socket.socket(type=socket.SOCK_DGRAM)
+for service in (16, 8):
+    own.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, service)
+    own.sendto(b"x", {peer.getsockname()})""")
+
+        assert [peer.recvmsg(1, 64)[1][0][2] for _ in range(2)] == [b"\x10", b"\x08"]

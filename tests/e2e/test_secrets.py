@@ -1,0 +1,92 @@
+"""What programs, and other users of a machine, must not be able to read."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from conftest import BUILD, Site, eventually
+
+
+@pytest.fixture
+def open_site():
+    """Programs see its folder, and have the rights to all in it that a site's owner would."""
+    parent = "/var/lib" if os.geteuid() == 0 else BUILD
+    folder = Path(tempfile.mkdtemp(prefix="secrets-", dir=parent))
+    folder.chmod(0o755)
+    site = Site(folder)
+    site.env["HOME"] = str(site.work)
+    yield site.up(nodes=1)
+    site.tear_down()
+    shutil.rmtree(folder)
+
+
+def read_by_a_program(site, file):
+    for path in (file, *file.parents[:2]):
+        path.chmod(0o755)
+    return site.run("run", "--", "cat", file, check=False).stdout
+
+
+def test_a_file_that_site_toml_names_for_a_url_is_hidden_though_it_is_replaced(open_site):
+    url, plain = open_site.work / "url", open_site.work / "plain"
+    plain.write_text("no secret")
+    with open(open_site.dir / "site.toml", "a") as file:
+        file.write(f'[redis]\nqueue-0 = "file:{url}"\n')
+    open_site.run("down")
+    open_site.run("up", "--except", "queue-0")
+
+    for password in ("first", "second"):
+        (open_site.work / "draft").write_text(f"redis://:{password}@127.0.0.1:1")
+        (open_site.work / "draft").rename(url)
+        assert read_by_a_program(open_site, url) == ""
+    assert read_by_a_program(open_site, plain) == "no secret"
+    assert open_site.run("run", "--bundle", open_site.work, "--", "ls", open_site.work
+                         ).stdout == "plain\n"
+
+
+def test_the_files_of_a_server_that_starts_after_the_node_are_hidden(open_site):
+    work = open_site.work
+    (work / "url").write_text(f"postgresql://127.0.0.1:1/books?passfile={work}/passwords")
+    for name in ("passwords", ".pgpass"):
+        (work / name).write_text("*:*:*:*:secret")
+    assert read_by_a_program(open_site, work / "passwords") != ""
+
+    with open_site.start("serve", "ledger", "--name", "ledger-9", "--postgres", "file:url") as late:
+        try:
+            eventually(lambda: "wait for its database" in late.stderr.readline())
+            for file in (work / "url", work / "passwords", work / ".pgpass",
+                         open_site.dir / "ledger-9/part.json"):
+                assert read_by_a_program(open_site, file) == "", file
+        finally:
+            late.kill()
+
+
+@pytest.mark.parametrize("kind, option, url", [
+    ("ledger", "--postgres", "postgresql://127.0.0.1:1/books?passfile={}/pass%20words"),
+    ("ledger", "--postgres", "service=books hostaddr=127.0.0.1 port=1"),
+    ("queue", "--redis", "rediss://127.0.0.1:1?cert={}/pass%20words")])
+def test_a_secret_file_is_hidden_however_it_is_named(open_site, kind, option, url):
+    secret = open_site.work / "pass words"
+    secret.write_text("*:*:*:*:secret")
+    services = f"[books]\npassfile={secret}\n" if "service" in url else ""
+    (open_site.work / ".pg_service.conf").write_text(services)
+    assert read_by_a_program(open_site, secret) != ""
+
+    with open_site.start("serve", kind, "--name", "late", option,
+                         url.format(open_site.work)) as late:
+        try:
+            eventually(lambda: "wait for its database" in late.stderr.readline())
+            assert read_by_a_program(open_site, secret) == ""
+        finally:
+            late.kill()
+
+
+@pytest.mark.parametrize("option", [["--env", "A=hunter2"], ["--env=A=hunter2"], ["-eA=hunter2"]])
+def test_a_variables_value_is_not_in_the_process_list(lone, option):
+    with lone.start("run", *option, "sh", "-c", 'echo "$A $0"; cat', "A=hunter2",
+                    stdin=subprocess.PIPE) as run:
+        assert run.stdout.readline() == "hunter2 A=hunter2\n"
+        # The program's own arguments show, as they would without Perdure.
+        assert Path(f"/proc/{run.pid}/cmdline").read_text().count("hunter2") == 1

@@ -1,0 +1,151 @@
+"""/tmp and /var/tmp: the host's own on a personal site, and private on any other."""
+
+import hashlib
+import os
+import shutil
+import stat
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from conftest import eventually
+
+
+@pytest.fixture(params=["/tmp", "/var/tmp"])
+def prefix(request):
+    """Starts the names of the test's own files, right in that folder."""
+    folder = Path(tempfile.mkdtemp(dir=request.param, prefix="perdure-test-"))
+    folder.chmod(0o777)
+    yield folder
+    for path in folder.parent.glob(folder.name + "*"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix):
+    (prefix / "job.sh").write_text(f"mv data {prefix}; echo begun > {prefix}.log; sleep 1000")
+    (empty_site.work / "data").write_text("precious")
+
+    empty_site.run("run", "--detach", "--", "sh", prefix / "job.sh")
+
+    log = Path(f"{prefix}.log")
+    eventually(lambda: log.exists() and log.read_text() == "begun\n")
+    assert (prefix / "data").read_text() == "precious"
+
+
+def test_temporary_files_outlast_a_crash_and_those_that_are_left_reach_the_host(empty_site, prefix):
+    script = f"""set -e
+        file=$(mktemp {prefix}.XXXXXX); folder=$(mktemp -d {prefix}.XXXXXX)
+        seq 300000 > $file; mkdir $folder/sub; echo kept > $folder/sub/plan
+        chmod 640 $folder/sub/plan; ln -s sub/plan $folder/way; truncate -s 3M $folder/hole
+        mkfifo {prefix}.fifo; echo piped > {prefix}.fifo & cat {prefix}.fifo; wait
+        echo $file; echo $folder; ls -d {prefix}.* | wc -l
+        until [ -e go ]; do sleep 0.05; done"""
+    empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-c", script)
+    empty_site.wait_for_lines("job", 4)
+    piped, file, folder, listed = empty_site.run("logs", "job").stdout.split()
+    assert (piped, listed, Path(file).exists()) == ("piped", "3", False)
+
+    empty_site.kill()
+    (empty_site.work / "go").touch()
+    assert empty_site.run("resume", "job").stderr == ""
+
+    assert Path(file).read_text().split() == [str(n + 1) for n in range(300000)]
+    assert Path(folder, "way").read_text() == "kept\n"
+    assert Path(folder, "hole").read_bytes() == bytes(3 << 20)
+    modes = [stat.S_IMODE(Path(path).stat().st_mode) for path in (file, folder, f"{folder}/way")]
+    assert modes == [0o600, 0o700, 0o640]
+
+
+def test_a_temporary_file_can_replace_one_of_the_hosts(empty_site, prefix):
+    settings = Path(f"{prefix}.conf")
+    settings.write_text("old\n")
+
+    shown = empty_site.run("run", "--", "sh", "-c", f"sed -i s/old/new/ {settings}; cat {settings}")
+
+    assert (shown.stdout, shown.stderr, settings.read_text()) == ("new\n", "", "new\n")
+
+
+def test_a_write_that_would_miss_a_moved_temporary_file_fails(empty_site, prefix):
+    script = f"""file=$(mktemp {prefix}.XXXXXX); exec 3> $file
+        echo early >&3; mv $file {prefix}/log; /bin/echo late >&3"""
+
+    shown = empty_site.run("run", "--", "sh", "-c", f"({script}) 2>&1; echo $?").stdout
+
+    assert shown.endswith("Stale file handle\n1\n")
+    assert (prefix / "log").read_text() == "early\n"
+
+
+def test_a_lock_that_is_made_like_a_temporary_file_excludes_others(empty_site, prefix):
+    take = ["/usr/bin/python3", "-uc", f"""if True:
+        import contextlib, os, sys, time
+        with contextlib.suppress(FileExistsError):
+            os.open("{prefix}.lock", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600); print("file")
+        with contextlib.suppress(FileExistsError):
+            os.mkdir("{prefix}-lockdir", 0o700); print("folder")
+        time.sleep(int(sys.argv[1]))"""]
+    empty_site.run("run", "--detach", "--name", "first", "--", *take, 1000)
+    empty_site.wait_for_lines("first", 2)
+
+    assert empty_site.run("run", "--", *take, 0).stdout == ""
+
+
+def test_a_leftover_overwrites_nothing_that_has_taken_its_name(empty_site, prefix):
+    script = f"""mkdir -m 700 {prefix}.d; echo mine > {prefix}.d/x
+        echo; until [ -e go ]; do sleep 0.05; done"""
+    empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-c", script)
+    empty_site.wait_for_lines("job", 1)
+    Path(f"{prefix}.d").write_text("theirs")
+
+    (empty_site.work / "go").touch()
+    empty_site.run("wait", "job")
+
+    assert Path(f"{prefix}.d").read_text() == "theirs"
+    assert Path(f"{prefix}.d.1/x").read_text() == "mine\n"
+
+
+def test_the_folder_in_which_java_maps_its_counters_is_never_the_hosts(empty_site):
+    folder = Path(f"/tmp/hsperfdata_{os.getpid()}")
+    program = (f"import mmap, os; os.mkdir('{folder}'); file = open('{folder}/2', 'w+b')\n"
+               "file.truncate(9); mmap.mmap(file.fileno(), 9); os.unlink(file.name)")
+
+    assert empty_site.run("run", "--", "python3", "-c", program).stderr == ""
+    assert not folder.exists()
+
+
+def test_on_a_site_a_script_there_is_uploaded_and_files_that_are_left_are_named(lone, prefix):
+    (prefix / "job.sh").write_text('cat "$1" > /tmp/result; cat /tmp/result')
+    (prefix / "input").write_text("found")
+
+    done = lone.run("run", "--", "sh", prefix / "job.sh", prefix / "input")
+
+    assert done.stdout == "found"
+    assert "/tmp/result" in done.stderr
+
+
+def test_on_a_site_files_that_are_left_are_kept_until_the_process_is_removed(lone):
+    deep = "/var/tmp/" + "/".join(["a folder's long name"] * 8)
+    script = f"""mkdir -p "{deep}"; seq 3000000 > "{deep}/plan"; echo short > /tmp/note
+                 chmod 640 /tmp/note; sha256sum < "{deep}/plan"; exit 3"""
+    done = lone.run("run", "--name", "untidy", "--", "sh", "-c", script, check=False)
+    assert done.returncode == 3
+    lone.kill()
+    lone.run("up")
+
+    archive = lone.run("leftovers", "untidy", text=False).stdout
+
+    subprocess.run(["tar", "xp"], input=archive, cwd=lone.work, check=True)
+    assert hashlib.sha256((lone.work / deep[1:] / "plan").read_bytes()).hexdigest() in done.stdout
+    assert (lone.work / "tmp/note").read_text() == "short\n"
+    assert stat.S_IMODE((lone.work / "tmp/note").stat().st_mode) == 0o640
+    assert "leftovers" not in lone.run("journal", "untidy", "--list").stdout
+    lone.run("rm", "untidy")
+    lone.refusal("leftovers", "untidy")
+
+
+def test_on_a_site_a_process_fails_if_the_files_that_it_left_do_not_fit(lone):
+    done = lone.run("run", "--disk", "1MiB", "--", "sh", "-c", "seq 1000000 > /tmp/plan",
+                    check=False)
+
+    assert done.returncode == os.EX_IOERR
+    assert "gone: /tmp/plan" in done.stderr

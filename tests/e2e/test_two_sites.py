@@ -1,0 +1,109 @@
+"""A site leaves another's data alone, until an operator says that the other is gone."""
+
+import re
+import shutil
+
+import pytest
+from caller import Caller
+from conftest import eventually
+from test_databases import make_database  # noqa: F401
+
+KINDS = [("postgres", "ledger-0"), ("redis", "queue-0")]
+
+
+def write(site, server, name):
+    words = ("ledger", "open") if server == "ledger-0" else ("queue", "enqueue")
+    site.run(*words, name, 1)
+
+
+def read(site, server, name):
+    words = ("ledger", "balance") if server == "ledger-0" else ("queue", "length")
+    return site.run(*words, name).stdout.split()[0]
+
+
+@pytest.mark.parametrize("kind, server", KINDS)
+def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  # noqa: F811
+                                                     kind, server):
+    database = f"--{kind}=file:{make_database(kind).start().folder}/url"
+    first, second = make_site(), make_site()
+    first.run("up", "--nodes=1", database)
+    pid = first.parts()[server]["pid"]
+
+    assert "belongs to another site" in second.refusal("up", "--nodes=1", database)
+
+    write(first, server, "one")
+    assert first.parts()[server]["pid"] == pid
+    first.run("down")
+    assert "belongs to another site" in second.refusal("up")
+
+    second.run("server", "rebind", server)
+    second.run("up")
+    assert read(second, server, "one") == "1"
+    assert "belongs to another site" in first.refusal("up")
+
+
+def copy_site(original, copy):
+    """The copy gets ports of its own."""
+    copy.up(nodes=1).run("down")
+    port = re.search(r"port = \d+", (copy.dir / "site.toml").read_text())[0]
+    shutil.rmtree(copy.dir)
+    shutil.copytree(original.dir, copy.dir, symlinks=True)
+    file = copy.dir / "site.toml"
+    file.write_text(re.sub(r"port = \d+", port, file.read_text()))
+
+
+@pytest.mark.parametrize("kind, server", KINDS)
+def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  # noqa: F811
+                                                    kind, server):
+    original, copy = make_site(), make_site()
+    original.run("up", "--nodes=1", f"--{kind}=file:{make_database(kind).start().folder}/url")
+    write(original, server, "one")
+    pid = original.parts()[server]["pid"]
+    copy_site(original, copy)
+
+    assert f"this site is a copy of {original.dir}" in copy.refusal("up")
+    write(original, server, "two")
+    assert original.parts()[server]["pid"] == pid
+
+    # As if the copy were on another machine, where it cannot be told from a move.
+    original.run("down")
+    token = original.dir / server / "token"
+    aside = token.rename(original.work / "token")
+    copy.run("up")
+    write(copy, server, "three")
+    aside.rename(token)
+
+    assert "belongs to another copy of this site" in original.refusal("up")
+    assert read(copy, server, "two") == "1"
+
+
+def test_a_site_keeps_its_database_through_a_new_key(empty_site, make_database):  # noqa: F811
+    site = empty_site.up(nodes=1, redis=f"file:{make_database('redis').start().folder}/url")
+    write(site, "queue-0", "one")
+    for step in ("add", "use", "retire"):
+        site.run("key", step)
+    site.kill()
+
+    site.run("up")
+
+    assert read(site, "queue-0", "one") == "1"
+
+
+def test_a_folder_of_another_site_serves_only_after_a_rebind(make_site):
+    first, second = make_site().up(nodes=1), make_site()
+    # Each start raises the ballot that the ledger will take for the lowest that may call it.
+    for _ in range(3):
+        first.kill()
+        first.run("up")
+    with Caller(first, "opener", "--grant", "ledger-0") as opener:
+        opener.must(opener.ask("attach", "ledger-0"), "open_account", 1, "one")
+    first.run("down")
+    shutil.copytree(first.dir / "ledger-0", second.dir / "ledger-0")
+
+    assert "has served another site" in second.refusal("up", "--nodes=1")
+
+    eventually(lambda: second.run("server", "rebind", "ledger-0", check=False).returncode == 0)
+    second.run("up")
+    with Caller(second, "opener", "--grant", "ledger-0") as opener:
+        opener.must(opener.ask("attach", "ledger-0"), "open_account", 1, "two")
+    assert read(second, "ledger-0", "one") == "1"

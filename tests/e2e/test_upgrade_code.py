@@ -1,0 +1,87 @@
+"""An upgrade that reports success has deployed the code that is there now."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from conftest import BUILD
+
+SCRIPT = """import perdure, time
+print("{}", flush=True)
+while True:
+    perdure.upgrade_point()
+    time.sleep(0.05)
+"""
+
+
+def command(script):
+    return ["--", "/usr/bin/python3", script]
+
+
+def upgraded(site, *words):
+    """What the new program prints."""
+    before = site.run("logs", "p").stdout
+    assert site.run("upgrade", "p", "--watch", 0, *words).stdout == "1 upgraded\n"
+    site.wait_for_lines("p", before.count("\n") + 1)
+    return site.run("logs", "p").stdout.removeprefix(before)
+
+
+@pytest.fixture
+def script(lone):
+    shutil.copytree(BUILD / "python/perdure", lone.work / "app/perdure")
+    (lone.work / "app/pay.py").write_text(SCRIPT.format("v1"))
+    return lone.work / "app/pay.py"
+
+
+def test_an_upgrade_packs_the_same_bundles_again(lone, script):
+    lone.run("run", "--detach", "--name", "p", "--bundle", "app", *command(script))
+    lone.wait_for_lines("p", 1)
+    assert "had this program already" in lone.run("upgrade", "p", "--skip-same",
+                                                  *command(script)).stdout
+
+    script.write_text(SCRIPT.format("v2"))
+    assert upgraded(lone, "--skip-same", *command(script)) == "v2\n"
+
+    lone.run("run", "--detach", "--name", "q", "--", "sleep", 1000)
+    assert "different bundles" in lone.refusal("upgrade", "p", "q", *command(script))
+    shutil.rmtree(script.parent)
+    assert "--keep-bundles" in lone.refusal("upgrade", "p", "--env", "A=1", *command(script))
+    assert upgraded(lone, "--keep-bundles", "--env", "A=1", *command(script)) == "v2\n"
+
+
+def test_a_script_in_tmp_is_uploaded_again(lone, script):
+    with tempfile.NamedTemporaryFile(dir="/tmp", suffix=".py") as file:
+        loose = Path(file.name)
+        loose.write_text(SCRIPT.format("v1"))
+        lone.run("run", "--detach", "--name", "p", "--bundle", "app", "--env",
+                 f"PYTHONPATH={script.parent}", *command(loose))
+        lone.wait_for_lines("p", 1)
+
+        loose.write_text(SCRIPT.format("v2"))
+        assert upgraded(lone, *command(loose)) == "v2\n"
+    assert "cannot upload" in lone.refusal("upgrade", "p", "--env", "A=1", *command(loose))
+
+
+def test_a_script_on_a_mount_is_started_again_under_the_same_command_line(lone, script):
+    shutil.move(script.parent, lone.dir / "storage-0/files")
+    lone.run("run", "--detach", "--name", "p", "--mount", "/app=storage-0:app", "--workdir", "/app",
+             *command("pay.py"))
+    lone.wait_for_lines("p", 1)
+
+    lone.run("storage", "put", "-", "app/pay.py", input=SCRIPT.format("v2"))
+    assert upgraded(lone, *command("pay.py")) == "v2\n"
+
+
+@pytest.mark.parametrize("words", [("/usr/bin/python3", "-c", "import pay"),
+                                   ("sh", "-c", "exec python3 $SCRIPT")], ids=["module", "wrapper"])
+def test_code_that_no_argument_names_is_deployed_even_after_a_bad_edit(lone, script, words):
+    shutil.move(script.parent, lone.dir / "storage-0/files")
+    lone.run("run", "--detach", "--name", "p", "--mount", "/app=storage-0:app", "--workdir", "/app",
+             "--env", "SCRIPT=pay.py", "--env", "PYTHONDONTWRITEBYTECODE=1", "--", *words)
+    lone.wait_for_lines("p", 1)
+
+    lone.run("storage", "put", "-", "app/pay.py", input="1 / 0")
+    assert "the old one carries on" in lone.refusal("upgrade", "p", "--watch", 100, "--", *words)
+    lone.run("storage", "put", "-", "app/pay.py", input=SCRIPT.format("v2"))
+    assert upgraded(lone, "--", *words) == "v2\n"

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "image/pager.h"
+#include "image/snapshot.h"
+
+namespace perdure::testing {
+
+/// Holds exactly what the last snapshot reaches, as the store may.
+class FakeBlobs : public image::Source {
+ public:
+  void commit(image::Snapshot snapshot) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(blobs, [&](const auto& entry) { return !snapshot.kept.contains(entry.first); });
+    EXPECT_EQ(blobs.size(), snapshot.kept.size()) << "it keeps a blob that is gone";
+    for (auto& [id, bytes] : snapshot.added) blobs.emplace(id, std::move(bytes));
+    kept_files_ = std::move(snapshot.files);
+  }
+
+  Result<std::string> blob(BlobId id) override {
+    if (!blobs.contains(id)) return fail(ENOENT, "no such blob");
+    return blobs.at(id);
+  }
+
+  Result<image::PinnedFile> file(FileId id) override {
+    if (!kept_files_.contains(id)) return fail(ENOENT, "no such file");
+    return files.at(id);
+  }
+
+  /// Later restores leave pages out. No address space may be using an earlier pager.
+  void start_pager(Duration quiet_time) {
+    pager_ = image::Pager::create(std::make_unique<Parts>(*this), quiet_time).value();
+  }
+  image::Pager* pager() override { return pager_.get(); }
+
+  [[nodiscard]] std::size_t blob_bytes() const {
+    std::size_t size = 0;
+    for (const auto& [id, bytes] : blobs) size += bytes.size();
+    return size;
+  }
+
+  std::map<BlobId, std::string> blobs;
+  std::map<FileId, image::PinnedFile> files;
+  /// These two count the pager's reads.
+  std::atomic<int> part_reads = 0;
+  std::atomic<int> failures_left = 0;
+
+ private:
+  class Parts final : public image::PartSource {
+   public:
+    explicit Parts(FakeBlobs& blob_store) : blob_store_(blob_store) {}
+
+    Result<std::string> read(BlobId id, std::size_t offset, std::size_t size, bool) override {
+      const std::scoped_lock lock(blob_store_.mutex_);
+      ++blob_store_.part_reads;
+      if (!blob_store_.blobs.contains(id)) return fail(ENOENT, "no such blob");
+      if (blob_store_.failures_left == 0) return blob_store_.blobs.at(id).substr(offset, size);
+      --blob_store_.failures_left;
+      failed_.insert(id);
+      return fail(EIO, "the blob is rotten");
+    }
+
+    bool has_failed_on(BlobId id) override {
+      const std::scoped_lock lock(blob_store_.mutex_);
+      return failed_.contains(id);
+    }
+
+   private:
+    FakeBlobs& blob_store_;
+    std::set<BlobId> failed_;
+  };
+
+  std::mutex mutex_;
+  std::set<FileId> kept_files_;
+  std::unique_ptr<image::Pager> pager_;
+};
+
+}  // namespace perdure::testing

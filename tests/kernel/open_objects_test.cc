@@ -1,0 +1,81 @@
+// An open thing is its object, never its path.
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "base/file.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+void expect_as_on_linux(const std::string& folder, const std::string& its_other_name) {
+  std::vector<std::string> command{"/usr/bin/python3", "-c",
+                                   read_file(Path(PROGRAM_SOURCES) / "open_objects.py").value()};
+  const Outcome native = run_natively(command);
+  ASSERT_EQ(native.status, 0) << native.output;
+
+  command.push_back(its_other_name);
+  Run run(command);
+  run.spec.set_working_folder(folder);
+  outside::Mount& again = *run.spec.add_mounts();
+  again.set_path("/mnt/again");
+  again.set_server("storage-0");
+  run.crash_every = 19;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+  EXPECT_EQ(run.outside.calls_remembered(), 0);
+}
+
+TEST(OpenObjects, OnAMountStayThemselvesWhateverOthersRename) {
+  expect_as_on_linux("/mnt/work", "/mnt/again");
+}
+
+TEST(OpenObjects, InTmpStayThemselves) { expect_as_on_linux("/tmp/work", "/tmp/work"); }
+
+TEST(OpenObjects, TheFirstWorkingFolderIsHeldBeforeTheProgramUsesIt) {
+  testing::Run run(
+      {"/bin/sh", "-c", "mv /mnt/again/job /mnt/again/old; mkdir /mnt/again/job; cat in"});
+  fs::create_directory(run.folder.path() / "job");
+  replace_file(run.folder.path() / "job/in", "mine", 0644).value();
+  run.spec.set_working_folder(run.spec.mounts(0).path() + "/job");
+  outside::Mount& again = *run.spec.add_mounts();
+  again.set_path("/mnt/again");
+  again.set_server("storage-0");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "mine"}));
+}
+
+TEST(OpenObjects, AFolderOfTheHostIsFollowedOrIsGoneButIsNeverAnother) {
+  // Outside /tmp, which the process would not see.
+  const Path top = Path(PROGRAMS) / fmt::format("host-{}", ::getpid());
+  const Hold tidy([&] { fs::remove_all(top); });
+  const auto make_job = [&](std::string_view text) {
+    fs::create_directories(top / "job");
+    replace_file(top / "job/in", text, 0644).value();
+  };
+  make_job("monday\n");
+  testing::Run run({"/bin/sh", "-c", "for i in 1 2 3; do cat in ../old/in; kill -STOP $$; done"});
+  run.spec.set_working_folder(top / "job");
+  run.outside.viewer = {::geteuid(), ::getegid()};
+  const auto go_on = [&] {
+    run.crash();
+    run.kernel().signal(SIGCONT);
+    run.advance();
+  };
+  run.advance();
+
+  fs::rename(top / "job", top / "old");
+  make_job("tuesday\n");
+  go_on();
+  fs::remove_all(top / "old");
+  go_on();
+
+  EXPECT_EQ(run.stream(outside::standard_output), "monday\nmonday\nmonday\n");
+}
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,163 @@
+/* loans SCENARIO: makes the system calls that a stub may serve by itself. */
+#include <linux/futex.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/epoll.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "show.h"
+#include "test_server.h"
+
+enum { millisecond = 1000000, second = 1000 * millisecond, rounds = 20 };
+
+static int ends[2];
+static int epoll;
+static struct perdure_status status;
+static struct perdure_result result;
+static char buffer[20000];
+
+static int64_t now(void) {
+  struct timespec time;
+  CHECK(clock_gettime(CLOCK_MONOTONIC, &time) == 0);
+  return time.tv_sec * second + time.tv_nsec;
+}
+
+static struct timespec timespec_of(int64_t time) {
+  return (struct timespec){time / second, time % second};
+}
+
+static int readable(int descriptor, int timeout_ms) {
+  return poll(&(struct pollfd){descriptor, POLLIN, 0}, 1, timeout_ms);
+}
+
+static long futex_wait(int operation, int word, struct timespec time) {
+  return syscall(SYS_futex, &word, operation, 0, &time, NULL, FUTEX_BITSET_MATCH_ANY) ? errno : 0;
+}
+
+static int collect(int64_t deadline) {
+  return perdure_collect(&result, 1, buffer, sizeof buffer, deadline, &status);
+}
+
+static int times_out(int kind, int64_t from) {
+  const struct timespec length = {0, millisecond};
+  const struct timespec end = timespec_of(from + millisecond);
+  switch (kind) {
+    case 0:
+      return nanosleep(&length, NULL) == 0;
+    case 1:
+      return clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == 0;
+    case 2:
+      return futex_wait(FUTEX_WAIT_PRIVATE, 0, length) == ETIMEDOUT;
+    case 3:
+      return futex_wait(FUTEX_WAIT_BITSET, 0, end) == ETIMEDOUT;
+    case 4:
+      return readable(ends[0], 1) == 0;
+    case 5:
+      return epoll_wait(epoll, (struct epoll_event*)buffer, 1, 1) == 0;
+    default:
+      return collect(from + millisecond) == 0 && status.running_ns >= from + millisecond;
+  }
+}
+
+static void waits(void) {
+  uint64_t digest = 0;
+  for (int kind = 0; kind < 7; ++kind) {
+    for (int round = 0; round < rounds; ++round) {
+      const int64_t from = now();
+      CHECK(times_out(kind, from) && now() >= from + millisecond);
+      digest = digest * 31 + from + status.running_ns;
+    }
+  }
+  printf("%lx\n", digest);
+}
+
+static void* write_soon(void* nothing) {
+  CHECK(write(ends[1], "x", 1) == 1);
+  return nothing;
+}
+
+static int64_t start(int handle, uint32_t code, size_t size) {
+  const struct perdure_request request = {handle, code, 0, 1, .strings = {{buffer, size}}};
+  int64_t call = 0;
+  CHECK(perdure_start(&request, 1, &call) == 0);
+  return call;
+}
+
+/* Each of these would be an hour's doze, or end wrongly, if the stub took it for an idle wait. */
+static void busy_waits(void) {
+  enum { hour_ms = 3000000 };
+  CHECK(futex_wait(FUTEX_WAIT_PRIVATE, 1, (struct timespec){3000, 0}) == EAGAIN);
+  CHECK(nanosleep(&(struct timespec){0, second}, NULL) == -1 && errno == EINVAL);
+
+  CHECK(readable(ends[0], 1) == 0 && write(ends[1], "x", 1) == 1 &&
+        readable(ends[0], hour_ms) == 1);
+  const int other = dup(ends[0]);
+  CHECK(readable(-1, 1) == 0 && readable(other, hour_ms) == 1 && read(other, buffer, 1) == 1);
+
+  pthread_t thread;
+  CHECK(pthread_create(&thread, NULL, write_soon, NULL) == 0);
+  CHECK(readable(ends[0], 0) >= 0 && readable(ends[0], hour_ms) == 1);
+  CHECK(pthread_join(thread, NULL) == 0);
+
+  const int timer = timerfd_create(CLOCK_MONOTONIC, 0);
+  CHECK(timerfd_settime(timer, 0, &(struct itimerspec){.it_value = {100, 0}}, NULL) == 0);
+  CHECK(readable(timer, 1) == 0 && readable(timer, hour_ms) == 1);
+
+  const int root = perdure_attach("storage-0");
+  const int64_t first = start(root, op_echo, 1);
+  CHECK(perdure_finish(start(root, op_echo, 1), 0, &result, buffer, sizeof buffer) == 0);
+  CHECK(collect(-1) == 1 && result.call == first);
+  puts("done");
+}
+
+static void on_signal(int number) { (void)number; }
+
+static void long_sleep(void) {
+  CHECK(signal(SIGUSR1, on_signal) != SIG_ERR);
+  const int64_t from = now();
+  struct timespec left = {0, 0};
+  const int outcome = nanosleep(&(struct timespec){1000, 0}, &left);
+  printf("%d after %ld, with %ld left\n", outcome,
+         (now() - from + 50L * second) / second / 100 * 100, (left.tv_sec + 50) / 100 * 100);
+}
+
+static void starts(void) {
+  const int root = perdure_attach("storage-0");
+  for (int round = 0; round < 5 * rounds; ++round) {
+    /* The largest do not fit in the stub. */
+    const size_t size = round % 10 == 9 ? sizeof buffer : (size_t)round + 1;
+    memset(buffer, round, size);
+    const int64_t call = start(root, op_echo, size);
+    memset(buffer, -1, size);
+    const int64_t from = now();
+    CHECK(perdure_finish(call, 0, &result, buffer, sizeof buffer) == 0 && now() >= from);
+    CHECK(result.strings[0].size == size && buffer[0] == round && buffer[size - 1] == round);
+  }
+  CHECK(start(root, PERDURE_OP_CLOSE, 0) == -EINVAL && start(ends[0], op_echo, 0) == -EBADF);
+  CHECK(dup2(ends[0], root) == root && start(root, op_echo, 0) == -EBADF);
+  puts("done");
+}
+
+static void start_and_compute(void) {
+  const int root = perdure_attach("storage-0");
+  start(root, op_echo, 1);
+  start(root, op_echo, 1);
+  for (;;) __asm__ volatile("");
+}
+
+int main(int argc, char** argv) {
+  CHECK(argc == 2 && pipe(ends) == 0);
+  epoll = epoll_create1(0);
+  CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){.events = EPOLLIN}) == 0);
+  CHECK(perdure_get_status(&status) == 0);
+  if (strcmp(argv[1], "waits") == 0) waits();
+  if (strcmp(argv[1], "busy-waits") == 0) busy_waits();
+  if (strcmp(argv[1], "long-sleep") == 0) long_sleep();
+  if (strcmp(argv[1], "starts") == 0) starts();
+  if (strcmp(argv[1], "start-and-compute") == 0) start_and_compute();
+  return 0;
+}

@@ -1,0 +1,176 @@
+#include "io/strand.h"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <latch>
+#include <random>
+
+#include "io/strand_loop.h"
+#include "net/loop.h"
+
+namespace perdure::io {
+namespace {
+
+// A job that blocks here ends only if the loop goes on without it.
+class StrandTest : public ::testing::Test {
+ protected:
+  net::Loop loop;
+  Scheduler scheduler{
+      loop, LoopLock::create(loop, {[this] { loop.run(); }, [this] { loop.stop(); }}).value()};
+};
+
+TEST_F(StrandTest, TheLoopAndOtherStrandsRunWhileAJobIsBlocked) {
+  std::latch unblocked(1);
+  std::string order;
+  Strand neighbour(scheduler, [&] {
+    order += "neighbour ";
+    unblocked.count_down();
+  });
+  Hold timer;
+  Strand slow(scheduler, [&] {
+    timer = loop.after(0s, [&] { neighbour.schedule(); });
+    {
+      const OffLoop off;
+      unblocked.wait();
+    }
+    order += "slow";
+    loop.stop();
+  });
+
+  slow.schedule();
+  loop.run();
+
+  EXPECT_EQ(order, "neighbour slow");
+  EXPECT_GE(scheduler.slow_jobs(), 1);
+}
+
+TEST_F(StrandTest, ManyJobsCanBeBlockedAtOnce) {
+  constexpr int count = 12;
+  std::latch all_blocked(count);
+  int ended = 0;
+  std::list<Strand> strands;
+  for (int i = 0; i < count; ++i) {
+    strands.emplace_back(scheduler, [&] {
+      {
+        const OffLoop off;
+        all_blocked.arrive_and_wait();
+      }
+      if (++ended == count) loop.stop();
+    });
+    strands.back().schedule();
+  }
+
+  loop.run();
+
+  EXPECT_EQ(ended, count);
+}
+
+TEST_F(StrandTest, ClosingAStrandCancelsItsJobAndWaitsForIt) {
+  bool has_ended = false;
+  std::optional<Strand> strand;
+  strand.emplace(scheduler, [&] {
+    loop.post([&] {
+      strand.reset();
+      EXPECT_TRUE(has_ended);
+      loop.stop();
+    });
+    const OffLoop off;
+    while (!is_job_cancelled()) std::this_thread::sleep_for(100us);
+    const OnLoop on;
+    has_ended = true;
+  });
+
+  strand->schedule();
+  loop.run();
+
+  EXPECT_FALSE(strand);
+}
+
+TEST_F(StrandTest, ADestructorMayBlock) {
+  std::latch unblocked(1);
+  scheduler.dispose([last_words = Hold([&] {
+                       {
+                         const OnLoop on;
+                         loop.post([&] { unblocked.count_down(); });
+                       }
+                       unblocked.wait();
+                       const OnLoop on;
+                       loop.stop();
+                     })] {});
+
+  loop.run();
+
+  EXPECT_TRUE(unblocked.try_wait());
+}
+
+TEST_F(StrandTest, ItsCallbacksWaitForItsJobToEnd) {
+  const Fd bell(::eventfd(1, EFD_CLOEXEC));
+  std::latch unblocked(1);
+  std::string order;
+  std::optional<StrandLoop> own_loop;
+  Hold watch;
+  Hold timer;
+  Strand strand(scheduler, [&] {
+    own_loop->run_due();
+    if (!order.empty()) return;
+    timer = loop.after(1ms, [&] { unblocked.count_down(); });
+    const OffLoop off;
+    watch = own_loop->watch(bell.get(), [&] {
+      order += "watch";
+      watch = {};
+      const OnLoop on;
+      loop.stop();
+    });
+    own_loop->post([&] { order += "post "; });
+    unblocked.wait();
+    order += "job ";
+  });
+  own_loop.emplace(loop, strand);
+
+  strand.schedule();
+  loop.run();
+
+  EXPECT_EQ(order, "job post watch");
+}
+
+// Under ThreadSanitizer, this also shows that each holder of the lock sees what the last one did.
+TEST_F(StrandTest, OnlyOneThreadHasTheLoopWhileStrandsOfAllSpeedsComeAndGo) {
+  std::mt19937 chance(1);
+  int holders = 0;
+  int jobs = 0;
+  const auto use_loop = [&] {
+    const OnLoop on;
+    EXPECT_EQ(++holders, 1);
+    for (const Instant until = loop.now() + 5us; loop.now() < until;) continue;
+    EXPECT_EQ(--holders, 0);
+  };
+  std::array<std::optional<Strand>, 40> strands;
+  const auto start = [&](std::optional<Strand>& strand) {
+    strand.emplace(scheduler, [&] {
+      strand->schedule();
+      if (++jobs == 1000) loop.stop();
+      const Duration nap = chance() % 30 == 0 ? 6ms : 0ms;
+      const OffLoop off;
+      use_loop();
+      std::this_thread::sleep_for(nap);
+      use_loop();
+    });
+    strand->schedule();
+  };
+  std::ranges::for_each(strands, start);
+  Timer replacing(loop, [&] {
+    use_loop();
+    start(strands.at(chance() % strands.size()));
+    replacing.set_after(2ms);
+  });
+  replacing.set_after(0s);
+
+  loop.run();
+
+  EXPECT_GE(jobs, 1000);
+}
+
+}  // namespace
+}  // namespace perdure::io

@@ -1,0 +1,113 @@
+// A file system and its clone have files with the same numbers, birth times and handles.
+
+#include <sys/mount.h>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+class ClonedDisk : public StorageTest {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directory(scratch_.path() / "root");
+    if (!enter_new_mount_namespace() ||
+        !shell("mkdir root/live root/snap seed && printf monday > seed/f && "
+               "mkfs.ext4 -q -d seed live.img 4M >/dev/null && cp live.img snap.img") ||
+        !mount("live") || !mount("snap")) {
+      GTEST_SKIP() << "it needs root, loop devices and mkfs.ext4";
+    }
+    serve(scratch_.path() / "root");
+  }
+  void TearDown() override {
+    kill();
+    for (const char* disk : {"live", "snap"}) unmount(disk);
+  }
+
+  [[nodiscard]] bool mount(std::string_view disk) const {
+    return shell(fmt::format("mount -o loop {0}.img root/{0}", disk));
+  }
+  void unmount(const char* disk) const { ::umount((scratch_.path() / "root" / disk).c_str()); }
+  std::int64_t number_of(std::string_view path) {
+    return call(root_, PERDURE_OP_STAT, {1}, {path}).numbers(0);
+  }
+};
+
+TEST_F(ClonedDisk, TwinsStayApartEvenIfTheirDevicesChangePlaces) {
+  const std::int64_t number = number_of("live/f");
+  EXPECT_NE(number_of("snap/f"), number);
+  const Handle snap = open("snap/f");
+  const Handle live = open("live/f");
+  append(live, " tuesday");
+  kill();
+  for (const char* disk : {"live", "snap"}) unmount(disk);
+  ASSERT_TRUE(mount("snap") && mount("live"));
+  restart();
+
+  EXPECT_EQ(read(snap), "monday");
+  EXPECT_EQ(read(live), "monday tuesday");
+  EXPECT_EQ(open("live/f").id, live.id);
+  EXPECT_EQ(number_of("live/f"), number);
+}
+
+TEST_F(ClonedDisk, StrandedEditsDoNotGoToTheTwin) {
+  append(open("live/f"), " tuesday");
+  kill();
+  lose_bytes("live/f", "monday");
+  unmount("live");
+  restart();
+  EXPECT_EQ(read(open("snap/f")), "monday");
+
+  ASSERT_TRUE(mount("live"));
+  EXPECT_EQ(read(open("live/f")), "monday tuesday");
+}
+
+TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
+  const auto swap_disks = [&] {
+    kill();
+    for (const char* disk : {"live", "snap"}) unmount(disk);
+    ASSERT_TRUE(shell("mv live.img was && mv snap.img live.img && mv was snap.img") &&
+                mount("live"));
+    restart();
+  };
+  const Handle live = open("live/f");
+  wait_for_file_clock();
+  append(live, " tuesday");
+  settle();
+  append(live, " wednesday");
+  lose_bytes("live/f", "monday tuesday");
+  wait_for_file_clock();
+
+  swap_disks();
+  EXPECT_EQ(append(live, " thursday"), ESTALE);
+  EXPECT_EQ(append(open("live/f"), " again"), 0);
+  stop();
+  restart();
+  EXPECT_EQ(read(live), "ESTALE");
+  EXPECT_EQ(get("live/f"), "monday again");
+
+  swap_disks();
+  EXPECT_EQ(read(live), "monday tuesday wednesday");
+}
+
+TEST_F(ClonedDisk, RemovingATwinLeavesTheOthersHandleAndLocksAlone) {
+  const Handle live = open("live/f");
+  const Handle snap = open("snap/f");
+  EXPECT_EQ(call(live, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  EXPECT_EQ(call(snap, PERDURE_OP_LOCK, {2, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"snap/f"}), 0);
+  append(live, " tuesday");
+  EXPECT_EQ(get("live/f"), "monday tuesday");
+  EXPECT_EQ(read(snap), "monday");
+}
+
+TEST_F(ClonedDisk, TwoMountsOfOneFileSystemShowOneFile) {
+  ASSERT_TRUE(shell("mount --bind root/live root/snap"));
+  EXPECT_EQ(number_of("snap/f"), number_of("live/f"));
+  EXPECT_EQ(open("snap/f").id, open("live/f").id);
+  kill();
+  unmount("snap");
+}
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,165 @@
+// The locks of callers and of the host's programs exclude each other.
+
+#include <sys/file.h>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class HostsLocks : public StorageTest {
+ protected:
+  void SetUp() override {
+    serve();
+    put("db", "0123456789");
+    file_ = open("db");
+    theirs_ = open_file(files() / "db", O_RDWR).value();
+  }
+
+  int lock(int owner, int type, int start, int end) {
+    return call(file_, PERDURE_OP_LOCK, {owner, 0, type, start, end}, {}).error();
+  }
+  int lock_whole(int owner, int type) {
+    return call(file_, PERDURE_OP_LOCK, {owner, 1, type, 0, -1}, {}).error();
+  }
+  bool they_lock(short type, int start, int end) {
+    struct flock range{.l_type = type, .l_start = start, .l_len = end - start};
+    return ::fcntl(theirs_.get(), F_OFD_SETLK, &range) == 0;
+  }
+  bool they_lock_whole(int kind) { return ::flock(theirs_.get(), kind | LOCK_NB) == 0; }
+  /// For each of the first bytes, what the host's programs find: w, r or a dot.
+  std::string as_they_see_it() {
+    std::string seen;
+    for (int byte = 0; byte < 8; ++byte) {
+      struct flock range{.l_type = F_WRLCK, .l_start = byte, .l_len = 1};
+      EXPECT_EQ(::fcntl(theirs_.get(), F_OFD_GETLK, &range), 0);
+      seen += range.l_type == F_WRLCK ? 'w' : range.l_type == F_RDLCK ? 'r' : '.';
+    }
+    return seen;
+  }
+
+  Handle file_;
+  Fd theirs_;
+};
+
+TEST_F(HostsLocks, TheHostSeesEveryOwnersRanges) {
+  EXPECT_EQ(lock(1, F_RDLCK, 0, 4), 0);
+  EXPECT_EQ(lock(2, F_RDLCK, 2, 7), 0);
+  EXPECT_EQ(lock(2, F_WRLCK, 5, 6), 0);
+  EXPECT_EQ(as_they_see_it(), "rrrrrwr.");
+  EXPECT_EQ(lock(1, F_UNLCK, 0, -1), 0);
+  EXPECT_EQ(lock(2, F_RDLCK, 5, 6), 0);
+  EXPECT_EQ(as_they_see_it(), "..rrrrr.");
+  end_process();
+  EXPECT_EQ(as_they_see_it(), "........");
+}
+
+TEST_F(HostsLocks, ACallerIsRefusedAndToldOfTheHostsRange) {
+  ASSERT_TRUE(they_lock(F_RDLCK, 2, 4));
+  EXPECT_EQ(lock(1, F_RDLCK, 0, 3), 0);
+  EXPECT_EQ(lock(1, F_WRLCK, 0, 6), EAGAIN);
+  EXPECT_EQ(as_they_see_it(), "rrr.....");
+  EXPECT_THAT(call(file_, PERDURE_OP_TEST_LOCK, {1, 0, F_WRLCK, 0, 6}, {}).numbers(),
+              ElementsAre(F_RDLCK, 2, 4, 0));
+  EXPECT_EQ(call(file_, PERDURE_OP_AWAIT_LOCK, {1, 0, F_WRLCK, 0, 6}, {}).error(), EAGAIN);
+}
+
+TEST_F(HostsLocks, WholeFileLocksExcludeBothWays) {
+  ASSERT_TRUE(they_lock_whole(LOCK_SH));
+  EXPECT_EQ(lock_whole(1, F_WRLCK), EAGAIN);
+  EXPECT_EQ(lock_whole(1, F_RDLCK), 0);
+  EXPECT_EQ(lock_whole(2, F_RDLCK), 0);
+  EXPECT_EQ(lock_whole(1, F_UNLCK), 0);
+  EXPECT_FALSE(they_lock_whole(LOCK_EX));
+  EXPECT_EQ(lock_whole(2, F_UNLCK), 0);
+  EXPECT_EQ(call(file_, PERDURE_OP_AWAIT_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  EXPECT_TRUE(they_lock_whole(LOCK_EX)) << "a wait takes nothing";
+}
+
+TEST_F(HostsLocks, ALockIsHeldUntilItsWritesAreMadeAndItsReleaseIsCommitted) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  perform(file_, PERDURE_OP_LOCK, {1, 0, F_UNLCK, 0, 2}, {});
+  perform(file_, PERDURE_OP_LOCK, {1, 0, F_WRLCK, 4, 6}, {});
+  EXPECT_EQ(as_they_see_it(), "ww..ww..");
+  roll_back();
+  EXPECT_EQ(as_they_see_it(), "ww......");
+}
+
+TEST_F(HostsLocks, WritesUnderALockAreNotRedoneOverTheNextHolders) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  call(file_, PERDURE_OP_WRITE, {0}, {"ours"});
+  ASSERT_EQ(lock(1, F_UNLCK, 0, 2), 0);
+  lose_bytes("db", "theirs");
+  restart_forgetting_what_was_applied();
+  EXPECT_EQ(get("db"), "theirs");
+}
+
+TEST_F(HostsLocks, AHolderCannotReplaceWhatWasChangedWhileNoServerHeldItsLock) {
+  const Handle counter = open("counter");
+  const Handle own = open("own");
+  append(own, "ours");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  kill();
+  wait_for_file_clock();
+  for (const char* name : {"counter", "input"}) put(name, "theirs");
+  wait_for_file_clock();
+  restart();
+  restart();
+
+  EXPECT_EQ(call(counter, PERDURE_OP_WRITE, {0}, {"ours"}).error(), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_WRONLY | O_TRUNC}, {"counter"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"counter"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"own", "counter"}), EIO);
+  EXPECT_EQ(get("counter"), "theirs");
+
+  EXPECT_EQ(call(own, PERDURE_OP_WRITE, {0}, {"more"}).error(), 0);
+  EXPECT_EQ(read(open("input")), "theirs");
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"input"}), 0) << "it has seen their change";
+  ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"counter"}), 0)
+      << "this lock is later than their change";
+}
+
+TEST_F(HostsLocks, AStartTakesThemAgain) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  ASSERT_EQ(lock_whole(2, F_WRLCK), 0);
+  call(file_, PERDURE_OP_WRITE, {0}, {"ours"});
+  restart();
+  wait_for_file_clock();
+  put("db", "locks are advisory");
+  run_chores();
+  restart();
+  EXPECT_THAT(revoked_, IsEmpty());
+  EXPECT_EQ(as_they_see_it(), "ww......");
+  EXPECT_FALSE(they_lock_whole(LOCK_SH));
+}
+
+TEST_F(HostsLocks, AHolderLosesThemAllIfOneWasTakenWhileTheServerWasDown) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  ASSERT_EQ(lock_whole(2, F_WRLCK), 0);
+  kill();
+  ASSERT_TRUE(they_lock_whole(LOCK_EX));
+  restart();
+  EXPECT_THAT(revoked_, SizeIs(1));
+  EXPECT_EQ(as_they_see_it(), "........");
+}
+
+TEST_F(HostsLocks, AHolderLosesThemIfTheFileWasWrittenWhileTheServerWasDown) {
+  for (const bool has_edits : {false, true}) {
+    ASSERT_EQ(lock(1, F_RDLCK, 0, 2), 0);
+    if (has_edits) call(file_, PERDURE_OP_WRITE, {0}, {"ours"});
+    kill();
+    wait_for_file_clock();
+    put("db", "9876543210");
+    restart();
+    EXPECT_THAT(std::exchange(revoked_, {}), SizeIs(1));
+  }
+}
+
+}  // namespace
+}  // namespace perdure::testing

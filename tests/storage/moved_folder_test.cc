@@ -1,0 +1,280 @@
+// Handles outlive a move of the server's folder, and still reach no other file.
+
+#include "kit/sqlite/open.h"
+#include "servers/storage/intent.pb.h"
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum class Ending : std::uint8_t { stop, kill, kill_of_version_3 };
+
+class MovedFolder : public StorageTest, public ::testing::WithParamInterface<Ending> {
+ protected:
+  void end() {
+    GetParam() == Ending::stop ? stop() : kill();
+    if (GetParam() == Ending::kill_of_version_3) turn_into_version_3();
+    wait_for_file_clock();
+  }
+
+  /// The command copies "from" to "to". The original stays, so that no inode number is reused.
+  void move(std::string_view command = "cp -a from to") {
+    fs::remove_all(scratch_.path() / "from");
+    fs::rename(folder(), scratch_.path() / "from");
+    ASSERT_TRUE(shell(command));
+    fs::rename(scratch_.path() / "to", folder());
+  }
+
+  std::int64_t number_of(const Handle& handle, std::string_view path = "") {
+    const kit::Outcome status = call(handle, PERDURE_OP_STAT, {1}, {path});
+    return status.error() == 0 ? status.numbers(0) : -status.error();
+  }
+
+ private:
+  void turn_into_version_3() {
+    using kit::sqlite::Database;
+    const auto database =
+        Database::open(kit::sqlite::database_file(folder()), Database::Mode::read_write).value();
+    database->script(R"(
+      ALTER TABLE objects DROP number; ALTER TABLE objects DROP size;
+      ALTER TABLE objects DROP modified; ALTER TABLE objects DROP digest;
+      ALTER TABLE objects DROP is_folder; ALTER TABLE objects DROP synced;
+      ALTER TABLE objects DROP missed; DROP TABLE lock_gaps;
+      ALTER TABLE intents DROP modified; ALTER TABLE intents DROP changed;
+      ALTER TABLE intents DROP is_exempt;
+      DROP TABLE pinned_numbers; DROP TABLE home;
+      UPDATE versions SET version = 3 WHERE owner = 'storage')");
+    for (const auto& [number, bytes] :
+         database->rows<std::int64_t, std::string>("SELECT number, intent FROM intents")) {
+      servers::storage::Intent intent;
+      ASSERT_TRUE(intent.ParseFromString(bytes));
+      intent.clear_found();
+      intent.clear_replaced();
+      intent.clear_preceding();
+      database->run("UPDATE intents SET intent = ? WHERE number = ?",
+                    kit::sqlite::Blob{intent.SerializeAsString()}, number);
+    }
+    ASSERT_TRUE(database->status());
+    wait_for_file_clock();
+    fs::resize_file(folder() / "applied", sizeof(std::int64_t));
+  }
+};
+
+TEST_P(MovedFolder, HandlesCarryOnAndKeepTheirNumbers) {
+  put("in/input", "given");
+  const Handle input = open("in/input", O_RDONLY);
+  const Handle inner = open("in", O_RDONLY);
+  const Handle log = open("log");
+  const Handle scratch = open("scratch");
+  append(scratch, "unlinked");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"scratch"}), 0);
+  const std::vector numbers{number_of(input), number_of(inner), number_of(log), number_of(scratch)};
+
+  std::string lines;
+  for (const char* command :
+       {"true", "cp -a from to", "mkdir to && tar -C from -c . | tar -C to -x"}) {
+    append(log, "line\n");
+    lines += "line\n";
+    end();
+    if (command != std::string_view("true")) move(command);
+    restart();
+
+    EXPECT_EQ(read(input), "given") << command;
+    EXPECT_EQ(read(log), lines);
+    EXPECT_EQ(read(scratch), "unlinked");
+    EXPECT_EQ(std::vector({number_of(input), number_of(inner), number_of(log), number_of(scratch)}),
+              numbers);
+    EXPECT_EQ(number_of(inner, "input"), numbers[0]);
+    EXPECT_EQ(number_of(root_, "log"), numbers[2]);
+    EXPECT_EQ(open("log").id, log.id);
+    // Version 3 never had a copy's objects.
+    if (GetParam() == Ending::kill_of_version_3 && command != std::string_view("true")) break;
+  }
+}
+
+TEST_P(MovedFolder, WritesThatTheCrashTookAreRedoneInTheCopy) {
+  const Handle log = open("log");
+  append(log, "answered");
+  end();
+  if (GetParam() != Ending::stop) lose_bytes("log", "");
+  move();
+  restart();
+  EXPECT_EQ(read(log), "answered");
+}
+
+TEST_P(MovedFolder, AHandleNeverReachesAFileThatTookItsName) {
+  const Handle before = open("before");
+  const Handle after = open("after");
+  append(before, "ours");
+  append(after, "ours");
+  end();
+  fs::remove(files() / "before");
+  put("before", "mine");
+  move();
+  fs::remove(files() / "after");
+  put("after", "mine");
+  restart();
+  EXPECT_EQ(append(before, "!"), ESTALE);
+  EXPECT_EQ(append(after, "!"), ESTALE);
+  EXPECT_EQ(get("before") + get("after"), "minemine");
+}
+
+TEST_P(MovedFolder, ACopyWithoutTimesKeepsHandlesLocksAndAnsweredWrites) {
+  put("in/input", "given");
+  const Handle input = open("in/input", O_RDONLY);
+  const Handle inner = open("in", O_RDONLY);
+  const Handle table = open("table");
+  ASSERT_EQ(call(table, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  call(table, PERDURE_OP_WRITE, {0}, {"answered"});
+  end();
+  if (GetParam() != Ending::stop) lose_bytes("table", "");
+  // The files come last, so that they are the newest.
+  move("cp -r from to && sleep 0.02 && rm -r to/files && cp -r from/files to");
+  restart_forgetting_what_was_applied();
+
+  EXPECT_EQ(read(input), "given");
+  EXPECT_EQ(number_of(inner, "input"), number_of(input));
+  EXPECT_EQ(read(table), "answered");
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+}
+
+TEST_P(MovedFolder, ACopyWithoutTimesOfAFileThatTookAnothersNameIsLeftAlone) {
+  const Handle log = open("log");
+  append(log, "ours");
+  end();
+  fs::remove(files() / "log");
+  put("log", "mine");
+  move("cp -r from to");
+  restart();
+  EXPECT_EQ(append(log, "!"), ESTALE);
+  EXPECT_EQ(get("log"), "mine");
+}
+
+TEST_P(MovedFolder, AnArchiveMayBeUnpackedOverTheFolder) {
+  const Handle log = open("log");
+  append(log, "answered");
+  end();
+  ASSERT_TRUE(shell("tar -C server -cf backup . && tar -C server -xf backup"));
+  restart();
+  EXPECT_EQ(read(log), "answered");
+}
+
+TEST_P(MovedFolder, AFolderIsFoundThoughOthersHaveChangedWhatIsInIt) {
+  put("inbox/first", "");
+  put("outbox/last", "");
+  const Handle inbox = attach("inbox").value();
+  const Handle outbox = open("outbox", O_RDONLY);
+  end();
+  put("inbox/second", "");
+  fs::remove(files() / "outbox/last");
+  move();
+  restart();
+  EXPECT_GT(number_of(inbox, "second"), 0);
+  EXPECT_GT(number_of(outbox), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, MovedFolder,
+                         ::testing::Values(Ending::stop, Ending::kill, Ending::kill_of_version_3));
+
+using MovedFolderOfThisVersion = MovedFolder;
+
+TEST_P(MovedFolderOfThisVersion, AHandleNeverReachesAFileThatReplacedItsOwnWhileTheServerRan) {
+  const Handle plan = open("plan");
+  append(plan, "ours");
+  put("new", "mine");
+  fs::rename(files() / "new", files() / "plan");
+  settle();
+  end();
+  move();
+  restart();
+  EXPECT_EQ(read(plan), "ESTALE");
+}
+
+TEST_P(MovedFolderOfThisVersion, ARootElsewhereCanBeMovedButABareMountPointIsNotTakenForIt) {
+  const Path root = scratch_.path() / "root";
+  fs::create_directory(root);
+  serve(root);
+  const Handle log = open("log");
+  append(log, "one");
+  settle();
+  end();
+  fs::rename(root, scratch_.path() / "old");
+  fs::create_directory(root);
+  restart();
+  EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"new"}), ESTALE);
+  kill();
+
+  fs::rename(root, scratch_.path() / "bare");
+  ASSERT_TRUE(shell("cp -a old root"));
+  restart();
+  EXPECT_EQ(read(log), "one");
+}
+
+TEST_P(MovedFolderOfThisVersion, ARootElsewhereCanBeMovedWithItsLastEdits) {
+  const Path root = scratch_.path() / "root";
+  fs::create_directory(root);
+  serve(root);
+  const Handle log = open("log");
+  append(log, "one");
+  end();
+  ASSERT_TRUE(shell("mv root old && cp -a old root"));
+  restart();
+  EXPECT_EQ(read(log), "one");
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
+                         ::testing::Values(Ending::stop, Ending::kill));
+
+using CrashedAndMovedFolder = MovedFolder;
+
+TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCopy) {
+  put("old", "");
+  put("plan", "first");
+  const Handle draft = open("draft");
+  append(draft, "second");
+  perform(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0644}, {"new"});
+  perform(root_, PERDURE_OP_REMOVE, {0}, {"old"});
+  perform(root_, PERDURE_OP_RENAME, {0}, {"draft", "plan"});
+  commit();
+  end();
+  move();
+  restart();
+
+  for (const kit::Outcome& outcome : overruled_) EXPECT_EQ(outcome.error(), 0);
+  EXPECT_EQ(append(draft, "!"), 0);
+  EXPECT_EQ(get("plan"), "second!");
+  EXPECT_EQ(get("new") + get("old") + get("draft"), "ENOENTENOENT");
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedFolder,
+                         ::testing::Values(Ending::kill, Ending::kill_of_version_3));
+
+using StoppedAndMovedFolder = MovedFolder;
+
+TEST_P(StoppedAndMovedFolder, ACopyWithoutTimesIsKnownByItsBytes) {
+  const Handle same = open("same");
+  const Handle other = open("other");
+  append(same, "ours");
+  append(other, "ours");
+  end();
+  put("other", "mine");
+  move("cp -r from to");
+  restart();
+  EXPECT_EQ(read(same), "ours");
+  EXPECT_EQ(read(other), "ESTALE");
+}
+
+TEST_P(StoppedAndMovedFolder, WithNoMoveEvenAnExactCopyIsAnotherFile) {
+  const Handle plan = open("plan");
+  end();
+  ASSERT_TRUE(shell("cd server/files && cp -a plan new && mv new plan"));
+  restart();
+  EXPECT_EQ(read(plan), "ESTALE");
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, StoppedAndMovedFolder, ::testing::Values(Ending::stop));
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,257 @@
+// True power cuts, after which another program may get to the files before the server does.
+
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <fstream>
+#include <random>
+
+#include "tests/storage/fixture.h"
+#include "tests/storage/loop_disk.h"
+
+namespace {
+/// How far the clock that stamps files is ahead of the host's, as that of a file server may be.
+std::atomic<std::int64_t> files_lead_s = 0;
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const int result = static_cast<int>(::syscall(SYS_clock_gettime, clock, time));
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec -= files_lead_s;
+  return result;
+}
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::AnyOf;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+/// Whether the server's own folder is on the disk of its files.
+enum class Layout : std::uint8_t { one_disk, root_elsewhere };
+
+class PowerCut : public StorageTest,
+                 public ::testing::WithParamInterface<std::tuple<Layout, Keeps>> {
+ protected:
+  void SetUp() override {
+    if (!enter_new_mount_namespace() || !disk_.make()) {
+      GTEST_SKIP() << "a true power cut needs root, loop devices and mkfs.ext4";
+    }
+    fs::create_directory(disk_.folder() / "files");
+    serve(disk_.folder() / "files");
+    if (std::get<0>(GetParam()) == Layout::root_elsewhere) return;
+    kill();
+    fs::remove_all(folder());
+    fs::create_directory(disk_.folder() / "server");
+    fs::create_directory_symlink(disk_.folder() / "server", folder());
+    restart();
+    root_ = attach("").value();
+  }
+  void TearDown() override {
+    kill();
+    files_lead_s = 0;
+  }
+
+  /// A file that has been on the disk since yesterday, and has a backup.
+  Handle open_old(const std::string& name, std::string_view bytes) {
+    put(name, bytes);
+    EXPECT_TRUE(
+        shell(fmt::format("cd disk/files; touch -d yesterday {0}; cp -p {0} ../../{0}", name)));
+    const Handle file = open(name);
+    sync_disk();
+    wait_for_file_clock();
+    return file;
+  }
+  void sync_disk() const { ::syncfs(open_file(disk_.folder(), O_RDONLY)->get()); }
+  void write(const Handle& file, std::int64_t offset, std::string_view bytes) {
+    ASSERT_EQ(call(file, PERDURE_OP_WRITE, {offset}, {bytes}).error(), 0);
+  }
+  void cut() {
+    disk_.cut_power(std::get<1>(GetParam()));
+    kill();
+    ASSERT_TRUE(disk_.remount());
+    if (files_lead_s == 0) wait_for_file_clock();
+  }
+  void overwrite(const Path& name, std::int64_t offset, std::string_view bytes) const {
+    ASSERT_TRUE(write_at(open_file(files() / name, O_WRONLY)->get(), offset, bytes));
+  }
+  [[nodiscard]] std::vector<std::string> saved() const {
+    std::vector<std::string> found;
+    std::error_code none;
+    for (const auto& file : fs::directory_iterator(folder() / "superseded", none)) {
+      found.push_back(read_file(file).value());
+    }
+    return found;
+  }
+
+  LoopDisk disk_{scratch_.path() / "disk"};
+};
+
+TEST_P(PowerCut, ABackupThatIsPutBackStaysAndTheAnsweredBytesAreSaved) {
+  write(open_old("report", "original"), 0, "answered");
+  cut();
+  ASSERT_TRUE(shell("cp -p report disk/files/report"));
+  restart();
+  EXPECT_EQ(get("report"), "original");
+  EXPECT_EQ(saved(), std::vector<std::string>{"answered"});
+}
+
+TEST_P(PowerCut, SoDoesOneThatIsPutBackWithoutItsTimeOnceTheFileIsClosed) {
+  const Handle report = open_old("report", "original");
+  write(report, 0, "answered");
+  close(report);
+  cut();
+  ASSERT_TRUE(shell("cp report disk/files/report"));
+  restart();
+  EXPECT_EQ(get("report"), "original");
+  EXPECT_EQ(saved(), std::vector<std::string>{"answered"});
+}
+
+TEST_P(PowerCut, WhereNothingTellsALossFromARestoreBothVersionsAreKept) {
+  write(open_old("report", "original"), 0, "answered");
+  cut();
+  ASSERT_TRUE(shell("cp report disk/files/report"));
+  restart();
+  std::vector<std::string> versions = saved();
+  versions.push_back(get("report"));
+  EXPECT_THAT(versions, ::testing::UnorderedElementsAre("original", "answered"));
+}
+
+TEST_P(PowerCut, AFileThatIsOnlyGivenItsOwnerAgainIsNoBackup) {
+  write(open_old("report", "original"), 0, "answered");
+  cut();
+  ASSERT_TRUE(shell("chown -R $(id -u) server/ disk/files"));
+  restart();
+  EXPECT_EQ(get("report"), "answered");
+}
+
+TEST_P(PowerCut, NorIsOneThatTheStartItselfRenames) {
+  put("out/other", "");
+  write(open_old("draft", "original"), 0, "answered");
+  perform(root_, PERDURE_OP_RENAME, {0}, {"draft", "out/report"});
+  commit();
+  cut();
+  restart();
+  EXPECT_EQ(get("out/report"), "answered");
+}
+
+TEST_P(PowerCut, AnsweredBytesJoinAnotherProgramsInTheSameFile) {
+  const Handle table = open_old("table", "0123456789");
+  const Handle log = open_old("log", "one\n");
+  const Handle fresh = open("fresh");
+  write(table, 2, "ab");
+  write(table, 10, "end");
+  append(log, "two\n");
+  append(fresh, "first\n");
+  close(table);
+  cut();
+  overwrite("table", 6, "XY");
+  for (const char* name : {"log", "fresh"})
+    std::ofstream(files() / name, std::ios::app) << "theirs\n";
+  restart();
+  EXPECT_EQ(get("table"), "01ab45XY89end");
+  EXPECT_THAT(get("log"), AnyOf("one\ntheirs\ntwo\n", "one\ntwo\ntheirs\n"));
+  EXPECT_THAT(get("fresh"), AnyOf("theirs\nfirst\n", "first\ntheirs\n"));
+  EXPECT_THAT(saved(), IsEmpty());
+}
+
+TEST_P(PowerCut, AnotherProgramsBytesStayEvenIfEachIsAnOldOrANewOne) {
+  const Handle counters = open_old("counters", "19 19");
+  write(counters, 0, "20");
+  write(counters, 3, "20");
+  cut();
+  overwrite("counters", 0, "10");
+  restart();
+  EXPECT_EQ(get("counters"), "10 20");
+  EXPECT_EQ(saved(), std::vector<std::string>{"20"});
+}
+
+TEST_P(PowerCut, AFileThatAnotherProgramWritesAnewIsNotCutAgain) {
+  const Handle report = open_old("report", "first");
+  ASSERT_EQ(call(report, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
+  write(report, 0, "draft");
+  cut();
+  put("report", "final");
+  restart();
+  EXPECT_EQ(get("report"), "final");
+  EXPECT_EQ(saved(), std::vector<std::string>{"draft"});
+}
+
+TEST_P(PowerCut, ALockedFileNeverGetsPagesOfTwoHistories) {
+  const Handle database = open_old("database", std::string(8192, 'o'));
+  ASSERT_EQ(call(database, PERDURE_OP_LOCK, {1, 0, F_WRLCK, 0, -1}, {}).error(), 0);
+  write(database, 0, "ours");
+  write(database, 4096, "ours");
+  cut();
+  const std::string theirs = "host" + std::string(8188, 'o');
+  overwrite("database", 0, theirs);
+  restart();
+  EXPECT_TRUE(get("database") == theirs);
+  EXPECT_THAT(revoked_, SizeIs(1));
+  EXPECT_THAT(saved(), SizeIs(1));
+}
+
+// Each file gets its own edits. Between them the journal commits, pages are written, rounds end,
+// and the host's clock is stepped.
+TEST_P(PowerCut, AloneItNeverCostsAnAnsweredEdit) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  std::vector<Handle> handles;
+  std::vector<std::string> expected(12);
+  handles.reserve(expected.size());
+  for (std::size_t file = 0; file < expected.size(); ++file)
+    handles.push_back(open(std::to_string(file)));
+  const auto edit = [&](std::size_t file, std::string& bytes) {
+    const std::string data(1 + random() % 3000, static_cast<char>('a' + random() % 26));
+    const std::size_t offset = random() % (bytes.size() + 500);
+    const auto number = static_cast<std::int64_t>(offset);
+    if (const auto kind = random() % 8; kind == 0) {
+      perform(handles[file], PERDURE_OP_TRUNCATE, {number}, {""});
+      bytes.resize(offset);
+    } else if (kind < 4) {
+      perform(handles[file], PERDURE_OP_APPEND, {}, {data});
+      bytes += data;
+    } else {
+      perform(handles[file], PERDURE_OP_WRITE, {number}, {data});
+      bytes.resize(std::max(bytes.size(), offset + data.size()));
+      bytes.replace(offset, data.size(), data);
+    }
+  };
+  for (int cuts = 0; cuts < 12; ++cuts) {
+    for (auto batches = random() % 25; batches > 0; --batches) {
+      files_lead_s = 600 * (static_cast<std::int64_t>(random() % 3) - 1);
+      for (auto count = 1 + random() % 4; count > 0; --count) {
+        const std::size_t file = random() % expected.size();
+        edit(file, expected[file]);
+      }
+      commit();
+      apply();
+      const Fd some =
+          open_file(files() / std::to_string(random() % expected.size()), O_RDONLY).value();
+      if (const auto event = random() % 8; event == 0) {
+        ::fsync(some.get());
+      } else if (event == 1) {
+        ::sync_file_range(some.get(), 0, 4096, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+      } else if (event == 2) {
+        run_chores();
+      }
+    }
+    // One that is never committed.
+    perform(handles[random() % expected.size()], PERDURE_OP_APPEND, {}, {std::string(5000, '!')});
+    cut();
+    restart();
+    for (std::size_t file = 0; file < expected.size(); ++file) {
+      ASSERT_TRUE(get(std::to_string(file)) == expected[file])
+          << "file " << file << ", cut " << cuts;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Disks, PowerCut,
+    ::testing::Combine(::testing::Values(Layout::one_disk, Layout::root_elsewhere),
+                       ::testing::Values(Keeps::nothing, Keeps::the_journal, Keeps::everything)));
+
+}  // namespace
+}  // namespace perdure::testing

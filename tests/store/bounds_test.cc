@@ -1,0 +1,69 @@
+// No log, however long or busy, takes more than a bounded part of a turn or of memory.
+
+#include "store/wal/batch.h"
+#include "tests/store/scenario.h"
+
+namespace perdure::store::testing {
+namespace {
+
+class Bounds : public Scenario {
+ protected:
+  static constexpr std::size_t record_bytes = 10'000;
+
+  Bounds() : Scenario({.log_file_bytes = 1 << 20}) {}
+
+  bool is_congested() { return owner().store().is_congested(shard); }
+};
+
+TEST_F(Bounds, AShardIsCongestedWhileTooMuchIsUncommitted) {
+  for (const std::size_t node : {1, 2, 3}) site.machine(node).loop().pause(200ms);
+  std::size_t bytes = 0;
+  for (; !is_congested() && bytes < 2 * uncommitted_bytes_max; bytes += record_bytes) {
+    owner().append(shard, record_bytes);
+  }
+  EXPECT_NEAR(bytes, uncommitted_bytes_max, 2 * record_bytes);
+  site.run_for(100ms);
+  EXPECT_TRUE(is_congested());
+
+  // It ends before the last record is committed.
+  ASSERT_TRUE(site.run_until([&] {
+    owner().append(shard, 20, {}, std::nullopt);
+    return !is_congested();
+  }));
+  EXPECT_FALSE(owner().all_committed(shard));
+  EXPECT_TRUE(all_commits());
+}
+
+TEST_F(Bounds, ASuccessorTakesUpALongLogOverManyTurns) {
+  constexpr std::size_t records = 200;
+  for (std::size_t each = 0; each < records; ++each) owner().append(shard, record_bytes);
+  ASSERT_TRUE(all_commits());
+  cut_power({0});
+  ASSERT_TRUE(is_owned_within(1s));
+  EXPECT_EQ(owner().records_handed, records);
+  EXPECT_LE(owner().most_bytes_in_a_turn, adoption_step_bytes + record_bytes);
+  EXPECT_GE(owner().most_bytes_in_a_turn, record_bytes);
+}
+
+TEST(WalBatches, ALargeChangeIsLeftForAWorkerAndComesOutTheSame) {
+  const std::string payload(1 << 20, 'x');
+  const std::deque<SavedEntry> entries(3, {Entry(Ballot{1}, payload)});
+  disk::Batch batch;
+  WalBatch made(batch);
+  made.begin(1);
+  made.add({"", 4, {entries.begin(), entries.begin() + 1}, payload.size()});
+  EXPECT_FALSE(made.is_large());
+  made.add({"", 7, entries, 3 * payload.size()});
+  EXPECT_TRUE(made.is_large());
+
+  for (const std::uint64_t generation : {5, 6}) {
+    ASSERT_TRUE(batch.ParseFromString(std::string(made.encode(generation))));
+    EXPECT_EQ(batch.oldest_generation(), generation);
+    ASSERT_EQ(batch.changes_size(), 2);
+    EXPECT_EQ(batch.changes(1).first_index(), 7);
+    EXPECT_EQ(batch.changes(1).entries(2).payload(), payload);
+  }
+}
+
+}  // namespace
+}  // namespace perdure::store::testing

@@ -1,0 +1,40 @@
+#include "store/blobs/write_pace.h"
+
+#include <gtest/gtest.h>
+
+namespace perdure::store {
+namespace {
+
+/// The rest after a batch of 200 ms, on a disk where the log's writes usually take `alone`.
+Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every = 1000) {
+  WritePace pace;
+  Instant now;
+  const auto write_log = [&](Duration time) {
+    pace.on_log_writing(now);
+    pace.on_log_written(now += time);
+  };
+  for (int i = 1; i <= 100; ++i) write_log(i % quick_every == 0 ? 1ms : alone);
+  const Instant end = now + 200ms;
+  pace.on_batch_begun(now);
+  write_log(beside_batch);
+  return pace.on_batch_written(end, 1 << 20);
+}
+
+TEST(WritePace, LeavesMostOfASlowDiskToOthersIfTheirWritesQueueBehindBlobs) {
+  EXPECT_EQ(rest_after_batch(50ms, 90ms), 600ms);
+}
+
+TEST(WritePace, TakesNoRestOnADiskThatIsOnlyFarAway) {
+  EXPECT_EQ(rest_after_batch(50ms, 55ms), 0ms);
+}
+
+TEST(WritePace, DoesNotTakeWaitsForACpuForASlowDisk) {
+  EXPECT_EQ(rest_after_batch(50ms, 90ms, 3), 0ms);
+}
+
+TEST(WritePace, RestsOnAQuickDiskOnlyForAsLongAsItHeldUpTheLog) {
+  EXPECT_EQ(rest_after_batch(1ms, 90ms), 90ms);
+}
+
+}  // namespace
+}  // namespace perdure::store
