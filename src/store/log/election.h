@@ -51,6 +51,7 @@ class Election {
   void on_higher_promise();
   /// The log has taken entries.
   void on_progress() { idle_ticks_ = 0; }
+  [[nodiscard]] Ticks idle_ticks() const { return idle_ticks_; }
   void tick();
 
  private:

@@ -45,6 +45,8 @@ class Tenure {
 
   /// Counts the reports, and makes the calls that are due.
   void step(const Roster& roster);
+  /// A blob that no replica supplies must not hold up the whole shard. It is still sought.
+  void do_without_lost_blobs() { awaits_blobs_ = false; }
   /// Call it at each heartbeat for as long as it `needs_beats`.
   void on_beat();
   [[nodiscard]] bool needs_beats() const;
@@ -84,6 +86,7 @@ class Tenure {
   bool owned_ = false;
   /// The Adoption has had every record, and has digested them.
   bool is_read_ = false;
+  bool awaits_blobs_ = true;
   /// What was committed at the last two multiples of `lag_ticks`, the earlier first. At first,
   /// the log that was adopted.
   std::array<Position, 2> lately_committed_;
