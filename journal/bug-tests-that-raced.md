@@ -1,0 +1,9 @@
+# Tests that failed now and then by their own fault
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `site.processes()[name]` raised `KeyError` under load, as in `test_two_large_processes_on_one_node_are_parted` | During a hand-over `ps` leaves a shard out and says so. The fixture ignored that | `Site.processes` waits until no shard is missing |
+| The tests of who may use the site's ports were refused a connection | `up` does not wait for etcd, and they dialled it before it listened | `Site.await_etcd` |
+| `timers` printed another line than on Linux | It read the process's CPU clock before the thread's, and allowed 1 ms between them | It reads the thread's first |
+
+No limit, load or assertion changed.
