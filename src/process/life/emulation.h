@@ -14,10 +14,17 @@ inline constexpr std::uint32_t emulation_version = 3;
 /// That of release 0.1.0. Its logs are still replayed, and their processes then converted.
 inline constexpr std::uint32_t old_emulation_version = 2;
 
+/// The kernel's part of an image is one field, and those end at 2 GiB.
+inline constexpr std::size_t saved_kernel_bytes_max = std::size_t{2000} << 20;
+
 /// For a process with no checkpoint: its log was begun under the old emulation.
 [[nodiscard]] bool began_under_old_emulation(const History& history);
 
-// These two fail with ENOTSUP for what a later release has saved.
+/// A whole image may be larger than one protobuf message can be, so each call is encoded as an
+/// Image of its own. Those add up to the whole when they are parsed in turn.
+[[nodiscard]] std::string serialise_image(Image image);
+
+// These two fail with ENOTSUP for what another release has saved, and this one cannot run.
 
 /// Of what only the log says: its bundles, and the entries before its first checkpoint.
 Result<> check_formats(const History& history);
