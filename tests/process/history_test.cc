@@ -195,6 +195,64 @@ TEST_F(LoggedHistory, ANewerImageOrBundleIsRefused) {
   EXPECT_EQ(check_formats(*History::create(log, ProcessId::random(), base)).error().code, ENOTSUP);
 }
 
+TEST_F(LoggedHistory, AnImageOfOverTwoGibibytesComesBackWhole) {
+  constexpr int count = 2100;
+  const std::string answer(1 << 20, 'x');
+  Image image;
+  image.set_emulation(emulation_version);
+  image.set_kernel("kernel");
+  image.mutable_calls()->set_last_call(count);
+  for (int id = 1; id <= count; ++id) {
+    SavedCall& call = *image.mutable_calls()->add_calls();
+    call.set_id(id);
+    call.mutable_outcome()->add_strings(answer);
+  }
+
+  const Result<Image> parsed = parse_image(serialise_image(std::move(image)));
+
+  ASSERT_TRUE(parsed);
+  EXPECT_EQ(parsed->kernel(), "kernel");
+  EXPECT_EQ(parsed->calls().last_call(), count);
+  ASSERT_EQ(parsed->calls().calls_size(), count);
+  for (std::uint64_t id = 0; const SavedCall& call : parsed->calls().calls()) {
+    EXPECT_EQ(call.id(), ++id);
+    EXPECT_TRUE(call.outcome().strings(0) == answer);
+  }
+}
+
+TEST_F(LoggedHistory, ACheckpointWithNoImageIsNotTakenForAProgramThatHasYetToRun) {
+  EXPECT_TRUE(check_formats(*history));
+  Checkpoint checkpoint;
+  checkpoint.set_count(1);
+
+  history->append(checkpoint, {});
+
+  EXPECT_EQ(check_formats(*history).error().code, ENOTSUP);
+}
+
+TEST_F(LoggedHistory, ABatchNamesAFileOnceHoweverOftenItWasOpened) {
+  Entry opened;
+  opened.mutable_answered()->mutable_pinned()->set_id(FileId::random().bytes());
+  opened.mutable_answered()->mutable_pinned()->set_size(std::uint64_t{1900} << 20);
+  for (int times = 0; times < 700; ++times) recorder.record(opened);
+
+  recorder.flush();
+
+  EXPECT_EQ(store.last_blobs.size(), 1900 / 4);
+}
+
+TEST_F(LoggedHistory, AnEntryThatIsTooLargeForARecordAsksForACheckpoint) {
+  Entry large;
+  large.set_observed(std::string(store::record_bytes_max, 'x'));
+  recorder.record(large);
+
+  recorder.hurry();
+  finish_turn();
+
+  EXPECT_THAT(history->batches(), ::testing::IsEmpty());
+  EXPECT_GT(checkpoints_needed, 0);
+}
+
 TEST_F(LoggedHistory, AfterAnUnrepeatableEventNothingIsCommittedBeforeACheckpoint) {
   recorder.record(appending("a"));
   recorder.break_replay();

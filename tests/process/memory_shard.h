@@ -11,11 +11,15 @@ namespace perdure::testing {
 class MemoryShard : public store::Store {
  public:
   std::vector<store::Record> records;
+  /// Those that the latest record names.
+  std::vector<BlobId> last_blobs;
   std::map<BlobId, std::string> blobs;
   store::Room left;
   bool congested = false;
 
-  store::LogIndex append(ShardId, std::string_view payload, std::span<const BlobId>) override {
+  store::LogIndex append(ShardId, std::string_view payload,
+                         std::span<const BlobId> named) override {
+    last_blobs.assign(named.begin(), named.end());
     last_ = last_.next();
     records.push_back({last_, std::string(payload)});
     return last_;

@@ -1,6 +1,7 @@
 #include "process/history/history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/invariant.h"
 #include "calls/encoding.h"
@@ -37,8 +38,11 @@ std::vector<BlobId> blobs_of(const Base& base) {
 
 std::vector<BlobId> blobs_of(const Batch& batch) {
   std::vector<BlobId> blobs;
+  std::set<std::string_view> files;
   for (const Entry& entry : batch.entries()) {
-    if (!entry.answered().has_pinned()) continue;
+    if (!entry.answered().has_pinned() || !files.insert(entry.answered().pinned().id()).second) {
+      continue;
+    }
     std::ranges::copy(chunks_of(entry.answered().pinned()), std::back_inserter(blobs));
   }
   return blobs;
@@ -186,6 +190,11 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   failed.set_failure(std::move(failure));
   failed.clear_spec();
   return append(standing());
+}
+
+bool History::fits_in_a_record(const EncodedBatch& batch) {
+  // The rest is left for the positions that ride on it.
+  return batch.bytes().size() <= store::record_bytes_max / 2;
 }
 
 LogIndex History::append(EncodedBatch batch) {

@@ -82,6 +82,7 @@ class History {
   /// `listener` is called inside each later append.
   void on_append(std::function<void()> listener) { on_append_ = std::move(listener); }
 
+  [[nodiscard]] static bool fits_in_a_record(const EncodedBatch& batch);
   LogIndex append(EncodedBatch batch);
   LogIndex append(const Batch& batch) { return append(EncodedBatch(batch)); }
   /// The checkpoint's new blobs are on a quorum. Of a purged process only the name is kept.

@@ -99,7 +99,7 @@ void Recorder::on_checkpoint_appended(Cut cut, LogIndex index) {
 
 bool Recorder::append(Pending pending) {
   const std::size_t bytes = pending.batch.bytes().size();
-  if (!history_.allowance().admits_batch(bytes)) {
+  if (!History::fits_in_a_record(pending.batch) || !history_.allowance().admits_batch(bytes)) {
     uncommitted_bytes_ -= bytes;
     is_broken_ = true;
     hurry();

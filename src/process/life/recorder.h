@@ -15,7 +15,8 @@ namespace perdure::process {
 /// Entries stay here until something waits for them, since work that nobody has seen may vanish.
 /// After an event that no replay can repeat, the log is no use up to the next checkpoint. Entries
 /// before that checkpoint are then dropped, and those after it held until it has been appended.
-/// The same follows a batch that the disks have no room for, since a checkpoint can wait for room.
+/// The same follows a batch that is too large for a record, or that the disks have no room for,
+/// since a checkpoint can wait for room.
 class Recorder {
  public:
   struct Events {
