@@ -33,6 +33,8 @@ class ShardLog {
 
   [[nodiscard]] bool is_committed() const { return committed_ >= appended_; }
   [[nodiscard]] bool is_congested() const { return store_.is_congested(shard_); }
+  /// So a damaged blob may yet be repaired.
+  [[nodiscard]] bool has_other_replicas() const;
 
   [[nodiscard]] Positions& positions() { return positions_; }
 

@@ -48,6 +48,12 @@ Excerpt::Excerpt(const Stream& stream, std::uint64_t offset, std::size_t size)
   if (first < to_) tail_ = stream.tail().substr(first - stream.tail_offset(), to_ - first);
 }
 
+std::vector<std::string> Excerpt::blobs() const {
+  std::vector<std::string> blobs;
+  std::ranges::transform(chunks_, std::back_inserter(blobs), &Stream::Chunk::blob);
+  return blobs;
+}
+
 Result<std::string> Excerpt::read(store::Store& store) const {
   std::string bytes;
   for (const auto& chunk : chunks_) {

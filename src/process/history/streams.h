@@ -18,6 +18,8 @@ class Excerpt {
   /// Up to `size` bytes from `offset`, which is not before the stream's start.
   Excerpt(const Stream& stream, std::uint64_t offset, std::size_t size);
 
+  /// The IDs of those that it is read from.
+  [[nodiscard]] std::vector<std::string> blobs() const;
   /// Blocks.
   [[nodiscard]] Result<std::string> read(store::Store& store) const;
 

@@ -26,7 +26,7 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
                 }),
       deliver_(facilities.loop, [this] { deliver(); }),
       wait_check_(facilities.loop, [this] { check_waits(); }),
-      reader_(facilities, uploads, view.history.spec(), view.files,
+      reader_(facilities, uploads, view.history, view.files,
               std::bind_front(&Dispatcher::answer, this)),
       sockets_(facilities,
                {.answer = [this](CallId id, const calls::Outcome& outcome) { answer(id, outcome); },

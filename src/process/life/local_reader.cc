@@ -1,5 +1,7 @@
 #include "process/life/local_reader.h"
 
+#include <algorithm>
+
 #include "base/invariant.h"
 #include "host/query.h"
 #include "outside/uploads.h"
@@ -8,6 +10,7 @@ namespace perdure::process {
 namespace {
 
 constexpr std::size_t input_piece_bytes = 512 << 10;
+constexpr Duration read_again_after = 250ms;
 
 struct HostAnswer {
   calls::Outcome outcome;
@@ -20,6 +23,12 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
   auto pin = pins.pin(reply.to_pin.get());
   if (!pin) return {outcome_of(pin.error())};
   return {std::move(reply.outcome), std::move(*pin)};
+}
+
+bool names_all(const Stream& stream, const std::vector<std::string>& blobs) {
+  return std::ranges::all_of(blobs, [&](const std::string& blob) {
+    return std::ranges::count(stream.chunks(), blob, &Stream::Chunk::blob) > 0;
+  });
 }
 
 }  // namespace
@@ -78,13 +87,23 @@ void LocalReader::read_stream(CallId id, const calls::Operation& operation,
   if (stream == nullptr || offset < stream->start()) {
     return answer_(id, outcome_of(Error{stream == nullptr ? ENOENT : ERANGE}), nullptr);
   }
+  Excerpt excerpt(*stream, offset, operation.numbers(1));
+  auto on_read = [this, id, operation, &streams,
+                  blobs = excerpt.blobs()](Result<std::string> bytes) {
+    if (bytes) return answer_(id, outcome_of(std::move(*bytes)), nullptr);
+    // A checkpoint may have merged them into others meanwhile.
+    const bool have_moved = !names_all(*streams.find(operation.strings(0)), blobs);
+    if (bytes.error().code == ENOTSUP || (!have_moved && !log_.has_other_replicas())) {
+      return answer_(id, outcome_of(bytes.error()), nullptr);
+    }
+    retries_[id] = facilities_.loop.after(read_again_after, [this, id, operation, &streams] {
+      read_stream(id, operation, streams);
+      retries_.erase(id);
+    });
+  };
   facilities_.reader.compute(
-      [excerpt = Excerpt(*stream, offset, operation.numbers(1)), &store = facilities_.store] {
-        return excerpt.read(store);
-      },
-      lifetime_.guard([this, id](Result<std::string> bytes) {
-        answer_(id, bytes ? outcome_of(std::move(*bytes)) : outcome_of(bytes.error()), nullptr);
-      }));
+      [excerpt = std::move(excerpt), &store = facilities_.store] { return excerpt.read(store); },
+      lifetime_.guard(std::move(on_read)));
 }
 
 }  // namespace perdure::process

@@ -15,16 +15,18 @@ class LocalReader {
  public:
   using Answer = std::function<void(CallId, const calls::Outcome&, std::shared_ptr<const Pin>)>;
 
-  LocalReader(Facilities& facilities, Uploads& uploads, const outside::Spec& spec,
-              PinnedFiles& files, Answer answer)
+  LocalReader(Facilities& facilities, Uploads& uploads, const History& history, PinnedFiles& files,
+              Answer answer)
       : facilities_(facilities),
         uploads_(uploads),
-        spec_(spec),
+        log_(history.log()),
+        spec_(history.spec()),
         files_(files),
         answer_(std::move(answer)) {}
 
   /// A file that it pins is answered only once the shard holds it.
   void ask_host(CallId id, calls::Request request);
+  /// It waits for the repair of a damaged blob, if another replica could supply that.
   void read_stream(CallId id, const calls::Operation& operation, const Streams& streams);
   /// False unless the process's standard input is stored.
   bool read_input(CallId id, std::uint64_t offset);
@@ -34,10 +36,13 @@ class LocalReader {
 
   Facilities& facilities_;
   Uploads& uploads_;
+  const ShardLog& log_;
   const outside::Spec& spec_;
   PinnedFiles& files_;
   Answer answer_;
   std::map<CallId, Uploads::Claim> claims_;
+  /// The reads that will be tried again.
+  std::map<CallId, Hold> retries_;
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,19 @@
+# A program could not read its own journal
+
+**How it showed.** A read failed with `ENODATA` on a busy node with no fault, and on a node whose copy had rotted while
+three sound ones existed.
+
+**Cause.** The read chose its blobs when it was queued. A checkpoint could merge them away before its turn, and any
+failure went straight to the program.
+
+**Fix.** The read is made again every 250 ms, from the blobs that the stream names then. It fails only if those are
+unreadable and the shard has no other replica.
+
+**Test.** `tests/e2e/test_own_journal.py` covers the rot. The race with a merge takes the same path, and has no test of
+its own.
+
+**Cost.** If every replica has lost a blob, the read waits for good.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it.

@@ -1,0 +1,39 @@
+"""A program that reads its own journal back."""
+
+import os
+
+READER = """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+plans = os.urandom(1 << 18)
+with open("/perdure/journal/plans", "ab") as journal:
+    journal.write(plans)
+print("written", flush=True)
+signal.sigwait([signal.SIGUSR1])
+try:
+    print(open("/perdure/journal/plans", "rb").read() == plans)
+except OSError as error:
+    print(error.strerror)
+"""
+
+
+def read_after_rot(site):
+    site.run("run", "--detach", "--name", "reader", "--checkpoint-every", 3600, "--",
+             "/usr/bin/python3", "-c", READER)
+    site.wait_for_lines("reader", 1)
+    site.run("checkpoint", "reader")
+    (pack,) = (site.dir / site.processes()["reader"]["node"]).rglob("blobs-*.data")
+    with pack.open("r+b") as file:
+        file.write(os.urandom(pack.stat().st_size))
+        os.fsync(file.fileno())
+    site.run("kill", "--signal", "USR1", "reader")
+    site.run("wait", "reader")
+    return site.run("logs", "reader").stdout.splitlines()[-1]
+
+
+def test_a_read_waits_for_a_sound_copy(site):
+    assert read_after_rot(site) == "True"
+
+
+def test_a_read_fails_if_there_is_no_other_copy(lone):
+    assert read_after_rot(lone) == "No data available"
