@@ -3,7 +3,8 @@
  * There is nothing to retry and nothing to recover: across any crash, a call takes effect at most
  * once and its outcome arrives once. A function returns 0 or more, or a negated errno value;
  * -ENOSYS means that the program is not running under Perdure. Times are nanoseconds of running
- * time, and a timeout of -1 never runs out. A signal's handler never ends a wait with EINTR.
+ * time, and a timeout of -1 never runs out. A signal's handler ends no wait with EINTR, but for
+ * one form of perdure_finish.
  */
 #ifndef PERDURE_PERDURE_H
 #define PERDURE_PERDURE_H
@@ -82,7 +83,8 @@ int perdure_start(const struct perdure_request* requests, size_t count, int64_t*
 
 /* Waits for one call's result, for at most `timeout_ns` if that is above 0, else as its request
  * said. -ERANGE, with the result kept and message.size set to the size needed, if `buffer` is too
- * small. */
+ * small. With a null `result` it only waits and keeps the result, and a signal's handler ends that
+ * wait with -EINTR. */
 int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* result, void* buffer,
                    size_t buffer_size);
 

@@ -1,11 +1,9 @@
 """Handles, and calls on them, for any kind of server."""
 
-import contextlib
 import ctypes
 import errno
 import functools
 import os
-import select
 import sys
 from collections.abc import Callable, Sequence
 from typing import Generic, NamedTuple, Self, TypeVar
@@ -88,22 +86,34 @@ def first_number(reply: Reply) -> int:
     return reply.numbers[0]
 
 
-def _receive(wait: Callable[[_library.Result, object, int], int]) -> tuple[_library.Result, object]:
-    """The result that `wait` fills in, and the buffer that it points into."""
-    result = _library.Result()
-    buffer = ctypes.create_string_buffer(_USUAL_REPLY_BYTES)
-    ending = wait(result, buffer, len(buffer))
-    if ending == -errno.ERANGE:
-        buffer = ctypes.create_string_buffer(result.message.size)
-        ending = _library.finish(result.call, 0, result, buffer, len(buffer))
-    checked(ending)
-    return result, buffer
+class _Receiver:
+    """Where the runtime puts a result. It outlasts a signal's handler that raises just after that."""
+
+    def __init__(self) -> None:
+        self.result = _library.Result()
+        self._buffer = ctypes.create_string_buffer(_USUAL_REPLY_BYTES)
+
+    def has_outcome(self) -> bool:
+        # Neither a timeout nor a request for a larger buffer points into the buffer.
+        return bool(self.result.message.data)
+
+    def receive(self, wait: Callable[[_library.Result, object, int], int]) -> None:
+        ending = wait(self.result, self._buffer, len(self._buffer))
+        if ending == -errno.ERANGE:
+            self._buffer = ctypes.create_string_buffer(self.result.message.size)
+            ending = _library.finish(self.result.call, 0, self.result, self._buffer,
+                                     len(self._buffer))
+        checked(ending)
+
+
+def _error_of(result: _library.Result) -> CallError:
+    return CallError(result.error, result.message.copy().decode(errors="replace"),
+                     bool(result.flags & _library.EFFECT_UNKNOWN))
 
 
 def _reply_of(result: _library.Result) -> Reply:
     if result.error != 0:
-        raise CallError(result.error, result.message.copy().decode(errors="replace"),
-                        bool(result.flags & _library.EFFECT_UNKNOWN))
+        raise _error_of(result)
     return Reply(result.numbers[:result.number_count],
                  [text.copy() for text in result.strings[:result.string_count]],
                  Handle(result.opened) if result.opened >= 0 else None)
@@ -113,16 +123,26 @@ class Call(Generic[T]):
     """A call in flight, for one thread at a time.
 
     The runtime keeps a result until it is read, so `close` waits for it. That also happens at the
-    end of a `with` block, and when the call is dropped.
+    end of a `with` block, and when the call is dropped. If a signal's handler raises during `wait`,
+    the call stays in flight.
     """
 
     def __init__(self, number: int, decode: Callable[[Reply], T], handle: "Handle | None" = None,
-                 may_wait_for_ever: bool = False) -> None:
-        self.in_flight = True
-        self._number = number
+                 may_wait_for_ever: bool = False,
+                 give_back: Callable[[T], object] | None = None) -> None:
+        self._number = ctypes.c_int64(number)
+        self._is_given = False
         self._decode = decode
+        # It must stay open.
         self._handle = handle
         self._may_wait_for_ever = may_wait_for_ever
+        self._give_back = give_back
+        self._receiver = _Receiver()
+        self._reply: Reply | None = None
+
+    @property
+    def in_flight(self) -> bool:
+        return self._number.value > 0 and not self._is_given
 
     def wait(self, timeout: float | None = None) -> T:
         """The outcome, which is given once.
@@ -132,20 +152,25 @@ class Call(Generic[T]):
         """
         if not self.in_flight:
             raise CallError(errno.EALREADY, "the call's outcome has been given already")
-        if self._may_wait_for_ever and timeout is None:
-            self._wait_for_handle()
-        timeout_ns = 0 if timeout is None else max(to_ns(timeout), 1)
-        result, _buffer = _receive(functools.partial(_library.finish, self._number, timeout_ns))
-        self.in_flight = bool(result.flags & _library.TIMED_OUT)
-        return self._decode(_reply_of(result))
+        self._collect(timeout, self._may_wait_for_ever)
+        result = self._receiver.result
+        # No handler runs between the mark and the raise or the return.
+        if result.error != 0:
+            error = _error_of(result)
+            self._is_given = not result.flags & _library.TIMED_OUT
+            raise error
+        self._reply = self._reply or _reply_of(result)
+        value = self._decode(self._reply)
+        self._reply, self._is_given = None, True
+        return value
 
     def wait_or_cancel(self, timeout: float | None) -> T:
         """Like `wait`, but ETIMEDOUT means that the call had no effect and never will."""
-        with self:
+        try:
             try:
                 return self.wait(timeout)
             except CallError:
-                if not self.in_flight:
+                if not self.in_flight or not self._receiver.result.flags & _library.TIMED_OUT:
                     raise
             self.cancel()
             try:
@@ -154,6 +179,9 @@ class Call(Generic[T]):
                 if error.errno != errno.ECANCELED:
                     raise
             raise CallError(errno.ETIMEDOUT)
+        except BaseException:
+            self.close()
+            raise
 
     def cancel(self) -> None:
         """The outcome becomes ECANCELED, unless the server has already run the call."""
@@ -161,12 +189,22 @@ class Call(Generic[T]):
             _library.cancel(self._number)
 
     def close(self) -> None:
-        """Discards the outcome. A call that could wait for ever, such as a take, is cancelled."""
-        if self.in_flight:
+        """Discards the outcome. A call that could wait for ever, such as a take, is cancelled.
+
+        A message that it had got already goes back to its queue.
+        """
+        if not self.in_flight:
+            return
+        try:
             if self._may_wait_for_ever:
                 self.cancel()
-            with contextlib.suppress(CallError):
-                self.wait()
+            self._collect(None, False)
+        except CallError:
+            pass
+        finally:
+            # Also if a handler has raised meanwhile.
+            if self._receiver.has_outcome():
+                self._discard()
 
     __del__ = close
 
@@ -176,12 +214,32 @@ class Call(Generic[T]):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _wait_for_handle(self) -> None:
-        """Waits in poll, which a signal interrupts, so that Python can run its handler."""
-        if self._handle is not None and self._handle.fileno() >= 0:
-            poller = select.poll()
-            poller.register(self._handle, select.POLLIN)
-            poller.poll()
+    def _start(self, request: _library.Request) -> None:
+        try:
+            checked(_library.start(request, 1, self._number))
+            checked(self._number.value)
+        except BaseException:
+            self.close()
+            raise
+
+    def _collect(self, timeout: float | None, runs_handlers: bool) -> None:
+        if self._receiver.has_outcome():
+            return
+        timeout_ns = -1 if timeout is None else max(to_ns(timeout), 1)
+        if runs_handlers:
+            # Each later attempt has what is left of the timeout.
+            while _library.finish(self._number, timeout_ns, None, None, 0) == -errno.EINTR:
+                timeout_ns = 0
+            timeout_ns = 0
+        self._receiver.receive(functools.partial(_library.finish, self._number, timeout_ns))
+
+    def _discard(self) -> None:
+        try:
+            value = self.wait()
+        except CallError:
+            return
+        if self._give_back is not None:
+            self._give_back(value)
 
 
 class Handle:
@@ -202,20 +260,26 @@ class Handle:
         return Handle(descriptor)
 
     def start(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
-              decode: Callable[[Reply], T], tag: Data = b"") -> Call[T]:
-        """Starts any operation of ops.h. `decode` turns a successful reply into its value."""
+              decode: Callable[[Reply], T], tag: Data = b"",
+              give_back: Callable[[T], object] | None = None) -> Call[T]:
+        """Starts any operation of ops.h. `decode` turns a successful reply into its value.
+
+        `give_back` gets that value if the call is closed before `wait` has given it.
+        """
         request, _texts = self._request(code, numbers, strings, tag)
-        number = ctypes.c_int64()
-        checked(_library.start(request, 1, number))
-        return Call(checked(number.value), decode, self, bool(code & _library.WAIT_BIT))
+        call = Call(0, decode, self, bool(code & _library.WAIT_BIT), give_back)
+        call._start(request)
+        return call
 
     def call(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
              tag: Data = b"") -> Reply:
         if code & _library.WAIT_BIT:
-            return self.start(code, numbers, strings, decode=lambda reply: reply, tag=tag).wait()
+            started = self.start(code, numbers, strings, decode=lambda reply: reply, tag=tag)
+            return started.wait_or_cancel(None)
         request, _texts = self._request(code, numbers, strings, tag)
-        result, _buffer = _receive(functools.partial(_library.call, request))
-        return _reply_of(result)
+        receiver = _Receiver()
+        receiver.receive(functools.partial(_library.call, request))
+        return _reply_of(receiver.result)
 
     def _request(self, code: int, numbers: Sequence[int], strings: Sequence[Data],
                  tag: Data) -> tuple[_library.Request, object]:

@@ -114,10 +114,10 @@ class Queue(_Client):
 
     def try_dequeue(self) -> Message:
         """EAGAIN if the queue is empty."""
-        return self._message(self.handle.call(Op.DEQUEUE))
+        return self._start_dequeue(Op.DEQUEUE).wait_or_cancel(None)
 
     def start_dequeue(self) -> Call[Message]:
-        return self.handle.start(Op.DEQUEUE_WAIT, decode=self._message)
+        return self._start_dequeue(Op.DEQUEUE_WAIT)
 
     def take(self, timeout: float | None = None) -> Job:
         """Like `dequeue`, but the message is only lent until it is acknowledged."""
@@ -125,10 +125,10 @@ class Queue(_Client):
 
     def try_take(self) -> Job:
         """EAGAIN if the queue is empty."""
-        return self._job(self.handle.call(Op.TAKE))
+        return self._start_take(Op.TAKE).wait_or_cancel(None)
 
     def start_take(self) -> Call[Job]:
-        return self.handle.start(Op.TAKE_WAIT, decode=self._job)
+        return self._start_take(Op.TAKE_WAIT)
 
     def length(self) -> Length:
         return Length(*self.handle.call(Op.QUEUE_LENGTH).numbers)
@@ -162,6 +162,21 @@ class Queue(_Client):
             if error.errno != errno.ENOENT:
                 raise
         return None
+
+    def _start_dequeue(self, code: Op) -> Call[Message]:
+        return self.handle.start(code, decode=self._message, give_back=self._put_back)
+
+    def _start_take(self, code: Op) -> Call[Job]:
+        return self.handle.start(code, decode=self._job, give_back=self._release)
+
+    # These two must work after a lease has ended, too.
+    def _put_back(self, message: Message) -> None:
+        self.handle.under(0).call(Op.ENQUEUE, [], [message.body])
+
+    def _release(self, job: Job) -> None:
+        # A queue that has been closed has let go of it already.
+        if self.handle.fileno() >= 0:
+            self.handle.under(0).call(Op.RELEASE, [job.id])
 
     def _message(self, reply: Reply) -> Message:
         return Message(reply.numbers[0], reply.strings[0])

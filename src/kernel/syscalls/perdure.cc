@@ -8,6 +8,7 @@
 
 #include "kernel/objects/handle.h"
 #include "kernel/result_batch.h"
+#include "kernel/signals/delivery.h"
 #include "kernel/start_request.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
@@ -69,9 +70,13 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
   const CallId id{number};
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
   requests.await(id, Duration{timeout_ns});
-  if (!requests.ready().contains(id)) return waiting_through_signals();
+  const bool is_ready = requests.ready().contains(id);
+  const bool only_waits = result == 0 && !call.is_old_emulation();
+  if (!is_ready && !only_waits) return waiting_through_signals();
+  if (!is_ready && !next_signal(call.thread())) return files::waiting();
 
   requests.stop_awaiting(id);
+  if (only_waits) return is_ready ? Reply(0) : fail(EINTR);
   ResultBatch batch(call, buffer, buffer_size);
   if (!batch.add(id)) return batch.refuse(id, result);
   TRY(batch.deliver(result));

@@ -1,0 +1,89 @@
+"""A signal's handler that raises during a call of the Python library."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from payments import open_accounts
+from test_wrappers import start_python
+
+# SIGUSR1 lets it go on, and SIGUSR2 raises.
+HEAD = """
+import perdure, signal
+class Rang(Exception): pass
+def ring(*_): raise Rang
+signal.signal(signal.SIGUSR2, ring)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+def hold():
+    print("ready", flush=True)
+    signal.sigwait([signal.SIGUSR1])
+jobs = perdure.Queue.open("queue-0", "jobs")
+ledger = perdure.Ledger.open("ledger-0")
+jobs.limit_deliveries(5)  # Once this is answered, no earlier call waits for the queue.
+"""
+
+
+def start(site, text):
+    script = site.work / "program.py"
+    script.write_text(HEAD + text)
+    start_python(site, "program", script)
+    site.wait_for_lines("program", 1)
+
+
+def interrupt_its_call_to(site, server):
+    site.run("kill", "--signal", "USR1", "program")
+    site.wait_for("program", lambda process: server in (process.get("waiting_for") or ""))
+    site.run("kill", "--signal", "USR2", "program")
+
+
+@contextlib.contextmanager
+def frozen(site, server):
+    pid = site.parts()[server]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def last_words(site):
+    site.run("wait", "program")
+    return site.run("logs", "program").stdout.splitlines()[-1]
+
+
+@pytest.mark.parametrize("wait", ["jobs.take(3600)", "jobs.start_dequeue().wait(3600)"])
+def test_a_handler_runs_during_a_wait_with_a_timeout(lone, wait):
+    start(lone, f"hold()\ntry: {wait}\nexcept Rang: print('rang')")
+    interrupt_its_call_to(lone, "queue-0")
+    assert last_words(lone) == "rang"
+
+
+@pytest.mark.parametrize("way", ["take", "dequeue", "try_take", "try_dequeue"])
+def test_a_message_that_arrives_with_the_signal_is_not_dropped(lone, way):
+    start(lone, f"""
+jobs.enqueue("invoice")
+hold()
+try: jobs.{way}()
+except Rang: print(tuple(jobs.length()), jobs.try_dequeue().body)
+""")
+    with frozen(lone, "queue-0"):
+        interrupt_its_call_to(lone, "queue-0")
+    assert last_words(lone) == "(1, 0) b'invoice'"
+
+
+def test_a_second_wait_gives_the_outcome_that_the_handler_came_before(lone):
+    open_accounts(lone)
+    start(lone, """
+hold()
+call = ledger.start_transfer("customer", "carrier", 100)
+try:
+    print("waiting", flush=True)
+    call.wait()
+except Rang: print(call.wait().to_balance)
+""")
+    with frozen(lone, "ledger-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 2)
+        lone.run("kill", "--signal", "USR2", "program")
+    assert last_words(lone) == "100"
