@@ -46,6 +46,7 @@ class Channel {
   [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
   [[nodiscard]] bool is_down() const;
+  [[nodiscard]] Instant down_since() const { return down_since_; }
   [[nodiscard]] bool is_in_touch() const { return ready_ && !is_silent_; }
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
   [[nodiscard]] const names::Entry& entry() const { return entry_; }
@@ -67,6 +68,8 @@ class Channel {
   void keep_ticking();
   void tick();
   void test_link();
+  /// Before it is marked as unreachable or silent.
+  void note_trouble();
   void flush();
   void answer_stale_calls();
   [[nodiscard]] bool is_stale(const Rpc& rpc) const;
@@ -98,6 +101,8 @@ class Channel {
   bool are_settles_due_ = false;
   /// How many ticks have found a reply due, since the last one came.
   int quiet_ticks_ = 0;
+  /// As the latest reply gave it.
+  std::uint64_t worked_ = 0;
   /// When the unsent settles must leave. The timer is left running when they have.
   Instant settles_due_ = Instant::max();
   /// Client::ServerState explains this, and the three like it below.
@@ -134,6 +139,7 @@ class Channel {
   Instant rebuilt_at_;
   Instant refused_at_;
   Instant lost_at_;
+  Instant down_since_;
 };
 
 }  // namespace perdure::calls

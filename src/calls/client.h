@@ -59,8 +59,8 @@ class Client {
     /// is known to run and is yet to be reached. Time before that was the runtime's own delay, and
     /// no timeout counts it.
     Instant rebuilt_at;
-    /// When it last got through some of this node's calls, which are all for `volume`. It takes
-    /// them in turn, so until then the others were queueing.
+    /// When it last got through some of this node's calls, which are all for `volume`, or through
+    /// others' ahead of them. It takes them in turn, so until then the rest were queueing.
     Instant served_at;
     /// When this incarnation last turned the connection away, as it does with a full disk. A call
     /// that was waiting then waits for the server, whatever else it gets through.
@@ -70,6 +70,8 @@ class Client {
     std::string trouble;
     /// Calls are trying to reach it, and its last dial or ping came to nothing.
     bool is_down = false;
+    /// If so: the first of those that did.
+    Instant down_since;
     /// It does not answer, and the name service could not have said if it had started again.
     bool may_have_restarted = false;
     /// When its last connection ended, if it has had one.

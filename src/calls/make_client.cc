@@ -42,6 +42,7 @@ class ChannelClient final : public Client {
             .volume = channel.volume(),
             .trouble = is_stranded ? "waiting for the name service" : channel.trouble(),
             .is_down = !is_stranded && channel.is_down(),
+            .down_since = channel.down_since(),
             .may_have_restarted = !channel.is_in_touch() && table_->may_be_behind(),
             .lost_at = channel.lost_at(),
             .incarnation = channel.entry().position().incarnation(),

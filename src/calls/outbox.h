@@ -55,6 +55,8 @@ class Outbox {
   [[nodiscard]] bool has_unsent() const { return !lone_.empty() || !backlogged_.empty(); }
   [[nodiscard]] bool has_set_aside() const { return !aside_.empty(); }
   [[nodiscard]] bool has_settles() const { return settles_.size() > settles_sent_; }
+  /// The server has yet to work through some of its messages.
+  [[nodiscard]] bool is_queueing() const { return !flights_.empty(); }
   [[nodiscard]] bool expects_reply() const { return has_calls() || !flights_.empty(); }
 
  private:

@@ -27,6 +27,7 @@ struct Reply {
   std::uint64_t commit = 0;
   std::uint32_t finished = 0;
   std::uint32_t credit = 0;
+  std::uint64_t worked = 0;
   boost::container::small_vector<AnswerView, 8> answers;
 };
 

@@ -57,9 +57,14 @@ class Caller final : private calls::Sender {
   process::CallTable table_{ProcessId{1, 1}, servers_, {}};
   calls::Gate gate_{
       loop_, *client_, {.process = ProcessId{1, 1}, .shard = calls::no_shard}, *this, false};
-  process::Timeouts timeouts_{loop_, *client_, table_, gate_, [this](CallId id) {
-                                timed_out.emplace_back(table_.find(id)->released_at, loop_.now());
-                              }};
+  process::StallWatch stalls_{loop_};
+  process::Timeouts timeouts_{loop_,
+                              stalls_,
+                              *client_,
+                              table_,
+                              gate_,
+                              [this](CallId id) {
+                                timed_out.emplace_back(table_.find(id)->released_at, loop_.now()); }};
 };
 
 enum class Absence : std::uint8_t { killed, unpowered, frozen };

@@ -80,5 +80,19 @@ TEST_F(FrontTest, NothingRunsAfterGarbageOrWithoutAHello) {
   EXPECT_TRUE(front.take().empty());
 }
 
+TEST_F(FrontTest, APingTellsHowMuchWasDoneForOtherClients) {
+  connect(call_with_hello(1));
+  Arrivals arrivals = front.take();
+  FakeLink& queueing = connect(call_with_hello(2));
+  Replies replies;
+  replies.acknowledge(arrivals.front());
+  front.gather(replies);
+
+  queueing.events.on_message("");
+
+  EXPECT_EQ(queueing.last_sent.worked(), 1);
+  EXPECT_EQ(queueing.last_sent.finished(), 0);
+}
+
 }  // namespace
 }  // namespace perdure::kit

@@ -45,7 +45,9 @@ class CallTimeouts : public ::testing::Test {
   CallTable table{ProcessId{}, servers, {}};
   calls::Gate gate{loop, client, {}, sender, true};
   std::vector<CallId> expired;
-  Timeouts timeouts{loop, client, table, gate, [this](CallId id) { expired.push_back(id); }};
+  StallWatch stalls{loop};
+  Timeouts timeouts{loop,  stalls, client,
+                    table, gate,   [this](CallId id) { expired.push_back(id); }};
 };
 
 TEST_F(CallTimeouts, AReadBehindAnUncommittedWriteGetsItsWholeAllowanceAfterTheCommit) {
@@ -113,6 +115,37 @@ TEST_F(CallTimeouts, ACallForAnotherVolumeIsInNoQueue) {
 
   EXPECT_THAT(expired, ElementsAre(read));
 }
+
+TEST_F(CallTimeouts, AWaitForACommitIsNotChargedOnceTheServerHasGoneDown) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(1500ms);
+  gate.on_committed(Mark{1});
+  client.state.is_down = true;
+  client.state.down_since = clock.now();
+  clock.run_for(1900ms);
+  EXPECT_THAT(expired, IsEmpty());
+
+  clock.run_for(200ms);
+
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+class FrozenNode : public CallTimeouts, public ::testing::WithParamInterface<int> {};
+
+TEST_P(FrozenNode, UsesNoneOfAnAllowance) {
+  gate.on_committed(Mark{1});
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(600ms);
+  loop.pause(GetParam() * 1s);
+  clock.run_for(GetParam() * 1s + 1350ms);
+  EXPECT_THAT(expired, IsEmpty());
+
+  clock.run_for(350ms);
+
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, FrozenNode, ::testing::Values(1, 8));
 
 }  // namespace
 }  // namespace perdure::process

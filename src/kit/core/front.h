@@ -96,6 +96,8 @@ class Front {
   /// The one that was used last comes first, since it is the likeliest to be in the CPU's cache.
   Arrivals spare_;
   std::uint64_t answers_ = 0;
+  /// ToClient.worked.
+  std::uint64_t worked_ = 0;
   Hold serving_;
 };
 

@@ -45,6 +45,8 @@ struct CallProgress {
     Instant since;
     /// The count waits for this commit.
     Mark causes;
+    /// The StallWatch's total that `since` allows for.
+    Duration stalled;
   };
 
   Instant started_at;

@@ -19,7 +19,7 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
       recorder_(recorder),
       events_(std::move(events)),
       gate_(facilities.loop, facilities.client, view.history.caller(), *this, true),
-      timeouts_(facilities.loop, facilities.client, view.table, gate_,
+      timeouts_(facilities.loop, facilities.stalls, facilities.client, view.table, gate_,
                 [this](CallId id) {
                   arrivals_.push({id, Arrival::Kind::timeout});
                   deliver_.schedule();

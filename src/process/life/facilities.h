@@ -11,6 +11,7 @@
 #include "io/strand.h"
 #include "process/life/checkpoint_queue.h"
 #include "process/life/meters.h"
+#include "process/life/stall_watch.h"
 #include "process/pins/pins.h"
 
 namespace perdure::kernel {
@@ -43,6 +44,7 @@ struct Facilities {
   /// Runs the processes' strands. A node replaces it with one that has a LoopLock.
   std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
   CheckpointQueue checkpoints{loop};
+  StallWatch stalls{loop};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.
   std::function<void(std::string_view kind, std::string_view subject, std::string_view text)>

@@ -15,8 +15,9 @@ constexpr Duration news_check_every = 50ms;
 
 void Timeouts::start(Call& call, Mark causes) {
   const Instant now = loop_.now();
-  call.count = {now, now, causes};
+  call.count = {now, now, causes, stalls_.total()};
   timer_.set_by(now + call.allowance);
+  stalls_.watch_until(now + call.allowance);
 }
 
 void Timeouts::check() {
@@ -28,6 +29,7 @@ void Timeouts::check() {
     if (!call.count || call.stage == Call::Stage::answered) continue;
     if (const std::optional<Instant> again = review(call, survey)) {
       next = std::min(next, *again);
+      stalls_.watch_until(*again);
     } else {
       call.count.reset();
       on_timeout_(call.id);
@@ -38,14 +40,22 @@ void Timeouts::check() {
 }
 
 std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
-  auto& [started, since, causes] = *call.count;
+  auto& [started, since, causes, stalled] = *call.count;
   const Instant now = survey.now;
   const bool is_on_server = call.target == SavedCall::SERVER;
   const bool is_uncommitted = causes > gate_.committed();
   const bool may_be_delayed = is_uncommitted || (is_on_server && since + call.allowance <= now);
-  if (may_be_delayed && !(is_on_server && state_of(call, survey).is_down)) {
-    since = is_uncommitted ? now : std::max(since, last_delayed(call, survey));
+  if (may_be_delayed) {
+    Instant delayed = is_uncommitted ? now : last_delayed(call, survey);
+    if (is_on_server && state_of(call, survey).is_down) {
+      delayed = std::min(delayed, state_of(call, survey).down_since);
+    }
+    since = std::max(since, delayed);
   }
+  const Duration new_stalls = stalls_.total() - stalled;
+  stalled += new_stalls;
+  started += new_stalls;
+  since = std::min(now, since + new_stalls);
   if (since + call.allowance > now) return since + call.allowance;
   const bool awaits_news = is_on_server && now - started - news_wait_max < call.allowance &&
                            state_of(call, survey).may_have_restarted;

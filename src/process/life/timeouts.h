@@ -6,20 +6,22 @@
 
 #include "calls/gate.h"
 #include "process/life/call_table.h"
+#include "process/life/stall_watch.h"
 
 namespace perdure::process {
 
 /// Decides when a call has waited its whole allowance. The count leaves out the runtime's own
 /// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
-/// calls, a stalled node. None of them holds it while the server is down. It starts afresh in each
+/// calls, a stalled node. Only the last holds it while the server is down. It starts afresh in each
 /// life. While the name service is away, a server that does not answer gets a few seconds more to
 /// show that it has started again.
 class Timeouts {
  public:
   /// `on_timeout` must not call back, nor change the table.
-  Timeouts(io::Loop& loop, const calls::Client& client, const CallTable& table,
+  Timeouts(io::Loop& loop, StallWatch& stalls, const calls::Client& client, const CallTable& table,
            const calls::Gate& gate, std::function<void(CallId)> on_timeout)
       : loop_(loop),
+        stalls_(stalls),
         client_(client),
         table_(table),
         gate_(gate),
@@ -57,6 +59,7 @@ class Timeouts {
   io::Loop& loop_;
   /// One timer serves all calls, and is left running when they are answered.
   io::Timer timer_{loop_, [this] { check(); }};
+  StallWatch& stalls_;
   const calls::Client& client_;
   const CallTable& table_;
   const calls::Gate& gate_;

@@ -1,0 +1,74 @@
+#include "calls/channel.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/loop.h"
+#include "tests/calls/unconnected_client.h"
+
+namespace perdure::calls {
+namespace {
+
+/// A channel with one call, to a server that answers each message as it would a ping.
+class BusyServer : public ::testing::Test, private io::Network {
+ protected:
+  BusyServer() {
+    names::Entry entry;
+    entry.set_volume("volume");
+    entry.set_address("127.0.0.1:1");
+    entry.set_running(true);
+    entry.mutable_position()->set_incarnation(1);
+    channel.announce(entry);
+    testing::set_request(rpc, PERDURE_OP_ENQUEUE, 1, 1);
+    rpc.stage = Rpc::Stage::gated;
+    rpc.route = &route;
+    channel.send(rpc);
+  }
+
+  struct Link final : io::Link {
+    explicit Link(BusyServer& server) : server(server) {}
+    void start(Events given) override { events = std::move(given); }
+    void send(std::string_view) override {
+      reply = server.loop.after(1ms, [this] {
+        ToClient message;
+        message.set_worked(server.worked);
+        events.on_message(message.SerializeAsString());
+      });
+    }
+    [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
+
+    BusyServer& server;
+    Events events;
+    Hold reply;
+  };
+
+  std::unique_ptr<io::Link> dial(const io::Address&, std::string_view) override {
+    return std::make_unique<Link>(*this);
+  }
+  Result<std::unique_ptr<io::Port>> listen(const io::Address&) override { return fail(ENOTSUP); }
+
+  sim::Chance chance{1};
+  sim::Clock clock;
+  sim::Latency latency;
+  sim::Loop loop{clock, chance, latency};
+  std::uint64_t worked = 0;
+  Channel channel{loop, *this, "server", [] { return true; }};
+  Caller caller;
+  testing::NotingSender sender;
+  Route route{channel, caller, sender};
+  Rpc rpc;
+};
+
+TEST_F(BusyServer, ACallQueuesOnlyWhileItsServerGetsThroughThoseOfOtherNodes) {
+  for (int second = 0; second < 10; ++second) {
+    ++worked;
+    clock.run_for(1s);
+  }
+  EXPECT_LE(clock.now() - channel.served_at(), 1100ms);
+
+  clock.run_for(10s);
+
+  EXPECT_GE(clock.now() - channel.served_at(), 9s);
+}
+
+}  // namespace
+}  // namespace perdure::calls
