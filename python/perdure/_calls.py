@@ -87,7 +87,7 @@ def first_number(reply: Reply) -> int:
 
 
 class _Receiver:
-    """Where the runtime puts a result. It outlasts a signal's handler that raises just after that."""
+    """Where the runtime puts a result, so that it outlasts a signal's handler that raises."""
 
     def __init__(self) -> None:
         self.result = _library.Result()
