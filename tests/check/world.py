@@ -362,7 +362,8 @@ class World:
                 text += (f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.number % 5}"\n'
                          f'host = "{m.host}"\n'
                          f'port = 11000\ndir = "{m.name}"\nparts = {m.parts}\n')
-        text += f'[postgres]\nledger-1 = "postgresql://check@{self.machines["pg"].host}/postgres"\n'
+        text += (f'[postgres]\nledger-1 = "postgresql://check@{self.machines["pg"].host}/postgres'
+                 '?sslmode=disable"\n')
         text += f'[redis]\nqueue-1 = "redis://{self.machines["redis"].host}:6379/0"\n'
         (self.site / "site.toml").touch(0o600)
         (self.site / "site.toml").write_text(text)
