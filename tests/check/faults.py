@@ -1,15 +1,17 @@
 """The faults. Each method of Faults that is named in KINDS causes one, and mends it before it
 returns."""
 
+import contextlib
 import itertools
 import json
 import os
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from world import Stuck, sh
+from world import PATIENCE, Stuck, sh
 
 KINDS = """isolate one_way split partial lossy flap cut_servers cut_database power_node power_two
 power_server power_all power_in_recovery stall slow stall_then_power full full_all_nodes
@@ -450,6 +452,29 @@ class Faults:
         self.cycle([stopped], 1)
         self.world.cut([])
 
+    def await_take(self, queue):
+        deadline = time.time() + PATIENCE
+        while not json.loads(self.world.insist("queue", "length", "--json", *queue))["taken"]:
+            if time.time() > deadline:
+                raise Stuck("progress", f"nobody has taken from {queue} in {PATIENCE} s")
+            time.sleep(0.1)
+
+    @contextlib.contextmanager
+    def requeuing(self, queues):
+        """Meanwhile an operator returns what is set aside. A message that is still lent stays."""
+        done = threading.Event()
+
+        def requeue():
+            while not done.wait(0.5):
+                together(lambda queue: self.world.command("queue", "requeue", "--all", *queue),
+                         queues)
+
+        threading.Thread(target=requeue, daemon=True).start()
+        try:
+            yield
+        finally:
+            done.set()
+
     def orphans(self):
         """Holders end while their servers are away, and the nodes crash. Others must then get what
         they held."""
@@ -457,6 +482,8 @@ class Faults:
             f"{how}{self.rng.randrange(10**6)}": how
             for how in ("kill", "exit", "killrm", "exitrm", "purge")}
         together(lambda case: self.start(f"holder-{case}"), cases)
+        queues = [("--server", server, case) for server in ("queue-0", "queue-1") for case in cases]
+        together(self.await_take, queues)
         away = self.rng.choice([self.stores, self.all[5:]])
         off(*away)
 
@@ -472,7 +499,9 @@ class Faults:
         together(end, cases)
         self.rng.choice([self.wipe_node, self.power_two, lambda: self.cycle(self.nodes, 1)])()
         on(*away)
-        together(lambda case: self.start(f"heir-{case}"), cases)
+        # Those that exit write first, so their messages are set aside. The rest must return alone.
+        with self.requeuing([queue for queue in queues if queue[-1].startswith("exit")]):
+            together(lambda case: self.start(f"heir-{case}"), cases)
         for case in (case for case, how in cases.items() if how != "purge"):
             self.world.note(
                 "outlived", wrote=case, holds=self.world.insist("journal", f"holder-{case}", "j",

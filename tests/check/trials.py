@@ -711,6 +711,9 @@ class Trials(Faults):
         while not (tested := full()
                    or self.load.reaches(name, patience=0.2)) and time.time() < deadline:
             pass  # It may also be stopped before the disks are full.
+        if not tested:  # It is made to wait, so another program takes the rest.
+            together(lambda node: node.disk.fill(), self.nodes)
+            tested = full()
         self.wait(2, 3)
         free = [node.disk.free_mib() for node in self.nodes]
         said = self.load.end(name)

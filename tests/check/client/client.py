@@ -527,8 +527,7 @@ def holder():
     wanted += [
         lambda ledger=ledger: perdure.Lease.acquire(ledger.handle, case, 3600)
         for ledger in ledgers]
-    # Last, so that it has done nothing about the messages.
-    wanted += [queue.try_take for queue in queues]
+    wanted += [queue.try_take for queue in queues if ROLE == "heir"]
     names = ["lock", "ledger-0", "ledger-1", "queue-0", "queue-1"]
     signal.signal(signal.SIGTERM, lambda *_: (file.write(b"bye"), os._exit(0)))
     deadline, held = time.monotonic() + 40, {}
@@ -546,6 +545,8 @@ def holder():
     if ROLE == "holder":
         T.note("done")
         T.flush()
+        for queue in queues:  # Last, since even a word to the recorder is a change after a take.
+            held[queue] = queue.take()
         time.sleep(3600)
 
 
