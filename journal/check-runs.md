@@ -1,0 +1,35 @@
+# Runs of the outside check
+
+Every run of [the check](../tests/check/README.md) since release 0.1.0, by somebody who wrote none of the product's code.
+[The promises](promises.md) have the latest result of each. The machine had 32 cores and ran compilers and other tests meanwhile.
+"Load" is the range of its load average, the check's own included.
+
+| Run | Commit | Seed | Seconds, kinds | Load | Calls | Faults | Outages of a process | Power cuts | Held, broken, not exercised | Status |
+|--:|---|--:|---|---|--:|--:|--:|--:|---|---|
+| 1 | `8836dc7` | 99817 | 600, all | 17 to 32 | 0 | 0 | 0 | 0 | 1, 0, 69 | 2: stopped in its set-up |
+| 2 | `8836dc7` | 99817 | 600, all | 19 to 204 | 752,407 | 86 | 1,450 | 286 | 61, 8, 1 | 1 |
+| 3 | `8836dc7` | 58986 | 45, `orphans` and `full_of_output` | about 90 to 130 | 86,975 | 3 | 120 | 42 | 32, 1, 37 | 1 |
+
+## What broke
+
+| Promise | Runs | Evidence | Which bug |
+|---|---|---|---|
+| `damaged-log` | 2 | All 8 journals lacked confirmed writes, after zeros at the start or the end of two nodes' newest log | Of 0.1.0: damage passes for "never written" |
+| `foreign-disk` | 2 | 3 of 4 processes were gone after a start on empty folders | Of 0.1.0: a store has no identity |
+| `replaced-machine` | 2 | 2 journals lacked confirmed writes, and 2 could not be read | Of 0.1.0: a replaced machine still counts as proven |
+| `failed-writes` | 2 | 2 of 4 saves succeeded with a short draft | Of 0.1.0: a failed write is told once |
+| `abandoned-waits` | 2 | 4 of 4 messages went to a dead child | Of 0.1.0: only reads are cancelled |
+| `interrupted-calls` | 2 | 3 of 3 outcomes were lost to a handler | Of 0.1.0: Python's `Call.wait` |
+| `slow-disk` | 2 | Three processes that dirty 16 MiB had checkpoints up to 37 s old, where 30 s is the limit. The others' median age was 1 to 3 s | Of 0.1.0: checkpoints starve. The ages fell within 2 s of the disks' recovery, at the same load, so we infer that the CPU was not the cause |
+| `let-go` | 2 | No heir got its holder's messages | The check's own fault: see below |
+| `let-go` | 3 | One of six killed holders' messages did not return | **New.** A taker that had changed nothing was killed with a file lock held and its servers down. Its exit outlasted the 2 s of grace, and its messages were set aside. A script showed that 3 times of 3 |
+
+## How the check was adapted
+
+It was written for 0.1.0. No limit or seed has changed.
+
+| After run | What it tripped on | The change |
+|--:|---|---|
+| 1 | A PostgreSQL beyond loopback now needs TLS unless its URL says otherwise | The URL has `sslmode=disable`. It has no password |
+| 2 | A message is now set aside if its taker has changed anything, and a holder's word to the recorder counts | A holder takes last. If it is killed, its messages must still return unaided. If it writes and exits, a plain `queue requeue` must return them, which frees none that is still lent |
+| 2 | A flood of output is now made to wait before the disks are full, so `full-node` was not exercised | The check then fills the rest of each disk |
