@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "io/loop_lock.h"
 #include "perdure/ops.h"
+#include "process/life/emulation.h"
 
 namespace perdure::process {
 namespace {
@@ -36,9 +37,12 @@ bool is_runtimes_own(std::uint32_t code) {
 void LoggedCalls::restore(const Image& image) {
   servers_.restore(image, history_.checkpoint());
   table_.emplace(history_.id(), servers_, image.calls());
+  is_old_emulation_ =
+      image.emulation() == old_emulation_version || began_under_old_emulation(history_);
 }
 
-void LoggedCalls::save(Image& image, Checkpoint& checkpoint) const {
+void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {
+  is_old_emulation_ = false;
   servers_.save(image, checkpoint);
   checkpoint.set_input_bytes(table_->input_offset());
   // Requests and answers may be many megabytes. Only the process's own job changes what is saved.
@@ -169,9 +173,26 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   takes_.on_answered(call, outcome);
   release_held(call.handle);
   if (!call.forgotten) return announce(call.id);
+  if (!is_old_emulation_) give_back(call);
   const std::optional<HandleId> unwanted = call.answer.opened;
   table_->erase(call.id);
   if (unwanted) close(*unwanted);
+}
+
+void LoggedCalls::give_back(const Call& call) {
+  const calls::Outcome& got = call.answer.outcome;
+  const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
+  const bool is_message = call.target == SavedCall::SERVER &&
+                          (code == PERDURE_OP_TAKE || code == PERDURE_OP_DEQUEUE) &&
+                          got.error() == 0 && !got.numbers().empty() && !got.strings().empty();
+  const auto handle = table_->handles().find(call.handle);
+  if (!is_message || handle == table_->handles().end() || handle->second.is_stale) return;
+  CallPtr back = table_->prepare(
+      call.handle, code == PERDURE_OP_TAKE
+                       ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0)})
+                       : calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)}));
+  back->forgotten = true;
+  start(std::move(back));
 }
 
 void LoggedCalls::announce(CallId id) {
@@ -212,8 +233,8 @@ void LoggedCalls::forget(CallId id) {
   call->forgotten = true;
   if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
   if (call->is_answered) return table_->erase(id);
-  // It has no effect, and might never end.
-  if (call->may_wait() && !call->is_write()) cancel(id);
+  // It might never end, or take a message that nobody will read.
+  if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
 }
 
 void LoggedCalls::close(HandleId handle) {

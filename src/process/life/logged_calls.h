@@ -22,7 +22,7 @@ class LoggedCalls {
       : history_(history), tape_(tape), takes_(takes), upgrade_point_(upgrade_point) {}
 
   void restore(const Image& image);
-  void save(Image& image, Checkpoint& checkpoint) const;
+  void save(Image& image, Checkpoint& checkpoint);
   void go_live(std::unique_ptr<Dispatcher> dispatcher);
 
   /// Null until the life is live.
@@ -80,6 +80,8 @@ class LoggedCalls {
     return tape_.divergence() ? nullptr : dispatcher_.get();
   }
   void on_answered(Call& call, const Entry::Answered& answered);
+  /// Returns to its queue any message that a forgotten call has got, if the handle is still open.
+  void give_back(const Call& call);
   void announce(CallId id);
 
   const History& history_;
@@ -93,6 +95,8 @@ class LoggedCalls {
   std::vector<CallId> news_;
   std::vector<CallId> taken_news_;
   bool has_changed_ = false;
+  /// Its log is release 0.1.0's, up to the checkpoint that follows its conversion.
+  bool is_old_emulation_ = false;
   /// Closes that the replay saw answered. Their servers may not have been told to forget them.
   std::vector<Closed> closed_;
   std::unique_ptr<Dispatcher> dispatcher_;

@@ -1,0 +1,20 @@
+# A dead child still took a message
+
+**How it showed.** A supervisor killed a worker that waited in `dequeue` or `take`, on a queue that both had open. The
+next message was removed, or lent, for nobody.
+
+**Cause.** The calls of a process that has ended are forgotten, and only forgotten reads were cancelled. A wait for a
+message is a write.
+
+**Fix.** Every forgotten wait is cancelled. If the server had already run it, the node releases the job, or enqueues the
+message again. A log of release 0.1.0 replays without either.
+
+**Test.** `tests/e2e/test_dead_children.py`.
+
+**Cost.** A message that goes back after a `dequeue` has a new ID, at the end of its queue. It goes back in its handle's
+order, so a wait that the parent has begun meanwhile delays it. A child that dies after its answer has arrived counts as
+having got the message.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it.
