@@ -34,7 +34,7 @@ class Pins {
   explicit Pins(store::Store& store) : store_(store) {}
 
   [[nodiscard]] std::shared_ptr<const Pin> find(FileId id);
-  /// Copies a regular file, unless it is unchanged since it was last pinned. Blocks.
+  /// Copies a regular file, unless it holds what it held when it was last pinned. Blocks.
   Result<std::shared_ptr<const Pin>> pin(int fd);
   /// Reads back a file that a record names. Blocks.
   Result<std::shared_ptr<const Pin>> load(const FileRef& file);
@@ -42,6 +42,12 @@ class Pins {
  private:
   /// Device, inode, size and the times of the last changes.
   using Version = std::array<std::int64_t, 7>;
+
+  struct Seen {
+    FileId id;
+    /// Any later change to the file gives it another Version. Otherwise its bytes are compared.
+    bool shows_changes = false;
+  };
 
   /// Seals a filled memfd, and returns the node's one copy of its content.
   Result<std::shared_ptr<const Pin>> keep(Pin pin);
@@ -51,7 +57,7 @@ class Pins {
   std::mutex loading_;
   std::mutex mutex_;
   std::map<FileId, std::weak_ptr<const Pin>> pins_;
-  std::map<Version, FileId> versions_;
+  std::map<Version, Seen> versions_;
   std::deque<std::shared_ptr<const Pin>> recent_;
   std::uint64_t recent_bytes_ = 0;
 };
