@@ -82,6 +82,7 @@ class AddressSpace : public Processor {
   [[nodiscard]] int host_pid() const;
   [[nodiscard]] Duration host_cpu_time() const;
   /// Its own pages in the host's memory, without the files that it shares with other processes.
+  /// Those that a restore has yet to bring in count too.
   [[nodiscard]] std::uint64_t resident_bytes() const;
   [[nodiscard]] Residence residence() const;
 

@@ -94,6 +94,7 @@ class Memory {
   [[nodiscard]] const MemoryMap& layout() const { return map_; }
   [[nodiscard]] std::set<Address> take_dropped_windows() { return map_.take_dropped_windows(); }
   [[nodiscard]] PageKeeper& pages() { return pages_; }
+  [[nodiscard]] const PageKeeper& pages() const { return pages_; }
 
   /// Stores the pages written since the last save. Keeps the blobs and files still in use.
   Result<> save(SavedMemory& saved, image::Snapshot& snapshot);

@@ -59,6 +59,8 @@ class PageKeeper {
 
   /// Into a new address space, whose regions with pages are mapped and writable.
   Result<> restore(const image::SavedPages& saved, image::Source& source);
+  /// Of the pages that the restore left out, and that have yet to come back.
+  [[nodiscard]] std::uint64_t absent_bytes() const;
   /// Brings in whatever is absent, and lists the pages that differ from their mapping's start.
   Result<image::Ranges> list_own();
   [[nodiscard]] HostPages access() const;

@@ -69,6 +69,7 @@ class AbsentPages {
   Result<> fetch_more();
   /// Whether the program is likely to want those soon.
   [[nodiscard]] bool is_urgent() const { return is_urgent_ && !is_complete(); }
+  [[nodiscard]] std::uint64_t absent_bytes() const { return absent_count_ * page_bytes; }
   [[nodiscard]] bool is_complete() const { return absent_count_ == 0; }
 
   /// Once it is complete, and the program is stopped. It does only a part of a large memory, whose

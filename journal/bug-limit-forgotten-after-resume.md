@@ -1,0 +1,12 @@
+# A resumed process was granted its memory twice
+
+**How it showed.** A cache that had grown until `malloc` failed at `--memory 200M` grew to 398 MiB right after a resume, and
+was then parked for good.
+
+**Cause.** Memory in use was what the host had resident, which leaves out the pages that a restore has yet to bring in.
+
+**Fix.** `AddressSpace::resident_bytes` counts those too.
+
+**Test.** `test_the_memory_limit_holds_right_after_a_resume`.
+
+**Cost.** None.
