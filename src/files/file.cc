@@ -34,7 +34,7 @@ Result<std::uint64_t> File::seek(Memo&, std::int64_t, int) { return fail(ESPIPE)
 Result<Status> File::stat(Memo&) { return Status{.inode = 1, .mode = S_IRUSR | S_IWUSR}; }
 Result<> File::change(Memo&, const Change& change) { return fail(change.size ? EINVAL : EPERM); }
 Result<> File::sync(Memo&) { return fail(EINVAL); }
-Result<> File::flush(Memo&) { return {}; }
+Result<> File::flush(Memo&, Closing) { return {}; }
 Result<> File::lock(Memo&, int) { return {}; }
 Result<std::optional<RecordLock>> File::find_conflict(const Caller&, LockRange) { return {}; }
 Result<> File::lock_records(const Caller&, LockRange, bool) { return {}; }

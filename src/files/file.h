@@ -56,6 +56,21 @@ struct RecordLock : LockRange {
 
 struct Caller;
 
+/// Who makes a system call. Both are 0 under the old emulation, which kept no track.
+struct Author {
+  int process = 0;
+  int thread = 0;
+
+  bool operator==(const Author&) const = default;
+};
+
+/// How a process gives up a descriptor.
+enum class Closing {
+  last,     ///< By close(2), and it has no other of this open file.
+  copy,     ///< By close(2), and it has.
+  unasked,  ///< By a call that gives no error for it, such as dup2(2).
+};
+
 /// How mmap(2) and the loader get at a file's bytes.
 struct Mapping {
   enum class Kind {
@@ -106,8 +121,8 @@ class File {
   }
   /// fsync(2).
   virtual Result<> sync(Memo& memo);
-  /// At each close(2), which gives its error.
-  virtual Result<> flush(Memo& memo);
+  /// At each close of a descriptor.
+  virtual Result<> flush(Memo& memo, Closing how);
   /// True if a write to it has an effect beyond the image, other than as output.
   [[nodiscard]] virtual bool is_outward() const { return false; }
   /// False if a lock on it would not hold against every other process, so that each gets ENOLCK.

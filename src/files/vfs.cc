@@ -26,7 +26,9 @@ constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
     : services{outside, spec}, writes(outside), private_files(services, std::move(memory_bytes)) {
   for (int index = 0; index < spec.mounts_size(); ++index) {
-    auto& shared = locks.try_emplace(spec.mounts(index).server(), services, writes).first->second;
+    const std::uint64_t device = Mount::device_of(spec, index);
+    auto& shared =
+        locks.try_emplace(spec.mounts(index).server(), services, writes, device).first->second;
     mounts.push_back(std::make_unique<Mount>(services, writes, shared, index));
   }
   lay_out_tree();
@@ -134,7 +136,30 @@ Result<> Vfs::sync(Memo& memo) {
   return sync_streams(outside(), memo);
 }
 
+Result<> Vfs::sync(Memo& memo, const File& file) {
+  TRY(sync(memo));
+  const auto* mounted = dynamic_cast<const MountedFile*>(&file);
+  if (mounted == nullptr || is_old_emulation()) return {};
+  WriteBehind& writes = parts_->writes;
+  return writes.lost().confirm_server(MountedInode::of(mounted->first_status()), writes.author());
+}
+
+void Vfs::set_author(Author author) {
+  parts_->writes.set_author(is_old_emulation() ? Author{} : author);
+}
+
+void Vfs::on_heard(int process) { parts_->writes.on_heard(process); }
+void Vfs::on_thread_ended(int thread) { parts_->writes.on_thread_ended(thread); }
+bool Vfs::has_writes_in_flight(int process) const { return parts_->writes.has_writes_by(process); }
+bool Vfs::on_process_ended(int process) { return parts_->writes.lost().on_process_ended(process); }
+
+bool Vfs::is_releasing_locks() const {
+  return std::ranges::any_of(parts_->locks,
+                             [](const auto& entry) { return entry.second.is_releasing(); });
+}
+
 Result<> Vfs::drain(Memo& memo) {
+  set_author({});
   TRY(parts_->writes.wait_for_all(memo));
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));

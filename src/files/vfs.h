@@ -76,6 +76,21 @@ class Vfs {
   void release(CallId call);
   /// sync(2): blocks until all that has been written to mounts and streams is durable.
   Result<> sync(Memo& memo);
+  /// syncfs(2): the same, and it fails if a write to that file's server has been lost.
+  Result<> sync(Memo& memo, const File& file);
+
+  /// Call before each attempt at a system call. A write's failure is owed to its author.
+  void set_author(Author author);
+  /// The process has done something from which others may learn that its writes have returned.
+  void on_heard(int process);
+  void on_thread_ended(int thread);
+  /// As of the last `tidy`.
+  [[nodiscard]] bool has_writes_in_flight(int process) const;
+  /// Call once it has none. True if one of them failed and it was not told.
+  [[nodiscard]] bool on_process_ended(int process);
+  /// A `tidy` after an answer may bring a lock nearer to being free.
+  [[nodiscard]] bool is_releasing_locks() const;
+
   /// Call before an image ends. It blocks until the writes on mounts are answered, and fails
   /// if one of them did and the program was never told. Temporary files that belong on a mount go
   /// there.

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "kernel/exec.h"
 #include "kernel/file_mappings.h"
+#include "kernel/hearing.h"
 #include "kernel/old_calls.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
@@ -50,18 +51,22 @@ bool attempt_system_call(System& system, Thread& thread) {
   system.calling_thread = &thread;
   const bool is_late = thread.progress->old_emulation;
   if (is_late) system.vfs().set_old_emulation(true);
+  system.vfs().set_author({thread.process.id, thread.id});
   const Reply reply = run_handler(call);
   if (system.vfs().shared_pages().take_resize()) follow_file_ends(call);
   if (is_late) system.vfs().set_old_emulation(false);
   system.calling_thread = nullptr;
   if (thread.ended || system.lost()) return true;
+  if (system.vfs().has_writes_in_flight(thread.process.id) && may_have_been_heard(call, reply)) {
+    system.vfs().on_heard(thread.process.id);
+  }
 
   if (reply || reply.error().code > 0) {
     leave(thread, reply ? *reply : -reply.error().code);
     return true;
   }
   const int code = reply.error().code;
-  if (const auto signal = next_signal(thread); signal && code != files::blocked_code) {
+  if (const auto signal = next_signal(system, thread); signal && code != files::blocked_code) {
     cut_short(thread, *signal, code == restarting_code);
     return true;
   }

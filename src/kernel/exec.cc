@@ -150,17 +150,24 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
       TRY(find_program(call, std::move(file), command.path, std::move(command.arguments)));
 
   TRY(check_memory_to_load(system, program.main));
+  for (const auto& [number, entry] : process.descriptors.entries()) {
+    if (!entry.close_on_exec || call.is_old_emulation()) continue;
+    TRY(entry.file->flush(call.thread().memo, files::Closing::unasked));
+  }
 
   // After vfork(2), the memory is the parent's to keep.
   const bool borrowed = process.space.use_count() > 1;
   std::shared_ptr<Space> space = process.space;
   halt_threads(system, *space);
+  std::optional<SharedMutexes> mutexes;
+  if (!borrowed && !call.is_old_emulation()) mutexes.emplace(system, process);
   if (borrowed) space = TRY(system.empty_space_like(*space));
   const Result<> loaded = load(
       call, *space, program, {.path = command.path, .environment = std::move(command.environment)});
   if (const auto& cause = space->guest().lost()) system.lose(*cause);
   if (!loaded) {
     const bool intact = loaded.error().code == ENOEXEC || loaded.error().code == E2BIG;
+    if (!intact && mutexes) mutexes->abandon();
     if (!intact && !borrowed && !system.starting) {
       end_process(system, process, SIGSEGV, fmt::format("execve: {}", reason_of(loaded.error())));
     }
@@ -168,6 +175,7 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
   }
   if (system.lost()) return fail(ESRCH);
 
+  if (mutexes) mutexes->abandon();
   enter_program(system, call.thread(), std::move(space));
   process.context.executable = program.path;
   files::Vfs::note_program(process.context,

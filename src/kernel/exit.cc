@@ -46,7 +46,7 @@ void orphan_children(System& system, const Process& process) {
   for (auto& [id, child] : system.processes()) {
     if (child.parent != process.id) continue;
     child.parent = init_process_id;
-    if (child.wait_status) child.reaped = true;
+    if (child.wait_status && !child.awaits_writes) child.reaped = true;
     if (child.parent_death_signal == 0) continue;
     std::ignore = send_signal(system, child,
                               signal_from(system, process, child.parent_death_signal, SI_USER));
@@ -66,6 +66,16 @@ void tell_parent(System& system, Process& child) {
   siginfo_t info = child_changed(system, child, *child.wait_status);
   info.si_signo = child.exit_signal;
   std::ignore = send_signal(system, *parent, info);
+}
+
+/// An exit closes files, and so confirms their writes.
+void announce_exit(System& system, Process& child) {
+  child.awaits_writes = system.vfs().has_writes_in_flight(child.id);
+  if (child.awaits_writes) return;
+  if (system.vfs().on_process_ended(child.id) && child.wait_status == 0) {
+    child.wait_status = W_EXITCODE(EX_IOERR, 0);
+  }
+  tell_parent(system, child);
 }
 
 bool is_last(System& system, const Process& process) {
@@ -159,6 +169,8 @@ void end_thread(System& system, Thread& thread) {
   thread.ended = true;
   if (thread.id == thread.process.id) thread.process.last_name = thread.name;
   thread.memo.clear();
+  system.vfs().on_heard(thread.process.id);
+  system.vfs().on_thread_ended(thread.id);
   thread.process.space->forget(thread);
   release_futexes(system, thread);
 }
@@ -177,7 +189,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
     release(system, process, wait_status);
     hang_up_stopped_groups(system, process);
     orphan_children(system, process);
-    tell_parent(system, process);
+    announce_exit(system, process);
     if (is_first) begin_aftermath(system, wait_status);
     return;
   }
@@ -188,10 +200,22 @@ void end_process(System& system, Process& process, int wait_status, std::string 
   }
 }
 
+void announce_exits(System& system) {
+  bool any = false;
+  for (auto& [id, process] : system.processes()) {
+    if (!process.awaits_writes) continue;
+    announce_exit(system, process);
+    any = true;
+  }
+  if (any) system.sweep();
+}
+
 bool finish_ending(System& system) {
   const Result<> drained = system.vfs().drain(system.ending_memo());
   const bool waiting = !drained && files::must_run_again(drained.error());
   if (waiting && !system.killed_while_ending) return false;
+  const Result<> sent = system.lines().check_drained();
+  if (!sent && files::must_run_again(sent.error()) && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
   const bool keeps = !system.is_old_emulation() && !system.killed_while_ending &&
                      ending.status != signal_status_base + SIGKILL;
@@ -207,6 +231,10 @@ bool finish_ending(System& system) {
                std::generic_category().message(drained.error().code));
   } else if (!drained && ending.status == 0) {
     ending = {signal_status_base + SIGKILL, "SIGKILL, before its last writes were answered"};
+  }
+  if (!sent && !files::must_run_again(sent.error())) {
+    if (ending.status == 0) ending.status = EX_IOERR;
+    add_reason("a peer stopped reading before it had all that was sent");
   }
   if (const std::string left = system.vfs().name_leftovers(); kept && !left.empty()) {
     add_reason("`perdure leftovers` has the files that it left in its private folders: " + left);

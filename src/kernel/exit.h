@@ -14,6 +14,9 @@ void end_thread(System& system, Thread& thread);
 /// The image ends with its last process, and has the status of its first.
 void end_process(System& system, Process& process, int wait_status, std::string reason = {});
 
+/// Tells the parents of the processes that had ended with writes in flight, and now have none.
+void announce_exits(System& system);
+
 /// Once System::ending is set: true when the image's last writes to mounts have been answered.
 /// They returned before that, so a failure among them turns a clean exit into a failed one.
 [[nodiscard]] bool finish_ending(System& system);

@@ -3,6 +3,9 @@
 #include <linux/futex.h>
 
 #include <algorithm>
+#include <functional>
+
+#include "kernel/bytes.h"
 
 namespace perdure::kernel {
 namespace {
@@ -20,26 +23,60 @@ constexpr Address link_mask = ~Address{1};
 /// Set in the key of a word in the shared pages.
 constexpr std::uint64_t shared_bit = 1ULL << 63;
 
+/// What a robust mutex's word becomes when the thread dies, if that holds it.
+std::optional<std::uint32_t> after_death(std::uint32_t word, int thread) {
+  if ((word & FUTEX_TID_MASK) != static_cast<std::uint32_t>(thread)) return std::nullopt;
+  return (word & FUTEX_WAITERS) | FUTEX_OWNER_DIED;
+}
+
 Result<> mark_owner_dead(System& system, const Thread& thread, Address address) {
   Space& space = *thread.process.space;
-  const auto word = TRY(space.memory().read_value<std::uint32_t>(address));
-  if ((word & FUTEX_TID_MASK) != static_cast<std::uint32_t>(thread.id)) return {};
-  const std::uint32_t marked = (word & FUTEX_WAITERS) | FUTEX_OWNER_DIED;
-  TRY(space.memory().write_value(address, marked));
+  const auto marked =
+      after_death(TRY(space.memory().read_value<std::uint32_t>(address)), thread.id);
+  if (!marked) return {};
+  TRY(space.memory().write_value(address, *marked));
   wake_futex(system, space, address, 1);
   return {};
 }
 
-Result<> release_robust_list(System& system, const Thread& thread) {
+/// Gives `visit` the address of each word on the thread's robust list.
+Result<> walk_robust_list(const Thread& thread, const std::function<Result<>(Address)>& visit) {
+  if (thread.robust_list == 0) return {};
   guest::Memory& memory = thread.process.space->memory();
   const auto list = TRY(memory.read_value<RobustList>(thread.robust_list));
   Address entry = list.first & link_mask;
   for (int seen = 0; entry != thread.robust_list && seen < ROBUST_LIST_LIMIT; ++seen) {
-    TRY(mark_owner_dead(system, thread, entry + list.word_offset));
+    TRY(visit(entry + list.word_offset));
     entry = TRY(memory.read_value<Address>(entry)) & link_mask;
   }
   if (list.in_progress == 0) return {};
-  return mark_owner_dead(system, thread, (list.in_progress & link_mask) + list.word_offset);
+  return visit((list.in_progress & link_mask) + list.word_offset);
+}
+
+/// `space` matters only for a word that is not in the shared pages.
+std::vector<Thread*> waiters_on(System& system, const Space* space, std::uint64_t key,
+                                std::uint32_t bits) {
+  std::vector<Thread*> waiters;
+  for (auto& [id, thread] : system.threads()) {
+    if (!thread.progress || !thread.progress->futex) continue;
+    const FutexWait& wait = *thread.progress->futex;
+    const bool in_reach = (key & shared_bit) != 0 || thread.process.space.get() == space;
+    if (in_reach && wait.key == key && (wait.bits & bits) != 0) waiters.push_back(&thread);
+  }
+  std::ranges::sort(waiters, {},
+                    [](const Thread* thread) { return thread->progress->futex->ticket; });
+  return waiters;
+}
+
+int wake(const std::vector<Thread*>& waiters, int count) {
+  int woken = 0;
+  for (Thread* waiter : waiters) {
+    if (woken >= count) break;
+    waiter->progress->futex.reset();
+    waiter->progress->parked = false;
+    ++woken;
+  }
+  return woken;
 }
 
 }  // namespace
@@ -52,34 +89,43 @@ std::uint64_t futex_key(const Space& space, Address address) {
 
 std::vector<Thread*> futex_waiters(System& system, const Space& space, Address address,
                                    std::uint32_t bits) {
-  const std::uint64_t key = futex_key(space, address);
-  std::vector<Thread*> waiters;
-  for (auto& [id, thread] : system.threads()) {
-    if (!thread.progress || !thread.progress->futex) continue;
-    const FutexWait& wait = *thread.progress->futex;
-    const bool in_reach = (key & shared_bit) != 0 || thread.process.space.get() == &space;
-    if (in_reach && wait.key == key && (wait.bits & bits) != 0) waiters.push_back(&thread);
-  }
-  std::ranges::sort(waiters, {},
-                    [](const Thread* thread) { return thread->progress->futex->ticket; });
-  return waiters;
+  return waiters_on(system, &space, futex_key(space, address), bits);
 }
 
 int wake_futex(System& system, const Space& space, Address address, int count, std::uint32_t bits) {
-  int woken = 0;
-  for (Thread* waiter : futex_waiters(system, space, address, bits)) {
-    if (woken >= count) break;
-    waiter->progress->futex.reset();
-    waiter->progress->parked = false;
-    ++woken;
+  return wake(futex_waiters(system, space, address, bits), count);
+}
+
+SharedMutexes::SharedMutexes(System& system, const Process& process)
+    : system_(system), files_(process.space->notes.shared) {
+  if (files_.empty()) return;
+  for (const Thread* thread : system.threads_of(process)) {
+    std::ignore = walk_robust_list(*thread, [&](Address address) -> Result<> {
+      TRY(process.space->memory().read_value<std::uint32_t>(address));
+      const std::uint64_t key = futex_key(*process.space, address);
+      if ((key & shared_bit) != 0) held_.emplace_back(key, thread->id);
+      return {};
+    });
   }
-  return woken;
+}
+
+void SharedMutexes::abandon() const {
+  image::SharedPages& pages = system_.vfs().shared_pages();
+  for (const auto& [key, thread] : held_) {
+    const Address place = key & ~shared_bit;
+    const auto word = leading<std::uint32_t>(pages.load(place, sizeof(std::uint32_t)));
+    const auto marked = after_death(word.value_or(0), thread);
+    if (!marked) continue;
+    pages.store(place, to_bytes(*marked));
+    wake(waiters_on(system_, nullptr, key, any_futex_bits), 1);
+  }
 }
 
 void release_futexes(System& system, Thread& thread) {
   Space& space = *thread.process.space;
   // Like Linux, this gives up quietly at a bad address.
-  if (thread.robust_list != 0) std::ignore = release_robust_list(system, thread);
+  std::ignore = walk_robust_list(
+      thread, [&](Address address) { return mark_owner_dead(system, thread, address); });
   if (thread.clear_id_at != 0 && space.memory().write_value(thread.clear_id_at, 0)) {
     wake_futex(system, space, thread.clear_id_at, 1);
   }

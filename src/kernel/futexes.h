@@ -24,4 +24,20 @@ int wake_futex(System& system, const Space& space, Address address, int count,
 /// For a thread that is ending: marks the robust mutexes that it holds, and wakes whoever joins it.
 void release_futexes(System& system, Thread& thread);
 
+/// The robust mutexes that a process's threads hold in shared pages, noted before execve(2)
+/// replaces the memory that lists them.
+class SharedMutexes {
+ public:
+  SharedMutexes(System& system, const Process& process);
+  /// Marks their owners as dead, and wakes a waiter of each.
+  void abandon() const;
+
+ private:
+  System& system_;
+  /// So that their pages stay.
+  std::map<Address, files::FileRef> files_;
+  /// Their keys, with their owners.
+  std::vector<std::pair<std::uint64_t, int>> held_;
+};
+
 }  // namespace perdure::kernel

@@ -80,7 +80,7 @@ class ParallelKernel final : public HostedKernel {
     for (auto& [id, thread] : system().threads()) {
       if (!thread.run) continue;
       any_runs = true;
-      if (thread.process.stopped || has_signal_to_act_on(thread))
+      if (thread.process.stopped || has_signal_to_act_on(system(), thread))
         thread.run->processor->interrupt();
     }
     if (any_runs && !is_halting_) start_threads();

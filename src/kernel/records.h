@@ -104,6 +104,8 @@ struct Process final : files::ProcessView {
   bool holds_parent = false;
   /// Set once it has ended, as wait(2) gives it.
   std::optional<int> wait_status;
+  /// It has ended, but nobody is told so until its writes on mounts are answered.
+  bool awaits_writes = false;
   /// Nobody will ask about it again. System::sweep removes it.
   bool reaped = false;
 

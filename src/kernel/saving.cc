@@ -177,6 +177,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   saved.set_stopped(process.stopped);
   if (process.unreported_change) saved.set_unreported_change(*process.unreported_change);
   saved.set_exit_signal(process.exit_signal);
+  saved.set_awaits_writes(process.awaits_writes);
   saved.set_holds_parent(process.holds_parent);
   if (process.wait_status) saved.set_wait_status(*process.wait_status);
 }
@@ -210,6 +211,7 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   process.stopped = saved.stopped();
   if (saved.has_unreported_change()) process.unreported_change = saved.unreported_change();
   process.exit_signal = saved.exit_signal();
+  process.awaits_writes = saved.awaits_writes();
   process.holds_parent = saved.holds_parent();
   if (saved.has_wait_status()) process.wait_status = saved.wait_status();
   return {};
@@ -237,6 +239,8 @@ void save_schedule(const Schedule& schedule, SavedKernel& saved) {
   saved.set_turn_left(schedule.turn_left);
   saved.set_cpu_time_charged_ns(schedule.cpu_time_charged.count());
   saved.set_system_time_charged_ns(schedule.system_time_charged.count());
+  saved.set_resumes_served(schedule.resumes_served);
+  saved.set_signals_served(schedule.signals_served);
   if (schedule.wake_at) saved.set_wake_at_ns(schedule.wake_at->count());
   if (schedule.wall_offset) saved.set_wall_offset_ns(schedule.wall_offset->count());
 }
@@ -247,6 +251,8 @@ Schedule restore_schedule(const SavedKernel& saved) {
   schedule.cpu_time_charged = Duration{saved.cpu_time_charged_ns()};
   if (saved.has_wall_offset_ns()) schedule.wall_offset = Duration{saved.wall_offset_ns()};
   schedule.system_time_charged = Duration{saved.system_time_charged_ns()};
+  schedule.resumes_served = saved.resumes_served();
+  schedule.signals_served = saved.signals_served();
   return schedule;
 }
 
@@ -292,6 +298,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   }
   for (const auto& [id, thread] : threads_) save_thread(thread, *saved.add_threads(), saver);
   requests_.save(saved);
+  *saved.mutable_lines() = lines_.save();
   *saved.mutable_unix_network() = unix_network_.save(saver);
 
   saved.mutable_identity()->set_host_name(identity_.host_name);
@@ -331,7 +338,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   SignalFile::add_kind(restorer, *this);
   TimerFile::add_kind(restorer, *this);
   UnixSocket::add_kind(restorer, *this);
-  InternetSocket::add_kind(restorer, vfs_);
+  InternetSocket::add_kind(restorer, *this);
   Epoll::add_kind(restorer);
   EventCounter::add_kind(restorer);
   Handle::add_kind(restorer, vfs_, requests_);
@@ -361,6 +368,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
     TRY(restore_thread(add_thread(entry.id(), *process), entry, restorer));
   }
   requests_.restore(saved);
+  lines_.restore(saved.lines());
 
   operators_signal = saved.operators_signal();
   if (saved.has_aftermath()) {

@@ -23,7 +23,8 @@ bool may_move(System& system, const Thread& thread) {
   if (thread.process.stopped) return false;
   const std::optional<Deadline>& deadline = thread.progress->deadline;
   return !thread.progress->parked ||
-         (deadline && deadline->is_due(system.outside().last_clocks())) || next_signal(thread);
+         (deadline && deadline->is_due(system.outside().last_clocks())) ||
+         next_signal(system, thread);
 }
 
 /// True if anything changed.
@@ -111,9 +112,29 @@ bool is_deadlocked(System& system) {
                               [](const auto& entry) { return entry.second.can_run(); });
 }
 
+void tidy(System& system) {
+  system.vfs().tidy();
+  if (!system.is_old_emulation()) system.lines().tidy();
+}
+
+std::uint64_t count_pending_signals(System& system) {
+  std::uint64_t count = 0;
+  for (const auto& [id, process] : system.processes()) count += process.pending.size();
+  return count;
+}
+
+/// A thread may wait for a resume, or for a signal that all of them block.
+bool has_unserved_event(System& system) {
+  return !system.is_old_emulation() &&
+         (system.schedule.resumes_served != system.outside().resumes().count ||
+          system.schedule.signals_served != count_pending_signals(system));
+}
+
 /// True if something that the blocked thread may be waiting for has come from Outside.
 bool may_have_news(System& system, const Thread& thread) {
-  if (thread.progress->parked || !system.requests().outside_has_news()) return false;
+  if (thread.progress->parked) return false;
+  if (has_unserved_event(system)) return true;
+  if (!system.requests().outside_has_news()) return false;
   if (thread.progress->call_in_flight || system.requests().has_news()) return true;
   // A wait for a lock on a mount is a call, though a signal may end it.
   if (thread.memo.has_calls()) return true;
@@ -121,12 +142,21 @@ bool may_have_news(System& system, const Thread& thread) {
                              [](const auto& entry) { return entry.second.file->has_arrival(); });
 }
 
+/// True if an answer may have come that no thread waits for, but that frees a lock or ends an exit.
+bool may_have_chores(System& system) {
+  const auto awaits_writes = [](const auto& entry) { return entry.second.awaits_writes; };
+  return !system.is_old_emulation() && system.requests().outside_has_news() &&
+         (system.vfs().is_releasing_locks() ||
+          std::ranges::any_of(system.processes(), awaits_writes));
+}
+
 }  // namespace
 
 void settle(System& system) {
   system.requests().refresh();
   // What this frees may be what a blocked call waits for.
-  system.vfs().tidy();
+  tidy(system);
+  announce_exits(system);
   fire_timers(system);
   // A handler that reads a clock may bring a timer or a deadline due.
   outside::Clocks seen{};
@@ -136,10 +166,12 @@ void settle(System& system) {
   } while (!system.lost() && (fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
 
-  system.vfs().tidy();
+  tidy(system);
   if (!system.is_parallel()) choose_thread(system);
   const Alarm alarm = next_alarm(system, seen);
   Schedule& schedule = system.schedule;
+  schedule.resumes_served = system.outside().resumes().count;
+  schedule.signals_served = count_pending_signals(system);
   if (std::exchange(schedule.wake_at, alarm.at) != alarm.at) system.outside().wake_at(alarm.at);
   schedule.wall_offset.reset();
   if (alarm.follows_wall) schedule.wall_offset = wall_offset(system.outside().last_clocks());
@@ -156,12 +188,12 @@ Thread* chosen_thread(System& system) {
 }
 
 bool others_are_waiting(System& system) {
-  if (is_due(system, system.schedule.wake_at)) return true;
+  if (is_due(system, system.schedule.wake_at) || may_have_chores(system)) return true;
   const std::optional<Duration>& offset = system.schedule.wall_offset;
   if (offset && has_jumped(*offset, system.outside().last_clocks())) return true;
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {
     const auto& [id, thread] = entry;
-    if (has_signal_to_act_on(thread)) return true;
+    if (has_signal_to_act_on(system, thread)) return true;
     if (id == system.schedule.running_thread || thread.process.stopped) return false;
     return !thread.progress || may_have_news(system, thread);
   });

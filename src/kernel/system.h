@@ -11,6 +11,7 @@
 #include "guest/launcher.h"
 #include "kernel/kernel.h"
 #include "kernel/lender.h"
+#include "kernel/objects/internet/lines.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/unix_network.h"
 #include "kernel/proc/proc_tree.h"
@@ -39,6 +40,9 @@ struct Schedule {
   Duration system_time_charged{};
   /// Set if a jump of the wall clock would outdate `wake_at`: its offset when that was worked out.
   std::optional<Duration> wall_offset;
+  /// When the blocked threads were last served: the count of resumes, and of pending signals.
+  std::uint64_t resumes_served = 0;
+  std::uint64_t signals_served = 0;
 };
 
 /// How many cores the image has kept busy. It is worked out only when a program asks.
@@ -85,6 +89,7 @@ class System {
   [[nodiscard]] bool is_parallel() const { return spec_.has_parallel_cores(); }
   [[nodiscard]] files::Vfs& vfs() { return vfs_; }
   [[nodiscard]] UnixNetwork& unix_network() { return unix_network_; }
+  [[nodiscard]] Lines& lines() { return lines_; }
   [[nodiscard]] Requests& requests() { return requests_; }
 
   /// By ID, which is the order of every choice among them.
@@ -169,6 +174,7 @@ class System {
   // Each of these refers to those before it.
   ProcTree proc_tree_{*this};
   Requests requests_;
+  Lines lines_{outside_};
   files::Vfs vfs_;
   UnixNetwork unix_network_;
   std::map<int, Process> processes_;

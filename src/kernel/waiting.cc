@@ -59,7 +59,7 @@ Duration Wait::time_left() const {
 }
 
 std::unexpected<Error> Wait::block() const {
-  return next_signal(call_.thread()) ? fail(EINTR) : files::waiting();
+  return next_signal(call_.system(), call_.thread()) ? fail(EINTR) : files::waiting();
 }
 
 std::unexpected<Error> Wait::park() const {

@@ -29,6 +29,10 @@ enum NetworkCode : std::uint32_t {
   network_set_options = 6,
   /// As `network_send`, with MSG_MORE.
   network_send_more = 7,
+  /// (socket) -> (), once the host has taken all that was sent. The stream will then end in order.
+  /// One that goes without this, or `network_finish`, is reset, so that its peer sees it was cut.
+  /// ETIMEDOUT if the socket has been forgotten, and the peer has stopped reading.
+  network_close = 8,
 };
 
 /// As setsockopt(2) takes it. A string of options is an array of these, and either of the calls

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "base/hash.h"
+#include "perdure/ops.h"
 
 namespace perdure::testing {
 namespace {
@@ -23,8 +24,12 @@ CallId FakeOutside::start(HandleId queue, std::function<outside::Answer()> run) 
 }
 
 bool FakeOutside::answer_one() {
-  if (queues_.empty()) return false;
-  const auto queue = std::next(queues_.begin(), static_cast<long>(chance_() % queues_.size()));
+  std::vector<decltype(queues_)::iterator> open;
+  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
+    if (!stalls_writes || !queue->second.front().is_write) open.push_back(queue);
+  }
+  if (open.empty()) return false;
+  const auto queue = open[chance_() % open.size()];
   const Pending pending = std::move(queue->second.front());
   queue->second.pop_front();
   if (queue->second.empty()) queues_.erase(queue);
@@ -63,7 +68,18 @@ Result<CallId> FakeOutside::attach(std::string_view, std::string_view folder) {
 }
 
 Result<CallId> FakeOutside::call(HandleId handle, const calls::Operation& operation) {
-  return start(handle, [this, handle, operation] { return storage.run(handle, operation); });
+  const CallId call =
+      start(handle, [this, handle, operation] { return storage.run(handle, operation); });
+  queues_[handle].back().is_write =
+      operation.code() == PERDURE_OP_WRITE || operation.code() == PERDURE_OP_APPEND;
+  return call;
+}
+
+Result<CallId> FakeOutside::ask_network(calls::Operation operation) {
+  if (!network) return fail(ENETUNREACH);
+  if (answers_.size() >= outside::calls_max) return fail(EAGAIN);
+  return start(
+      {}, [this, operation = std::move(operation)] { return outside::Answer{network(operation)}; });
 }
 
 void FakeOutside::close(HandleId handle) {

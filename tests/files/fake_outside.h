@@ -36,6 +36,10 @@ class FakeOutside : public outside::Outside {
   outside::Resumes resumes_so_far;
   std::size_t syncs = 0;
   std::size_t yields = 0;
+  /// While it is set, no write to a file is answered, nor any later call on its handle.
+  bool stalls_writes = false;
+  /// Answers `ask_network`, if it is set.
+  std::function<calls::Outcome(const calls::Operation&)> network;
 
   outside::Clocks read_clocks() override { return last_clocks(); }
   Duration read_cpu_time() override { return {}; }
@@ -48,7 +52,7 @@ class FakeOutside : public outside::Outside {
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
   Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
   Result<CallId> ask_host(calls::Operation operation) override;
-  Result<CallId> ask_network(calls::Operation) override { return fail(ENETUNREACH); }
+  Result<CallId> ask_network(calls::Operation operation) override;
   Result<CallId> read_input() override;
   Result<CallId> sync_streams() override;
   Result<CallId> yield() override;
@@ -83,6 +87,7 @@ class FakeOutside : public outside::Outside {
   struct Pending {
     CallId call;
     std::function<outside::Answer()> run;
+    bool is_write = false;
   };
 
   std::mt19937_64 chance_;

@@ -87,7 +87,7 @@ Result<> Process::close(int descriptor) {
   return run([&](const Caller& caller) -> Result<> {
     const files::FileRef file = TRY(caller.file(descriptor));
     std::ignore = caller.descriptors.remove(descriptor);
-    return file->flush(caller.memo);
+    return file->flush(caller.memo, files::Closing::last);
   });
 }
 

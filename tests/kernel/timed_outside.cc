@@ -46,7 +46,7 @@ outside::Clocks TimedOutside::last_clocks() const {
 }
 
 Result<CallId> TimedOutside::attach(std::string_view server, std::string_view folder) {
-  if (server != "storage-0") return fail(EACCES);
+  if (!server.starts_with("storage-")) return fail(EACCES);
   return FakeOutside::attach(server, folder);
 }
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "files/mounts/mounted_file.h"
 #include "files/tree/status.h"
@@ -27,14 +28,13 @@ bool tells_rights(const calls::Outcome& status) {
   return status.numbers_size() >= refusals_index + 3;
 }
 
-/// Mounts of one server share a device, so that programs can tell when two paths are one file.
-std::uint64_t device_of(const outside::Spec& spec, int index) {
+}  // namespace
+
+std::uint64_t Mount::device_of(const outside::Spec& spec, int index) {
   const auto first =
       std::ranges::find(spec.mounts(), spec.mounts(index).server(), &outside::Mount::server);
   return first_server_device + (static_cast<std::uint64_t>(first - spec.mounts().begin()) << 20);
 }
-
-}  // namespace
 
 Mount::Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index)
     : services_(services),
@@ -126,6 +126,10 @@ Result<FileRef> Mount::create(Memo& memo, std::string_view path) {
 Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, int flags, std::string path) {
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
+  // A new file may also have the number of one that somebody else has removed.
+  if ((flags & (O_TRUNC | O_EXCL)) != 0 && status.size == 0) {
+    writes_.lost().on_emptied(MountedInode::of(status));
+  }
   return std::make_shared<MountedFile>(Opening{services_, flags, std::move(path), status}, *this,
                                        memo.take_handle(reply.key),
                                        reply.outcome->opened().object());
@@ -143,7 +147,7 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
                                 const calls::Operation& operation) {
   const Route& first = *routes.begin();
   Memo& memo = first.place->caller.memo;
-  TRY(writes_.wait_for_all(memo));
+  TRY(writes_.wait_for_preceding(memo, device_));
   TRY(locks_.wait_for_releases(memo));
   const Reply reply =
       TRY(first.start ? ask_handle(memo, *first.start, operation) : ask_root(memo, operation));
@@ -162,6 +166,35 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
   if (at_end && !route.place->follow) return fail(ELOOP);
   return route.place->through_link(route.place->path.size() - (route.path.size() - size),
                                    outcome.strings(0));
+}
+
+Result<std::optional<Status>> Mount::stat_if_any_lost(Place& place) {
+  Memo& memo = place.caller.memo;
+  if (services_.is_old_emulation()) return std::nullopt;
+  TRY(writes_.wait_for_preceding(memo, device_));
+  if (memo.first(Key("any lost"), writes_.lost().empty() ? 0 : 1) == 0) return std::nullopt;
+  const Result<Status> status = stat(place);
+  if (!status && status.error().code > 0) return std::nullopt;
+  return TRY(status);
+}
+
+// Each is passed for good, so that a later loss cannot fail a call that has been made.
+Result<> Mount::check_not_spoiled(Place& place) {
+  const std::optional<Status> status = TRY(stat_if_any_lost(place));
+  const Key passed("not spoiled");
+  if (!status || place.caller.memo.note(passed) != nullptr) return {};
+  TRY(writes_.lost().check(MountedInode::of(*status)));
+  place.caller.memo.set_note(passed, {});
+  return {};
+}
+
+Result<std::optional<Status>> Mount::allow_destroying(Place& place) {
+  const std::optional<Status> status = TRY(stat_if_any_lost(place));
+  const Key passed("may destroy");
+  if (!status || status->size == 0 || place.caller.memo.note(passed) != nullptr) return status;
+  TRY(writes_.lost().allow_destroying(MountedInode::of(*status), writes_.author()));
+  place.caller.memo.set_note(passed, {});
+  return status;
 }
 
 Result<> Mount::ask_about_two(Place& from, Place& to, calls::Operation operation) {
@@ -215,6 +248,7 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     if (!existing && existing.error().code == ENOENT) return fail(EPERM);
     TRY(existing);
   }
+  if ((flags & O_TRUNC) != 0) TRY(allow_destroying(place));
   const Route route = route_to(place);
   const Reply reply = TRY(ask(
       {route}, make_operation(PERDURE_OP_OPEN, {flags & flags_for_server, mode}, {route.path})));
@@ -274,16 +308,25 @@ Result<> Mount::make_symlink(Place& place, std::string_view target) {
 }
 
 Result<> Mount::remove(Place& place, bool folder) {
+  const std::optional<Status> victim = folder ? std::nullopt : TRY(allow_destroying(place));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_REMOVE, {folder ? 1 : 0}, {route.path})));
+  if (victim && victim->links == 1) writes_.lost().on_removed(MountedInode::of(*victim));
   return {};
 }
 
 Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
-  return ask_about_two(from, to, make_operation(PERDURE_OP_RENAME, {flags}));
+  TRY(check_not_spoiled(from));
+  const std::optional<Status> victim = TRY(allow_destroying(to));
+  TRY(ask_about_two(from, to, make_operation(PERDURE_OP_RENAME, {flags})));
+  if (victim && victim->links == 1 && (flags & RENAME_EXCHANGE) == 0) {
+    writes_.lost().on_removed(MountedInode::of(*victim));
+  }
+  return {};
 }
 
 Result<> Mount::link(Place& from, Place& to) {
+  TRY(check_not_spoiled(from));
   return ask_about_two(from, to, make_operation(PERDURE_OP_LINK));
 }
 

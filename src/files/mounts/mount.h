@@ -20,6 +20,9 @@ class Mount final : public FileSystem {
   /// `index` is its place in Spec.mounts. The mounts of one server share `locks`.
   Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index);
 
+  /// Mounts of one server share a device, so that programs can tell when two paths are one file.
+  [[nodiscard]] static std::uint64_t device_of(const outside::Spec& spec, int index);
+
   [[nodiscard]] int index() const { return index_; }
   [[nodiscard]] const outside::Mount& spec() const { return services_.spec.mounts(index_); }
   [[nodiscard]] WriteBehind& writes() const { return writes_; }
@@ -72,6 +75,11 @@ class Mount final : public FileSystem {
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
   Result<Reply> ask_status(Place& place);
+  /// What is there, if a write has been lost and that may be its file. Otherwise it asks nothing.
+  Result<std::optional<Status>> stat_if_any_lost(Place& place);
+  /// These two come before a call, as LostWrites::check and LostWrites::allow_destroying.
+  Result<> check_not_spoiled(Place& place);
+  Result<std::optional<Status>> allow_destroying(Place& place);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);

@@ -9,7 +9,7 @@
 namespace perdure::files {
 
 /// A file or folder of a storage server. The server knows the handle; the cursor is kept here.
-/// A write returns once it has started, and its failure comes at the next write, sync or close.
+/// A write returns once it has started. LostWrites says who is told of its failure.
 class MountedFile final : public NamedFile {
  public:
   /// Takes over the handle. `object` is the server's number for the file.
@@ -33,7 +33,7 @@ class MountedFile final : public NamedFile {
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
   Result<> sync(Memo& memo) override;
-  Result<> flush(Memo& memo) override;
+  Result<> flush(Memo& memo, Closing how) override;
   Result<> lock(Memo& memo, int operation) override;
   Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
@@ -49,10 +49,14 @@ class MountedFile final : public NamedFile {
   Result<> settle_cursor(Memo& memo) override;
   /// For what the program did earlier through other handles, and this one's calls must follow.
   Result<> wait_for_turn(Memo& memo);
+  /// Waits for the file's writes, and fails if it is spoiled. With no asker that tells nobody.
+  Result<> confirm_writes(Memo& memo, std::optional<Author> asker);
   /// An I/O error may mean that the image's locks are lost, which the next write must then say.
   template <typename T>
   Result<T> noting_loss(Result<T> result);
-  [[nodiscard]] WriteBehind::Target target() const { return {handle_, first_status().inode}; }
+  [[nodiscard]] WriteBehind::Target target() const {
+    return {handle_, MountedInode::of(first_status())};
+  }
 
   Mount& mount_;
   WriteBehind& writes_;

@@ -15,6 +15,8 @@ calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file
              static_cast<std::int64_t>(range.start), static_cast<std::int64_t>(range.end)});
 }
 
+constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
+
 }  // namespace
 
 LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
@@ -42,7 +44,7 @@ std::uint64_t ServerLocks::token() const {
 }
 
 Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits) {
-  TRY(writes_.wait_for_all(memo));
+  TRY(writes_.wait_for_preceding(memo, device_));
   TRY(wait_for_releases(memo));
   const Owner& owner = owners_.at(id);
   // The wait itself takes nothing, so a signal may end it, and the handle's calls pass it.
@@ -93,9 +95,10 @@ Result<std::optional<RecordLock>> ServerLocks::find_conflict(Memo& memo, HandleI
                     static_cast<int>(found[3])};
 }
 
+bool ServerLocks::is_releasing() const { return std::ranges::any_of(owners_, has_left); }
+
 Result<> ServerLocks::wait_for_releases(Memo& memo) {
-  const auto has_left = [](const auto& one) { return one.second.has_left; };
-  if (std::ranges::none_of(owners_, has_left)) return {};
+  if (!is_releasing()) return {};
   // Later owners do not count, so that a busy neighbour cannot hold this call up for ever.
   const LockOwner last{memo.first(Key("last lock owner"), last_owner_.value())};
   if (std::any_of(owners_.begin(), owners_.upper_bound(last), has_left)) return blocked();
@@ -129,7 +132,7 @@ void ServerLocks::tidy() {
 bool ServerLocks::release(LockOwner id, Owner& owner) {
   outside::Outside& outside = services_.outside;
   if (!owner.unlocking) {
-    if (!writes_.are_answered_through(owner.last_write)) return false;
+    if (!writes_.are_answered_through(owner.last_write, device_)) return false;
     const Result<CallId> call =
         outside.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
     if (!call) return false;

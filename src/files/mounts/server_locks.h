@@ -21,7 +21,9 @@ using LockOwner = Id<struct LockOwnerTag>;
 /// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all.
 class ServerLocks {
  public:
-  ServerLocks(Services& services, WriteBehind& writes) : services_(services), writes_(writes) {}
+  /// `device` is that of the server's mounts.
+  ServerLocks(Services& services, WriteBehind& writes, std::uint64_t device)
+      : services_(services), writes_(writes), device_(device) {}
 
   /// `handle` must stay open for as long as `uses` says.
   [[nodiscard]] LockOwner add_owner(HandleId handle, bool whole_file);
@@ -48,6 +50,8 @@ class ServerLocks {
   /// To be called when a call may have been refused for its token.
   void doubt() { confirmed_in_.reset(); }
 
+  /// The locks of an owner that has been dropped are not yet free.
+  [[nodiscard]] bool is_releasing() const;
   /// Moves the releases on.
   void tidy();
 
@@ -76,6 +80,7 @@ class ServerLocks {
 
   Services& services_;
   WriteBehind& writes_;
+  std::uint64_t device_;
   std::map<LockOwner, Owner> owners_;
   LockOwner last_owner_;
   /// The count of resumes at which the server last vouched for the token.

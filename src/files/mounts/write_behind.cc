@@ -1,7 +1,6 @@
 #include "files/mounts/write_behind.h"
 
 #include <algorithm>
-#include <system_error>
 
 #include "files/tree/services.h"
 
@@ -20,14 +19,20 @@ std::uint64_t shape_of(const calls::Operation& write, bool moves_cursor, std::si
 
 }  // namespace
 
-Result<> WriteBehind::wait_for_room(std::size_t size) {
+Result<> WriteBehind::wait_for_room(std::uint64_t device, std::size_t size) {
   reap();
-  for (const Write& write : in_flight_) size += write.size;
-  if (in_flight_.size() >= writes_behind_max || size > bytes_behind_max) return blocked();
+  std::size_t count = 0;
+  for (const Write& write : in_flight_) {
+    if (write.author.process != 0 && write.target.file.device != device) continue;
+    ++count;
+    size += write.size;
+  }
+  if (count >= writes_behind_max || size > bytes_behind_max) return blocked();
   return {};
 }
 
 Result<> WriteBehind::start(Target target, const calls::Operation& write, bool moves_cursor) {
+  lost_.on_written(target.file);
   if (join(target.handle, write, moves_cursor)) return {};
   const std::size_t size = write.strings(0).size();
   const auto is_its_own = [&](const Write& other) { return other.target.handle == target.handle; };
@@ -37,7 +42,8 @@ Result<> WriteBehind::start(Target target, const calls::Operation& write, bool m
   const Result<CallId> call =
       may_grow ? outside_.call_soon(target.handle, write) : outside_.call(target.handle, write);
   if (!call && call.error().code == EAGAIN) return blocked();
-  in_flight_.push_back({TRY(call), target, size, moves_cursor, sequel});
+  in_flight_.push_back(
+      {TRY(call), target, size, moves_cursor, sequel, author_, author_.process != 0});
   writers_.try_emplace(target.handle);
   return {};
 }
@@ -47,7 +53,8 @@ bool WriteBehind::join(HandleId handle, const calls::Operation& write, bool move
                                  [&](const Write& other) { return other.target.handle == handle; });
   const std::string& bytes = write.strings(0);
   if (last == in_flight_.rend() || last->sequel != shape_of(write, moves_cursor, 0) ||
-      last->size + bytes.size() > joined_bytes_max || !outside_.extend(last->call, bytes)) {
+      last->author != author_ || last->size + bytes.size() > joined_bytes_max ||
+      !outside_.extend(last->call, bytes)) {
     return false;
   }
   last->size += bytes.size();
@@ -59,8 +66,14 @@ CallId WriteBehind::newest() const {
   return in_flight_.empty() ? CallId{} : in_flight_.back().call;
 }
 
-bool WriteBehind::are_answered_through(CallId last) const {
-  return in_flight_.empty() || in_flight_.front().call > last;
+void WriteBehind::on_heard(int process) {
+  for (Write& write : in_flight_) write.is_unheard &= write.author.process != process;
+}
+
+bool WriteBehind::are_answered_through(CallId last, std::uint64_t device) const {
+  return std::ranges::all_of(in_flight_, [&](const Write& write) {
+    return write.call > last || (write.is_unheard && write.target.file.device != device);
+  });
 }
 
 template <typename Matches>
@@ -80,15 +93,43 @@ Result<> WriteBehind::wait_for_all(Memo& memo) {
   return wait_for_earlier(memo, Key("all writes"), [](const Write&) { return true; });
 }
 
+Result<> WriteBehind::wait_for_preceding(Memo& memo, std::uint64_t device) {
+  // What others hear of meanwhile cannot matter to a call that may have been made.
+  const Key passed("preceding writes", device);
+  if (author_.process != 0 && memo.note(passed) != nullptr) return {};
+  TRY(wait_for_earlier(memo, Key("all writes"), [&](const Write& write) {
+    return !write.is_unheard || write.target.file.device == device ||
+           write.author.process == author_.process;
+  }));
+  if (author_.process != 0) memo.set_note(passed, {});
+  return {};
+}
+
 Result<> WriteBehind::wait_for_others(Memo& memo, Target target) {
+  // The old emulation did not tell servers apart.
+  const auto is_same = [&](const Write& write) {
+    return write.author.process == 0 ? write.target.file.inode == target.file.inode
+                                     : write.target.file == target.file;
+  };
   return wait_for_earlier(memo, Key("others' writes"), [&](const Write& write) {
-    return write.target.inode == target.inode && write.target.handle != target.handle;
+    return is_same(write) && write.target.handle != target.handle;
   });
 }
 
 Result<> WriteBehind::wait_for_own(Memo& memo, HandleId handle) {
   return wait_for_earlier(memo, Key("own writes", handle.value()),
                           [&](const Write& write) { return write.target.handle == handle; });
+}
+
+Result<> WriteBehind::wait_for_authored(Memo& memo, HandleId handle) {
+  return wait_for_earlier(memo, Key("authored writes"), [&](const Write& write) {
+    return write.target.handle == handle && write.author.process == author_.process;
+  });
+}
+
+bool WriteBehind::has_writes_by(int process) const {
+  return std::ranges::any_of(in_flight_,
+                             [&](const Write& write) { return write.author.process == process; });
 }
 
 Result<> WriteBehind::take_error(HandleId handle) {
@@ -120,25 +161,41 @@ void WriteBehind::reap() {
 
 void WriteBehind::finish(const Write& write, const calls::Outcome& outcome) {
   const auto found = writers_.find(write.target.handle);
-  if (found == writers_.end()) {
-    report(error_in(outcome));
-    return;
+  const bool is_open = found != writers_.end();
+  const int error = error_in(outcome);
+  const bool has_author = write.author.process != 0;
+  if (error != 0 && has_author) {
+    lost_.add(write.target.file, is_open ? write.target.handle : HandleId{}, write.author, error);
   }
+  if (!is_open) return lost_.report(has_author ? 0 : error);
   Writer& writer = found->second;
-  if (writer.error == 0) writer.error = error_in(outcome);
+  if (writer.error == 0) {
+    writer.error = error;
+    writer.is_among_losses = error != 0 && has_author;
+  }
   if (write.moves_cursor && outcome.error() == 0 && !outcome.numbers().empty()) {
     writer.cursor = outcome.numbers(0) + write.size;
   }
 }
 
 void WriteBehind::on_closed(HandleId handle) {
-  if (const auto writer = writers_.extract(handle)) report(writer.mapped().error);
+  if (const auto writer = writers_.extract(handle)) lost_.report(writer.mapped().untold_error());
+  lost_.on_closed(handle);
+}
+
+void WriteBehind::on_thread_ended(int thread) {
+  for (Write& write : in_flight_) {
+    if (write.author.thread == thread) write.author.thread = 0;
+  }
+  lost_.on_thread_ended(thread);
 }
 
 Result<> WriteBehind::check_none_lost() {
-  for (auto& [handle, writer] : writers_) report(std::exchange(writer.error, 0));
-  if (first_untold_error_ != 0) return fail(first_untold_error_);
-  return {};
+  for (auto& [handle, writer] : writers_) {
+    lost_.report(writer.untold_error());
+    writer.error = 0;
+  }
+  return lost_.check_all_told();
 }
 
 bool WriteBehind::has_untold_failure() const {
@@ -146,26 +203,23 @@ bool WriteBehind::has_untold_failure() const {
     const outside::Answer* answer = outside_.answer(write.call);
     return answer != nullptr && error_in(answer->outcome) != 0;
   };
-  return first_untold_error_ != 0 || std::ranges::any_of(in_flight_, has_failed) ||
-         std::ranges::any_of(writers_, [](const auto& entry) { return entry.second.error != 0; });
-}
-
-void WriteBehind::report(int error) {
-  if (error == 0) return;
-  if (first_untold_error_ == 0) first_untold_error_ = error;
-  outside_.report(
-      fmt::format("a write on a mount failed, and no fsync or close told the program: {}",
-                  std::generic_category().message(error)));
+  return lost_.has_untold() || std::ranges::any_of(in_flight_, has_failed) ||
+         std::ranges::any_of(writers_,
+                             [](const auto& entry) { return entry.second.untold_error() != 0; });
 }
 
 SavedWrites WriteBehind::save() const {
   SavedWrites saved;
-  saved.set_first_untold_error(first_untold_error_);
+  lost_.save(saved);
   for (const Write& write : in_flight_) {
     SavedWrites::Write& saved_write = *saved.add_in_flight();
     saved_write.set_call(write.call.value());
     saved_write.set_handle(write.target.handle.value());
-    saved_write.set_inode(write.target.inode);
+    saved_write.set_inode(write.target.file.inode);
+    saved_write.set_device(write.target.file.device);
+    saved_write.set_process(write.author.process);
+    saved_write.set_thread(write.author.thread);
+    saved_write.set_is_unheard(write.is_unheard);
     saved_write.set_size(write.size);
     saved_write.set_moves_cursor(write.moves_cursor);
     saved_write.set_sequel(write.sequel);
@@ -174,23 +228,27 @@ SavedWrites WriteBehind::save() const {
     SavedWrites::Writer& saved_writer = *saved.add_writers();
     saved_writer.set_handle(handle.value());
     saved_writer.set_error(writer.error);
+    saved_writer.set_is_among_losses(writer.is_among_losses);
     if (writer.cursor) saved_writer.set_cursor(*writer.cursor);
   }
   return saved;
 }
 
 void WriteBehind::restore(const SavedWrites& saved) {
-  first_untold_error_ = saved.first_untold_error();
+  lost_.restore(saved);
   for (const SavedWrites::Write& write : saved.in_flight()) {
     in_flight_.push_back({CallId{write.call()},
-                          {HandleId{write.handle()}, write.inode()},
+                          {HandleId{write.handle()}, {write.device(), write.inode()}},
                           write.size(),
                           write.moves_cursor(),
-                          write.sequel()});
+                          write.sequel(),
+                          {write.process(), write.thread()},
+                          write.is_unheard()});
   }
   for (const SavedWrites::Writer& writer : saved.writers()) {
     writers_[HandleId{writer.handle()}] = {
-        writer.error(), writer.has_cursor() ? std::optional(writer.cursor()) : std::nullopt};
+        writer.error(), writer.has_cursor() ? std::optional(writer.cursor()) : std::nullopt,
+        writer.is_among_losses()};
   }
 }
 

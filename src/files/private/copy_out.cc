@@ -49,7 +49,7 @@ Result<> write_content(Memo& memo, Inodes& inodes, Inode& inode, File& copy) {
     offset += TRY(copy.write(memo, inodes.read(inode, offset, size), offset));
     memo.set_note(written_key(inode), std::to_string(offset));
   }
-  return copy.flush(memo);
+  return copy.flush(memo, Closing::last);
 }
 
 /// Of anything but a folder that still holds names.

@@ -32,8 +32,11 @@ struct Services {
 
   /// All that a program or Outside can see must be as in release 0.1.0. Ask afresh each time.
   [[nodiscard]] bool is_old_emulation() const { return old_emulation; }
-  /// Good enough to stamp a file with.
-  [[nodiscard]] Duration now() const { return outside.last_clocks().wall; }
+  /// To stamp a file with. It costs a log entry, since the last reading may be hours of computing
+  /// old.
+  [[nodiscard]] Duration now() const {
+    return (old_emulation ? outside.last_clocks() : outside.read_clocks()).wall;
+  }
   /// The Spec's limit, or 1 GiB if it gives none.
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return spec.memory_bytes_max() > 0 ? spec.memory_bytes_max() : 1 << 30;

@@ -27,7 +27,8 @@ Result<int> ProcessFile::process_behind(const Syscall& call, int descriptor) {
 
 int ProcessFile::poll() {
   const Process* process = system_.find_process(process_);
-  return process == nullptr || process->wait_status ? POLLIN | POLLRDNORM : 0;
+  const bool has_ended = process == nullptr || (process->wait_status && !process->awaits_writes);
+  return has_ended ? POLLIN | POLLRDNORM : 0;
 }
 
 std::string ProcessFile::save(files::Saver&) const {

@@ -13,12 +13,29 @@ namespace {
 
 int lowest(SignalSet signals) { return std::countr_zero(signals) + 1; }
 
+SignalSet signals_in(const PendingSignals& pending) {
+  SignalSet signals = 0;
+  for (const siginfo_t& info : pending) signals |= signal_bit(info.si_signo);
+  return signals;
+}
+
+/// Those that are pending for its process, and that another thread is to handle.
+SignalSet left_to_first_thread(System& system, const Thread& thread) {
+  // These go to whichever thread has used the time.
+  constexpr SignalSet of_cpu_time =
+      signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
+  if (thread.id == thread.process.id || system.is_old_emulation()) return 0;
+  const Thread* first = system.find_thread(thread.process.id);
+  return first == nullptr ? 0 : ~(first->mask | of_cpu_time | signals_in(thread.pending));
+}
+
 /// The pending signals that are not blocked, and have this disposition.
-SignalSet due_signals(const Thread& thread, Disposition wanted) {
+SignalSet due_signals(System& system, const Thread& thread, Disposition wanted) {
   SignalSet due = 0;
   for (SignalSet left = pending_signals(thread) & ~thread.mask; left != 0; left &= left - 1) {
     if (disposition(thread.process, lowest(left)) == wanted) due |= signal_bit(lowest(left));
   }
+  if (due != 0 && wanted == Disposition::handle) due &= ~left_to_first_thread(system, thread);
   return due;
 }
 
@@ -43,23 +60,20 @@ void run_handler(const System& system, Thread& thread, const siginfo_t& info) {
 }  // namespace
 
 SignalSet pending_signals(const Thread& thread) {
-  SignalSet signals = 0;
-  for (const siginfo_t& info : thread.pending) signals |= signal_bit(info.si_signo);
-  for (const siginfo_t& info : thread.process.pending) signals |= signal_bit(info.si_signo);
-  return signals;
+  return signals_in(thread.pending) | signals_in(thread.process.pending);
 }
 
-std::optional<int> next_signal(const Thread& thread) {
-  const SignalSet due =
-      due_signals(thread, Disposition::end) | due_signals(thread, Disposition::handle);
+std::optional<int> next_signal(System& system, const Thread& thread) {
+  const SignalSet due = due_signals(system, thread, Disposition::end) |
+                        due_signals(system, thread, Disposition::handle);
   return due == 0 ? std::nullopt : std::optional(lowest(due));
 }
 
-bool has_signal_to_act_on(const Thread& thread) {
+bool has_signal_to_act_on(System& system, const Thread& thread) {
   if (thread.process.stopped) {
     return (pending_signals(thread) & (signal_bit(SIGCONT) | signal_bit(SIGKILL))) != 0;
   }
-  return next_signal(thread) || due_signals(thread, Disposition::stop) != 0;
+  return next_signal(system, thread) || due_signals(system, thread, Disposition::stop) != 0;
 }
 
 std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
@@ -81,25 +95,25 @@ std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
 bool deliver_signals(System& system, Thread& thread) {
   bool acted = false;
   if (thread.process.stopped) {
-    if (!has_signal_to_act_on(thread)) return false;
+    if (!has_signal_to_act_on(system, thread)) return false;
     if ((pending_signals(thread) & signal_bit(SIGKILL)) == 0)
       continue_process(system, thread.process);
     acted = true;
   }
   while (true) {
-    if (take_signal(thread, due_signals(thread, Disposition::ignore))) continue;
-    if (const auto fatal = take_signal(thread, due_signals(thread, Disposition::end))) {
+    if (take_signal(thread, due_signals(system, thread, Disposition::ignore))) continue;
+    if (const auto fatal = take_signal(thread, due_signals(system, thread, Disposition::end))) {
       end_process(system, thread.process, fatal->si_signo, describe(*fatal));
       return true;
     }
-    if (const auto stop = take_signal(thread, due_signals(thread, Disposition::stop))) {
+    if (const auto stop = take_signal(thread, due_signals(system, thread, Disposition::stop))) {
       stop_process(system, thread.process, stop->si_signo);
       if (thread.process.stopped) return true;
       continue;
     }
     if (thread.progress) return acted;
 
-    if (const auto caught = take_signal(thread, due_signals(thread, Disposition::handle))) {
+    if (const auto caught = take_signal(thread, due_signals(system, thread, Disposition::handle))) {
       run_handler(system, thread, *caught);
       acted = true;
     } else if (thread.mask_to_restore) {

@@ -6,10 +6,11 @@
 
 namespace perdure::kernel {
 
-/// The signal that the thread must act on next: pending, not blocked and not ignored.
-[[nodiscard]] std::optional<int> next_signal(const Thread& thread);
+/// The signal that the thread must act on next: pending, not blocked and not ignored. As on Linux,
+/// a handler for a signal to the whole process runs in its first thread, unless that blocks it.
+[[nodiscard]] std::optional<int> next_signal(System& system, const Thread& thread);
 /// True if there is such a signal, or one that stops or continues its process.
-[[nodiscard]] bool has_signal_to_act_on(const Thread& thread);
+[[nodiscard]] bool has_signal_to_act_on(System& system, const Thread& thread);
 
 /// Those sent to the thread or to its process.
 [[nodiscard]] SignalSet pending_signals(const Thread& thread);

@@ -118,6 +118,7 @@ struct Report {
 };
 
 std::optional<int> status_to_report(const Process& child, int options) {
+  if (child.awaits_writes) return std::nullopt;
   if (child.wait_status) return (options & WEXITED) != 0 ? child.wait_status : std::nullopt;
   const int needed = child.stopped ? WSTOPPED : WCONTINUED;
   return (options & needed) != 0 ? child.unreported_change : std::nullopt;

@@ -10,6 +10,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/memory/pages.h"
 #include "kernel/system.h"
+#include "outside/uploads.h"
 
 namespace perdure::kernel {
 namespace {
@@ -242,6 +243,11 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
                  int flags, Address new_address) {
   const guest::Region* region = memory_of(call).layout().find(address);
   if (region != nullptr && new_size > old_size) {
+    // The new pages might be the archive's next file. Callers fall back to mapping it afresh.
+    if (region->file && region->file->id == outside::bundle_archive(call.system().spec()) &&
+        page_ceil(new_size) > page_ceil(old_size) && !call.is_old_emulation()) {
+      return fail(ENOMEM);
+    }
     const std::uint64_t more = new_size - old_size;
     TRY(check_mapping_limits(call, more, region->is_data() ? more : 0));
     if (region->is_charged()) TRY(call.system().check_memory_for(more));

@@ -33,6 +33,11 @@ void switch_on(int fd, int level, int option) {
   ::setsockopt(fd, level, option, &on, sizeof on);
 }
 
+void reset_at_close(int fd, bool resets) {
+  const linger value{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+  ::setsockopt(fd, SOL_SOCKET, SO_LINGER, &value, sizeof value);
+}
+
 /// The kernel has checked them as Linux would.
 void set_options(int fd, std::string_view options) {
   for (outside::SocketOption option; options.size() >= sizeof option;
@@ -63,6 +68,7 @@ Result<> HostSocket::start_connecting(const calls::Operation& operation, int epo
     // The gate has already gathered what belongs together.
     switch_on(fd_.get(), IPPROTO_TCP, TCP_NODELAY);
     switch_on(fd_.get(), SOL_SOCKET, SO_KEEPALIVE);
+    reset_at_close(fd_.get(), true);
   }
   if (operation.strings_size() > 1) set_options(fd_.get(), operation.strings(1));
   const std::string& peer = operation.strings(0);
@@ -79,6 +85,7 @@ void HostSocket::add(Job job) {
   if (job.request->operation().code() == outside::network_receive) {
     receiving_ = job.id;
   } else {
+    is_closing_ |= job.request->operation().code() == outside::network_close;
     output_.push_back(std::move(job));
   }
   advance();
@@ -114,8 +121,9 @@ Result<calls::Outcome> HostSocket::finish_connecting() {
 }
 
 Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
-  if (operation.code() == outside::network_finish) {
-    ::shutdown(fd_.get(), SHUT_WR);
+  if (operation.code() == outside::network_finish || operation.code() == outside::network_close) {
+    if (operation.code() == outside::network_finish) ::shutdown(fd_.get(), SHUT_WR);
+    reset_at_close(fd_.get(), false);
     return calls::success();
   }
   if (operation.code() == outside::network_set_options) {
@@ -130,6 +138,7 @@ Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
                                    MSG_NOSIGNAL | more, as_address(to), to.size());
     if (taken < 0) return fail(errno);
     sent_ += taken;
+    bytes_sent_ += taken;
   } while (sent_ < bytes.size());
   return calls::success();
 }
@@ -148,6 +157,10 @@ void HostSocket::stop_listening() {
   for (std::optional<CallId>* call : {&opening_, &receiving_}) {
     if (*call) answer_(*std::exchange(*call, std::nullopt), fail(ECANCELED));
   }
+}
+
+void HostSocket::reset_unless_closed() {
+  if (!is_closing_) reset_at_close(fd_.get(), true);
 }
 
 void HostSocket::fail_output(int error) {

@@ -13,6 +13,9 @@
 namespace perdure::process {
 
 /// One socket of the host, and the calls of outside/network.h that wait on it. It never blocks.
+///
+/// Until a stream's last byte has been taken, it is set to be reset when it closes. So the host
+/// does that by itself if the node dies.
 class HostSocket {
  public:
   struct Job {
@@ -33,6 +36,12 @@ class HostSocket {
   void stop_listening();
   void fail_output(int error);
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  /// Its output may go on after it is hung up: it is datagrams, or ends with `network_close`.
+  [[nodiscard]] bool may_linger() const { return !is_stream_ || is_closing_; }
+  /// Rises whenever the host takes some.
+  [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+  /// Unless the program has closed it in order, the peer gets a reset when this goes.
+  void reset_unless_closed();
 
  private:
   Result<> start_connecting(const calls::Operation& operation, int epoll);
@@ -47,6 +56,8 @@ class HostSocket {
   std::optional<CallId> opening_;
   Answer answer_;
   bool is_stream_ = true;
+  bool is_closing_ = false;
+  std::uint64_t bytes_sent_ = 0;
   std::deque<Job> output_;
   /// How much of the first of those the host has taken.
   std::size_t sent_ = 0;

@@ -11,7 +11,7 @@ namespace perdure::process {
 namespace {
 
 /// A process does not end before its bytes have left, so a peer that reads nothing gets this long.
-constexpr Duration linger_max = 30s;
+constexpr Duration linger_max = 60s;
 
 bool opens(const calls::Operation& operation) {
   return operation.code() == outside::network_connect ||
@@ -69,9 +69,22 @@ void SocketTable::hang_up(CallId opening) {
   events_.after_commit([this, opening] {
     Line& line = lines_.at(opening);
     line.socket.stop_listening();
-    if (!line.socket.has_output()) return close(opening);
-    line.linger = facilities_.loop.after(linger_max, [this, opening] { close(opening); });
+    line.socket.reset_unless_closed();
+    if (!line.socket.has_output() || !line.socket.may_linger()) return close(opening);
+    linger(opening);
   });
+}
+
+void SocketTable::linger(CallId opening) {
+  Line& line = lines_.at(opening);
+  line.linger =
+      facilities_.loop.after(linger_max, [this, opening, sent = line.socket.bytes_sent()] {
+        HostSocket& socket = lines_.at(opening).socket;
+        // The host tells of room only once there is much of it.
+        socket.advance();
+        if (socket.has_output() && socket.bytes_sent() != sent) return linger(opening);
+        close(opening);
+      });
 }
 
 void SocketTable::close(CallId opening) {

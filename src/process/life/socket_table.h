@@ -34,7 +34,7 @@ class SocketTable {
   void start(CallId id, std::shared_ptr<const calls::Request> request);
   /// For a call that an earlier life may have made.
   void reset(CallId id) { answer(id, fail(ECONNRESET)); }
-  /// Closes the socket that this call opened, if it did, behind what has been sent on it.
+  /// Closes the socket that this call opened, if it did. outside/network.h says how.
   void hang_up(CallId opening);
 
  private:
@@ -47,6 +47,8 @@ class SocketTable {
   Result<> add_line(CallId opening);
   void perform(HostSocket::Job job);
   void on_ready();
+  /// Gives the peer more time to take a byte.
+  void linger(CallId opening);
   void close(CallId opening);
   void answer(CallId id, Result<calls::Outcome> result);
 

@@ -47,6 +47,15 @@ static void across_fork(void) {
   SHOW(pthread_mutex_lock(&table->mutex) == EOWNERDEAD);
   CHECK(wait(NULL) > 0);
   SHOW(table->total);
+  CHECK(pthread_mutex_init(&table->mutex, &attributes) == 0);
+  if (fork() == 0) {
+    pthread_mutex_lock(&table->mutex);
+    CHECK(sem_post(&table->turns[1]) == 0);
+    execl("/bin/true", "true", NULL);
+  }
+  CHECK(sem_wait(&table->turns[1]) == 0);
+  SHOW(pthread_mutex_lock(&table->mutex) == EOWNERDEAD);
+  CHECK(wait(NULL) > 0);
   SHOW(madvise(table, page, MADV_DONTNEED) + table->total);
 }
 

@@ -46,6 +46,7 @@ Result<std::shared_ptr<InternetSocket>> InternetSocket::make(const Syscall& call
 
 InternetSocket::~InternetSocket() {
   if (inner_ && state_.resets_at_close()) stand_in().reset_peer();
+  if (line_ && state_.resets_at_close()) line_->abort_at_close();
 }
 
 UnixSocket& InternetSocket::stand_in() const { return dynamic_cast<UnixSocket&>(*inner_); }
@@ -146,9 +147,18 @@ Result<> InternetSocket::connect_outside(const Syscall& call, const InternetAddr
   if (is_first && state_.has_chosen_port() && !call.is_old_emulation()) {
     return call.unsupported("TCP connection from a chosen port", EADDRNOTAVAIL);
   }
-  if (is_first) TRY(open_line(call, peer.bytes()));
+  if (is_first) {
+    TRY(open_line(call, peer.bytes()));
+    state_.set_is_connecting(!call.is_old_emulation());
+  }
   const Result<> opened = line_->check_open();
-  if (opened) return memo.note(awaits) != nullptr ? opened : fail(EISCONN);
+  if (opened) {
+    // As on Linux, the first call to find it connected succeeds, such as one that a signal
+    // restarted.
+    const bool is_news = state_.is_connecting() || memo.note(awaits) != nullptr;
+    state_.set_is_connecting(false);
+    return is_news ? opened : fail(EISCONN);
+  }
   if (!is_waiting(opened)) {
     drop_line();
   } else if ((flags() & O_NONBLOCK) != 0) {
@@ -176,11 +186,16 @@ Result<> InternetSocket::aim_datagrams(const Syscall& call, std::string_view add
 
 Result<> InternetSocket::open_line(const Syscall& call, std::string_view peer) {
   const std::string options = call.is_old_emulation() ? "" : options_for_host(state_);
-  std::unique_ptr<Line> line = TRY(Line::open(call.vfs(), family(), is_stream(), peer, options));
+  std::unique_ptr<Line> line = TRY(Line::open(call.system(), family(), is_stream(), peer, options));
   drop_line();
   if (inner_) state_.set_changes(state_.changes() + std::exchange(inner_, nullptr)->changes());
   line_ = std::move(line);
   return {};
+}
+
+Result<> InternetSocket::revive_line() {
+  TRY(line_->reopen_if_resumed(family(), options_for_host(state_)));
+  return await_briefly(*line_);
 }
 
 void InternetSocket::drop_line() {
@@ -220,7 +235,7 @@ Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& mes
     return call.unsupported("IP_RECVERR on a socket that is not connected", EOPNOTSUPP);
   }
   if (!line_) TRY(open_line(call, {}));
-  TRY(await_briefly(*line_));
+  TRY(revive_line());
   return if_ready(line_->send(message.bytes, to));
 }
 
@@ -238,6 +253,7 @@ Result<std::size_t> InternetSocket::send_to_peer(files::Memo& memo, std::string_
   if (!line_ || line_->state().peer_address().empty()) {
     return fail(is_stream() ? EPIPE : EDESTADDRREQ);
   }
+  if (!is_stream()) TRY(revive_line());
   return if_ready(line_->send(bytes, {}, has_more));
 }
 
@@ -319,14 +335,14 @@ std::string InternetSocket::save(files::Saver& saver) const {
   return saved.SerializeAsString();
 }
 
-void InternetSocket::add_kind(files::Restorer& restorer, files::Vfs& vfs) {
+void InternetSocket::add_kind(files::Restorer& restorer, System& system) {
   restorer.add_kind("internet-socket", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedInternetSocket>(file.state()));
     auto socket = std::make_shared<InternetSocket>(saved, file.flags());
     socket->state_.clear_line();
     socket->state_.clear_inner();
     socket->timeouts = {Duration(saved.receive_timeout_ns()), Duration(saved.send_timeout_ns())};
-    if (saved.has_line()) socket->line_ = std::make_unique<Line>(vfs, saved.line());
+    if (saved.has_line()) socket->line_ = std::make_unique<Line>(system, saved.line());
     if (saved.has_inner()) {
       socket->inner_ = std::dynamic_pointer_cast<Socket>(TRY(restorer.file(saved.inner())));
     }

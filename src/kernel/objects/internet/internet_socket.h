@@ -19,7 +19,7 @@ class InternetSocket final : public Socket {
   /// `flags` may hold O_NONBLOCK.
   static Result<std::shared_ptr<InternetSocket>> make(const Syscall& call, int family, int type,
                                                       int protocol, int flags);
-  static void add_kind(files::Restorer& restorer, files::Vfs& vfs);
+  static void add_kind(files::Restorer& restorer, System& system);
 
   InternetSocket(SavedInternetSocket state, int flags) : Socket(flags), state_(std::move(state)) {}
   ~InternetSocket() override;
@@ -67,6 +67,8 @@ class InternetSocket final : public Socket {
   Result<> aim_datagrams(const Syscall& call, std::string_view address);
   Result<> open_line(const Syscall& call, std::string_view peer);
   void drop_line();
+  /// Before a datagram is sent.
+  Result<> revive_line();
   Result<std::size_t> send_to_peer(files::Memo& memo, std::string_view bytes, bool has_more);
   [[nodiscard]] UnixSocket& stand_in() const;
   /// A wait becomes EAGAIN under O_NONBLOCK.

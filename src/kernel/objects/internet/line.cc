@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "files/tree/services.h"
+#include "kernel/system.h"
 #include "outside/network.h"
 
 namespace perdure::kernel {
@@ -15,10 +16,8 @@ constexpr int sends_max = 64;
 constexpr int input_pieces_max = 256;
 constexpr std::size_t datagram_bytes_max = 65507;
 
-}  // namespace
-
-Result<std::unique_ptr<Line>> Line::open(files::Vfs& vfs, int family, bool is_stream,
-                                         std::string_view peer, std::string_view options) {
+Result<SavedLine> start_opening(files::Vfs& vfs, int family, bool is_stream, std::string_view peer,
+                                std::string_view options) {
   const auto code = is_stream ? outside::network_connect : outside::network_open_datagrams;
   calls::Operation operation = files::make_operation(code, {family}, {peer});
   if (!options.empty()) operation.add_strings(std::string(options));
@@ -29,13 +28,51 @@ Result<std::unique_ptr<Line>> Line::open(files::Vfs& vfs, int family, bool is_st
   state.set_opening(TRY(call).value());
   state.set_resumes(vfs.outside().resumes().count);
   state.set_peer_address(std::string(peer));
-  return std::make_unique<Line>(vfs, std::move(state));
+  return state;
 }
 
-Line::~Line() {
+}  // namespace
+
+Result<std::unique_ptr<Line>> Line::open(System& system, int family, bool is_stream,
+                                         std::string_view peer, std::string_view options) {
+  return std::make_unique<Line>(system,
+                                TRY(start_opening(system.vfs(), family, is_stream, peer, options)));
+}
+
+Line::Line(System& system, SavedLine state)
+    : vfs_(system.vfs()), lines_(system.lines()), state_(std::move(state)) {
+  lines_.add(CallId{state_.opening()}, *this);
+}
+
+Line::~Line() { release(); }
+
+void Line::release() {
   for (const SavedLine::Send& send : state_.sends()) vfs_.release(CallId{send.call()});
   if (state_.receiving() != 0) vfs_.release(CallId{state_.receiving()});
-  vfs_.release(CallId{state_.opening()});
+  const CallId opening{state_.opening()};
+  lines_.remove(opening);
+  if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
+    lines_.close_in_order(opening);
+  } else {
+    vfs_.release(opening);
+  }
+}
+
+Result<> Line::reopen_if_resumed(int family, std::string_view options) {
+  if (state_.is_stream() || state_.resumes() == vfs_.outside().resumes().count ||
+      vfs_.is_old_emulation()) {
+    return {};
+  }
+  SavedLine fresh = TRY(start_opening(vfs_, family, false, state_.peer_address(), options));
+  reap_input();
+  fresh.mutable_input()->Swap(state_.mutable_input());
+  fresh.set_input_ended(state_.input_ended());
+  fresh.set_output_ended(state_.output_ended());
+  fresh.set_changes(changes());
+  release();
+  state_ = std::move(fresh);
+  lines_.add(CallId{state_.opening()}, *this);
+  return {};
 }
 
 const calls::Outcome* Line::outcome_of(std::uint64_t call) const {

@@ -6,9 +6,12 @@
 
 #include "files/vfs.h"
 #include "kernel/objects/internet/internet.pb.h"
+#include "kernel/objects/internet/lines.h"
 #include "kernel/objects/socket.h"
 
 namespace perdure::kernel {
+
+class System;
 
 /// The image's side of a socket on the host: TCP to one peer, or UDP.
 ///
@@ -18,9 +21,9 @@ namespace perdure::kernel {
 class Line {
  public:
   /// `peer` may be empty for datagrams.
-  static Result<std::unique_ptr<Line>> open(files::Vfs& vfs, int family, bool is_stream,
+  static Result<std::unique_ptr<Line>> open(System& system, int family, bool is_stream,
                                             std::string_view peer, std::string_view options);
-  Line(files::Vfs& vfs, SavedLine state) : vfs_(vfs), state_(std::move(state)) {}
+  Line(System& system, SavedLine state);
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
   ~Line();
@@ -28,6 +31,11 @@ class Line {
   [[nodiscard]] const SavedLine& state() const { return state_; }
   /// Succeeds once it is connected.
   Result<> check_open();
+  /// For datagrams, whose socket on the host went with an earlier life: opens another.
+  Result<> reopen_if_resumed(int family, std::string_view options);
+  /// The peer will get a reset when this goes.
+  void abort_at_close() { aborts_ = true; }
+  void reap_sends();
 
   Result<std::size_t> send(std::string_view bytes, std::string_view to, bool has_more = false);
   Result<Socket::Message> receive(std::size_t size, bool peek);
@@ -45,7 +53,8 @@ class Line {
  private:
   /// Acts on the answers that have come, and asks for more input.
   void refresh();
-  void reap_sends();
+  /// Gives up its calls, and so its socket.
+  void release();
   void reap_input();
   void ask_for_input();
   Result<CallId> start(std::uint32_t code, std::initializer_list<std::string_view> strings = {});
@@ -55,7 +64,9 @@ class Line {
   void note_change() { state_.set_changes(state_.changes() + 1); }
 
   files::Vfs& vfs_;
+  Lines& lines_;
   SavedLine state_;
+  bool aborts_ = false;
 };
 
 }  // namespace perdure::kernel

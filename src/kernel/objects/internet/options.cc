@@ -41,7 +41,7 @@ constexpr std::array known_options{
     as_switch({SOL_SOCKET, SO_KEEPALIVE, 0, true}),
     as_switch({SOL_SOCKET, SO_OOBINLINE, 0, true}),
     Known{SOL_SOCKET, SO_PRIORITY, 0, true, 0, 6},
-    Known{SOL_SOCKET, SO_LINGER, 0, true, INT_MIN, INT_MAX, sizeof(linger)},
+    Known{SOL_SOCKET, SO_LINGER, 0, false, INT_MIN, INT_MAX, sizeof(linger)},
     Known{SOL_SOCKET, SO_SNDBUF, buffer_bytes},
     Known{SOL_SOCKET, SO_RCVBUF, buffer_bytes},
     as_switch({IPPROTO_TCP, TCP_NODELAY}),
@@ -116,9 +116,6 @@ std::string options_for_host(const SavedInternetSocket& socket) {
     if (!find_known(kept.level(), kept.name())->is_for_host) continue;
     outside::SocketOption option{kept.level(), kept.name()};
     option.size = kept.value().copy(option.value.data(), option.value.size());
-    // The old emulation let any value be kept.
-    if (option.size == sizeof(linger) && leading<linger>(kept.value())->l_linger != 0)
-      option.value = {};
     options += to_bytes(option);
   }
   return options;

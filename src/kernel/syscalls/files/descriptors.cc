@@ -21,6 +21,7 @@
 namespace perdure::kernel {
 namespace {
 
+using files::Closing;
 using files::DescriptorTable;
 using files::File;
 using files::FileRef;
@@ -38,7 +39,20 @@ Reply sys_close(Syscall& call, int descriptor) {
     prepare_to_close(call.system(), call.process(), file);
     caller.memo.hold(key, file);
   }
-  return zero_or_error(caller.memo.held(key)->flush(caller.memo));
+  const FileRef file = caller.memo.held(key);
+  // The memo and this function hold it too.
+  const bool has_copy = file->is_outward() && file.use_count() > 2 &&
+                        std::ranges::any_of(caller.descriptors.entries(), [&](const auto& entry) {
+                          return entry.second.file == file;
+                        });
+  return zero_or_error(file->flush(caller.memo, has_copy ? Closing::copy : Closing::last));
+}
+
+/// Before a call other than close(2) closes the descriptor, if that is open.
+Result<> await_writes(Syscall& call, int descriptor) {
+  const Result<FileRef> file = call.caller().descriptors.get(descriptor);
+  if (!file || call.is_old_emulation()) return {};
+  return (*file)->flush(call.caller().memo, Closing::unasked);
 }
 
 Reply sys_close_range(Syscall& call, unsigned first, unsigned last, unsigned flags) {
@@ -53,6 +67,7 @@ Reply sys_close_range(Syscall& call, unsigned first, unsigned last, unsigned fla
   std::vector<int> numbers;
   for (const auto& [number, entry] : table.entries()) {
     if (std::cmp_greater_equal(number, first) && std::cmp_less_equal(number, last)) {
+      if ((flags & CLOSE_RANGE_CLOEXEC) == 0) TRY(await_writes(call, number));
       numbers.push_back(number);
     }
   }
@@ -74,7 +89,9 @@ Reply sys_dup(Syscall& call, int descriptor) {
 Reply sys_dup3(Syscall& call, int from, int to, int flags) {
   if (from == to || (flags & ~O_CLOEXEC) != 0) return fail(EINVAL);
   DescriptorTable& table = call.caller().descriptors;
-  TRY(table.put(to, TRY(table.get(from)), flags != 0));
+  FileRef file = TRY(table.get(from));
+  TRY(await_writes(call, to));
+  TRY(table.put(to, std::move(file), flags != 0));
   return to;
 }
 
@@ -97,8 +114,7 @@ Reply sys_fsync(Syscall& call, int descriptor) {
 Reply sys_sync(Syscall& call) { return zero_or_error(call.vfs().sync(call.caller().memo)); }
 
 Reply sys_syncfs(Syscall& call, int descriptor) {
-  TRY(opened_file(call, descriptor));
-  return sys_sync(call);
+  return zero_or_error(call.vfs().sync(call.caller().memo, *TRY(opened_file(call, descriptor))));
 }
 
 /// Waits for the whole file, which is more than any of its flags asks.

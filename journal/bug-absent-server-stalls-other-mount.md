@@ -1,0 +1,14 @@
+# An absent server held up work on another
+
+**How it showed.** A child logged to a mount of a server that was down. Its parent, which never heard from it, stood still
+on a mount of a healthy server.
+
+**Cause.** To keep the program's order, every operation on a path waited for all of the image's writes.
+
+**Fix.** A write to another server is waited for only by its own process, until that makes a system call from which others
+could learn how far it has got. `kernel/hearing.cc` lists the calls that are silent, so any other errs toward waiting. The
+limit on writes in flight is for each server.
+
+**Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`.
+
+**Cost.** Not measured. A writer that forks, reads, or has shared memory still holds up the whole image.

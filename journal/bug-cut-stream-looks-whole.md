@@ -1,0 +1,14 @@
+# A peer took a stream that was cut for a whole one
+
+**How it showed.** After a pause or a crash in the middle of an upload, the peer read a clean end. A peer that was busy
+for 40 s after the program's `close` got a clean end with 400 KB missing, and the program's status was 0.
+
+**Cause.** The node closed a host socket in the same way whatever the reason, and so did Linux when the node died.
+
+**Fix.** A host socket has `SO_LINGER` of 0 from the start, so any close is a reset. Only a new call, `network_close`, or
+a `shutdown` switches that off, in its turn behind the last byte. The image waits for that call before it ends. A peer
+that takes nothing for 60 s is reset, and the status becomes 74.
+
+**Test.** `test_a_stream_that_was_cut_is_reset` and `OutsideSockets.BytesThatAPeerNeverTookFailTheProcess`.
+
+**Cost.** One more logged call for each connection. A process whose peer has stopped reading ends after 60 s and not 30.

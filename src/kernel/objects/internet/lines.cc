@@ -1,0 +1,56 @@
+#include "kernel/objects/internet/lines.h"
+
+#include "files/tree/services.h"
+#include "kernel/objects/internet/line.h"
+#include "outside/network.h"
+
+namespace perdure::kernel {
+
+void Lines::tidy() {
+  for (const auto& [opening, line] : open_) line->reap_sends();
+  for (auto next = closing_.begin(); next != closing_.end();) {
+    next = advance(*next) ? closing_.erase(next) : std::next(next);
+  }
+}
+
+bool Lines::advance(Closing& closing) {
+  if (closing.call == CallId{}) {
+    const auto socket = static_cast<std::int64_t>(closing.opening.value());
+    const auto call = outside_.ask_network(files::make_operation(outside::network_close, {socket}));
+    if (!call) return false;
+    closing.call = *call;
+    outside_.forget(closing.opening);
+  }
+  const outside::Answer* answer = outside_.answer(closing.call);
+  if (answer == nullptr) return false;
+  if (answer->outcome.error() == ETIMEDOUT && !std::exchange(has_dropped_bytes_, true)) {
+    outside_.report("a peer stopped reading from a closed socket, and was reset with bytes unsent");
+  }
+  outside_.forget(closing.call);
+  return true;
+}
+
+Result<> Lines::check_drained() const {
+  if (!closing_.empty()) return files::blocked();
+  return has_dropped_bytes_ ? fail(ETIMEDOUT) : Result<>{};
+}
+
+SavedLines Lines::save() const {
+  SavedLines saved;
+  for (const Closing& closing : closing_) {
+    SavedLines::Closing& entry = *saved.add_closing();
+    entry.set_opening(closing.opening.value());
+    entry.set_call(closing.call.value());
+  }
+  saved.set_has_dropped_bytes(has_dropped_bytes_);
+  return saved;
+}
+
+void Lines::restore(const SavedLines& saved) {
+  for (const SavedLines::Closing& entry : saved.closing()) {
+    closing_.push_back({CallId{entry.opening()}, CallId{entry.call()}});
+  }
+  has_dropped_bytes_ = saved.has_dropped_bytes();
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,87 @@
+"""What a peer sees when a process's socket goes. Every peer here is the test's own, on loopback."""
+
+import socket
+
+import pytest
+from conftest import PATIENCE_S
+from crashes import await_life, crash
+
+AWAIT_RESUME = "os.read(resumed, 64)\n"
+
+
+def start(site, port, program):
+    head = ("import os, socket, struct, time\n"
+            f"peer, resumed = ('127.0.0.1', {port}), os.open('/perdure/resumed', os.O_RDONLY)\n")
+    site.run("run", "--detach", "--name", "job", "--", "/usr/bin/python3", "-Suc", head + program)
+
+
+def interrupt(site, how):
+    if how == "pause":
+        site.run("pause", "job")
+        site.run("resume", "--detach", "job")
+    else:
+        crash(site, await_life(site, "job", 0, 0), how)
+
+
+@pytest.fixture
+def listener():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(PATIENCE_S)
+        yield server
+
+
+def accept(listener):
+    line = listener.accept()[0]
+    line.settimeout(PATIENCE_S)
+    return line
+
+
+@pytest.mark.parametrize("how", ["pause", "site"])
+def test_a_stream_that_was_cut_is_reset(lone, listener, how):
+    start(lone, listener.getsockname()[1],
+          "line = socket.create_connection(peer); line.send(b'h'); time.sleep(999)")
+    with accept(listener) as line:
+        assert line.recv(1) == b"h"
+
+        interrupt(lone, how)
+
+        with pytest.raises(ConnectionResetError):
+            line.recv(1)
+
+
+@pytest.mark.parametrize("end", ["os._exit(0)", "line.close()", "line.shutdown(socket.SHUT_WR)"])
+def test_a_stream_that_was_ended_arrives_whole_after_its_process_is_gone(lone, listener, end):
+    start(lone, listener.getsockname()[1],
+          f"line = socket.create_connection(peer); line.sendall(bytes(20000)); {end}")
+    lone.run("wait", "job")
+    lone.kill()
+
+    with accept(listener) as line, line.makefile("rb") as stream:
+        assert stream.read() == bytes(20000)
+
+
+def test_a_program_may_abort_a_stream(lone, listener):
+    start(lone, listener.getsockname()[1],
+          "line = socket.create_connection(peer)\n"
+          "line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))\n"
+          "line.close(); time.sleep(999)")
+
+    with accept(listener) as line, pytest.raises(ConnectionResetError):
+        line.recv(1)
+
+
+@pytest.mark.parametrize("send", ["line.sendto(word, peer)", "line.send(word)"])
+def test_datagrams_are_sent_after_a_resume(lone, send):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sink:
+        sink.bind(("127.0.0.1", 0))
+        sink.settimeout(PATIENCE_S)
+        start(lone, sink.getsockname()[1],
+              "line = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)\n"
+              + ("" if "peer" in send else "line.connect(peer)\n")
+              + f"word = b'early'; {send}\n{AWAIT_RESUME}word = b'late'; {send}")
+        assert sink.recv(9) == b"early"
+
+        interrupt(lone, "pause")
+
+        lone.run("wait", "job")
+        assert sink.recv(9) == b"late"

@@ -1,0 +1,152 @@
+// A write on a mount returns before it is answered. Who waits for it, and who hears if it fails.
+
+#include <gmock/gmock.h>
+#include <sysexits.h>
+
+#include "base/file.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+using State = kernel::Kernel::State;
+using Process = testing::Run;
+
+std::vector<std::string> shell(const std::string& script) { return {"/bin/sh", "-c", script}; }
+
+/// It has written to `fd`, and can tell whether `fails(action, arguments...)`.
+std::vector<std::string> after_a_write(const std::string& rest) {
+  return {"/usr/bin/python3", "-Suc", R"(
+import ctypes, os, _thread, time
+def fails(action, *arguments):
+    try: return action(*arguments) == -1
+    except OSError: return True
+fd, other = os.open("f", os.O_WRONLY | os.O_CREAT), os.open("f", os.O_WRONLY)
+os.write(fd, b"lost")
+)" + rest};
+}
+
+TEST(MountedWrites, NothingConfirmsOneThatWasLost) {
+  const std::vector<std::string> ways{
+      "if os.fork() == 0: os._exit(fails(os.close, fd))\nos.wait(); print(fails(os.fsync, fd))",
+      "fails(os.close, os.dup(fd)); print(fails(os.close, fd))",
+      R"(done = []; _thread.start_new_thread(lambda: done.append(fails(os.fsync, fd)), ())
+while not done: time.sleep(0.01)
+print(fails(os.fsync, fd)))",
+      "print(fails(os.fsync, other))",
+      "print(fails(os.close, other))",
+      "print(fails(ctypes.CDLL(None).syncfs, fd))",
+      "fails(os.fsync, fd); print(fails(os.fsync, fd))",
+      "os.stat('.'); assert fails(os.write, fd, b'more'); print(fails(os.fsync, fd))",
+      "print(fails(os.rename, 'f', 'g'))",
+      "print(fails(os.link, 'f', 'g'))"};
+  for (const auto& way : ways) {
+    SCOPED_TRACE(way);
+    Process run(after_a_write(way));
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.crash_every = 41;
+
+    EXPECT_EQ(run.finish().output, "True\n") << run.stream(outside::standard_error);
+  }
+}
+
+TEST(MountedWrites, AFileIsSoundAgainOnceItsAuthorHasBeenToldAndWritesOn) {
+  Process run(
+      after_a_write("print(fails(os.fsync, fd)); time.sleep(1)\n"
+                    "os.pwrite(fd, b'kept', 0); os.fsync(fd); os.rename('f', 'g')"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.outside.storage.fail_writes_with(0);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "True\n"})) << run.stream(outside::standard_error);
+  EXPECT_EQ(read_file(run.folder.path() / "g").value(), "kept");
+}
+
+TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
+  Process run(shell("sh -c 'echo lost' > new; echo $?"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.crash_every = 3;
+
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "74\n"}));
+}
+
+TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
+  const std::vector<std::string> ways{"mv new old", "rm old", "cp new old"};
+  for (const auto& way : ways) {
+    SCOPED_TRACE(way);
+    Process run(shell(fmt::format("echo lost > new && {} || echo refused; rm new; ls", way)));
+    ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.crash_every = 29;
+
+    EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "refused\nold\n"}));
+    EXPECT_EQ(read_file(run.folder.path() / "old").value(), "plan");
+  }
+}
+
+TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {
+  const std::vector<std::vector<std::string>> ways{
+      shell("echo tour > f; echo saved"),
+      shell("exec 3> f; sh -c 'exec >&3; echo tour'; echo saved"),
+      shell("exec 3> f; sh -c 'exec >&3; echo tour; kill -9 $$'; echo saved"),
+      after_a_write("os.closerange(fd, fd + 2); print('saved')"),
+      after_a_write("os.execv('/bin/echo', ['echo', 'saved'])")};
+  for (const auto& way : ways) {
+    SCOPED_TRACE(way.back());
+    Process run(way);
+    run.outside.stalls_writes = true;
+    ASSERT_EQ(run.advance(), State::blocked);
+    EXPECT_EQ(run.stream(outside::standard_output), "");
+
+    run.crash();
+    run.outside.stalls_writes = false;
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "saved\n"}));
+  }
+}
+
+/// A child writes to one server, which never answers. Its parent then makes a folder on another.
+std::string what_the_parent_does_after(const std::string& childs_next_step) {
+  Process run({"/usr/bin/python3", "-Suc",
+               fmt::format(R"(
+import os, time
+log, (_, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
+if os.fork() == 0:
+    os.write(log, b"beat"); {}; time.sleep(100)
+time.sleep(1); os.mkdir("/other/step"); print("goes on", end="")
+)",
+                           childs_next_step)});
+  outside::Mount& mount = *run.spec.add_mounts();
+  mount.set_path("/other");
+  mount.set_server("storage-1");
+  run.outside.stalls_writes = true;
+  run.crash_every = 41;
+  run.advance();
+  return run.stream(outside::standard_output);
+}
+
+TEST(MountedWrites, AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite) {
+  EXPECT_EQ(what_the_parent_does_after("pass"), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("os.write(pipe, b'written')"), "");
+}
+
+TEST(MountedWrites, NothingComesBetweenThePiecesOfOneWrite) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os
+size = 10 << 20
+for name, flags in ("cursor", 0), ("appended", os.O_APPEND), ("/tmp/private", 0):
+    fd = os.open(name, os.O_RDWR | os.O_CREAT | flags)
+    for letter in b"a", b"b":
+        if os.fork() == 0: os._exit(os.write(fd, letter * size) != size)
+    os.wait(), os.wait()
+    print(os.pread(fd, size, 0).count(b"a") % size)
+)"});
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "0\n0\n0\n"}));
+}
+
+}  // namespace
+}  // namespace perdure::testing

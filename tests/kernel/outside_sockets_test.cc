@@ -1,0 +1,70 @@
+// The image's side of its sockets on the host. tests/e2e/test_cut_connections.py has the real ones.
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sysexits.h>
+
+#include "kernel/bytes.h"
+#include "outside/network.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using Process = testing::Run;
+
+std::vector<std::string> python(const std::string& text) {
+  return {"/usr/bin/python3", "-Suc",
+          "import _socket, os\n"
+          "def connect(): line = _socket.socket(); line.connect(('127.0.0.1', 9)); return line\n" +
+              text};
+}
+
+/// A peer that takes everything and says nothing.
+calls::Outcome take_all(const calls::Operation&) {
+  calls::Outcome outcome;
+  const sockaddr_in own{.sin_family = AF_INET};
+  outcome.add_strings(kernel::to_bytes(own));
+  outcome.add_strings();
+  return outcome;
+}
+
+TEST(OutsideSockets, AnsweredSendsOnIdleSocketsDoNotFillTheTableOfCalls) {
+  Process run(
+      python("lines = [connect() for _ in range(100)]\n"
+             "print(sum(line.send(b'x') for line in lines for _ in range(60)))"));
+  run.outside.network = take_all;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "6000\n"}));
+  EXPECT_EQ(run.outside.calls_remembered(), 0);
+}
+
+TEST(OutsideSockets, BytesThatAPeerNeverTookFailTheProcess) {
+  Process run(python("line = connect(); line.send(b'tour'); line.close()"));
+  run.outside.network = [](const calls::Operation& operation) {
+    calls::Outcome outcome = take_all(operation);
+    if (operation.code() == outside::network_close) outcome.set_error(ETIMEDOUT);
+    return outcome;
+  };
+  run.crash_every = 7;
+
+  EXPECT_EQ(run.finish().status, EX_IOERR);
+  EXPECT_THAT(run.outside.reports, Contains(HasSubstr("bytes unsent")));
+}
+
+TEST(OutsideSockets, TheFirstConnectToFindItConnectedSucceeds) {
+  Process run(python(R"(
+import select
+line = _socket.socket(); line.setblocking(False)
+print(line.connect_ex(('127.0.0.1', 9)), select.select([], [line], []) and 'ready',
+      line.connect_ex(('127.0.0.1', 9)), line.connect_ex(('127.0.0.1', 9))))"));
+  run.outside.network = take_all;
+  run.crash_every = 7;
+
+  EXPECT_EQ(run.finish().output, fmt::format("{} ready 0 {}\n", EINPROGRESS, EISCONN));
+}
+
+}  // namespace
+}  // namespace perdure::testing
