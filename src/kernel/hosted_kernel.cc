@@ -27,6 +27,18 @@ void HostedKernel::signal(int number) {
   signal_from_operator(system_, number);
 }
 
+bool HostedKernel::has_untaken_signal() const {
+  if (system_.operators_signal == 0) return false;
+  const Process* first = system_.find_process(system_.identity().first_process);
+  return first != nullptr && std::ranges::any_of(first->pending, [&](const siginfo_t& info) {
+           const int signal = info.si_signo;
+           // Its own timers and limits send these in the same way.
+           const bool may_be_own =
+               signal == SIGALRM || signal == SIGVTALRM || signal == SIGPROF || signal == SIGXCPU;
+           return info.si_code == SI_KERNEL && (!may_be_own || signal == system_.operators_signal);
+         });
+}
+
 Result<std::string> HostedKernel::save(image::Snapshot& snapshot) {
   INVARIANT(state() != State::executing && state() != State::trapped);
   Result<std::string> saved = system_.save(snapshot);

@@ -28,6 +28,7 @@ class HostedKernel : public Kernel {
   [[nodiscard]] bool has_untold_failure() const override {
     return system_.vfs().has_untold_failure();
   }
+  [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;
   [[nodiscard]] std::uint64_t resident_bytes() const override;

@@ -117,6 +117,8 @@ class Kernel {
   [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
   /// A write on a mount has failed, and the program has not been told.
   [[nodiscard]] virtual bool has_untold_failure() const = 0;
+  /// The program has yet to take a signal that `signal` gave it.
+  [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.
   [[nodiscard]] virtual Duration host_cpu_time() const = 0;
   [[nodiscard]] virtual int host_pid() const = 0;

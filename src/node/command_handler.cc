@@ -10,6 +10,7 @@
 #include "node/watching/process_status.h"
 #include "outside/uploads.h"
 #include "process/history/output_frames.h"
+#include "remote/requests.h"
 
 namespace perdure::node {
 namespace {
@@ -79,7 +80,8 @@ bool concerns_journals(const Request& request) {
 }  // namespace
 
 void CommandHandler::serve(Request request, Responder responder) {
-  auto job = std::make_unique<Job>(std::move(request), std::move(responder));
+  auto job =
+      std::make_unique<Job>(std::move(request), std::move(responder), facilities_.loop.now());
   if (job->request.has_spawn()) return spawn(std::move(job));
   act(std::move(job));
 }
@@ -144,15 +146,25 @@ void CommandHandler::watch_room(Job& job, std::shared_ptr<const process::Pin> pi
 }
 
 void CommandHandler::create(JobPtr job) {
+  if (!order_.admit(job->request)) return;
   const Request::Spawn& spawn = job->request.spawn();
   const std::string& name = job->request.name();
   const auto id = process::stored_id<ProcessId>(spawn.process());
   Process* earlier = shard_.find(name);
+  if (earlier != nullptr && earlier->history().origin() == spawn.process()) {
+    return confirm(std::move(job), reply_about(*earlier));
+  }
+  if (shard_.has_had(id)) {
+    Reply reply;
+    reply.mutable_process()->set_name(name);
+    reply.mutable_process()->set_origin(spawn.process());
+    reply.mutable_process()->set_state(remote::ProcessInfo::removed);
+    return confirm(std::move(job), std::move(reply));
+  }
   if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
     const bool is_repeat =
         !spawn.replace() && !earlier->has_ended() && is_same_run(earlier->history().spec(), spawn);
-    if (is_repeat || earlier->history().origin() == spawn.process())
-      return confirm(std::move(job), reply_about(*earlier));
+    if (is_repeat) return confirm(std::move(job), reply_about(*earlier));
     if (!spawn.replace()) {
       return confirm(
           std::move(job),
@@ -181,11 +193,19 @@ void CommandHandler::create(JobPtr job) {
 
 void CommandHandler::act(JobPtr job) {
   const Request& request = job->request;
+  if (remote::changes_a_process(request) && !order_.admit(job->request)) return;
   Process* process = shard_.find(request.name());
   if (process == nullptr ||
       (process->state() == Standing::REMOVED && !concerns_journals(request))) {
-    return confirm(std::move(job),
-                   fail(ENOENT, "no process is named {}; `perdure ps` lists them", request.name()));
+    return answer_for_absent(std::move(job), nullptr);
+  }
+  if (!request.origin().empty() && request.origin() != process->history().origin()) {
+    return answer_for_absent(std::move(job), process);
+  }
+  // The old program is about to have the name again, so the state of this one means nothing.
+  if (shard_.upgrades().is_going_back(*process) &&
+      (request.follow().wait() || request.has_upgrade())) {
+    return retry_on_change(std::move(job), *process, &CommandHandler::act);
   }
   switch (request.kind_case()) {
     case Request::kCommand:
@@ -196,9 +216,10 @@ void CommandHandler::act(JobPtr job) {
       return read(std::move(job), *process);
     case Request::kInspect: {
       Reply reply = reply_with_journals(*process);
-      if (request.inspect().has_stuck_after_ns()) {
-        *reply.mutable_process() = describe(*process, Duration(request.inspect().stuck_after_ns()));
-      }
+      *reply.mutable_process() =
+          describe_saved(*process, request.inspect().has_stuck_after_ns()
+                                       ? Duration(request.inspect().stuck_after_ns())
+                                       : remote::stuck_after);
       *reply.mutable_inspection() = inspect(process->history(), process->live(), facilities_);
       for (const std::string& report : process->reports()) {
         reply.mutable_inspection()->add_reports(report);
@@ -224,6 +245,18 @@ void CommandHandler::act(JobPtr job) {
       break;
   }
   job->responder.refuse({EINVAL, "the node does not know this request"});
+}
+
+void CommandHandler::answer_for_absent(JobPtr job, const Process* other) {
+  const Request& request = job->request;
+  // An earlier copy of the request may have done it.
+  const bool is_done = !request.origin().empty() && request.has_command() &&
+                       (request.command() == Request::KILL ||
+                        (other == nullptr && request.command() >= Request::REMOVE));
+  if (is_done) return confirm(std::move(job), {});
+  const std::string name = request.name();
+  if (other != nullptr) return confirm(std::move(job), fail(ESTALE, "{} has been replaced", name));
+  confirm(std::move(job), fail(ENOENT, "no process is named {}; `perdure ps` lists them", name));
 }
 
 void CommandHandler::command(JobPtr job, Process& process) {
@@ -375,6 +408,7 @@ void CommandHandler::retry_on_change(JobPtr job, Process& process,
 }
 
 void CommandHandler::confirm(JobPtr job, Result<Reply> reply) {
+  if (reply) *reply->mutable_view() = order_.view();
   shard_.log().when_confirmed([job = std::move(job), reply = std::move(reply)]() mutable {
     if (!reply) return job->responder.refuse(reply.error());
     job->responder.reply(std::move(*reply));

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "node/change_order.h"
 #include "node/responder.h"
 #include "node/shard.h"
 #include "node/watching/image_loans.h"
@@ -16,11 +17,13 @@ class CommandHandler {
       : facilities_(facilities), shard_(shard) {}
 
   void serve(remote::Request request, Responder responder);
+  [[nodiscard]] const remote::View& view() const { return order_.view(); }
 
  private:
   struct Job {
     remote::Request request;
     Responder responder;
+    Instant arrived_at;
     /// A spawn's or an upgrade's files: those still to be stored, and what keeps the others in the
     /// store.
     std::vector<std::shared_ptr<const process::Pin>> to_store;
@@ -40,6 +43,8 @@ class CommandHandler {
   void watch_room(Job& job, std::shared_ptr<const process::Pin> pin, Instant fitted_at);
   void create(JobPtr job);
   void act(JobPtr job);
+  /// Its process has been removed or replaced. `other` has the name, if any has.
+  void answer_for_absent(JobPtr job, const Process* other);
   void command(JobPtr job, Process& process);
   void signal(JobPtr job, Process& process);
   /// In command_handler_upgrade.cc.
@@ -57,6 +62,7 @@ class CommandHandler {
 
   process::Facilities& facilities_;
   Shard& shard_;
+  ChangeOrder order_{shard_.log().ballot()};
   ImageLoans loans_{facilities_, shard_};
   Lifetime lifetime_;
 };

@@ -11,6 +11,8 @@ namespace {
 using process::Upgrade;
 
 constexpr Duration watch_max = 1h;
+/// How long a request waits for the end of the same program's watch.
+constexpr Duration watch_wait_max = 9s;
 
 /// All that a process has, but with another program.
 outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
@@ -54,8 +56,9 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
     return job->responder.refuse({EINVAL, checked.error().message});
   }
   remote::Reply reply;
-  const bool is_repeat =
-      history.upgrade().successor() == asked.process() || are_same(spec, history.upgrade().spec());
+  const bool is_repeat = history.upgrade().successor() == asked.process() ||
+                         shard_.has_had(process::stored_id<ProcessId>(asked.process())) ||
+                         are_same(spec, history.upgrade().spec());
   const bool is_running = process.state() == process::Standing::RUNNING;
   // A successor that has failed must stop a repeat of its command too.
   const bool has_failed = !is_running && history.is_at(Upgrade::FAILED) &&
@@ -65,10 +68,23 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
     reply.set_has_program(true);
   } else if (!is_repeat && is_running) {
-    if (history.is_at(Upgrade::WATCHED)) {
-      return retry_on_change(std::move(job), process, &CommandHandler::act);
+    if (history.is_at(Upgrade::WATCHED) && are_same(spec, history.spec())) {
+      if (facilities_.loop.now() - job->arrived_at < watch_wait_max) {
+        return retry_on_change(std::move(job), process, &CommandHandler::act);
+      }
+      return confirm(std::move(job),
+                     fail(EBUSY,
+                          "{} is still watched after an upgrade to the same program; --skip-same "
+                          "waits for that, and another --env takes its place",
+                          history.spec().name()));
     }
     if (job->stored.empty()) return gather_files(std::move(job), asked.program());
+    if (history.is_at(Upgrade::WATCHED) && !process.remains().is_ending()) {
+      shard_.upgrades().abandon_watch(process);
+    }
+    if (process.remains().is_ending()) {
+      return retry_on_change(std::move(job), process, &CommandHandler::act);
+    }
     Upgrade upgrade;
     upgrade.set_successor(asked.process());
     upgrade.set_watch_ns(asked.watch_ns());

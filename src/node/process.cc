@@ -37,12 +37,20 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
     if (is_dormant() || history_->is_at(process::Upgrade::WATCHED)) {
       facilities_.loop.post(lifetime_.guard([this] { upgrades_.review(history_->spec().name()); }));
     }
+    follow_state();
     wake();
     watchers_.notify();
   });
   if (has_ended()) remains_.say_farewell();
   if (state() != Standing::RUNNING || is_dormant()) return;
   !has_run() && history_->is_at(process::Upgrade::WATCHED) ? start_once_confirmed() : start();
+}
+
+void Process::follow_state() {
+  if (std::exchange(appended_state_, state()) == state()) return;
+  process::ShardLog& log = history_->log();
+  log.when_committed(log.appended(),
+                     lifetime_.guard([this, state = state()] { saved_state_ = state; }));
 }
 
 bool Process::has_run() const {
@@ -148,8 +156,13 @@ void Process::on_life_ended(Life::End end, std::string reason) {
   watchers_.notify();
   if (end == Life::End::exited) {
     const Standing& ending = history_->standing();
-    note_event("exited", fmt::format("with status {}{}{}", ending.exit_status(),
-                                     ending.reason().empty() ? "" : ": ", ending.reason()));
+    Task note = [&facilities = facilities_, name = history_->spec().name(),
+                 text = fmt::format("with status {}{}{}", ending.exit_status(),
+                                    ending.reason().empty() ? "" : ": ", ending.reason())] {
+      facilities.note_event("exited", name, text);
+    };
+    process::ShardLog& log = history_->log();
+    log.is_committed() ? note() : log.when_committed(log.appended(), std::move(note));
     return remains_.say_farewell();
   }
   if (end == Life::End::parted) {

@@ -29,6 +29,8 @@ class Process {
   [[nodiscard]] process::History& history() const { return *history_; }
   [[nodiscard]] process::Standing::State state() const { return history_->standing().state(); }
   [[nodiscard]] bool has_ended() const { return state() >= process::Standing::ENDED; }
+  /// The state that no crash can take back.
+  [[nodiscard]] process::Standing::State saved_state() const { return saved_state_; }
   /// Nothing is left of it, here or on any server.
   [[nodiscard]] bool is_gone() const;
   /// Null unless it is running and has caught up.
@@ -115,6 +117,7 @@ class Process {
   void stop_at_checkpoint(Task done);
   void stand(process::Standing::State state, std::string reason);
   void start_once_confirmed();
+  void follow_state();
   void follow_retention();
   void follow_room(Instant now);
   void on_life_changed();
@@ -125,6 +128,9 @@ class Process {
   Upgrades& upgrades_;
   std::unique_ptr<process::History> history_;
   std::unique_ptr<process::Life> life_;
+  /// As of the latest append.
+  process::Standing::State appended_state_ = state();
+  process::Standing::State saved_state_ = state();
   bool is_awake_ = true;
   bool is_quiesced_ = false;
   /// A resume withdraws a pause that is still waiting for its checkpoint.

@@ -9,6 +9,7 @@ namespace {
 using process::History;
 using process::LogIndex;
 
+constexpr std::size_t gone_max = 4096;
 constexpr Duration count_stuck_every = 3s;
 constexpr Duration reclaim_every = 500ms;
 /// A process that has had no checkpoint for this many reclaims is copied to the end of the log.
@@ -57,6 +58,10 @@ Process* Shard::find(const std::string& name) {
 Process* Shard::with_id(ProcessId id) const {
   const auto found = processes_.find(id);
   return found == processes_.end() ? nullptr : found->second.get();
+}
+
+bool Shard::has_had(ProcessId id) const {
+  return processes_.contains(id) || gone_[0].contains(id) || gone_[1].contains(id);
 }
 
 void Shard::create(ProcessId id, const outside::Spec& spec) {
@@ -248,6 +253,8 @@ void Shard::forget_gone() {
     const auto named = named_.find(process->history().spec().name());
     if (named != named_.end() && named->second == process) named_.erase(named);
     const ProcessId id = process->history().id();
+    if (gone_[0].size() >= gone_max) gone_[1] = std::exchange(gone_[0], {});
+    gone_[0].insert({id, process::stored_id<ProcessId>(process->history().origin())});
     erasing_.erase(id);
     processes_.erase(id);
     return true;

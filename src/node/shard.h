@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <memory>
@@ -33,6 +34,9 @@ class Shard {
 
   /// Null once it is gone. It may have lost its name.
   [[nodiscard]] Process* with_id(ProcessId id) const;
+
+  /// It is here, or was until lately.
+  [[nodiscard]] bool has_had(ProcessId id) const;
 
   /// Looks after a process that is in the log. Of two with one name, the later generation has it.
   void adopt(std::unique_ptr<process::History> history);
@@ -88,6 +92,9 @@ class Shard {
   std::map<std::string, Process*> named_;
   std::vector<Process*> awake_;
   IdleProcesses idle_;
+  /// The IDs and origins of those that have gone: the latest, and as many before them. A command
+  /// whose reply was lost must not start one again.
+  std::array<std::set<ProcessId>, 2> gone_;
   /// When the log last had the running times of the idle sleepers.
   Instant sleepers_logged_at_;
   /// As of the last general change: the wall clock less the steady one, and Room::is_tight.

@@ -10,21 +10,14 @@ using process::History;
 using process::Standing;
 using process::Upgrade;
 
+/// For a program to act on an answer that came after the end of its watch.
+constexpr Duration extension_min = 500ms;
+
 std::string failure_of(const Standing& standing) {
   const std::string& reason = standing.reason();
   if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
   return fmt::format("the new program exited with status {}{}", standing.exit_status(),
                      reason.empty() ? "" : fmt::format(" ({})", reason));
-}
-
-UpgradeInput news_of(const Process& process) {
-  const History& history = process.history();
-  if (process.state() == Standing::PARKED || history.standing().exit_status() != 0) {
-    return UpgradeInput::failure;
-  }
-  const Duration age = process.facilities().loop.now() - process.restarts().life_began();
-  const bool has_passed = process.live() && age >= Duration(history.upgrade().watch_ns());
-  return has_passed || process.has_ended() ? UpgradeInput::success : UpgradeInput::no_news;
 }
 
 void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
@@ -36,6 +29,43 @@ void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
 }
 
 }  // namespace
+
+UpgradeInput Upgrades::news_of(const Process& process) {
+  if (!process.history().is_at(Upgrade::WATCHED)) return UpgradeInput::no_news;
+  if (process.state() == Standing::PARKED || process.history().standing().exit_status() != 0) {
+    return UpgradeInput::failure;
+  }
+  return process.has_ended() || has_passed_watch(process) ? UpgradeInput::success
+                                                          : UpgradeInput::no_news;
+}
+
+/// A program that has exited, or that waits for a server, has not shown that it can run.
+bool Upgrades::has_passed_watch(const Process& process) {
+  const process::Life* life = process.live();
+  const Instant now = process.facilities().loop.now();
+  const Instant end =
+      process.restarts().life_began() + Duration(process.history().upgrade().watch_ns());
+  if (life == nullptr || !life->has_kernel() || now < end) return false;
+  const ProcessId id = process.history().id();
+  for (const process::Call& call : life->dispatcher().table().unanswered()) {
+    if (!call.is_in_outbox() || call.may_wait() || call.timed_out || call.started_at >= end)
+      continue;
+    extended_[id] = now + std::max(end - call.started_at, extension_min);
+    return false;
+  }
+  return !extended_.contains(id) || now >= extended_[id];
+}
+
+bool Upgrades::is_going_back(Process& process) const {
+  return phase_of(process) == UpgradePhase::on_trial && process.remains().is_ending();
+}
+
+void Upgrades::abandon_watch(Process& process) {
+  extended_.erase(process.history().id());
+  constexpr const char* reason = "another upgrade has taken its place";
+  if (phase_of(process) == UpgradePhase::on_trial) return process.end_without_life(reason);
+  record(process.history(), Upgrade::FAILED, reason);
+}
 
 UpgradePhase Upgrades::phase_of(const Process& process) const {
   switch (process.history().upgrade().stage()) {
@@ -72,6 +102,7 @@ void Upgrades::review(const std::string& name) {
 void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
   History& history = process.history();
   const UpgradePhase phase = phase_of(process);
+  if (input >= UpgradeInput::success) extended_.erase(history.id());
   switch (next_step(phase, input)) {
     case UpgradeStep::none:
       return;

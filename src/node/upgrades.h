@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "node/process.h"
@@ -10,7 +11,7 @@ namespace perdure::node {
 class Shard;
 
 /// Runs the upgrades of one shard's processes by the rules of upgrade_machine.h. Nothing else moves
-/// an upgrade on, and it keeps no state but what is in their histories.
+/// an upgrade on, and their phases follow from their histories alone.
 class Upgrades {
  public:
   explicit Upgrades(Shard& shard) : shard_(shard) {}
@@ -21,8 +22,15 @@ class Upgrades {
   void on_input(Process& process, UpgradeInput input, process::Upgrade detail = {});
   /// Takes the step that is due for the process that has this name, if any is.
   void review(const std::string& name);
+  /// Ends the watch of a new program without a verdict. If it has changed nothing, it is ended,
+  /// and the old one has the name again.
+  void abandon_watch(Process& process);
+  /// It has failed on trial, and is being ended.
+  [[nodiscard]] bool is_going_back(Process& process) const;
 
  private:
+  [[nodiscard]] UpgradeInput news_of(const Process& process);
+  [[nodiscard]] bool has_passed_watch(const Process& process);
   [[nodiscard]] UpgradePhase phase_of(const Process& process) const;
   /// Null once nothing is left of it.
   [[nodiscard]] Process* predecessor_of(const Process& successor) const;
@@ -30,6 +38,8 @@ class Upgrades {
   void go_back(Process& successor);
 
   Shard& shard_;
+  /// The later ends of watches that a server has held up.
+  std::map<ProcessId, Instant> extended_;
 };
 
 void describe_upgrade(const process::History& history, remote::ProcessInfo& info);

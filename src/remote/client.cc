@@ -1,9 +1,12 @@
 #include "remote/client.h"
 
+#include <google/protobuf/stubs/logging.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "remote/names.h"
+#include "remote/requests.h"
 
 namespace perdure::remote {
 namespace {
@@ -11,6 +14,13 @@ namespace {
 constexpr Duration search_pause = 25ms;
 /// How long a survey waits for nodes that have gone quiet.
 constexpr Duration round_max = 2s;
+
+/// A node drops a connection on which it gets text that is not UTF-8, such as a server's name.
+bool is_readable(const Request& request) {
+  if (!request.has_spawn() && !request.has_upgrade()) return true;
+  const google::protobuf::LogSilencer silencer;
+  return Request().ParseFromString(request.SerializeAsString());
+}
 
 }  // namespace
 
@@ -31,6 +41,7 @@ struct Client::Round {
   std::size_t heard = 0;
   std::size_t refused = 0;
   std::size_t denied = 0;
+  std::optional<std::string> excess;
   std::string trouble = "its nodes do not answer";
   Hold timer;
 
@@ -42,6 +53,7 @@ struct Client::Round {
       trouble = fmt::format("node-{}: {}", node.value(), reply.error().message);
       return;
     }
+    if (reply->error() == EMSGSIZE) excess = reply->message();
     if (!reply->troubles().empty())
       trouble = fmt::format("node-{}: {}", node.value(), reply->troubles(0));
     for (Reply::OwnedShard& shard : *reply->mutable_shards()) {
@@ -58,21 +70,48 @@ Client::Client(io::Loop& loop, io::Network& network, const std::map<NodeId, io::
 }
 
 void Client::ask(Request request, Done done) {
+  if (!is_readable(request)) {
+    return loop_.post([done = std::move(done)] {
+      done(fail(EINVAL, "a server's name is not in UTF-8; `perdure status` lists the servers"));
+    });
+  }
   if (request.has_signal()) request.set_nonce(loop_.random() | 1U);
-  const auto owner = owners_.find(shard_of(request.name(), shard_count_));
-  Pending pending{std::move(request), std::move(done)};
+  if (!changes_a_process(request) || request.has_spawn() || !request.origin().empty()) {
+    return route({std::move(request), std::move(done)});
+  }
+  Request look;
+  look.set_name(request.name());
+  look.set_command(Request::DESCRIBE);
+  route({std::move(look), [this, pending = Pending{std::move(request), std::move(done)}](
+                              Result<Reply> reply) mutable {
+           if (!reply) return pending.done(std::move(reply));
+           pending.request.set_origin(reply->process().origin());
+           route(std::move(pending));
+         }});
+}
+
+void Client::route(Pending pending) {
+  const auto owner = owners_.find(shard_of(pending.request.name(), shard_count_));
   if (owner != owners_.end()) return send(std::move(pending), owner->second);
   unrouted_.push_back(std::move(pending));
   find_owners({});
 }
 
-void Client::send(Pending pending, NodeId owner) {
+void Client::send(Pending pending, const Owner& owner) {
+  if (changes_a_process(pending.request)) *pending.request.mutable_view() = owner.view;
   const auto shared = std::make_shared<Pending>(std::move(pending));
-  peers_.at(owner).ask(shared->request, [this, shared](Result<Reply> reply) {
+  peers_.at(owner.node).ask(shared->request, [this, shared](Result<Reply> reply) {
+    const ShardId shard = shard_of(shared->request.name(), shard_count_);
     if (!reply || reply->error() == EAGAIN) {
-      owners_.erase(shard_of(shared->request.name(), shard_count_));
+      owners_.erase(shard);
       unrouted_.push_back(std::move(*shared));
       return find_owners(search_pause);
+    }
+    if (const auto known = owners_.find(shard); known != owners_.end() && reply->has_view()) {
+      View& view = known->second.view;
+      if (view.ballot() == reply->view().ballot()) {
+        view.set_changes(std::max(view.changes(), reply->view().changes()));
+      }
     }
     if (reply->error() == 0) return shared->done(std::move(reply));
     shared->done(std::unexpected(Error{reply->error(), reply->message()}));
@@ -109,7 +148,7 @@ void Client::on_owners(const Census& census) {
 
 void Client::survey(const Request::Survey& survey, std::function<void(Census)> done) {
   const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
-  round->timer = loop_.after(round_max, [this, &round = *round] { finish(round); });
+  limit(*round);
   Request request;
   *request.mutable_survey() = survey;
   for (auto& [node, peer] : peers_) {
@@ -168,14 +207,25 @@ void Client::events(const EventQuery& query, std::function<void(Chronicle)> done
   });
 }
 
+void Client::limit(Round& round) {
+  round.timer = loop_.after(round_max, [this, &round] {
+    const auto is_receiving = [](const auto& peer) { return peer.second.is_receiving(); };
+    std::ranges::any_of(peers_, is_receiving) ? limit(round) : finish(round);
+  });
+}
+
 void Client::finish(Round& round) {
   round.timer = {};
   Census census{.shards_missing = shard_count_ - round.claims.size(),
                 .is_stopped = round.refused == peers_.size(),
                 .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),
-                .trouble = round.trouble};
+                .is_too_long = round.excess.has_value(),
+                .trouble = round.excess.value_or(round.trouble)};
   for (auto& [shard, claim] : round.claims) {
-    owners_[shard] = claim.node;
+    Owner& owner = owners_[shard];
+    owner.node = claim.node;
+    owner.view.set_ballot(claim.shard.ballot());
+    owner.view.set_changes(claim.shard.changes());
     census.running += claim.shard.tally().running();
     census.resuming += claim.shard.tally().resuming();
     std::ranges::move(*claim.shard.mutable_processes(), std::back_inserter(census.processes));

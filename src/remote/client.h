@@ -24,6 +24,8 @@ struct Census {
   bool is_stopped = false;
   /// Every node that listens has another key, so waiting would not help.
   bool has_wrong_key = false;
+  /// A node has more to list than one reply may hold.
+  bool is_too_long = false;
   /// If shards are missing: why, in words.
   std::string trouble;
 
@@ -44,7 +46,8 @@ class Client {
   Client(io::Loop& loop, io::Network& network, const std::map<NodeId, io::Address>& nodes,
          std::uint64_t shard_count, Patience patience);
 
-  /// Repeats the request until an owner answers. An error in the reply becomes the result's.
+  /// Repeats the request until an owner answers. An error in the reply becomes the result's. A
+  /// change is made only to the process that had the name at first, and never after the answer.
   void ask(Request request, Done done);
   /// Asks every node once. Finishes as soon as every shard is accounted for.
   void survey(const Request::Survey& survey, std::function<void(Census)> done);
@@ -59,18 +62,24 @@ class Client {
     Request request;
     Done done;
   };
+  struct Owner {
+    NodeId node;
+    View view;
+  };
   struct Round;
 
-  void send(Pending pending, NodeId owner);
+  void route(Pending pending);
+  void send(Pending pending, const Owner& owner);
   void find_owners(Duration delay);
   void on_owners(const Census& census);
+  void limit(Round& round);
   void finish(Round& round);
 
   io::Loop& loop_;
   std::uint64_t shard_count_;
   Patience patience_;
   std::map<NodeId, Peer> peers_;
-  std::map<ShardId, NodeId> owners_;
+  std::map<ShardId, Owner> owners_;
   std::vector<Pending> unrouted_;
   std::optional<Instant> searching_since_;
   Hold search_;

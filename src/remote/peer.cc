@@ -17,13 +17,19 @@ void Peer::ask(Request request, Done done) {
   }
   if (waiting_.empty()) expect_word();
   request.set_id(++last_id_);
+  request.set_takes_parts(true);
   waiting_.emplace(last_id_, std::move(done));
   link_->send(request.SerializeAsString());
 }
 
 void Peer::on_message(std::string_view message) {
   Reply reply;
-  if (!reply.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+  bool is_sound = reply.ParseFromArray(message.data(), static_cast<int>(message.size()));
+  if (is_sound && !reply.part().empty()) {
+    parts_ += reply.part();
+    if (reply.id() != 0) is_sound = reply.ParseFromString(std::exchange(parts_, {}));
+  }
+  if (!is_sound) {
     return fail_all({EPROTO, fmt::format("{} sent a reply that cannot be read", address_.text())});
   }
   const auto waiting = waiting_.extract(reply.id());
@@ -40,6 +46,7 @@ void Peer::expect_word() {
 
 void Peer::fail_all(const Error& error) {
   link_.reset();
+  parts_.clear();
   silence_ = {};
   if (lost_) lost_(error);
   for (const auto& [id, done] : std::exchange(waiting_, {})) done(std::unexpected(error));

@@ -23,6 +23,8 @@ class Peer {
   void ask(Request request, Done done);
   /// `lost` is told whenever that happens, even with no request outstanding.
   void on_loss(std::function<void(const Error&)> lost) { lost_ = std::move(lost); }
+  /// A long reply has begun to arrive.
+  [[nodiscard]] bool is_receiving() const { return !parts_.empty(); }
 
  private:
   void on_message(std::string_view message);
@@ -35,6 +37,7 @@ class Peer {
   std::unique_ptr<io::Link> link_;
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, Done> waiting_;
+  std::string parts_;
   std::function<void(const Error&)> lost_;
   Hold silence_;
 };

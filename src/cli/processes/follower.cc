@@ -45,12 +45,19 @@ Result<ProcessInfo> Follower::run() {
   return *result_;
 }
 
-void Follower::ask() {
+remote::Request Follower::new_request() const {
   remote::Request request = request_for(name_);
+  request.set_origin(origin_);
+  return request;
+}
+
+void Follower::ask() {
+  remote::Request request = new_request();
   remote::Request::Follow& follow = *request.mutable_follow();
   const bool is_only_input = mode_ == Mode::input_only;
   // A question that waits costs the node at each of the process's steps, and most never read.
-  follow.set_wait(is_only_input ? want_.has_value() : mode_ != Mode::so_far);
+  // Nor does one wait before it can say which process it means.
+  follow.set_wait(!origin_.empty() && (is_only_input ? want_.has_value() : mode_ != Mode::so_far));
   if (!is_only_input) follow.set_output_offset(output_offset_);
   follow.set_known_reports(is_only_input ? UINT64_MAX : reports_);
   follow.set_feeds(is_only_input || mode_ == Mode::foreground);
@@ -82,7 +89,7 @@ void Follower::watch_site() {
 }
 
 Result<bool> Follower::take(const remote::Reply& reply) {
-  const std::string origin = to_hex(reply.process().origin());
+  const std::string& origin = reply.process().origin();
   if (origin_.empty()) origin_ = origin;
   if (origin != origin_) return fail(ESTALE, "{} has been replaced", name_);
   // After an upgrade, the reports are another process's.
@@ -110,8 +117,11 @@ Result<bool> Follower::take(const remote::Reply& reply) {
   if (mode_ == Mode::input_only) return reply.process().state() == ProcessInfo::exited;
   if (is_output_closed_ && mode_ != Mode::foreground) return true;
   const ProcessInfo::State state = reply.process().state();
+  // A new program that is parked while it is watched may yet give way to the old one.
+  const bool is_parked = state == ProcessInfo::parked &&
+                         reply.process().upgrade().stage() != remote::UpgradeInfo::watched;
   return output_offset_ >= reply.extent().end() &&
-         (mode_ == Mode::so_far || state == ProcessInfo::exited || state == ProcessInfo::parked);
+         (mode_ == Mode::so_far || state == ProcessInfo::exited || is_parked);
 }
 
 Result<> Follower::show(std::string_view bytes) {
@@ -145,7 +155,7 @@ void Follower::feed() {
     input_watch_ = fleet_.loop().watch(STDIN_FILENO, [this] { feed(); });
     return;
   }
-  remote::Request request = request_for(name_);
+  remote::Request request = new_request();
   *request.mutable_feed() = std::move(**piece);
   const std::uint64_t offset = request.feed().offset();
   fleet_.client().ask(std::move(request),
@@ -161,9 +171,16 @@ void Follower::feed() {
 }
 
 void Follower::signal(int number) {
-  remote::Request request = request_for(name_);
+  remote::Request request = new_request();
   request.set_signal(number);
-  fleet_.client().ask(std::move(request), [](const auto&) {});
+  fleet_.client().ask(std::move(request),
+                      lifetime_.guard([this, number](const Result<remote::Reply>& reply) {
+                        if (reply) return;
+                        // Its next output tries again.
+                        if (number == SIGPIPE) return static_cast<void>(is_output_closed_ = false);
+                        finish(fail(reply.error().code, "Ctrl-C has ended only this command: {}",
+                                    reply.error().message));
+                      }));
 }
 
 void Follower::finish(Result<ProcessInfo> result) {

@@ -26,13 +26,14 @@ class Follower {
   Follower(Fleet& fleet, std::string name, Mode mode, InputFeed input = InputFeed())
       : fleet_(fleet), name_(std::move(name)), mode_(mode), input_(std::move(input)) {}
 
-  /// Fails if the name has passed to a process of another origin, given in hex.
+  /// Fails if the name has passed to a process of another origin.
   void expect(std::string origin) { origin_ = std::move(origin); }
 
   /// Returns how the process stood at the last.
   Result<remote::ProcessInfo> run();
 
  private:
+  [[nodiscard]] remote::Request new_request() const;
   void ask();
   Result<bool> take(const remote::Reply& reply);
   Result<> show(std::string_view bytes);

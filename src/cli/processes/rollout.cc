@@ -70,10 +70,15 @@ Result<> Rollout::ask_more() {
     upgrade.set_watch_ns(pace_.watch.count());
     *upgrade.mutable_program() = program_.spec;
   }
-  auto replies = TRY(ask_with_program(fleet_, program_, requests));
+  auto replies = ask_with_program(fleet_, program_, requests);
   for (std::size_t i = 0; i < replies.size(); ++i) {
     if (is_removed(replies[i])) {
       ++tally_.exited;
+    } else if (!replies[i] &&
+               (replies[i].error().code == EBUSY || replies[i].error().code == ESTALE)) {
+      progress_.show("");
+      fmt::print(stderr, "perdure: {}\n", replies[i].error().message);
+      ++tally_.failed;
     } else {
       begin_turn(TRY(std::move(replies[i])), requests[i].upgrade().process());
     }
@@ -136,8 +141,15 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
     return false;
   } else if (is_at(process, UpgradeInfo::failed)) {
     judge_failure(process, turn);
-  } else if (is_at(process, UpgradeInfo::done) || process.state() == ProcessInfo::paused) {
+  } else if (is_at(process, UpgradeInfo::done)) {
     ++tally_.upgraded;
+  } else if (process.state() == ProcessInfo::paused) {
+    complain(process,
+             fmt::format("it was paused while its new program was watched, so that may yet "
+                         "fail; `perdure resume {}`, and repeat this command with "
+                         "--skip-same",
+                         process.name()));
+    ++tally_.stopped;
   } else {
     return false;
   }
@@ -186,6 +198,14 @@ void Rollout::show_progress() {
                "and Ctrl-C loses nothing\n",
                std::ranges::find_if(turns_, is_asked)->first,
                asked == 1 ? "" : fmt::format(" and {} more", asked - 1));
+  }
+  if (asked == 0 && fleet_.loop().now() >= explain_at_ + pace_.watch) {
+    explain_at_ = fleet_.loop().now() + explain_again_after;
+    progress_.show("");
+    fmt::print(stderr,
+               "perdure: {} is still watched, since its new program has yet to run for that long; "
+               "`perdure ps` says what it waits for, and Ctrl-C loses nothing\n",
+               turns_.begin()->first);
   }
   progress_.show(fmt::format("{} of {} done; {} yet to reach an upgrade point, {} watched",
                              total_ - waiting_.size() - turns_.size(), total_, asked,

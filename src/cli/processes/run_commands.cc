@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/hex.hpp>
 #include <cctype>
 #include <thread>
 
@@ -73,8 +74,26 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
   return requests;
 }
 
-Result<ProcessInfo> stay_with(Fleet& fleet, const std::string& name, Role role) {
-  return Follower(fleet, name, Follower::Mode::foreground, InputFeed(role)).run();
+Result<ProcessInfo> stay_with(Fleet& fleet, const ProcessInfo& process, Role role) {
+  Follower follower(fleet, process.name(), Follower::Mode::foreground, InputFeed(role));
+  follower.expect(process.origin());
+  return follower.run();
+}
+
+/// The first failure, with what has become of the others.
+Result<> check_all_started(const std::vector<Result<remote::Reply>>& replies) {
+  const auto is_failure = [](const auto& reply) { return !reply; };
+  const auto first = std::ranges::find_if(replies, is_failure);
+  if (first == replies.end()) return {};
+  if (replies.size() == 1) return std::unexpected(first->error());
+  const auto failures = static_cast<std::size_t>(std::ranges::count_if(replies, is_failure));
+  const std::string others =
+      failures == replies.size()
+          ? ""
+          : fmt::format(" The other {} are started, so another --name would do their work twice.",
+                        replies.size() - failures);
+  return fail(first->error().code, "{}\nThis failed for {} of the {} names.{}",
+              first->error().message, failures, replies.size(), others);
 }
 
 Result<int> run(const RunOptions& options) {
@@ -87,10 +106,10 @@ Result<int> run(const RunOptions& options) {
   TRY(add_input(program, options.detach));
   const std::vector<Request> requests = spawn_requests(options, program.spec);
   TRY(remote::check_process_name(requests.back().name()));
-  std::string origin;
-  for (auto& reply : TRY(ask_with_program(fleet, program, requests))) {
-    origin = TRY(std::move(reply)).process().origin();
-  }
+  const auto replies = ask_with_program(fleet, program, requests);
+  TRY(check_all_started(replies));
+  const ProcessInfo& started = replies.back()->process();
+  const std::string& origin = started.origin();
   // A repeat finds the process that an earlier command started.
   const bool is_starter = origin == requests.back().spawn().process();
   const bool is_fed = program.spec.has_input() && !program.input;
@@ -111,7 +130,7 @@ Result<int> run(const RunOptions& options) {
   if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
     fmt::print(stderr, "perdure: running as {}\n", name);
   }
-  const ProcessInfo last = TRY(stay_with(fleet, name, is_starter ? Role::starter : Role::whole));
+  const ProcessInfo last = TRY(stay_with(fleet, started, is_starter ? Role::starter : Role::whole));
   if (program.input && is_starter) consume_input(last.input_bytes());
   return exit_status_of(last);
 }
@@ -144,11 +163,10 @@ Result<int> resume(const ResumeOptions& options) {
       selection.patterns.empty() || selection.patterns == std::vector{names.front()};
   if (options.rest && !is_one) return fail(EINVAL, "--rest is for one process, given by its name");
   if (options.detach || !is_one) return steer_each(fleet, names, Request::RESUME);
-  const int status =
-      ask_each(fleet, names, [](Request& request) { request.set_command(Request::RESUME); });
-  if (status != 0) return status;
-  return exit_status_of(
-      TRY(stay_with(fleet, names.front(), options.rest ? Role::rest : Role::whole)));
+  Request request = request_for(names.front());
+  request.set_command(Request::RESUME);
+  const ProcessInfo resumed = TRY(fleet.ask(std::move(request))).process();
+  return exit_status_of(TRY(stay_with(fleet, resumed, options.rest ? Role::rest : Role::whole)));
 }
 
 Result<int> feed(const FeedOptions& options) {
@@ -158,7 +176,7 @@ Result<int> feed(const FeedOptions& options) {
                     InputFeed(options.rest     ? Role::rest
                               : origin.empty() ? Role::whole
                                                : Role::starter));
-  follower.expect(origin);
+  follower.expect(boost::algorithm::unhex(origin));
   TRY(follower.run());
   return 0;
 }

@@ -28,14 +28,22 @@ Result<> upload(Fleet& fleet, const Fd& file, const std::vector<std::string>& na
   }
 }
 
+Result<> upload(Fleet& fleet, const Program& program, const std::vector<std::string>& names) {
+  for (const Fd* file : {&program.file, &program.bundles, &program.input}) {
+    if (*file) TRY(upload(fleet, *file, names));
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::vector<Result<remote::Reply>>> ask_with_program(Fleet& fleet, const Program& program,
-                                                            const std::vector<Request>& requests) {
+std::vector<Result<remote::Reply>> ask_with_program(Fleet& fleet, const Program& program,
+                                                    const std::vector<Request>& requests) {
   std::vector<Result<remote::Reply>> replies(requests.size());
   std::vector<std::size_t> open(requests.size());
   std::iota(open.begin(), open.end(), 0);
-  for (int round = 0; round < upload_rounds_max; ++round) {
+  Result<> uploaded;
+  for (int round = 0; round < upload_rounds_max && uploaded; ++round) {
     std::vector<Request> asked;
     asked.reserve(open.size());
     for (const std::size_t place : open) asked.push_back(requests[place]);
@@ -50,12 +58,14 @@ Result<std::vector<Result<remote::Reply>>> ask_with_program(Fleet& fleet, const 
       again.push_back(open[i]);
     }
     if (again.empty()) return replies;
-    TRY(upload(fleet, program.file, one_for_each_node));
-    if (program.bundles) TRY(upload(fleet, program.bundles, one_for_each_node));
-    if (program.input) TRY(upload(fleet, program.input, one_for_each_node));
+    uploaded = upload(fleet, program, one_for_each_node);
     open = std::move(again);
   }
-  return fail(EIO, "{} kept changing while it was uploaded", program.spec.executable_path());
+  if (uploaded) {
+    uploaded = fail(EIO, "{} kept changing while it was uploaded", program.spec.executable_path());
+  }
+  for (const std::size_t place : open) replies[place] = std::unexpected(uploaded.error());
+  return replies;
 }
 
 }  // namespace perdure::cli

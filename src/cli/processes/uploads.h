@@ -9,7 +9,7 @@ namespace perdure::cli {
 
 /// Makes requests that name a program, and uploads it to each node that lacks it. The replies are
 /// in the requests' order.
-Result<std::vector<Result<remote::Reply>>> ask_with_program(
-    Fleet& fleet, const Program& program, const std::vector<remote::Request>& requests);
+std::vector<Result<remote::Reply>> ask_with_program(Fleet& fleet, const Program& program,
+                                                    const std::vector<remote::Request>& requests);
 
 }  // namespace perdure::cli

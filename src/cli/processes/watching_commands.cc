@@ -17,12 +17,23 @@ Result<int> wait(const Options& options) {
   fleet.be_patient();
   std::vector<remote::Request> requests;
   for (const std::string& name : TRY(fleet.expand(options.selection.patterns))) {
-    remote::Request::Follow& follow = *requests.emplace_back(request_for(name)).mutable_follow();
-    follow.set_wait(true);
-    follow.set_known_reports(UINT64_MAX);
+    requests.emplace_back(request_for(name)).mutable_follow()->set_known_reports(UINT64_MAX);
   }
+  // A name may pass to another process meanwhile.
+  auto replies = fleet.ask_all(requests);
+  std::vector<remote::Request> waits;
+  std::vector<std::size_t> places;
+  for (std::size_t i = 0; i < replies.size(); ++i) {
+    if (!replies[i] || replies[i]->process().state() == remote::ProcessInfo::exited) continue;
+    places.push_back(i);
+    remote::Request& request = waits.emplace_back(std::move(requests[i]));
+    request.set_origin(replies[i]->process().origin());
+    request.mutable_follow()->set_wait(true);
+  }
+  auto endings = fleet.ask_all(std::move(waits));
+  for (std::size_t i = 0; i < places.size(); ++i) replies[places[i]] = std::move(endings[i]);
   int first_failure = 0;
-  for (auto& reply : fleet.ask_all(std::move(requests))) {
+  for (auto& reply : replies) {
     const int status = exit_status_of(TRY(std::move(reply)).process());
     if (first_failure == 0) first_failure = status;
   }

@@ -82,6 +82,7 @@ Result<int> ps(const Options& options) {
   remote::Census census = fleet.survey(survey);
   if (census.is_stopped) return fleet.not_running();
   if (census.has_wrong_key) return fail(EACCES, "{}", census.trouble);
+  if (census.is_too_long) return fail(EMSGSIZE, "{}", census.trouble);
   const std::vector<std::uint64_t> unknown = options.stuck
                                                  ? complete_stuck(fleet, census, survey.pattern())
                                                  : std::vector<std::uint64_t>{};

@@ -107,4 +107,17 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   return info;
 }
 
+ProcessInfo describe_saved(const Process& process, Duration stuck_after) {
+  ProcessInfo info = describe(process, stuck_after);
+  const Standing::State saved = process.saved_state();
+  if (process.state() <= saved || saved >= Standing::ENDED) return info;
+  info.set_state(saved == Standing::PAUSED   ? ProcessInfo::paused
+                 : saved == Standing::PARKED ? ProcessInfo::parked
+                                             : ProcessInfo::running);
+  info.clear_exit_status();
+  info.clear_reason();
+  info.set_waiting_for("its shard's log to be saved");
+  return info;
+}
+
 }  // namespace perdure::node

@@ -12,5 +12,7 @@ namespace perdure::node {
                                                       Duration after = remote::stuck_after);
 [[nodiscard]] remote::ProcessInfo describe(const Process& process,
                                            Duration stuck_after = remote::stuck_after);
+/// For an answer that waits for no quorum. It leaves out an end or a stop that a crash could undo.
+[[nodiscard]] remote::ProcessInfo describe_saved(const Process& process, Duration stuck_after);
 
 }  // namespace perdure::node

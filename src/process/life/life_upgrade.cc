@@ -10,6 +10,8 @@ void Life::on_upgrade_changed() {
 
 void Life::follow_upgrade() {
   const State state = kernel_->state();
+  // A parallel program may be waiting at its point.
+  if (point_.note_untaken_signal(kernel_->has_untaken_signal())) on_upgrade_changed();
   point_.update_hold(outside_.dispatcher()->table(), history_.is_at(Upgrade::ASKED),
                      state == State::blocked);
   if (state == State::executing || outside_.has_writes_outstanding()) return;

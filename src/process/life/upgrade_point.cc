@@ -39,7 +39,8 @@ bool UpgradePoint::begin_saving(Mark mark) {
 
 bool UpgradePoint::is_reached(const CallTable& table, bool is_waiting) const {
   const bool is_idle = is_waiting && is_idle_since_point_ && table.has_unanswered(is_waiting_take);
-  return (stands_at_point_ || is_idle) && !table.has_unanswered(is_waiting_change);
+  return (stands_at_point_ || is_idle) && !has_untaken_signal_ &&
+         !table.has_unanswered(is_waiting_change);
 }
 
 }  // namespace perdure::process

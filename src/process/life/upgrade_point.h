@@ -20,7 +20,10 @@ class UpgradePoint {
   void save(Image& image) const;
 
   /// The program has come to a point.
-  void on_arrival() { stands_at_point_ = is_idle_since_point_ = true; }
+  void on_arrival() {
+    stands_at_point_ = !has_untaken_signal_;
+    is_idle_since_point_ = true;
+  }
   void on_proceed() { stands_at_point_ = false; }
   /// Before a call with an effect is recorded.
   void on_call(const Call& call) {
@@ -43,6 +46,9 @@ class UpgradePoint {
   }
   /// It must first run on, and act on the signal.
   void on_signal() { is_held_ = stands_at_point_ = false; }
+  /// No point counts while the program has such a signal. It would be lost, or else reach the next
+  /// program before that has a handler. True if this is news.
+  bool note_untaken_signal(bool has) { return std::exchange(has_untaken_signal_, has) != has; }
   /// True if the checkpoint to end with should be asked for now. `mark` is the recorder's.
   bool begin_saving(Mark mark);
   /// That checkpoint has been appended. True if the program is still held, with nothing after it.
@@ -52,6 +58,7 @@ class UpgradePoint {
 
  private:
   bool is_held_ = false;
+  bool has_untaken_signal_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
   /// It has not run on from its latest point.

@@ -1,0 +1,34 @@
+"""What a command says of processes is true, and it always gives an answer."""
+
+import signal
+
+from conftest import PATIENCE_S
+
+
+def test_a_name_that_is_not_utf_8_is_refused(lone):
+    name = "caf\udce9"
+    for command in ("kill", "logs", "wait", "inspect"):
+        result = lone.run(command, name, check=False, errors="replace")
+        assert result.returncode == 1 and "caf" in result.stderr
+    assert lone.run("ps", name).stderr == ""
+    assert "UTF-8" in lone.refusal("run", "--grant", name + "*", "--", "true")
+
+
+def test_a_run_of_many_says_that_it_started_the_rest(lone):
+    lone.run("run", "--name", "pay-2", "--", "true")
+    said = lone.refusal("run", "--detach", "--name", "pay", "--count", 4, "--", "sleep", 1000)
+    assert "pay-2 has already run" in said and "The other 3 are started" in said
+    assert len(lone.processes()) == 4
+
+
+def test_ctrl_c_ends_the_command_of_a_paused_process(lone):
+    with lone.start("run", "--name", "job", "--", "sh", "-c", "echo ready; exec sleep 1000",
+                    preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)) as command:
+        try:
+            assert command.stdout.readline() == "ready\n"
+            lone.run("pause", "job")
+            command.send_signal(signal.SIGINT)
+            assert "cannot take a signal" in command.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            command.kill()
+    assert command.returncode == 1 and lone.processes()["job"]["state"] == "paused"

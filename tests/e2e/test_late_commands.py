@@ -1,0 +1,149 @@
+"""A command acts once, and on the process that it meant, however late a copy of it arrives."""
+
+import contextlib
+import itertools
+import re
+import select
+import socket
+import socketserver
+
+from conftest import PATIENCE_S
+from test_network import serving
+
+
+def noting(word):
+    return ["sh", "-c", f"echo {word} >> /perdure/journal/notes"]
+
+
+@contextlib.contextmanager
+def faulty_link(site, kept_burst=None, loses_reply=lambda bursts: False):
+    """Gives the options that send a command over a link which breaks once, and the link.
+
+    It breaks at the command's burst of that number, which it keeps for `deliver`, or in place of
+    the first answer of the node for which `loses_reply` is true."""
+    described = (site.dir / "site.toml").read_text()
+    node_port = int(re.findall(r"port = (\d+)", described)[0])
+    connections = itertools.count()
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            is_first, bursts = next(connections) == 0, 0
+            node = socket.create_connection(("127.0.0.1", node_port))
+            with contextlib.suppress(OSError):
+                while True:
+                    source = select.select([self.request, node], [], [])[0][0]
+                    if not (data := source.recv(1 << 20)):
+                        break
+                    bursts += source is self.request
+                    if is_first and bursts == kept_burst:
+                        link.seen.append((node, data))
+                        return
+                    if is_first and source is node and loses_reply(bursts):
+                        break
+                    (self.request if source is node else node).sendall(data)
+            node.close()
+
+    with serving(socketserver.ThreadingTCPServer, Relay) as link:
+        relayed = site.dir / "relayed.toml"
+        relayed.write_text(described.replace(f"port = {node_port}", f"port = {link.port}"))
+        yield ["--site", relayed], link
+
+
+def deliver(link):
+    """Returns once the node has read what was kept."""
+    for node, data in link.seen:
+        with node, contextlib.suppress(ConnectionError):
+            node.settimeout(PATIENCE_S)
+            node.sendall(data)
+            node.shutdown(socket.SHUT_WR)
+            while node.recv(1 << 20):
+                pass
+
+
+def at_each_burst(trial):
+    """`trial` says whether its link broke. The first burst only opens the connection."""
+    broken = list(itertools.takewhile(trial, itertools.count(2)))
+    assert broken
+
+
+def test_a_late_purge_spares_the_next_process(lone):
+    def trial(burst):
+        name = f"job-{burst}"
+        lone.run("run", "--name", name, "--", *noting("monday"))
+        with faulty_link(lone, burst) as (options, link):
+            lone.run("rm", *options, "--purge", name)
+            lone.run("run", "--name", name, "--", *noting("tuesday"))
+            deliver(link)
+        assert lone.run("journal", name, "notes").stdout == "tuesday\n"
+        return link.seen
+
+    at_each_burst(trial)
+
+
+def test_a_late_pause_does_not_undo_a_resume(lone):
+    lone.run("run", "--detach", "--name", "job", "--", "sleep", 1000)
+
+    def trial(burst):
+        with faulty_link(lone, burst) as (options, link):
+            lone.run("pause", *options, "job")
+            lone.run("resume", "--detach", "job")
+            deliver(link)
+        assert lone.run("checkpoint", "job").stderr == ""
+        assert lone.processes()["job"]["state"] != "paused"
+        return link.seen
+
+    at_each_burst(trial)
+
+
+def test_a_late_run_starts_nothing(lone):
+    lone.run("run", "--", *noting("uploaded"))
+
+    def trial(burst):
+        name = f"job-{burst}"
+        with faulty_link(lone, burst) as (options, link):
+            lone.run("run", *options, "--detach", "--name", name, "--", *noting("paid"))
+            lone.run("wait", name)
+            lone.run("rm", name)
+            deliver(link)
+        assert lone.run("journal", name, "notes").stdout == "paid\n"
+        assert name not in lone.processes()
+        return link.seen
+
+    at_each_burst(trial)
+
+
+def test_a_run_that_asks_again_after_its_process_was_removed_starts_nothing(lone):
+    def remove_if_started(_):
+        return ("job" in lone.processes() and lone.run("wait", "job")
+                and lone.run("rm", "--purge", "job"))
+
+    with faulty_link(lone, loses_reply=remove_if_started) as (options, _):
+        lone.run("run", *options, "--detach", "--name", "job", "--", *noting("paid"))
+    assert lone.processes() == {}
+
+
+def test_a_kill_that_asks_again_spares_the_next_process(lone):
+    def replace_if_killed(_):
+        return (lone.processes()["job"]["state"] == "exited"
+                and lone.run("run", "--detach", "--replace", "--name", "job", "--", "sleep", 2000))
+
+    lone.run("run", "--detach", "--name", "job", "--", "sleep", 1000)
+    with faulty_link(lone, loses_reply=replace_if_killed) as (options, _):
+        lone.run("kill", *options, "job")
+    assert lone.processes()["job"]["state"] != "exited"
+
+
+def test_a_wait_that_asks_again_does_not_report_the_next_process(lone):
+    """It may give 0 while the name passes on before the command has been told of any process."""
+    def wait_through_a_replacement(burst):
+        name = f"job-{burst}"
+
+        def replace(bursts):
+            return bursts >= burst and lone.run("run", "--replace", "--name", name, "--", "true")
+
+        lone.run("run", "--detach", "--name", name, "--", "sleep", 1000)
+        with faulty_link(lone, loses_reply=replace) as (options, _):
+            return lone.run("wait", *options, name, check=False)
+
+    results = map(wait_through_a_replacement, range(2, 9))
+    assert any(one.returncode == 1 and "has been replaced" in one.stderr for one in results)

@@ -1,0 +1,74 @@
+"""What passes from an old program to a new one, and what `upgrade` says of the new one's watch."""
+
+import contextlib
+
+import pytest
+from conftest import BUILD, PATIENCE_S, eventually
+
+IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
+
+
+def python(release, code):
+    return ["--", "/usr/bin/python3", "-uc",
+            f"import os, perdure, signal, sys, time\nprint('{release}')\n{code}"]
+
+
+def start(site, code, *options):
+    site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", "--mount", "/d=storage-0", "--grant", "*-0",
+             *options, *python("v1", code))
+    printed(site, "v1")
+
+
+def printed(site, line):
+    eventually(lambda: line in site.run("logs", "p").stdout.splitlines(), line)
+
+
+def raise_flag(site, name):
+    (site.dir / "storage-0/files" / name).touch()
+
+
+@contextlib.contextmanager
+def upgrading(site, release, code, watch=3600):
+    with site.start("upgrade", "p", "--watch", watch, *python(release, code)) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_the_old_program_takes_its_signal_before_it_is_upgraded(lone, options):
+    start(lone, """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print("blocked")
+while not os.path.exists("/d/go"): time.sleep(0.01)
+perdure.upgrade_point()
+print("took", signal.sigwait([signal.SIGTERM]).name)
+perdure.upgrade_point()""", *options)
+    printed(lone, "blocked")
+    lone.run("kill", "--signal", "TERM", "p")
+    with upgrading(lone, "v2", "") as command:
+        lone.wait_for("p", lambda one: one["upgrade"] == "asked")
+        raise_flag(lone, "go")
+        assert command.wait(PATIENCE_S) == 0
+    assert lone.run("logs", "p").stdout == "v1\nblocked\ntook SIGTERM\nv2\n"
+
+
+def test_a_process_that_is_paused_in_its_watch_is_not_reported_as_upgraded(lone):
+    start(lone, IDLE)
+    with upgrading(lone, "v2", IDLE) as command:
+        printed(lone, "v2")
+        lone.run("pause", "p")
+        assert command.communicate(timeout=PATIENCE_S)[0] == "0 upgraded, 1 paused or parked\n"
+        assert command.returncode == 1
+
+
+@pytest.mark.parametrize("change", ["", "perdure.journal('notes').append('v2')\n"])
+def test_another_upgrade_takes_the_place_of_one_that_is_watched(lone, change):
+    start(lone, IDLE)
+    with upgrading(lone, "v2", f"{change}print('idle')\n{IDLE}") as command:
+        printed(lone, "idle")
+        assert lone.run("upgrade", "p", "--watch", 0, *python("v3", IDLE)).stdout == "1 upgraded\n"
+        assert command.wait(PATIENCE_S) == 1
+    printed(lone, "v3")
