@@ -73,7 +73,7 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
   const bool is_ready = requests.ready().contains(id);
   const bool only_waits = result == 0 && !call.is_old_emulation();
   if (!is_ready && !only_waits) return waiting_through_signals();
-  if (!is_ready && !next_signal(call.thread())) return files::waiting();
+  if (!is_ready && !next_signal(call.system(), call.thread())) return files::waiting();
 
   requests.stop_awaiting(id);
   if (only_waits) return is_ready ? Reply(0) : fail(EINTR);
