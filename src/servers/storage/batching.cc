@@ -169,6 +169,8 @@ bool Batching::prepare(const kit::Call& call) {
       return std::ranges::any_of(parts_.locks.files_to_settle(call), [&](ObjectId file) {
         return parts_.jobs.has(file) || start_sync(file);
       });
+    case PERDURE_OP_SYNC:
+      return start_round(call);
     case PERDURE_OP_LIST: {
       const auto folder = parts_.objects.open(id);
       return folder && folder->is_folder() && (call.object.rights & right_to_read) != 0 &&
@@ -189,6 +191,19 @@ bool Batching::prepare(const kit::Call& call) {
 
 bool Batching::may_start(ObjectId id) const {
   return !parts_.jobs.is_full() && !parts_.editor.edits(id);
+}
+
+bool Batching::start_round(const kit::Call& call) const {
+  const auto id = call.number(0) == 0 ? std::optional(ObjectId{call.object.id}) : std::nullopt;
+  const std::int64_t unapplied = parts_.editor.last_edit(id);
+  std::optional<std::int64_t>& last = preparation_of(call)->last_edit;
+  if (!last) last = std::max(unapplied, parts_.writeback.last_edit(id));
+  if (*last <= parts_.writeback.last_edit(std::nullopt)) {
+    return parts_.writeback.waits_for_sync(*last);
+  }
+  // This batch has yet to apply it.
+  parts_.wake();
+  return true;
 }
 
 bool Batching::start_sync(ObjectId id) const {

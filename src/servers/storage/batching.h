@@ -41,6 +41,7 @@ class Batching {
   [[nodiscard]] bool may_start(ObjectId id) const;
   /// These start the work that the call then waits for.
   [[nodiscard]] bool prepare(const kit::Call& call);
+  [[nodiscard]] bool start_round(const kit::Call& call) const;
   [[nodiscard]] bool start_sync(ObjectId id) const;
   [[nodiscard]] bool start_reserving(const kit::Call& call, const Inode& file) const;
   [[nodiscard]] bool start_copy(const kit::Call& call, int which) const;

@@ -34,6 +34,8 @@ class Editor {
   [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
   [[nodiscard]] bool edits(ObjectId id) const { return find(id) != nullptr; }
   [[nodiscard]] bool is_full() const { return edited_.size() >= Writeback::files_max; }
+  /// As Writeback::last_edit.
+  [[nodiscard]] std::int64_t last_edit(std::optional<ObjectId> id) const;
   /// These see the file as it will be once this batch's writes are applied.
   [[nodiscard]] std::int64_t size_of(ObjectId id, std::int64_t size_now) const;
   /// The range must lie within that size.

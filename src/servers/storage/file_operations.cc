@@ -240,6 +240,13 @@ Result<Outcome> allocate(Request& request) {
   return kit::success();
 }
 
+// It has waited for the files. Their edits leave the log before its reply leaves, so that no start
+// misses a file that has since been moved, or redoes them over another program's.
+Result<Outcome> sync(Request& request) {
+  request.writeback.trim();
+  return kit::success();
+}
+
 Result<Outcome> set_mode(Request& request) {
   const Inode target = *TRY(request.existing(0, LastLink::follow)).entry;
   if (target.is_link()) return fail(EOPNOTSUPP);

@@ -12,6 +12,8 @@ namespace {
 void displace(Request& request, const Inode& inode, Intent& intent) {
   if (!has_one_path(inode)) request.change_any_path();
   if (const auto id = request.objects.id_of(inode)) {
+    // A start would not know where its other names are.
+    if (inode.is_file() && !has_one_path(inode)) request.writeback.settle(*id);
     intent.mutable_displaced()->set_object(id->value());
     intent.mutable_displaced()->set_identity(inode.identity());
   }

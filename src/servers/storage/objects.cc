@@ -349,6 +349,11 @@ std::vector<std::string> Objects::paths_of(ObjectId id) {
   return object == nullptr ? std::vector<std::string>{} : object->paths;
 }
 
+bool Objects::has_any_path(ObjectId id) {
+  const auto* object = table().find(id);
+  return object != nullptr && (object->state.is_kept || !object->paths.empty());
+}
+
 Path Objects::kept_path(ObjectId id) const { return kept_folder_ / std::to_string(id.value()); }
 
 void Objects::remember(ObjectId id, const Inode& inode) {

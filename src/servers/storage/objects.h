@@ -56,6 +56,8 @@ class Objects {
     return table().ids_of(identity);
   }
   [[nodiscard]] std::vector<std::string> paths_of(ObjectId id);
+  /// One in kept/ counts.
+  [[nodiscard]] bool has_any_path(ObjectId id);
   [[nodiscard]] std::vector<ObjectId> ids() { return table().ids(); }
   /// Both are blank for an object that does not exist.
   [[nodiscard]] std::string identity_of(ObjectId id);

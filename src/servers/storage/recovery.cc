@@ -129,8 +129,8 @@ Result<> Recovery::redo_edits(Files& files, Rewritten& rewritten, Editor& editor
 }
 
 bool Recovery::are_needed(ObjectId id, Edits edits) {
+  if (!objects_.has_any_path(id)) return false;  // A call removed it.
   const std::vector<std::string> paths = objects_.paths_of(id);
-  if (paths.empty() && !objects_.is_kept(id)) return false;  // A call removed it.
   const Progress::Found& found = progress_.found();
   const std::uint64_t epoch = edits.front().intent.cache_epoch();
   if (epoch == 0 || edits.back().number > found.applied) return true;

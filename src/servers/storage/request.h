@@ -25,6 +25,8 @@ struct Preparation {
   /// Its long work has been started, so it is not started again.
   bool has_started = false;
   bool has_reserved = false;
+  /// For a sync: the number of the last edit that came before it.
+  std::optional<std::int64_t> last_edit;
   std::optional<KeptCopy> copy;
   std::shared_ptr<Listings::Reading> reading;
 };
@@ -37,6 +39,7 @@ struct Request {
   const Tree& tree;
   Objects& objects;
   Editor& editor;
+  Writeback& writeback;
   NameChanges& names;
   Recovery& recovery;
   Listings& listings;
@@ -100,6 +103,7 @@ Result<Outcome> append(Request& request);
 Result<Outcome> truncate(Request& request);
 Result<Outcome> allocate(Request& request);
 Result<> may_allocate(const kit::Call& call, const Inode& file);
+Result<Outcome> sync(Request& request);
 Result<Outcome> set_mode(Request& request);
 Result<Outcome> set_times(Request& request);
 Result<Outcome> space(Request& request);

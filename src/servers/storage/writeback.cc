@@ -84,6 +84,11 @@ void Writeback::settle(ObjectId id) {
   if (failure_) note_settled(id);
 }
 
+void Writeback::settle_if_named(ObjectId id) {
+  drop_if_gone(id);
+  settle(id);
+}
+
 Job::Work Writeback::sync_of(ObjectId id) const {
   const auto file = files_.find(id);
   if (file == files_.end()) return {};
@@ -119,6 +124,20 @@ void Writeback::note_stamp(ObjectId id) {
   // While it has edits in the log, a start goes by those.
   if (const Stamp* left = stamp_left(id); left != nullptr && *left != inode->stamp()) settle(id);
   objects_.note_stamp(id);
+}
+
+std::int64_t Writeback::last_edit(std::optional<ObjectId> id) const {
+  if (!id) return applied_;
+  const auto file = files_.find(*id);
+  return file == files_.end() ? 0 : file->second.times.number;
+}
+
+bool Writeback::waits_for_sync(std::int64_t number) {
+  if (!round_.is_running()) finish_round();
+  if (number > synced_) sync_soon();
+  if (number <= synced_) return false;
+  round_.wake_when_done();
+  return true;
 }
 
 void Writeback::sync_soon() {
@@ -232,12 +251,10 @@ Result<> Writeback::before_commit() {
   return {};
 }
 
-Result<> Writeback::after_commit() {
+void Writeback::after_commit() {
   drop_front(new_times_, times_said_);
   drop_front(newly_synced_, synced_said_);
   drop_front(drops_, drops_said_);
-  // A batch that changes nothing has no `before_commit`.
-  return failure_;
 }
 
 void Writeback::after_rollback() { times_said_ = synced_said_ = drops_said_ = 0; }

@@ -31,6 +31,7 @@ class Writeback {
   /// Syncs a file's applied edits and drops them, so that no start redoes them over what another
   /// program writes.
   void settle(ObjectId id);
+  void settle_if_named(ObjectId id);
   /// The same in two steps: work for any thread, which is empty if the file has no applied edits,
   /// and then this, if no edit came between.
   [[nodiscard]] Job::Work sync_of(ObjectId id) const;
@@ -44,6 +45,10 @@ class Writeback {
 
   /// Whether such a write must wait for the round, since the next one is large enough already.
   [[nodiscard]] bool must_wait(ObjectId id, std::size_t bytes);
+  /// The number of the file's newest applied edit in the log, or of any file's. 0 if there is none.
+  [[nodiscard]] std::int64_t last_edit(std::optional<ObjectId> id) const;
+  /// Whether an edit up to this number may be unsynced. If so, the server is woken after a round.
+  [[nodiscard]] bool waits_for_sync(std::int64_t number);
   /// Starts a round now, unless one is under way.
   void sync_soon();
   /// The same once a second, or less often on a disk so slow that rounds would keep it busy.
@@ -57,7 +62,9 @@ class Writeback {
   /// Trims what has been synced. Call it in a transaction.
   void trim();
   Result<> before_commit();
-  Result<> after_commit();
+  void after_commit();
+  /// Fails for good once a sync has.
+  [[nodiscard]] Result<> health() const { return failure_; }
   void after_rollback();
 
   /// Such a write starts on its way to the disk at once, so that no round has a heap of them.
