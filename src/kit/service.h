@@ -165,6 +165,15 @@ class Service {
 
   // The rest is for a server with data outside its back end, such as plain files.
 
+  /// Comes just before `start`, in a new folder or after a rebind.
+  virtual void on_new_volume() {}
+  /// Whether `start` has left work for `on_admitted`. Until then the folder may be an old copy, and
+  /// must change nothing outside itself.
+  [[nodiscard]] virtual bool awaits_admission() const { return false; }
+  /// The site has accepted the folder. This has a batch to itself, before any call or chore. A
+  /// failure stops the server, as does a full disk.
+  virtual Result<> on_admitted(Context& /*context*/) { return {}; }
+
   /// Asked before each call but a batch's first. True puts this call off to the next batch, with
   /// its handle's later ones. Other handles' calls go ahead.
   [[nodiscard]] virtual bool must_follow_commit(const Call& /*call*/) { return false; }

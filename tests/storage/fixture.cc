@@ -26,11 +26,23 @@ void StorageTest::restart() {
 }
 
 Result<> StorageTest::try_restart() {
+  TRY(start_unadmitted(false));
+  if (!program_->service->awaits_admission()) return {};
+  begin();
+  TRY(program_->service->on_admitted(*this));
+  commit();
+  apply();
+  return {};
+}
+
+Result<> StorageTest::start_unadmitted(bool is_rebound) {
   program_.reset();
   in_batch_ = holds_reply_ = false;
   program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
   begin();
+  if (is_rebound) program_->service->on_new_volume();
   TRY(program_->service->start(*this));
+  if (is_rebound) program_->service->end_all_processes(*this);
   commit();
   apply();
   return {};

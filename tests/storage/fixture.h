@@ -35,6 +35,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   /// As after kill -9: the files keep what was written to them.
   void restart();
   Result<> try_restart();
+  /// The part of that which comes before the site has accepted the folder.
+  Result<> start_unadmitted(bool is_rebound);
   /// As after a power cut, for the server's own part. The test undoes what the files lose.
   void restart_forgetting_what_was_applied();
   /// As after SIGTERM. Only a restart may follow.

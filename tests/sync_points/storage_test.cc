@@ -208,16 +208,19 @@ class Trial {
   }
 
   void start() {
+    is_ready_ = false;
     const auto serve = [&]() -> Result<> {
       server_ = TRY(kit::serve(
           world_.loop(), *port_, TRY(servers::open_storage(folder_, root_, {})),
           {.name = "storage-0",
            .audit = true,
            .register_server = world_.names.registrar(),
+           .on_ready = [this] { is_ready_ = true; },
            .on_fatal = [this](const Error& error) { EXPECT_TRUE(is_cut_) << error.message; }}));
       return {};
     };
     const Result<> started = serve();
+    if (started) world_.run_until([&] { return is_cut_ || is_ready_; });
     if (is_cut_) return recover();
     EXPECT_TRUE(started) << started.error().message;
   }
@@ -281,6 +284,7 @@ class Trial {
   std::atomic<int> syncs_left_;
   std::atomic<int> cuts_;
   std::atomic<bool> is_cut_;
+  bool is_ready_ = false;
   World world_;
   Node node_{world_};
   Life life_{node_};

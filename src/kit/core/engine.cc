@@ -50,6 +50,7 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   volume.history.note(
       audit_kind::start, {}, 0,
       success({static_cast<std::int64_t>(start.nonce)}, {volume.identity.volume(), start.address}));
+  if (next.first_of_volume) service.on_new_volume();
   TRY(service.start(engine->executor_));
   if (next.first_of_volume) {
     volume.history.skip_lost_tokens();
@@ -102,8 +103,9 @@ void Engine::drop(ConnectionId connection) {
 void Engine::execute(Clocks clocks) {
   INVARIANT(step_ == Step::between_batches);
   begin(clocks);
-  result_ = do_chores();
-  if (result_) work();
+  const bool was_awaiting = awaits_admission();
+  result_ = was_awaiting ? finish_start() : do_chores();
+  if (result_ && !was_awaiting) work();
   // A back end that has failed finds no marks, which proves nothing.
   if (executor_.disproof() && volume_.backend.status()) {
     volume_.backend.roll_back();
@@ -131,7 +133,8 @@ void Engine::sync() {
 Result<Engine::Report> Engine::conclude() {
   if (std::exchange(step_, Step::failed) == Step::failed) return std::unexpected(result_.error());
   if (std::exchange(is_staged_, false)) result_ = volume_.backend.commit();
-  if (!result_) return recover_from(result_.error());
+  const bool was_starting = std::exchange(is_starting_, false);
+  if (!result_) return was_starting ? std::unexpected(result_.error()) : recover_from(result_.error());
   note_commit();
   TRY(service_.after_commit());
   step_ = Step::between_batches;
@@ -187,6 +190,14 @@ void Engine::begin(Clocks clocks) {
   service_.confirm(executor_);
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.history.flush_notes();
+}
+
+Result<> Engine::finish_start() {
+  if (clocks_.now < clocks_.admitted_at) return {};
+  is_starting_ = true;
+  TRY(service_.on_admitted(executor_));
+  volume_.history.flush_notes();
+  return {};
 }
 
 Result<> Engine::do_chores() {
@@ -342,7 +353,7 @@ Result<> Engine::finish(Clocks clocks) {
   if (step_ == Step::synced) TRY(conclude());
   if (step_ == Step::failed) return {};
   forget_arrivals();
-  if (TRY(service_.before_stop())) {
+  if (!awaits_admission() && TRY(service_.before_stop())) {
     execute(clocks);
     sync();
     TRY(conclude());
@@ -352,6 +363,7 @@ Result<> Engine::finish(Clocks clocks) {
 
 std::optional<Instant> Engine::next_due() {
   const Instant now = clocks_.now;
+  if (awaits_admission()) return std::nullopt;
   if (!chores_due_ && service_.has_chores()) chores_due_ = now + chores_period;
   if (!inbox_.is_empty() || has_sequel_ || volume_.waiters.next_due()) return now;
   std::optional<Instant> due = chores_due_;

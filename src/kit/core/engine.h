@@ -62,6 +62,9 @@ class Engine {
   void drop(ConnectionId connection);
   [[nodiscard]] const Inbox& inbox() const { return inbox_; }
 
+  /// As in Service. If so, the first batch after Clocks::admitted_at ends that.
+  [[nodiscard]] bool awaits_admission() const { return service_.awaits_admission(); }
+
   /// Runs the batch's calls. The replies that depend on nothing unsynced are then ready.
   void execute(Clocks clocks);
   /// Whether `sync` may block.
@@ -96,6 +99,7 @@ class Engine {
   Engine(Backend& backend, Service& service, Identity identity, const Start& start);
 
   void begin(Clocks clocks);
+  Result<> finish_start();
   Result<> do_chores();
   void work();
   void work_on_waiter(Waiters::Place place);
@@ -133,6 +137,8 @@ class Engine {
   Result<> result_;
   bool has_changes_ = false;
   bool must_sync_ = false;
+  /// It runs Service::on_admitted.
+  bool is_starting_ = false;
   bool is_staged_ = false;
   /// It has put off a call that the next batch can run.
   bool has_sequel_ = false;

@@ -16,6 +16,8 @@ struct Circumstances {
   bool is_renamed = false;
   /// It still has the cache that took the edits.
   bool keeps_cache = false;
+  /// The edits may be from a backup, and so older than what the server last wrote to it.
+  bool may_be_old = false;
 };
 
 /// Who last wrote to a file.

@@ -25,6 +25,9 @@ class IntentLog {
   Result<> start();
   /// The highest number so far.
   [[nodiscard]] std::int64_t newest() const { return newest_; }
+  [[nodiscard]] bool is_empty() const {
+    return !database_.value<int>("SELECT 1 FROM intents LIMIT 1");
+  }
   /// In order. With no object, those of all.
   Result<std::vector<Edit>> load(std::optional<ObjectId> object = {});
 

@@ -24,6 +24,11 @@ bool is_another(Author author) { return author == Author::other || author == Aut
 
 Result<Reapplier::Report> Reapplier::redo(Edits edits) {
   report_.is_rewritten = is_another(author_of(edits));
+  if (circumstances_.may_be_old && author_of(edits) != Author::server &&
+      to_ns(status_.stx_ctime) > edits.front().intent.found().changed_ns()) {
+    TRY(set_aside(edits));
+    return report_;
+  }
 
   const auto is_synced = [&](const Edit& edit) {
     return edit.intent.cache_epoch() != 0 && edit.number <= progress_.applied &&
@@ -164,6 +169,16 @@ Result<> Reapplier::merge(Edits edits, Author author) {
     }
   }
   if (!makes_any) std::ignore = file_.set_times(INT64_MIN, Stamp::of(status_).modified_ns);
+  return give_way(edits, left_out);
+}
+
+Result<> Reapplier::set_aside(Edits edits) {
+  std::vector<Part> parts = TRY(survey(edits, Doubt::counts_as_foreign));
+  std::erase_if(parts, [](const Part& part) { return part.state == Part::State::intact; });
+  return give_way(edits, parts);
+}
+
+Result<> Reapplier::give_way(Edits edits, const std::vector<Part>& left_out) {
   // A full disk must not keep the server from starting, so it only strands these edits.
   if (const Result<> saved = save_logged(edits, left_out); !saved) {
     return fail(saved.error().code == ENOSPC ? EAGAIN : saved.error().code);

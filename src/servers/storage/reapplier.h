@@ -49,6 +49,10 @@ class Reapplier {
   /// For edits that may have been answered, and lost.
   Result<> recover(Edits edits);
   Result<> merge(Edits edits, Author author);
+  /// Leaves the file as it is.
+  Result<> set_aside(Edits edits);
+  /// Ends the edits, and saves the parts of them that the file lacks.
+  Result<> give_way(Edits edits, const std::vector<Part>& left_out);
   [[nodiscard]] Result<bool> keeps_its_end(Edits edits, std::int64_t size_before) const;
   Result<> make_all(Edits edits);
   Result<> set_attribute(const Intent& intent, Edits edits);

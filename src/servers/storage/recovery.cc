@@ -26,6 +26,11 @@ Result<Recovery::Rewritten> Recovery::redo(Known known, Editor& editor, NameChan
   Files files;
   std::vector<Edit> name_changes;
   for (Edit& edit : log) {
+    if (known_.may_be_old && !is_edit(edit.intent)) {
+      // As far as this log knows, nobody has been told of it.
+      log_.drop(edit.number);
+      continue;
+    }
     (is_edit(edit.intent) ? files[ObjectId{edit.intent.object()}] : name_changes)
         .push_back(std::move(edit));
   }
@@ -91,10 +96,11 @@ Result<Reapplier::Report> Recovery::redo_file(ObjectId id, const Inode& inode, E
   const Circumstances circumstances{
       .is_held = objects_.is_held(id),
       .is_locked = known_.locked.contains(id),
-      .is_copy = known_.copies.contains(id),
+      .is_copy = edits.back().intent.is_in_copy(),
       .is_renamed =
           follows_names_ || std::ranges::count(paths, tree_.path_of(inode).value_or("")) == 0,
-      .keeps_cache = edits.back().intent.cache_epoch() == inode.cache_epoch()};
+      .keeps_cache = edits.back().intent.cache_epoch() == inode.cache_epoch(),
+      .may_be_old = known_.may_be_old};
   const Status status = TRY(inode.status());
   // It is synced through this descriptor, which hears only of the failures that come later.
   std::ignore = inode.reader();

@@ -24,10 +24,11 @@ class Recovery {
         writeback_(writeback),
         superseded_(std::move(superseded)) {}
 
-  /// What the parts that started earlier know of some objects.
+  /// What the parts that started earlier know.
   struct Known {
     std::set<ObjectId> locked;
-    std::set<ObjectId> copies;
+    /// After a rebind, nobody can say whether the log is as new as the files.
+    bool may_be_old = false;
   };
   /// For each file that had edits in the log: whether another program has written to it since.
   using Rewritten = std::map<ObjectId, bool>;

@@ -137,6 +137,7 @@ Result<> Relocation::adopt_copies() {
   // An object has its new path from the commit on, and its file only once the rename is made.
   for (const Intent& rename : renames) objects_.move_paths(rename.path(), rename.source());
   numbers_.unpin_all();
+  std::size_t copies = 0;
   for (const Record& record : records()) {
     Result<Inode> inode = objects_.open(record.id);
     if (!inode) {
@@ -146,14 +147,16 @@ Result<> Relocation::adopt_copies() {
       objects_.replace(record.id, *copy, record.is_kept);
       // Its time may differ from the original's, though nobody has written to it.
       objects_.note_stamp(record.id);
-      copies_.insert(record.id);
+      ++copies;
+      for (Edit& edit : edits[record.id]) {
+        edit.intent.set_is_in_copy(true);
+        log_.save(edit.number, edit.intent);
+      }
     }
     const std::uint64_t number = objects_.number_of(record.id);
     if (numbers_.fixed(*inode).value_or(number) != number) numbers_.pin(*inode, number);
   }
-  if (!copies_.empty()) {
-    spdlog::info("this is a copy, in which {} open files were found again", copies_.size());
-  }
+  if (copies > 0) spdlog::info("this is a copy, in which {} open files were found again", copies);
   for (const Intent& rename : renames) objects_.move_paths(rename.source(), rename.path());
   return {};
 }

@@ -36,8 +36,6 @@ class Relocation {
   Result<> start();
   /// When a server last wrote to its own files. Empty in a copy, whose times may be the copier's.
   [[nodiscard]] std::optional<std::int64_t> down_since() const;
-  /// The objects that are now copies of what they were.
-  [[nodiscard]] const std::set<ObjectId>& copies() const { return copies_; }
   /// Records every object as it is now. Only if nothing changes after this.
   void note_clean_stop();
 
@@ -67,7 +65,6 @@ class Relocation {
   bool owns_tree_;
   bool was_stopped_cleanly_ = false;
   bool has_moved_ = false;
-  std::set<ObjectId> copies_;
 };
 
 }  // namespace perdure::servers::storage

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "servers/storage/objects.h"
+
+namespace perdure::servers::storage {
+
+/// The table `root`: which folder was served last. It keeps a start from serving an empty folder in
+/// its place, or what lies under its disk's mount point.
+class RootRecord {
+ public:
+  /// `configured` is the root as site.toml names it, or empty for the server's own files/.
+  RootRecord(kit::sqlite::Database& database, Inode home, Inode root, Path configured)
+      : database_(database), home_(std::move(home)), root_(std::move(root)), configured_(std::move(configured)) {}
+
+  /// A root that has been given another path passes, as does a copy with files in it.
+  [[nodiscard]] Result<> check(Objects& objects) const;
+  void save() const;
+
+ private:
+  [[nodiscard]] bool is_missing(Objects& objects) const;
+
+  kit::sqlite::Database& database_;
+  /// The server's database, which is a new file in any copy of its folder.
+  Inode home_;
+  Inode root_;
+  Path configured_;
+};
+
+}  // namespace perdure::servers::storage

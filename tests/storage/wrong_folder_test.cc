@@ -1,0 +1,130 @@
+// Starts on a root that is not there, and with a log that is older than the files.
+
+#include "tests/storage/fixture.h"
+#include "tests/storage/loop_disk.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class Root : public StorageTest {
+ protected:
+  void SetUp() override {
+    fs::create_directory(disk_);
+    serve(disk_);
+    plan_ = open("plan");
+    append(plan_, "confirmed");
+  }
+  /// Leaves an empty folder in its place.
+  void take_away(const Path& root) {
+    stop();
+    fs::rename(root, away_);
+    fs::create_directory(root);
+  }
+  void expect_refusal() {
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started);
+    EXPECT_THAT(started.error().message, HasSubstr("Mount its disk"));
+    kill();
+  }
+
+  const Path disk_ = scratch_.path() / "disk";
+  const Path away_ = scratch_.path() / "away";
+  Handle plan_;
+};
+
+TEST_F(Root, ThatIsEmptyInsteadIsRefusedUntilItIsBack) {
+  take_away(disk_);
+  expect_refusal();
+  fs::create_directory(disk_ / "lost+found");
+  expect_refusal();
+  fs::remove_all(disk_);
+  fs::rename(away_, disk_);
+  restart();
+  EXPECT_EQ(read(plan_), "confirmed");
+}
+
+TEST_F(Root, InTheServersOwnFolderIsRefusedToo) {
+  serve();
+  take_away(files());
+  fs::remove(files());
+  expect_refusal();
+}
+
+TEST_F(Root, ThatIsEmptyInsteadIsServedAfterARebind) {
+  take_away(disk_);
+  ASSERT_TRUE(start_unadmitted(true));
+  restart();
+  EXPECT_TRUE(attach(""));
+}
+
+TEST_F(Root, UnderAMountPointIsRefusedWhateverItHolds) {
+  LoopDisk disk(scratch_.path() / "mount");
+  if (!enter_new_mount_namespace() || !disk.make()) GTEST_SKIP() << "mounting needs root";
+  fs::create_directory(disk.folder() / "data");
+  serve(disk.folder() / "data");
+  stop();
+  ASSERT_EQ(::umount(disk.folder().c_str()), 0);
+  put("stray", "");
+  expect_refusal();
+}
+
+class OldCopy : public Root {
+ protected:
+  /// Copies the server's folder just after this call has committed. The server then goes on.
+  void copy_during(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings) {
+    settle();
+    ASSERT_EQ(perform(handle, code, numbers, strings).error(), 0);
+    commit();
+    ASSERT_TRUE(shell("cp -a server copy"));
+    apply();
+    wait_for_file_clock();
+  }
+  void put_copy_back() {
+    stop();
+    ASSERT_TRUE(shell("rm -r server && mv copy server"));
+  }
+};
+
+TEST_F(OldCopy, ChangesNoFileBeforeItIsAdmitted) {
+  copy_during(plan_, PERDURE_OP_WRITE, {0}, {"last week"});
+  call(plan_, PERDURE_OP_WRITE, {0}, {"this week"});
+  put_copy_back();
+  ASSERT_TRUE(start_unadmitted(false));
+  EXPECT_EQ(get("plan"), "this week");
+}
+
+TEST_F(OldCopy, ChangesNoNewerFileAfterARebind) {
+  copy_during(plan_, PERDURE_OP_WRITE, {0}, {"last week"});
+  call(plan_, PERDURE_OP_WRITE, {0}, {"this week"});
+  put_copy_back();
+  ASSERT_TRUE(start_unadmitted(true));
+  restart();
+  EXPECT_EQ(get("plan"), "this week");
+  EXPECT_THAT(describe_tree(folder() / "superseded"),
+              ElementsAre(::testing::Pair(::testing::_, HasSubstr("last week"))));
+}
+
+TEST_F(OldCopy, ChangesNoNameAfterARebind) {
+  copy_during(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"lock"});
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {1}, {"lock"}), 0);
+  run_chores();
+  put_copy_back();
+  ASSERT_TRUE(start_unadmitted(true));
+  restart();
+  EXPECT_FALSE(fs::exists(disk_ / "lock"));
+}
+
+TEST_F(OldCopy, ARebindStillRedoesWhatNobodyHasOverwritten) {
+  kill();
+  lose_bytes("plan", "");
+  fs::remove(folder() / "applied");
+  ASSERT_TRUE(start_unadmitted(true));
+  EXPECT_EQ(get("plan"), "confirmed");
+}
+
+}  // namespace
+}  // namespace perdure::testing
