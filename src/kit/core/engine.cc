@@ -134,7 +134,8 @@ Result<Engine::Report> Engine::conclude() {
   if (std::exchange(step_, Step::failed) == Step::failed) return std::unexpected(result_.error());
   if (std::exchange(is_staged_, false)) result_ = volume_.backend.commit();
   const bool was_starting = std::exchange(is_starting_, false);
-  if (!result_) return was_starting ? std::unexpected(result_.error()) : recover_from(result_.error());
+  if (!result_)
+    return was_starting ? std::unexpected(result_.error()) : recover_from(result_.error());
   note_commit();
   TRY(service_.after_commit());
   step_ = Step::between_batches;

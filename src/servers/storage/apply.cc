@@ -49,18 +49,58 @@ Result<> rename_to_free_name(const Inode& folder, const std::string& name, const
   return renamed || renamed.error().code != EINVAL ? renamed : attempt(0);
 }
 
-Result<> create(const Intent& intent, const Place& place, const std::optional<Inode>& draft) {
-  const int folder = place.folder.anchor();
-  if (draft && intent.source().empty()) {
-    TRY(add_link(*draft, place));
-  } else if (draft) {
-    const Result<> named = rename_to_free_name(place.folder, intent.source(), place);
-    if (!named) ::unlinkat(folder, intent.source().c_str(), 0);
-    TRY(named);
-  } else {
-    // A crash has taken the draft, or left it under its hidden name.
-    if (!intent.source().empty()) ::unlinkat(folder, intent.source().c_str(), 0);
-    TRY(checked(::mknodat(folder, place.name.c_str(), S_IFREG | intent.mode(), 0)));
+void remove_draft(const Intent& intent, const Place& place) {
+  // Release 0.1.0 had a hidden name only for a file.
+  const bool is_old = intent.draft().empty() && intent.kind() == Intent::CREATE;
+  const std::string& name = is_old ? intent.source() : intent.draft();
+  if (name.empty()) return;
+  ::unlinkat(place.folder.anchor(), name.c_str(),
+             intent.kind() == Intent::MAKE_FOLDER ? AT_REMOVEDIR : 0);
+}
+
+Result<> name_draft(const Intent& intent, const Place& place, const Inode& draft) {
+  if (intent.source().empty()) return add_link(draft, place);
+  Result<> named = rename_to_free_name(place.folder, intent.source(), place);
+  if (!named) remove_draft(intent, place);
+  return named;
+}
+
+Result<> make_entry(const Intent& intent, const Inode& folder, const std::string& name) {
+  switch (intent.kind()) {
+    case Intent::MAKE_FOLDER:
+      return checked(::mkdirat(folder.anchor(), name.c_str(), intent.mode()));
+    case Intent::SYMLINK:
+      return checked(::symlinkat(intent.source().c_str(), folder.anchor(), name.c_str()));
+    default:
+      return checked(::mknodat(folder.anchor(), name.c_str(), S_IFREG | intent.mode(), 0));
+  }
+}
+
+/// EINVAL where a rename cannot be told to replace nothing.
+Result<> make_through_draft(const NameChange& change, const Place& place) {
+  const std::string& draft = change.intent.draft();
+  if (draft.empty() || is_frozen(place.folder.first_status())) return fail(EINVAL);
+  TRY(make_entry(change.intent, place.folder, draft));
+  const auto name_it = [&]() -> Result<> {
+    TRY(change.traces.note_entry(change.number, TRY(place.folder.child(draft)).identity()));
+    const int folder = place.folder.anchor();
+    return checked(
+        ::renameat2(folder, draft.c_str(), folder, place.name.c_str(), RENAME_NOREPLACE));
+  };
+  Result<> named = name_it();
+  if (!named) remove_draft(change.intent, place);
+  return named;
+}
+
+Result<> make_traced_entry(const NameChange& change, const Place& place) {
+  if (place.entry) return fail(EEXIST);
+  Result<> made = make_through_draft(change, place);
+  if (made || made.error().code != EINVAL) return made;
+  // After a crash between these two notes, the effect is unknown.
+  TRY(change.traces.note_entry(change.number, ""));
+  TRY(make_entry(change.intent, place.folder, place.name));
+  if (const auto entry = place.folder.child(place.name)) {
+    std::ignore = change.traces.note_entry(change.number, entry->identity());
   }
   return {};
 }
@@ -85,16 +125,15 @@ Result<> rename(const Intent& intent, const Place& to, const Tree& tree) {
                              to.name.c_str(), intent.flags()));
 }
 
-Result<> change(const Intent& intent, const Place& place, const Tree& tree,
-                const std::optional<Inode>& draft) {
+Result<> make(const NameChange& change, const Place& place, const std::optional<Inode>& draft) {
+  const auto& [number, intent, tree, traces] = change;
   switch (intent.kind()) {
     case Intent::CREATE:
-      return create(intent, place, draft);
+      // A crash may have taken the draft.
+      return draft ? name_draft(intent, place, *draft) : make_traced_entry(change, place);
     case Intent::MAKE_FOLDER:
-      return checked(::mkdirat(place.folder.anchor(), place.name.c_str(), intent.mode()));
     case Intent::SYMLINK:
-      return checked(
-          ::symlinkat(intent.source().c_str(), place.folder.anchor(), place.name.c_str()));
+      return make_traced_entry(change, place);
     case Intent::LINK:
       return make_link(intent, place, tree);
     case Intent::REMOVE:
@@ -106,6 +145,7 @@ Result<> change(const Intent& intent, const Place& place, const Tree& tree,
   }
 }
 
+/// For a change that has left no trace.
 bool looks_made(const Intent& intent, const Place& place) {
   switch (intent.kind()) {
     case Intent::CREATE:
@@ -122,6 +162,13 @@ bool looks_made(const Intent& intent, const Place& place) {
     default:
       return place.holds(intent.identity());
   }
+}
+
+bool was_made(const NameChange& change, const Place& place) {
+  const Intent& intent = change.intent;
+  if (intent.draft().empty() || intent.is_in_copy()) return looks_made(intent, place);
+  return place.holds(intent.identity()) ||
+         (place.entry && change.traces.has_entry(change.number, place.entry->identity()));
 }
 
 /// Gives it its mode.
@@ -150,15 +197,25 @@ Result<std::vector<Inode>> finish_change(const Intent& intent, const Place& plac
     other = source_folder(intent, tree);
   }
   if (other) return std::vector{*other, place.folder};
-  if (is_fault(other.error())) return std::unexpected(other.error());
+  if (is_fault(other.error()) && !lacks_room(other.error())) return std::unexpected(other.error());
   return std::vector{place.folder};
 }
 
 }  // namespace
 
 void refuse(kit::Context& context, const Intent& intent, const Error& cause) {
+  const char* why = lacks_room(cause) ? "the file system has no room for this change"
+                                      : "another program changed the files first";
   context.overrule(holder_of(intent.caller()), intent.caller().sequence(),
-                   calls::refusal(cause.code, "another program changed the files first"));
+                   calls::refusal(cause.code, why));
+}
+
+void give_unknown_effect(kit::Context& context, const Intent& intent) {
+  // A program that sees only an errno takes any but EIO to mean that nothing changed.
+  kit::Outcome outcome =
+      calls::refusal(EIO, "the server crashed, and the files have changed since");
+  outcome.set_effect_unknown(true);
+  context.overrule(holder_of(intent.caller()), intent.caller().sequence(), outcome);
 }
 
 std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause) {
@@ -194,18 +251,21 @@ Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode) {
   return intent.offset();
 }
 
-Result<std::vector<Inode>> apply_name_change(const Intent& intent, const Tree& tree,
+Result<std::vector<Inode>> apply_name_change(const NameChange& change,
                                              const std::optional<Inode>& draft) {
+  const auto& [number, intent, tree, traces] = change;
   const Place place = TRY(tree.find(intent.path()));
-  TRY(change(intent, place, tree, draft));
+  TRY(make(change, place, draft));
   return finish_change(intent, place, tree);
 }
 
-Result<std::vector<Inode>> redo_name_change(const Intent& intent, const Tree& tree) {
+Result<std::vector<Inode>> redo_name_change(const NameChange& change) {
+  const auto& [number, intent, tree, traces] = change;
   const Place place = TRY(tree.find(intent.path()));
   // Under a file system that is not mounted yet lies another folder.
   if (place.folder.identity() != intent.folder()) return fail(ENOENT);
-  if (!looks_made(intent, place)) TRY(change(intent, place, tree, std::nullopt));
+  remove_draft(intent, place);
+  if (!was_made(change, place)) TRY(make(change, place, std::nullopt));
   return finish_change(intent, place, tree);
 }
 

@@ -3,6 +3,7 @@
 #include "kit/service.h"
 #include "servers/storage/intent.pb.h"
 #include "servers/storage/objects.h"
+#include "servers/storage/traces.h"
 
 namespace perdure::servers::storage {
 
@@ -27,6 +28,9 @@ inline kit::Holder holder_of(const Intent::Caller& caller) {
 /// Tells the caller of a change, whose reply was held back, that it could not be made.
 void refuse(kit::Context& context, const Intent& intent, const Error& cause);
 
+/// The same for one that an earlier incarnation may have made.
+void give_unknown_effect(kit::Context& context, const Intent& intent);
+
 /// The error that stops the server when a committed change cannot be made.
 std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause);
 
@@ -40,14 +44,22 @@ Result<std::int64_t> append_to(const Inode& file, std::string_view bytes);
 /// Gives the offset at which a write landed. Does not sync.
 Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode);
 
-/// Makes a change of names, and gives the files and folders that are then to be synced. For a
-/// CREATE, `draft` is the file that was made ready. An error other than a fault means that another
-/// program came first, and nothing was changed.
-Result<std::vector<Inode>> apply_name_change(const Intent& intent, const Tree& tree,
+/// A logged change of names, and where it is to be made.
+struct NameChange {
+  std::int64_t number = 0;
+  const Intent& intent;
+  const Tree& tree;
+  Traces& traces;
+};
+
+/// Makes it, and gives the files and folders that are then to be synced. For a CREATE, `draft` is
+/// the file that was made ready. Nothing was changed if the error is a lack of room, or if it is no
+/// fault, which means that another program came first.
+Result<std::vector<Inode>> apply_name_change(const NameChange& change,
                                              const std::optional<Inode>& draft);
 
-/// The same after a restart, when a change that looks made is taken to be this one.
-Result<std::vector<Inode>> redo_name_change(const Intent& intent, const Tree& tree);
+/// The same after a restart, unless it has been made.
+Result<std::vector<Inode>> redo_name_change(const NameChange& change);
 
 /// Each one once.
 std::vector<Fd> open_for_sync(const std::vector<Inode>& inodes);

@@ -17,8 +17,14 @@ namespace perdure::servers::storage {
 /// records where, and the replies that rest on the wrong offset do not leave.
 class Editor {
  public:
-  Editor(Objects& objects, IntentLog& log, Progress& progress, Writeback& writeback, FileJobs& jobs)
-      : objects_(objects), log_(log), progress_(progress), writeback_(writeback), jobs_(jobs) {}
+  Editor(Objects& objects, IntentLog& log, Progress& progress, Traces& traces, Writeback& writeback,
+         FileJobs& jobs)
+      : objects_(objects),
+        log_(log),
+        progress_(progress),
+        traces_(traces),
+        writeback_(writeback),
+        jobs_(jobs) {}
 
   /// Whether the reply to such an edit must wait to hear how it went.
   [[nodiscard]] bool holds_back(Intent::Kind kind, ObjectId id) const {
@@ -44,6 +50,8 @@ class Editor {
 
   /// An append has landed at this offset, whatever its record says.
   void note_landing(std::int64_t number, const Intent& intent, std::int64_t offset);
+  /// A start cannot tell whether this append, which was never answered, has been made.
+  void note_doubt(std::int64_t number, const Intent& intent);
 
   Result<> after_commit();
   [[nodiscard]] bool voids_replies() const { return voids_replies_; }
@@ -68,7 +76,8 @@ class Editor {
   struct Failed {
     std::int64_t number = 0;
     Intent intent;
-    Error cause;
+    /// Empty if its effect is unknown.
+    std::optional<Error> cause;
   };
 
   [[nodiscard]] const Edited* find(ObjectId id) const;
@@ -79,6 +88,7 @@ class Editor {
   Objects& objects_;
   IntentLog& log_;
   Progress& progress_;
+  Traces& traces_;
   Writeback& writeback_;
   FileJobs& jobs_;
 
@@ -86,7 +96,7 @@ class Editor {
   std::vector<Edited> edited_;
   /// The times that the last batch left. A member only so that its memory is used again.
   std::vector<TimesLeft> times_;
-  /// The edits of the last batch that another program made impossible.
+  /// The edits of the last batch that found no room, or that another program made impossible.
   std::vector<Failed> failed_;
   /// By number, the appends whose offsets differ from those in the log.
   std::map<std::int64_t, Intent> moved_;

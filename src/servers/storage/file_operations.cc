@@ -2,6 +2,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "servers/storage/request.h"
 #include "servers/storage/rules.h"
@@ -41,7 +42,7 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
   const int folder = place.folder.anchor();
   Fd file(::openat(folder, ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file && errno == EOPNOTSUPP) {
-    intent.set_source(".perdure-" + to_hex(random_bytes(8)));
+    intent.set_source(intent.draft());
     file =
         Fd(::openat(folder, intent.source().c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   }
@@ -62,6 +63,7 @@ Result<Outcome> create(Request& request, const Place& place, int flags) {
   if (place.wants_folder) return fail(EISDIR);
   Intent intent = TRY(intent_for(Intent::CREATE, request, place));
   intent.set_mode(safe_mode(request.call.number(1)));
+  if ((flags & O_EXCL) != 0) intent.set_flags(RENAME_NOREPLACE);
   TRY(may_add(place));
   const Inode draft = TRY(make_draft(place, intent));
   Outcome outcome = request.describe(draft, TRY(draft.status()));

@@ -21,6 +21,11 @@ Result<> collect(Result<std::vector<Inode>> made, std::vector<Inode>& unsynced) 
   return {};
 }
 
+Result<> check_no_fault(const Intent& intent, const Result<>& made) {
+  if (made || !is_fault(made.error()) || lacks_room(made.error())) return {};
+  return cannot_change(intent, made.error());
+}
+
 }  // namespace
 
 void NameChanges::add(Intent intent, std::optional<Inode> draft) {
@@ -53,10 +58,9 @@ Result<> NameChanges::redo(const std::vector<Edit>& changes) {
     const Intent& intent = change.intent;
     change.is_redone = true;
     if (change.number <= progress_.found().named) continue;
-    change.made = collect(redo_name_change(intent, tree_), unsynced);
-    if (!change.made && is_fault(change.made.error())) {
-      return cannot_change(intent, change.made.error());
-    }
+    change.made = collect(redo_name_change({change.number, intent, tree_, traces_}), unsynced);
+    TRY(check_no_fault(intent, change.made));
+    if (!change.made && fails_as_new(change)) change.is_redone = false;
     if (!change.made || intent.kind() != Intent::CREATE) continue;
     const Place place = TRY(tree_.find(intent.path()));
     if (place.entry && !place.holds(intent.identity())) {
@@ -67,6 +71,16 @@ Result<> NameChanges::redo(const std::vector<Edit>& changes) {
   return sync_each(open_for_sync(unsynced));
 }
 
+bool NameChanges::fails_as_new(const Change& change) const {
+  const Intent& intent = change.intent;
+  if (lacks_room(change.made.error())) return true;
+  if (change.made.error().code != EEXIST || intent.draft().empty() || intent.is_in_copy()) {
+    return false;
+  }
+  // An open that is content with any file may be run again, whatever it did before.
+  return intent.kind() == Intent::CREATE ? intent.flags() == 0 : !traces_.has_entry(change.number);
+}
+
 Result<> NameChanges::after_commit() {
   if (is_syncing()) return {};
   unconfirmed_.clear();
@@ -75,11 +89,10 @@ Result<> NameChanges::after_commit() {
   unconfirmed_.swap(unapplied_);
   std::vector<Inode> unsynced;
   for (Change& change : unconfirmed_) {
-    change.made = collect(apply_name_change(change.intent, tree_, change.draft), unsynced);
+    change.made = collect(
+        apply_name_change({change.number, change.intent, tree_, traces_}, change.draft), unsynced);
     change.draft.reset();
-    if (!change.made && is_fault(change.made.error())) {
-      return cannot_change(change.intent, change.made.error());
-    }
+    TRY(check_no_fault(change.intent, change.made));
   }
   sync_.start([files = open_for_sync(unsynced)] { return sync_each(files); });
   sync_.wake_when_done();
@@ -108,11 +121,7 @@ void NameChanges::confirm(const Change& change, kit::Context& context) {
   undo_records(intent);
   const kit::Holder holder = holder_of(intent.caller());
   if (change.is_redone) {
-    // A program that sees only an errno takes any but EIO to mean that nothing changed.
-    kit::Outcome outcome =
-        calls::refusal(EIO, "the server crashed, and the files have changed since");
-    outcome.set_effect_unknown(true);
-    context.overrule(holder, intent.caller().sequence(), outcome);
+    give_unknown_effect(context, intent);
   } else if (intent.kind() == Intent::CREATE && change.made.error().code == EEXIST) {
     // An open is run again, since without O_EXCL it is content with the other program's file.
     context.overrule(holder, intent.caller().sequence(), std::nullopt);

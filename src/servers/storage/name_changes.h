@@ -12,11 +12,12 @@ namespace perdure::servers::storage {
 class NameChanges {
  public:
   NameChanges(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress,
-              Writeback& writeback, const Waker& wake)
+              Traces& traces, Writeback& writeback, const Waker& wake)
       : tree_(tree),
         objects_(objects),
         log_(log),
         progress_(progress),
+        traces_(traces),
         writeback_(writeback),
         sync_(wake) {}
 
@@ -71,6 +72,8 @@ class NameChanges {
     std::optional<StandIn> stand_in;
   };
 
+  /// Whether its failure in a redo means what it would have meant at first.
+  [[nodiscard]] bool fails_as_new(const Change& change) const;
   void confirm(const Change& change, kit::Context& context);
   void open_instead(const Intent& create, const StandIn& stand_in, kit::Context& context);
   void forget_names();
@@ -80,6 +83,7 @@ class NameChanges {
   Objects& objects_;
   IntentLog& log_;
   Progress& progress_;
+  Traces& traces_;
   Writeback& writeback_;
 
   std::vector<Change> unapplied_;

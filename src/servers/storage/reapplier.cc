@@ -20,6 +20,18 @@ bool overlaps(const Intent& edit, std::int64_t from, std::int64_t to) {
 
 bool is_another(Author author) { return author == Author::other || author == Author::restorer; }
 
+/// Where these bytes stand by themselves in what has been appended to a file: first, or as whole
+/// lines, or anywhere if they are too many to be a part of another program's by chance.
+std::optional<std::int64_t> find_whole(std::string_view appended, std::string_view bytes) {
+  constexpr std::size_t distinct_bytes_min = 256;
+  if (appended.starts_with(bytes)) return 0;
+  const bool is_lines = bytes.ends_with('\n');
+  if (!is_lines && bytes.size() < distinct_bytes_min) return std::nullopt;
+  const std::size_t found = appended.find(is_lines ? fmt::format("\n{}", bytes) : bytes);
+  if (found == std::string_view::npos) return std::nullopt;
+  return found + (is_lines ? 1 : 0);
+}
+
 }  // namespace
 
 Result<Reapplier::Report> Reapplier::redo(Edits edits) {
@@ -161,7 +173,7 @@ Result<> Reapplier::merge(Edits edits, Author author) {
   }
   for (const Edit& edit : edits) {
     const Intent& intent = edit.intent;
-    if (displaced.contains(&intent)) report_.moved.emplace_back(&edit, TRY(find_or_append(intent)));
+    if (displaced.contains(&intent)) TRY(find_or_append(edit));
     if (was_there) continue;
     if (intent.kind() == Intent::SET_MODE) TRY(set_attribute(intent, edits));
     if (intent.kind() == Intent::TRUNCATE && may_extend && file_.stamp().size < intent.offset()) {
@@ -207,8 +219,7 @@ Result<> Reapplier::make_all(Edits edits) {
   for (auto next = edits.begin(); next != edits.end(); ++next) {
     const Intent& intent = next->intent;
     if (intent.kind() == Intent::APPEND) {
-      const std::int64_t offset = TRY(append(intent, Edits(next + 1, edits.end())));
-      if (offset != intent.offset()) report_.moved.emplace_back(&*next, offset);
+      TRY(append(*next, Edits(next + 1, edits.end())));
     } else if (changes_bytes(intent)) {
       if (intent.kind() == Intent::TRUNCATE) floor_ = 0;
       TRY(apply_edit(intent, file_));
@@ -236,30 +247,60 @@ Result<> Reapplier::set_attribute(const Intent& intent, Edits edits) {
 }
 
 // It goes to its logged offset, unless another program's bytes are there.
-Result<std::int64_t> Reapplier::append(const Intent& intent, Edits later) {
+Result<> Reapplier::append(const Edit& edit, Edits later) {
+  const Intent& intent = edit.intent;
+  if (traces_.was_never_begun(edit.number) &&
+      Stamp::of(TRY(file_.status())).size > intent.offset()) {
+    return append_anew(edit);
+  }
   const Piece whole{&intent, intent.offset(), intent.data()};
-  const auto replaces_it = [&](const Edit& edit) {
-    return overlaps(edit.intent, whole.offset, end_of(intent));
+  const auto replaces_it = [&](const Edit& other) {
+    return overlaps(other.intent, whole.offset, end_of(intent));
   };
   if (whole.offset < floor_ ||
       (!whole.can_leave(TRY(read_at(TRY(file_.reader()), whole.offset, whole.bytes.size()))) &&
        std::ranges::none_of(later, replaces_it))) {
-    return find_or_append(intent);
+    return find_or_append(edit);
   }
-  TRY(write_at(TRY(file_.writer()), whole.offset, whole.bytes));
-  return whole.offset;
+  return write_at(TRY(file_.writer()), whole.offset, whole.bytes);
 }
 
-Result<std::int64_t> Reapplier::find_or_append(const Intent& intent) {
-  const std::string& bytes = intent.data();
-  const std::int64_t from = std::max(floor_, intent.offset());
+Result<> Reapplier::find_or_append(const Edit& edit) {
+  if (traces_.was_never_begun(edit.number)) return append_anew(edit);
+  const std::string& bytes = edit.intent.data();
+  const int reader = TRY(file_.reader());
+  if (const auto offset = traces_.landing_of(edit.number);
+      offset && TRY(read_at(reader, *offset, bytes.size())) == bytes) {
+    note_landing(edit, *offset);
+    return {};
+  }
+
+  // A crash may have come before the trace, or taken it.
+  const std::int64_t from = std::max(floor_, edit.intent.offset());
   const std::int64_t rest = std::max<std::int64_t>(Stamp::of(TRY(file_.status())).size - from, 0);
-  const std::size_t count = std::min<std::size_t>(rest, search_bytes_max + bytes.size());
-  const std::size_t found = TRY(read_at(TRY(file_.reader()), from, count)).find(bytes);
-  const std::int64_t offset = found == std::string::npos ? TRY(append_to(file_, bytes))
-                                                         : from + static_cast<std::int64_t>(found);
-  floor_ = offset + std::ssize(bytes);
-  return offset;
+  const std::string present =
+      TRY(read_at(reader, from, std::min<std::size_t>(rest, search_bytes_max + bytes.size())));
+  if (const auto found = find_whole(present, bytes)) {
+    note_landing(edit, from + *found);
+    return {};
+  }
+  const bool is_unanswered = edit.intent.cache_epoch() == file_.cache_epoch() &&
+                             edit.number > progress_.applied && !edit.left;
+  if (!is_unanswered || !present.contains(bytes)) return append_anew(edit);
+  report_.doubtful.push_back(&edit);
+  return {};
+}
+
+Result<> Reapplier::append_anew(const Edit& edit) {
+  const std::int64_t offset = TRY(append_to(file_, edit.intent.data()));
+  traces_.note_landing(edit.number, offset);
+  note_landing(edit, offset);
+  return {};
+}
+
+void Reapplier::note_landing(const Edit& edit, std::int64_t offset) {
+  floor_ = offset + std::ssize(edit.intent.data());
+  if (offset != edit.intent.offset()) report_.moved.emplace_back(&edit, offset);
 }
 
 Result<> Reapplier::save_present(Edits edits, const std::vector<Part>& parts) {

@@ -22,13 +22,16 @@ class Reapplier {
     std::int64_t finished = 0;
     /// The appends that are not at their logged offsets, and where they are.
     std::vector<std::pair<const Edit*, std::int64_t>> moved;
+    /// The unanswered appends whose bytes are in the file, but may be another program's.
+    std::vector<const Edit*> doubtful;
   };
 
   Reapplier(const Inode& file, const Status& status, const Progress::Found& progress,
-            Circumstances circumstances, Path superseded)
+            Traces& traces, Circumstances circumstances, Path superseded)
       : file_(file),
         status_(status),
         progress_(progress),
+        traces_(traces),
         circumstances_(circumstances),
         superseded_(std::move(superseded)) {}
 
@@ -56,8 +59,11 @@ class Reapplier {
   [[nodiscard]] Result<bool> keeps_its_end(Edits edits, std::int64_t size_before) const;
   Result<> make_all(Edits edits);
   Result<> set_attribute(const Intent& intent, Edits edits);
-  Result<std::int64_t> append(const Intent& intent, Edits later);
-  Result<std::int64_t> find_or_append(const Intent& intent);
+  Result<> append(const Edit& edit, Edits later);
+  /// For an append whose logged offset holds another program's bytes.
+  Result<> find_or_append(const Edit& edit);
+  Result<> append_anew(const Edit& edit);
+  void note_landing(const Edit& edit, std::int64_t offset);
 
   /// Saves the bytes that `make_all` would replace.
   Result<> save_present(Edits edits, const std::vector<Part>& parts);
@@ -68,6 +74,7 @@ class Reapplier {
   /// As the file was found.
   Status status_;
   const Progress::Found& progress_;
+  Traces& traces_;
   Circumstances circumstances_;
   /// The folder for what is saved.
   Path superseded_;

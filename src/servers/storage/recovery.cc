@@ -104,7 +104,8 @@ Result<Reapplier::Report> Recovery::redo_file(ObjectId id, const Inode& inode, E
   const Status status = TRY(inode.status());
   // It is synced through this descriptor, which hears only of the failures that come later.
   std::ignore = inode.reader();
-  return Reapplier(inode, status, progress_.found(), circumstances, superseded_).redo(edits);
+  return Reapplier(inode, status, progress_.found(), traces_, circumstances, superseded_)
+      .redo(edits);
 }
 
 Result<> Recovery::redo_edits(Files& files, Rewritten& rewritten, Editor& editor) {
@@ -117,6 +118,7 @@ Result<> Recovery::redo_edits(Files& files, Rewritten& rewritten, Editor& editor
       for (const auto& [edit, offset] : report.moved) {
         editor.note_landing(edit->number, edit->intent, offset);
       }
+      for (const Edit* edit : report.doubtful) editor.note_doubt(edit->number, edit->intent);
       rewritten[id] = report.is_rewritten;
       writeback_.mark_dirty(id, inode, 0);
       TRY(writeback_.note_left(id, edits.back().number));

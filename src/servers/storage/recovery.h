@@ -15,12 +15,13 @@ namespace perdure::servers::storage {
 /// yet, so they stay in the log until it turns up.
 class Recovery {
  public:
-  Recovery(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress,
+  Recovery(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress, Traces& traces,
            Writeback& writeback, Path superseded)
       : tree_(tree),
         objects_(objects),
         log_(log),
         progress_(progress),
+        traces_(traces),
         writeback_(writeback),
         superseded_(std::move(superseded)) {}
 
@@ -63,6 +64,7 @@ class Recovery {
   Objects& objects_;
   IntentLog& log_;
   Progress& progress_;
+  Traces& traces_;
   Writeback& writeback_;
   Path superseded_;
   Known known_;

@@ -168,6 +168,7 @@ std::vector<Intent> Relocation::carry_over(std::vector<Edit> changes) {
     const auto place = tree_.find(intent.path());
     if (!place) continue;
     intent.set_folder(place->folder.identity());
+    intent.set_is_in_copy(true);
     std::optional<Inode> subject;
     if (intent.kind() == Intent::RENAME || intent.kind() == Intent::LINK) {
       if (const auto source = tree_.find(intent.source())) subject = source->entry;

@@ -10,7 +10,10 @@ class RootRecord {
  public:
   /// `configured` is the root as site.toml names it, or empty for the server's own files/.
   RootRecord(kit::sqlite::Database& database, Inode home, Inode root, Path configured)
-      : database_(database), home_(std::move(home)), root_(std::move(root)), configured_(std::move(configured)) {}
+      : database_(database),
+        home_(std::move(home)),
+        root_(std::move(root)),
+        configured_(std::move(configured)) {}
 
   /// A root that has been given another path passes, as does a copy with files in it.
   [[nodiscard]] Result<> check(Objects& objects) const;

@@ -20,10 +20,6 @@ Result<Space> space_of(const Inode& inode) {
   return space;
 }
 
-bool is_frozen(const Status& status) {
-  return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
-}
-
 Result<> may_grow(const Inode& folder) {
   TRY(may_access(folder, W_OK | X_OK));
   const Space space = TRY(space_of(folder));
@@ -72,6 +68,10 @@ bool is_fault(const Error& error) {
     if (error.code == code) return true;
   }
   return false;
+}
+
+bool is_frozen(const Status& status) {
+  return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
 }
 
 bool is_ours(const Status& status) {

@@ -9,6 +9,12 @@ namespace perdure::servers::storage {
 
 /// Whether the host is in trouble, as opposed to the request being wrong.
 bool is_fault(const Error& error);
+/// A fault that is only its caller's, if that has yet to be answered: a folder or a quota is full.
+[[nodiscard]] inline bool lacks_room(const Error& error) {
+  return error.code == ENOSPC || error.code == EDQUOT;
+}
+/// Nothing in such a folder can be renamed or removed.
+[[nodiscard]] bool is_frozen(const Status& status);
 
 /// Whether callers are told that they own it: the server's user does, or that user is root.
 bool is_ours(const Status& status);

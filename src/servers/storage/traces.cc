@@ -1,0 +1,64 @@
+#include "servers/storage/traces.h"
+
+#include <fcntl.h>
+
+#include "base/hash.h"
+
+namespace perdure::servers::storage {
+
+Result<> Traces::start(std::int64_t last_issued) {
+  file_ = TRY(open_file(path_, O_RDWR | O_CREAT));
+  const Inode inode = TRY(Inode::at(path_));
+  cache_ = hash64(inode.identity(), inode.cache_epoch());
+  const std::string bytes = TRY(read_at(file_.get(), 0, sizeof found_));
+  bytes.copy(reinterpret_cast<char*>(&found_), sizeof found_);
+  if (found_.begun.value == cache_) begun_ = found_.begun.number;
+  // It takes its room now. The records must not outlive the intents of a database from a backup.
+  if (bytes.size() < sizeof found_ || found_.begun.number > last_issued) {
+    found_ = {};
+    const Result<> written =
+        write_at(file_.get(), 0, {reinterpret_cast<const char*>(&found_), sizeof found_});
+    // A server must start on a full disk.
+    if (!written && written.error().code != ENOSPC) return written;
+    TRY(sync_folder(path_.parent_path()));
+  }
+  // A redo may follow.
+  note_begun(last_issued);
+  return {};
+}
+
+void Traces::note_begun(std::int64_t number) {
+  if (!write(found_.begun, {number, cache_})) std::ignore = ::ftruncate(file_.get(), 0);
+}
+
+void Traces::note_landing(std::int64_t number, std::int64_t offset) {
+  std::ignore =
+      write(found_.landings[number % slots], {number, static_cast<std::uint64_t>(offset)});
+}
+
+std::optional<std::int64_t> Traces::landing_of(std::int64_t number) const {
+  const Record& record = found_.landings[number % slots];
+  if (record.number != number) return std::nullopt;
+  return static_cast<std::int64_t>(record.value);
+}
+
+Result<> Traces::note_entry(std::int64_t number, std::string_view identity) {
+  TRY(write(found_.entries[number % slots], {number, hash64(identity)}));
+  return checked(::fdatasync(file_.get()));
+}
+
+bool Traces::has_entry(std::int64_t number) const {
+  return found_.entries[number % slots].number == number;
+}
+
+bool Traces::has_entry(std::int64_t number, std::string_view identity) const {
+  return has_entry(number) && found_.entries[number % slots].value == hash64(identity);
+}
+
+Result<> Traces::write(const Record& place, const Record& record) {
+  const auto offset =
+      reinterpret_cast<const char*>(&place) - reinterpret_cast<const char*>(&found_);
+  return write_at(file_.get(), offset, {reinterpret_cast<const char*>(&record), sizeof record});
+}
+
+}  // namespace perdure::servers::storage

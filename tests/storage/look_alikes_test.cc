@@ -1,0 +1,121 @@
+// The server dies with a change committed and unanswered, and another program makes a like one.
+
+#include <fstream>
+
+#include "tests/storage/fixture.h"
+#include "tests/storage/loop_disk.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Key;
+
+class LookAlike : public StorageTest {
+ protected:
+  void commit_call(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings) {
+    ASSERT_EQ(perform(handle, code, numbers, strings).error(), 0);
+    commit();
+  }
+  void other_appends(std::string_view bytes) const {
+    std::ofstream(files() / "log", std::ios::app) << bytes;
+  }
+  std::vector<int> errors_after_restart() {
+    restart();
+    std::vector<int> errors;
+    for (const kit::Outcome& outcome : std::exchange(overruled_, {})) {
+      EXPECT_EQ(outcome.effect_unknown(), outcome.error() == EIO);
+      errors.push_back(outcome.error());
+    }
+    return errors;
+  }
+};
+
+TEST_F(LookAlike, AnothersFolderOrLinkIsNotTheCallers) {
+  commit_call(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"folder"});
+  fs::create_directory(files() / "folder");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EEXIST));
+
+  commit_call(root_, PERDURE_OP_SYMLINK, {}, {"link", "target"});
+  fs::create_symlink("target", files() / "link");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EEXIST));
+  EXPECT_THAT(describe_tree(files()), ElementsAre(Key("folder"), Key("link")));
+}
+
+TEST_F(LookAlike, TheServersOwnFolderIsKnownWhateverIsPutIntoIt) {
+  commit_call(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"folder"});
+  apply();
+  put("folder/theirs", "");
+  EXPECT_THAT(errors_after_restart(), IsEmpty());
+}
+
+TEST_F(LookAlike, AFolderThatReplacedTheServersOwnLeavesTheEffectUnknown) {
+  commit_call(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"folder"});
+  apply();
+  kill();
+  fs::rename(files() / "folder", files() / "moved");
+  fs::create_directory(files() / "folder");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
+TEST_F(LookAlike, AnothersEmptyFileFailsOnlyAnExclusiveCreate) {
+  commit_call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"claim"});
+  put("claim", "");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+
+  commit_call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {"log"});
+  put("log", "theirs");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(0)) << "it is run again";
+}
+
+TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
+  commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  other_appends("parcel\n");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(0));
+  EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, AnAppendThatMayBeTheEndOfAnothersLineHasAnUnknownEffect) {
+  commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  fs::remove(folder() / "traces");
+  other_appends("damaged parcel\n");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  restart();
+  EXPECT_EQ(get("log"), "damaged parcel\n");
+}
+
+TEST_F(LookAlike, AnAppendThatMovedIsFoundWhereItLanded) {
+  commit_call(open("log"), PERDURE_OP_APPEND, {}, {"12"});
+  other_appends("3120");
+  apply();
+  restart();
+  ASSERT_EQ(overruled_.size(), 1);
+  EXPECT_THAT(overruled_[0].numbers(), ElementsAre(4));
+  EXPECT_EQ(get("log"), "312012");
+}
+
+using FullFolder = StorageTest;
+
+TEST_F(FullFolder, FailsOnlyTheCallThatFindsNoRoom) {
+  LoopDisk disk(scratch_.path() / "disk");
+  if (!enter_new_mount_namespace() || !disk.make()) GTEST_SKIP() << "mounting needs root";
+  ASSERT_TRUE(shell("mount -o remount,max_dir_size_kb=4 disk"));
+  serve(disk.folder());
+  for (int count = 0; count < 100 && overruled_.empty(); ++count) {
+    ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {fmt::format("{:0200}", count)}), 0);
+    run_chores();
+  }
+  ASSERT_THAT(overruled_, ElementsAre(::testing::Property(&kit::Outcome::error, ENOSPC)));
+
+  overruled_.clear();
+  perform(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {std::string(200, 'x')});
+  commit();
+  restart();
+  EXPECT_THAT(overruled_, ElementsAre(::testing::Property(&kit::Outcome::error, ENOSPC)));
+  kill();
+}
+
+}  // namespace
+}  // namespace perdure::testing
