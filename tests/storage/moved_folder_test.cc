@@ -44,7 +44,7 @@ class MovedFolder : public StorageTest, public ::testing::WithParamInterface<End
       ALTER TABLE objects DROP missed; DROP TABLE lock_gaps;
       ALTER TABLE intents DROP modified; ALTER TABLE intents DROP changed;
       ALTER TABLE intents DROP is_exempt;
-      DROP TABLE pinned_numbers; DROP TABLE home;
+      DROP TABLE pinned_numbers; DROP TABLE home; DROP TABLE root;
       UPDATE versions SET version = 3 WHERE owner = 'storage')");
     for (const auto& [number, bytes] :
          database->rows<std::int64_t, std::string>("SELECT number, intent FROM intents")) {
@@ -202,8 +202,7 @@ TEST_P(MovedFolderOfThisVersion, ARootElsewhereCanBeMovedButABareMountPointIsNot
   end();
   fs::rename(root, scratch_.path() / "old");
   fs::create_directory(root);
-  restart();
-  EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"new"}), ESTALE);
+  EXPECT_FALSE(try_restart());
   kill();
 
   fs::rename(root, scratch_.path() / "bare");

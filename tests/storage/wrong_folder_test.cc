@@ -119,9 +119,12 @@ TEST_F(OldCopy, ChangesNoNameAfterARebind) {
 }
 
 TEST_F(OldCopy, ARebindStillRedoesWhatNobodyHasOverwritten) {
+  // This batch records the times that the append left.
+  open("other");
   kill();
   lose_bytes("plan", "");
   fs::remove(folder() / "applied");
+  fs::remove(folder() / "traces");
   ASSERT_TRUE(start_unadmitted(true));
   EXPECT_EQ(get("plan"), "confirmed");
 }
