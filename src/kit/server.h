@@ -40,6 +40,8 @@ struct ServerOptions {
   bool audit = false;
   /// A small batch may run on the loop. Turn it off if operations often block for long.
   bool batches_on_loop = true;
+  /// How long the process has been frozen so far: FreezeWatch. No lease's term counts that.
+  std::function<Duration()> time_frozen = [] { return Duration{}; };
   Register register_server;
   /// Optional: the name service has accepted this incarnation.
   std::function<void()> on_ready;

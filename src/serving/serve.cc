@@ -7,6 +7,7 @@
 #include "base/back_off.h"
 #include "io/priority.h"
 #include "kit/external/database.h"
+#include "kit/freeze_watch.h"
 #include "site/monitoring/exporter.h"
 
 namespace perdure::serving {
@@ -36,9 +37,11 @@ struct Current {
 Result<> serve_incarnation(const site::Context& context, io::Port& port, const std::string& name,
                            kit::Program program, Current& current) {
   Result<> ending;
+  kit::FreezeWatch freezes;
   kit::ServerOptions options{
       .name = name,
       .audit = context.site.audit,
+      .time_frozen = [&] { return freezes.total(); },
       .register_server = kit::register_with(*context.loop, *context.network,
                                             context.site.addresses_of(site::Kind::names),
                                             context.site.addresses_of(site::Kind::node)),

@@ -178,8 +178,19 @@ void Engine::look_for_room() {
   executor_.set_full(!volume_.backend.has_room());
 }
 
+Duration Engine::take_time_not_running(const Clocks& clocks) {
+  if (clocks.admitted_at > clocks_.now) {
+    frozen_left_out_ = clocks.frozen;
+    return std::min(clocks.admitted_at, clocks.now) - clocks_.now;
+  }
+  // A freeze that came after `clocks.now` was read is in the next gap.
+  const Duration frozen = std::min(clocks.frozen - frozen_left_out_, clocks.now - clocks_.now);
+  frozen_left_out_ += frozen;
+  return frozen;
+}
+
 void Engine::begin(Clocks clocks) {
-  volume_.history.leave_out(std::clamp(clocks.admitted_at, clocks_.now, clocks.now) - clocks_.now);
+  volume_.history.leave_out(take_time_not_running(clocks));
   clocks_ = clocks;
   if (executor_.is_full()) look_for_room();
   batch_calls_ = batch_bytes_ = 0;

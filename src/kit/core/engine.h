@@ -23,6 +23,8 @@ class Engine {
     Duration wall_time{};
     /// Running time stands still before this, since no client could find the server.
     Instant admitted_at = Instant::min();
+    /// So it does while the server is frozen. This is the sum so far.
+    Duration frozen{};
   };
 
   struct Start {
@@ -98,6 +100,8 @@ class Engine {
 
   Engine(Backend& backend, Service& service, Identity identity, const Start& start);
 
+  /// Of the time since the last batch began.
+  Duration take_time_not_running(const Clocks& clocks);
   void begin(Clocks clocks);
   Result<> finish_start();
   Result<> do_chores();
@@ -129,6 +133,9 @@ class Engine {
   Duration flush_advance_{};
   /// While the disk is full: when to see whether it still is.
   Instant look_at_;
+
+  /// How much of Clocks::frozen has been left out of running time.
+  Duration frozen_left_out_{};
 
   // The batch under way.
   Step step_ = Step::between_batches;

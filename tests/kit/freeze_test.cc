@@ -1,0 +1,58 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "kit/freeze_watch.h"
+#include "servers/ledger/ledger.h"
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+TEST(FreezeWatch, SeesAStopOfItsProcess) {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    kit::FreezeWatch watch;
+    ::raise(SIGSTOP);
+    ::_exit(watch.total() >= 1s ? 0 : 1);
+  }
+  int status = 0;
+  ASSERT_EQ(::waitpid(child, &status, WUNTRACED), child);
+  std::this_thread::sleep_for(1300ms);
+  ::kill(child, SIGCONT);
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
+using FrozenServer = WorldTest;
+
+TEST_F(FrozenServer, CountsNoneOfTheFreezeTowardsALeasesTerm) {
+  const ScratchFolder folder;
+  const auto port = world.network().listen({"host", 0}).value();
+  Instant froze = Instant::max();
+  const auto time_frozen = [&] {
+    const Instant now = world.loop().now();
+    return std::min<Duration>(now - std::min(now, froze), 30s);
+  };
+  const auto server = kit::serve(world.loop(), *port, servers::open_ledger(folder.path()).value(),
+                                 {.name = "ledger-0",
+                                  .time_frozen = time_frozen,
+                                  .register_server = world.names.registrar(),
+                                  .on_fatal = [](const Error& error) { FAIL() << error.message; }})
+                          .value();
+  const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()}, {"lock"});
+  Life rival{node};
+  Handle holders = life.attach("ledger-0");
+  Handle rivals = rival.attach("ledger-0");
+  ASSERT_THAT(life.call(holders, acquire), Succeeds());
+
+  froze = world.loop().now();
+  world.run_for(39s);
+  EXPECT_THAT(rival.call(rivals, acquire), FailsWith(EAGAIN));
+  world.run_for(2s);
+  EXPECT_THAT(rival.call(rivals, acquire), Succeeds());
+}
+
+}  // namespace
+}  // namespace perdure::testing
