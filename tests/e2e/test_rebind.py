@@ -1,0 +1,81 @@
+"""`server rebind` and `server retire` wait for the site, and report only what has happened."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+from conftest import PATIENCE_S, eventually
+
+SPARE_MACHINE = """
+[[machine]]
+name = "spare"
+rack = "spare"
+host = "127.0.0.1"
+port = 1
+dir = "spare"
+parts = ["ledger-0"]
+"""
+
+
+@contextlib.contextmanager
+def frozen(site, kind):
+    pids = [part["pid"] for name, part in site.parts().items() if name.startswith(kind)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def assert_waits(command, seconds):
+    """A command that waits passes however slow the machine is."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        command.wait(seconds)
+    assert command.returncode is None, command.communicate()
+
+
+def test_a_rebind_from_another_folder_does_not_displace_a_running_server(lone):
+    lone.run("ledger", "open", "firm", 100)
+    moved = lone.dir / "moved.toml"
+    text = (lone.dir / "site.toml").read_text()
+    moved.write_text(text.replace(', "ledger-0"', "") + SPARE_MACHINE)
+
+    assert "ledger-0 is running at" in lone.refusal("server", "rebind", "ledger-0", "--site", moved)
+    assert lone.run("ledger", "balance", "firm").stdout == "100\n"
+
+    lone.run("down", "--only", "ledger-0")
+    eventually(lambda: lone.run("server", "rebind", "ledger-0", "--site", moved,
+                                check=False).returncode == 0)
+
+
+def test_a_retirement_is_not_reported_while_the_server_can_still_pay(lone):
+    with frozen(lone, "names"):
+        retire = lone.start("server", "retire", "ledger-0", "--yes")
+        assert_waits(retire, 3)
+
+    with retire:
+        assert "is retired" in retire.communicate(timeout=PATIENCE_S)[0]
+    assert "retired" in lone.refusal("ledger", "open", "firm", 100)
+
+
+def test_a_site_that_is_switched_off_can_rebind_and_retire(lone):
+    lone.run("down")
+
+    lone.run("server", "rebind", "queue-0")
+    lone.run("server", "retire", "ledger-0", "--yes")
+
+    lone.run("up", "--except", "ledger-0")
+    assert "has been retired" in lone.refusal("up")
+
+
+def test_a_rebind_waits_for_an_etcd_that_is_still_starting(site):
+    eventually(lambda: len(list(site.dir.glob("etcd-*/data/member/wal"))) == 3)
+    site.run("down", *(f"--only={name}" for name in ("etcd-0", "etcd-1", "etcd-2", "queue-0")))
+
+    with site.start("server", "rebind", "queue-0") as rebind:
+        assert_waits(rebind, 1)
+        site.run("up", "--except", "queue-0")
+        assert "is now bound" in rebind.communicate(timeout=PATIENCE_S)[0]
