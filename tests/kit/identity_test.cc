@@ -63,6 +63,31 @@ TEST_F(Identity, GapInAHandleStopsAnOldCopyThatNobodyElseRemembers) {
   EXPECT_EQ(balance_on_disk("b"), 0);
 }
 
+TEST_F(Identity, ACallerThatWentBackToBeforeItsCloseDoesNotStopASoundServer) {
+  Handle checkpoint = root;
+  life.call(root, make_operation(PERDURE_OP_CLOSE));
+  life.settle(root, true);
+  world.run_for(10s);
+  Node rebooted(world);
+  Life resumed(rebooted, life.next_life());
+
+  const CallId call = resumed.start(checkpoint, transfer(1));
+  world.run_for(10s);
+
+  EXPECT_THAT(resumed.mismatches, ElementsAre(call));
+  ASSERT_FALSE(ledger.fatal);
+  EXPECT_EQ(balance_on_disk("b"), 0);
+}
+
+TEST_F(Identity, TheRuntimesOperationsAreRefusedWithTheWaitBitAndKeepTheirPlace) {
+  for (const std::uint32_t code :
+       {PERDURE_OP_END_PROCESS, PERDURE_OP_ATTACH, PERDURE_OP_CLOSE, PERDURE_OP_STAND_BY}) {
+    EXPECT_THAT(life.call(root, make_operation(code | PERDURE_OP_WAIT_BIT)), FailsWith(EINVAL));
+    EXPECT_THAT(life.call(root, transfer(1)), Succeeds());
+    ASSERT_FALSE(ledger.fatal);
+  }
+}
+
 TEST_F(Identity, NameServiceIsVouchedOnlyPositionsOnTheLineage) {
   names::Position position = world.names.entry(ledger.name).position();
   position.set_commit(ledger.audit().size());

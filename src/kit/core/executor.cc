@@ -29,10 +29,19 @@ bool is_behind(const std::set<Holder>& holders, const Holder& holder, bool ends_
   return first != holders.end() && first->process == holder.process;
 }
 
-bool has_handle(const Call& call) {
-  return call.code() != PERDURE_OP_ATTACH && call.code() != PERDURE_OP_END_PROCESS &&
-         call.code() != PERDURE_OP_STAND_BY && call.code() != PERDURE_OP_HOLDINGS;
+bool needs_no_handle(const Call& call) {
+  return call.code() == PERDURE_OP_ATTACH || call.code() == PERDURE_OP_END_PROCESS ||
+         call.code() == PERDURE_OP_STAND_BY || call.code() == PERDURE_OP_HOLDINGS;
 }
+
+/// A node keeps its programs from sending the runtime's operations, but knows those by their exact
+/// codes. With the wait bit, one is a program's own call, which has a place on its handle.
+bool poses_as_runtime(const Call& call) {
+  return calls::may_wait(call.operation) &&
+         (needs_no_handle(call) || call.code() == PERDURE_OP_CLOSE);
+}
+
+bool has_handle(const Call& call) { return !needs_no_handle(call) || poses_as_runtime(call); }
 
 }  // namespace
 
@@ -113,7 +122,7 @@ Executor::Fate Executor::execute_call(Arrival& arrival) {
   if (call.code() == PERDURE_OP_HOLDINGS && header.shard != calls::no_shard) {
     return answer_with(refusal(EPERM, "only an operator may list leases and locks"));
   }
-  const bool ends_process = call.code() == PERDURE_OP_END_PROCESS;
+  const bool ends_process = call.operation.code() == PERDURE_OP_END_PROCESS;
   if (is_behind(lacking_room_, call.holder, ends_process)) return Fate::lacks_room;
   if (is_behind(put_off_, call.holder, ends_process)) return Fate::behind;
   return has_handle(call) ? execute_in_order(call, header) : execute_without_handle(call);
@@ -144,6 +153,9 @@ Executor::Fate Executor::execute_in_order(Call call, const Arrival::Header& head
   }
   if (std::holds_alternative<Records::Mismatch>(verdict)) return Fate::mismatch;
   if (const auto* gap = std::get_if<Records::Gap>(&verdict)) {
+    // With no mark, this may as well be a caller that has gone back to before it closed the handle.
+    // An old copy is known by the positions that the caller recalls.
+    if (gap->last_sequence == 0) return Fate::mismatch;
     disproof_ = fmt::format("process {} is at write {} of its handle {}, but only {} are here",
                             call.holder.process.hex(), call.sequence, call.holder.handle.value(),
                             gap->last_sequence);
@@ -238,6 +250,7 @@ Outcome Executor::attempt(const Call& call) {
 }
 
 Result<Outcome> Executor::perform(const Call& call) {
+  if (poses_as_runtime(call)) return fail(EINVAL, "only the runtime may send this operation");
   TRY(check_size(call.operation));
   if (call.operation.tag().size() > PERDURE_TAG_MAX) {
     return fail(EMSGSIZE, "a tag holds at most {} bytes", +PERDURE_TAG_MAX);
