@@ -1,3 +1,4 @@
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -29,6 +30,9 @@ constexpr const char* to_format_2 = R"(
   ALTER TABLE accounts ADD wall_ns INT DEFAULT 0;
   ALTER TABLE accounts ADD after_entry INT DEFAULT 0;
   ALTER TABLE entries ADD key TEXT DEFAULT '';
+  ALTER TABLE accounts ADD opening_checksum INT DEFAULT 0;
+  ALTER TABLE accounts ADD checksum INT DEFAULT 0;
+  ALTER TABLE entries ADD checksum INT DEFAULT 0;
   CREATE UNIQUE INDEX entries_by_key ON entries (key) WHERE key <> '';
 )";
 
@@ -42,14 +46,49 @@ constexpr std::string_view entries_of_process =
     "SELECT id FROM entries WHERE process_name = ?4 AND id > ?1 "
     "ORDER BY id LIMIT ?2";
 
-/// Every change is deferred, and balances are kept in memory.
+// A search that a damaged name has led astray ends beside that name. So these two find it.
+constexpr std::array accounts_beside{
+    "SELECT name, balance, checksum FROM accounts WHERE name >= ? ORDER BY name LIMIT 1",
+    "SELECT name, balance, checksum FROM accounts WHERE name < ? ORDER BY name DESC LIMIT 1"};
+constexpr std::array keys_beside{
+    "SELECT key, id FROM entries WHERE key >= ? AND key <> '' ORDER BY key LIMIT 1",
+    "SELECT key, id FROM entries WHERE key < ? AND key <> '' ORDER BY key DESC LIMIT 1"};
+
+/// These are stored, so changing one is a change of format. None is 0.
+template <typename... Values>
+Number checksum_of(const Values&... values) {
+  std::uint64_t hash = 0;
+  ((hash = hash64(values, hash)), ...);
+  return static_cast<Number>(hash | 1);
+}
+
+Number opening_checksum(Number after, const Books::Opening& opening) {
+  return checksum_of(after, opening.account, opening.cents, opening.process_name,
+                     opening.wall_time.count());
+}
+
+Number entry_checksum(Number id, const Books::Entry& entry) {
+  const ProcessId process = entry.holder.process;
+  return checksum_of(id, process.high, process.low, entry.holder.handle.value(), entry.sequence,
+                     entry.process_name, entry.wall_time.count(), entry.source, entry.target,
+                     entry.cents, entry.memo, entry.key);
+}
+
+/// Every change is deferred, and balances are kept in memory. SQLite does not notice a flipped bit,
+/// so each row has a checksum, and one that fails it stops the server.
 class SqliteBooks final : public Books {
  public:
   explicit SqliteBooks(kit::sqlite::Database& database) : db_(database) {
     db_.on_undo([this] { memory_.reset(); });
   }
 
-  Result<> open() override { return db_.declare("ledger", sqlite_format, schema, {to_format_2}); }
+  Result<> open() override {
+    const bool is_old =
+        db_.value<Number>("SELECT version FROM versions WHERE owner = 'ledger'") == 1;
+    TRY(db_.declare("ledger", sqlite_format, schema, {to_format_2}));
+    if (is_old) add_checksums();
+    return db_.status();
+  }
 
   std::optional<Number> balance(std::string_view account) override {
     Memory& known = memory();
@@ -58,32 +97,41 @@ class SqliteBooks final : public Books {
       return found->second.cents;
     }
     const Hold as_it_stands = db_.ignore_deferred();
-    const auto cents = db_.value<Number>("SELECT balance FROM accounts WHERE name = ?", account);
-    if (cents) known.accounts[known.name].cents = *cents;
-    return cents;
+    for (const char* query : accounts_beside) {
+      const auto row = db_.row<std::string, Number, Number>(query, account);
+      if (!row) continue;
+      const auto& [name, cents, checksum] = *row;
+      if (!require(checksum == checksum_of(std::string_view(name), cents))) break;
+      if (name == account) return known.accounts[name].cents = cents;
+    }
+    return std::nullopt;
   }
   void add_account(const Opening& opening) override {
     Memory& known = memory();
     known.accounts[std::string(opening.account)].cents = opening.cents;
-    db_.defer("INSERT INTO accounts VALUES (?1, ?2, ?2, ?3, ?4, ?5)", opening.account,
-              opening.cents, opening.process_name, opening.wall_time.count(), known.last_id);
+    db_.defer("INSERT INTO accounts VALUES (?1, ?2, ?2, ?3, ?4, ?5, ?6, ?7)", opening.account,
+              opening.cents, opening.process_name, opening.wall_time.count(), known.last_id,
+              opening_checksum(known.last_id, opening),
+              checksum_of(opening.account, opening.cents));
   }
   void set_balance(std::string_view account, Number cents) override {
     Memory& known = memory();
     Account& kept = known.accounts[known.name = account];
     kept.cents = cents;
     db_.replace(kept.update,
-                db_.defer("UPDATE accounts SET balance = ? WHERE name = ?", cents, account));
+                db_.defer("UPDATE accounts SET balance = ?, checksum = ? WHERE name = ?", cents,
+                          checksum_of(account, cents), account));
   }
 
   Number append(const Entry& entry) override {
     Memory& known = memory();
-    db_.defer("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", ++known.last_id,
+    const Number id = ++known.last_id;
+    db_.defer("INSERT INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", id,
               entry.holder.process, entry.holder.handle, entry.sequence, entry.process_name,
               entry.wall_time.count(), entry.source, entry.target, entry.cents, entry.memo,
-              entry.key);
+              entry.key, entry_checksum(id, entry));
     if (!entry.key.empty()) known.key_hashes.insert(hash64(entry.key));
-    return known.last_id;
+    return id;
   }
 
   void on_committed() override {
@@ -105,20 +153,33 @@ class SqliteBooks final : public Books {
   std::optional<Keyed> find_key(std::string_view key) override {
     const Hold as_it_stands =
         memory().key_hashes.contains(hash64(key)) ? Hold() : db_.ignore_deferred();
-    auto row = db_.row<Number, std::string, std::string, Number>(
-        "SELECT id, source, target, cents FROM entries WHERE key = ? AND key <> ''", key);
-    if (!row) return std::nullopt;
-    return std::make_from_tuple<Keyed>(*std::move(row));
+    std::optional<Keyed> found;
+    for (const char* query : keys_beside) {
+      const auto row = db_.row<std::string, Number>(query, key);
+      if (!row) continue;
+      visit_entry(std::get<Number>(*row), [&](Number id, const Entry& entry) {
+        if (require(entry.key == std::get<std::string>(*row)) && entry.key == key) {
+          found = {id, std::string(entry.source), std::string(entry.target), entry.cents};
+        }
+        return true;
+      });
+      if (found) break;
+    }
+    return found;
   }
 
   void find_openings(std::string_view last, std::string_view account, Number most,
                      const VisitOpening& visit) override {
-    db_.each<Number, std::string_view, Number, std::string_view, Duration>(
-        account.empty() ? "SELECT after_entry, name, opening, process_name, wall_ns FROM accounts "
-                          "WHERE name > ?1 ORDER BY name LIMIT ?3"
-                        : "SELECT after_entry, name, opening, process_name, wall_ns FROM accounts "
-                          "WHERE name > ?1 AND name = ?2 LIMIT ?3",
-        [&](Number after, auto... rest) { visit(after, {rest...}); }, last, account, most);
+    db_.each<Number, Number, std::string_view, Number, std::string_view, Duration>(
+        account.empty() ? "SELECT opening_checksum, after_entry, name, opening, process_name, "
+                          "wall_ns FROM accounts WHERE name > ?1 ORDER BY name LIMIT ?3"
+                        : "SELECT opening_checksum, after_entry, name, opening, process_name, "
+                          "wall_ns FROM accounts WHERE name > ?1 AND name = ?2 LIMIT ?3",
+        [&](Number checksum, Number after, auto... rest) {
+          const Opening opening{rest...};
+          if (require(checksum == opening_checksum(after, opening))) visit(after, opening);
+        },
+        last, account, most);
   }
 
  private:
@@ -144,17 +205,37 @@ class SqliteBooks final : public Books {
     return *memory_;
   }
 
+  bool require(bool is_sound) {
+    if (!is_sound) db_.report_damage();
+    return is_sound;
+  }
+
+  /// To the accounts of format 1. Its entries may be too many to rewrite, and keep a checksum of 0.
+  void add_checksums() {
+    for (const auto& [name, opened_with, cents] :
+         db_.rows<std::string, Number, Number>("SELECT name, opening, balance FROM accounts")) {
+      db_.run("UPDATE accounts SET opening_checksum = ?, checksum = ? WHERE name = ?",
+              opening_checksum(0, {name, opened_with}), checksum_of(std::string_view(name), cents),
+              name);
+    }
+  }
+
+  /// The entry must exist.
   bool visit_entry(Number id, const Visit& visit) {
     using Text = std::string_view;
+    bool is_sound = false;
     bool wants_more = false;
-    db_.each<ProcessId, HandleId, std::uint64_t, Text, Duration, Text, Text, Number, Text, Text>(
-        "SELECT process, handle, sequence, process_name, wall_ns, source, target, cents, memo, key "
-        "FROM entries WHERE id = ?",
-        [&](ProcessId process, HandleId handle, auto... rest) {
-          wants_more = visit(id, {{process, handle}, rest...});
+    db_.each<Number, ProcessId, HandleId, std::uint64_t, Text, Duration, Text, Text, Number, Text,
+             Text>(
+        "SELECT checksum, process, handle, sequence, process_name, wall_ns, source, target, cents, "
+        "memo, key FROM entries WHERE id = ?",
+        [&](Number checksum, ProcessId process, HandleId handle, auto... rest) {
+          const Entry entry{{process, handle}, rest...};
+          is_sound = checksum == 0 || checksum == entry_checksum(id, entry);
+          wants_more = is_sound && visit(id, entry);
         },
         id);
-    return wants_more;
+    return require(is_sound) && wants_more;
   }
 
   kit::sqlite::Database& db_;

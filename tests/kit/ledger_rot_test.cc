@@ -1,0 +1,73 @@
+// One bit of a stopped ledger's database flips. It must give the true answer, or none.
+
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+constexpr std::int64_t wealth = 0x41'42'43'44'45;
+
+struct LedgerRot : LedgerTest {
+  LedgerRot() {
+    life.call(root, make_operation(PERDURE_OP_OPEN_ACCOUNT, {wealth + 7}, {"customer"}));
+    EXPECT_THAT(life.call(root, payment), Succeeds());
+    life.settle(root);
+    ledger.restart();
+    ledger.stop();
+  }
+
+  /// Flips a bit of each place that holds `bytes` in turn, and asks.
+  void expect_no_wrong_answer(std::string_view bytes, const calls::Operation& question) {
+    const Path file = ledger.folder / "server.db";
+    ledger.restart();
+    const std::string truth = life.call(root, question).SerializeAsString();
+    // A question may add to the audit table.
+    const std::size_t end = std::filesystem::file_size(file);
+    int stops = 0;
+    for (std::size_t at = 0;; ++at) {
+      ledger.stop();
+      at = read_file(file).value().find(bytes, at);
+      if (at >= end) break;
+      flip(file, at);
+      ledger.restart();
+      const CallId call = life.start(root, question);
+      world.run_for(10s);
+      if (!life.answered(call)) {
+        ASSERT_TRUE(ledger.fatal);
+        EXPECT_THAT(ledger.fatal->message, HasSubstr("is damaged"));
+        ++stops;
+        ledger.stop();
+        flip(file, at);
+        ledger.restart();
+        EXPECT_EQ(life.wait(call).SerializeAsString(), truth);
+        continue;
+      }
+      EXPECT_EQ(life.wait(call).SerializeAsString(), truth);
+      ledger.stop();
+      if (read_file(file).value()[at] == (bytes[0] ^ 0x10)) flip(file, at);
+    }
+    EXPECT_GT(stops, 0);
+  }
+
+  static void flip(const Path& file, std::size_t at) {
+    std::string bytes = read_file(file).value();
+    bytes[at] ^= 0x10;
+    ASSERT_TRUE(replace_file(file, bytes));
+  }
+
+  const calls::Operation payment =
+      make_operation(PERDURE_OP_TRANSFER_ONCE, {7}, {"customer", "b", "for the tour", "invoice-9"});
+};
+
+TEST_F(LedgerRot, InABalance) { expect_no_wrong_answer("ABCDE", balance("customer")); }
+
+TEST_F(LedgerRot, InTheNameOfAnAccount) { expect_no_wrong_answer("customer", balance("customer")); }
+
+TEST_F(LedgerRot, InAnEntry) {
+  expect_no_wrong_answer("for the tour", make_operation(PERDURE_OP_ENTRIES, {0, 10}));
+}
+
+TEST_F(LedgerRot, InAKey) { expect_no_wrong_answer("invoice-9", payment); }
+
+}  // namespace
+}  // namespace perdure::testing
