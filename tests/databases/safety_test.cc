@@ -69,6 +69,26 @@ TEST_P(TwoSites, ASiteThatHasTheVolumeBoundIsAskedOnceAndThenKnown) {
   EXPECT_EQ(questions, 1);
 }
 
+TEST_P(TwoSites, ADatabaseThatIsRefusedAsEmptyIsLeftEmpty) {
+  if (kind == Kind::postgres) {
+    database.sql("DROP SCHEMA subject CASCADE");
+  } else {
+    database.command({"FLUSHALL"});
+  }
+  other.look_up = [] {
+    names::Entry entry;
+    entry.set_binding(1);
+    return entry;
+  };
+
+  EXPECT_THAT(complaint(server.restart()), HasSubstr("no longer holds the data"));
+  EXPECT_THAT(complaint(database.open(other)), HasSubstr("which has served before"));
+
+  EXPECT_TRUE(kind == Kind::postgres
+                  ? database.sql("SELECT FROM pg_namespace WHERE nspname = 'subject'").empty()
+                  : database.command({"KEYS", "*"}).empty());
+}
+
 struct LaterPostgres : Serving {
   LaterPostgres() : Serving(Kind::postgres) {}
 
@@ -96,6 +116,27 @@ TEST_F(LaterPostgres, NoWriteIsConfirmedOnceASettingHasBecomeUnsafe) {
     must(server.send({call}));
   }
   EXPECT_EQ(count(), 3);
+}
+
+TEST_F(LaterPostgres, ALedgerGoesOnOnceItsTablesArePublished) {
+  // As release 0.1.0 left it.
+  database.sql("ALTER TABLE subject.kit_owner REPLICA IDENTITY DEFAULT");
+  must(server.restart());
+
+  // Without wal_level = logical, this gives a warning.
+  must(lab::run_command({{"psql", database.url(), "-c", "CREATE PUBLICATION p FOR ALL TABLES"}}));
+
+  must(server.call(handle, subject.write(1)));
+  EXPECT_EQ(count(), 2);
+}
+
+TEST_F(LaterPostgres, AnIdleSessionOfAnEarlierServerIsEnded) {
+  const auto earlier = must(kit::postgres::Connection::open(
+      database.url(), fmt::format("perdure {}", Driver::server_name)));
+
+  must(server.restart());
+
+  EXPECT_FALSE(earlier->run({"SELECT 1"}));
 }
 
 struct LaterRedis : Serving {
@@ -134,6 +175,17 @@ TEST_F(LaterRedis, ALogThatWasSwitchedOffAndOnBetweenTwoCommitsIsWaitedFor) {
 
   EXPECT_THAT(complaint(server.call(handle, subject.write(1))),
               HasSubstr("its first append-only file"));
+}
+
+TEST_F(LaterRedis, ALogThatWasSwitchedOnAgainIsWaitedForThoughTheStatisticsWereReset) {
+  database.command({"CONFIG", "SET", "rdb-key-save-delay", "100000000"});
+  database.command({"CONFIG", "SET", "appendonly", "no"});
+  database.command({"CONFIG", "SET", "appendonly", "yes"});
+  database.command({"CONFIG", "RESETSTAT"});
+
+  EXPECT_THAT(complaint(server.call(handle, subject.write(1))),
+              HasSubstr("its first append-only file"));
+  EXPECT_THAT(complaint(server.restart()), HasSubstr("its first append-only file"));
 }
 
 TEST_F(LaterRedis, AnOrdinaryRewriteOfTheLogHoldsNothingUp) {

@@ -22,20 +22,31 @@ constexpr const char* kit_schema = R"(
 )";
 
 // Setting synchronous_commit to its own value keeps a later reload from changing it. A plan is made
-// once, perhaps while its tables are empty, so the planner is held to their indexes.
+// once, perhaps while its tables are empty, so the planner is held to their indexes. The session
+// of a machine that has lost power would take up a place for hours, unless it is probed.
 constexpr const char* session_settings = R"(
   SELECT set_config(name, value, false) FROM (VALUES
     ('search_path', quote_ident($1)), ('synchronous_commit', current_setting('synchronous_commit')),
     ('default_transaction_isolation', 'read committed'), ('client_min_messages', 'warning'),
     ('statement_timeout', '0'), ('lock_timeout', '0'), ('plan_cache_mode', 'force_generic_plan'),
     ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
-    ('jit', 'off')) AS settings (name, value))";
+    ('jit', 'off'), ('tcp_keepalives_idle', '10'), ('tcp_keepalives_interval', '5'),
+    ('tcp_keepalives_count', '4'), ('tcp_user_timeout', '30000')) AS settings (name, value))";
 
-// A server that vanished in mid-commit holds its locks until TCP gives up on it, which takes hours.
+// A server that has vanished holds its place, and any locks, until TCP gives up on it.
 constexpr const char* end_earlier_sessions = R"(
   SELECT pg_terminate_backend(pid) FROM pg_stat_activity
   WHERE application_name = current_setting('application_name') AND datname = current_database()
-    AND usename = session_user AND pid <> pg_backend_pid() AND xact_start IS NOT NULL)";
+    AND usename = session_user AND pid <> pg_backend_pid())";
+
+// A table that is published can be updated only if it has a key, or this instead.
+constexpr const char* allow_publication = R"(
+  DO $$ BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE oid = 'kit_owner'::regclass AND relreplident = 'd'
+                                      AND pg_has_role(relowner, 'USAGE')) THEN
+      ALTER TABLE kit_owner REPLICA IDENTITY FULL;
+    END IF;
+  END $$)";
 
 constexpr const char* fence_complaint = "another server has taken over, or the data was replaced";
 
@@ -149,6 +160,7 @@ Result<> Database::take_over(const Owner& from, const Owner& to) {
     statements = creation_of("kit", external::format, fmt::format(kit_schema, schema_));
   }
   statements.insert(statements.begin(), {end_earlier_sessions});
+  statements.push_back({allow_publication});
   std::vector<Value> arguments = values_of(to);
   arguments.push_back(Value::number(from.epoch));
   statements.push_back(fence(

@@ -12,12 +12,12 @@ constexpr std::array safe_settings{
     std::pair("appendonly", "yes"), std::pair("appendfsync", "always"),
     std::pair("no-appendfsync-on-rewrite", "no"), std::pair("maxmemory-policy", "noeviction")};
 
-/// The value on one line of INFO, up to any comma. Empty if there is no such line.
+/// The value on one line of INFO. Empty if there is no such line.
 std::string_view field_of(std::string_view info, std::string_view name) {
   const std::size_t line = info.find(fmt::format("\n{}:", name));
   if (line == std::string_view::npos) return {};
   info.remove_prefix(line + name.size() + 2);
-  return info.substr(0, info.find_first_of(",\r"));
+  return info.substr(0, info.find('\r'));
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ std::string_view field_of(std::string_view info, std::string_view name) {
 Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> commands) {
   Command& get = commands.emplace_back(Command{"CONFIG", "GET"});
   for (const auto& [setting, safe] : safe_settings) get.emplace_back(setting);
-  commands.push_back({"INFO", "persistence", "commandstats", "memory"});
+  commands.push_back({"INFO", "persistence", "commandstats", "stats", "memory"});
   const std::vector<Reply> replies = TRY(connection.run_all(commands));
 
   const Reply& settings = replies.end()[-2];
@@ -40,14 +40,18 @@ Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> c
   // Once it is switched on, the log keeps nothing until it has been written for the first time.
   // That looks like any other rewrite, except that it follows a change of settings.
   const std::string info = replies.back().at(0).value_or("");
-  const std::string_view changes = field_of(info, "cmdstat_config|set");
+  // CONFIG RESETSTAT wipes the count of those, and so stands for one.
+  const std::string changes = fmt::format("{}{}", field_of(info, "cmdstat_config|set"),
+                                          field_of(info, "cmdstat_config|resetstat"));
+  const std::int64_t commands_run = number_in(field_of(info, "total_commands_processed"));
   const bool is_rewriting = field_of(info, "aof_rewrite_in_progress") == "1" ||
                             field_of(info, "aof_rewrite_scheduled") == "1";
   const bool has_failed = field_of(info, "aof_last_bgrewrite_status") != "ok";
-  if ((is_rewriting || has_failed) && changes != changes_) {
+  if ((is_rewriting || has_failed) && (changes != changes_ || commands_run < commands_run_)) {
     return fail(external::outage, "Redis may still be writing its first append-only file");
   }
   changes_ = changes;
+  commands_run_ = commands_run;
   const auto bytes = [&](std::string_view name) { return number_in(field_of(info, name)); };
   is_full_ = bytes("maxmemory") > 0 &&
              bytes("used_memory") - bytes("mem_not_counted_for_evict") > bytes("maxmemory");

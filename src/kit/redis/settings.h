@@ -14,8 +14,9 @@ class SettingsCheck {
   [[nodiscard]] bool is_full() const { return is_full_; }
 
  private:
-  /// Redis's count of CONFIG SET when its log was last known to be in use.
+  /// Redis's counts when its log was last known to be in use: of changes, and of all commands.
   std::string changes_;
+  std::int64_t commands_run_ = 0;
   bool is_full_ = false;
 };
 
