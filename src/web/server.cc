@@ -19,6 +19,8 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr std::size_t sessions_max = 128;
+/// The parser limits a header, but would wait for ever for the end of a line in a chunked body.
+constexpr std::size_t unparsed_bytes_max = 32 << 10;
 /// For one request and its answer. Longer than Prometheus's usual gap between scrapes.
 constexpr Duration exchange_time_max = 90s;
 constexpr const char* page_policy = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
@@ -69,7 +71,7 @@ class Server::Session : public std::enable_shared_from_this<Session> {
     std::array<char, 4096> buffer;
     const ssize_t got = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (got < 0 && errno == EAGAIN) return;
-    if (got <= 0) return close();
+    if (got <= 0 || received_.size() > unparsed_bytes_max) return close();
     received_.push(std::string_view(buffer.data(), got));
     parse();
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -63,6 +64,35 @@ TEST_F(Links, MessagesOfEverySizeArriveWholeAndInOrder) {
   }
 
   EXPECT_TRUE(echo({key_of('a')}, messages).value() == messages);
+}
+
+TEST_F(Links, TheOldestOfTooManySilentCallersMakesWay) {
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit few{1024, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &few), 0);
+  const Hold restore([&] { ::setrlimit(RLIMIT_NOFILE, &usual); });
+  const auto small = server->listen({"127.0.0.1", 0}).value();
+  const Hold echoing = small->serve("echo/1", [this](auto link) { accept(std::move(link)); });
+  address = small->address();
+  const auto open_files = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const std::ptrdiff_t before = open_files();
+
+  std::vector<Fd> silent;
+  while (silent.size() < 400) {
+    silent.push_back(start_connecting(*resolve(address.host), address.port).value());
+    // The port sees one of our own sockets only once that has sent something.
+    pollfd connected{.fd = silent.back().get(), .events = POLLOUT};
+    ASSERT_EQ(::poll(&connected, 1, -1), 1);
+    ASSERT_TRUE(write_all(connected.fd, "\x16"));
+    if (silent.size() % 50 == 0) {
+      ASSERT_TRUE(echo({key_of('a')}, {"x"}));
+    }
+  }
+
+  EXPECT_LT(open_files() - before - std::ssize(silent), 200);
 }
 
 TEST_F(Links, ManyDialsInOneTurnAllConnectButForThoseGivenUp) {

@@ -66,6 +66,15 @@ TEST_F(WebServer, RequestsSentTogetherAreAnsweredInTurnHoweverLongAnAnswerIs) {
   EXPECT_TRUE(received.ends_with("\r\n\r\n/last"));
 }
 
+TEST_F(WebServer, ItHangsUpOnALineOfAChunkedBodyThatIsTooLong) {
+  const std::string head =
+      "GET /page HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+      "Transfer-Encoding: chunked\r\n\r\n";
+
+  EXPECT_THAT(exchange({head + "0;x=y\r\n\r\n"}), HasSubstr("200 OK"));
+  EXPECT_EQ(exchange({head + "0;x=" + std::string(40'000, 'y') + "\r\n\r\n"}), "");
+}
+
 TEST_F(WebServer, ItHangsUpOnADroppedRequestALongHeaderOrABody) {
   EXPECT_EQ(exchange({get("/drop", "keep-alive")}), "");
   EXPECT_EQ(exchange({get("/" + std::string(9000, 'x'))}), "");
