@@ -39,7 +39,7 @@ Result<std::string> find_again(std::string_view path, std::uint64_t identity, st
 
   const Path parent = Path(path).parent_path();
   if (const Result<Found> folder = look_up(parent.native(), true, bounds);
-      folder && folder->fd && !bounds.hides(folder->status)) {
+      folder && folder->fd && !bounds.hides(*folder)) {
     std::error_code error;
     for (std::filesystem::directory_iterator next(folder->path, error), end; next != end;
          next.increment(error)) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -72,7 +73,7 @@ class Lookup {
   }
 
   [[nodiscard]] Result<Found> open_child(const std::string& name) const {
-    if (bounds_.hides(here_.status)) return fail(EACCES);
+    if (bounds_.hides(here_)) return fail(EACCES);
     Found child;
     child.fd = Fd(::openat(here_.fd.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     if (!child.fd || ::fstat(child.fd.get(), &child.status) != 0) return fail(errno);
@@ -96,8 +97,23 @@ class Lookup {
 
 }  // namespace
 
-bool Bounds::hides(const struct stat& status) const {
-  return std::ranges::find(hidden, std::pair(status.st_dev, status.st_ino)) != hidden.end();
+Result<FileId> FileId::at(int folder, const char* path) {
+  struct statx status{};
+  if (::statx(folder, path, AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) {
+    return fail(errno);
+  }
+  FileId id{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+  if ((status.stx_mask & STATX_BTIME) != 0) {
+    id.born = static_cast<std::uint64_t>(status.stx_btime.tv_sec) << 30 | status.stx_btime.tv_nsec;
+  }
+  return id;
+}
+
+bool Bounds::hides(const Found& found) const {
+  return std::ranges::any_of(hidden, [&](const FileId& id) {
+    return id.device == found.status.st_dev && id.inode == found.status.st_ino &&
+           FileId::at(found.fd.get(), "").value_or(id) == id;
+  });
 }
 
 Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds) {

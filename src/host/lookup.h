@@ -2,9 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <cstdint>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "base/fd.h"
@@ -12,14 +12,28 @@
 
 namespace perdure::host {
 
+struct Found;
+
+/// One file or folder, whatever its name is by now.
+struct FileId {
+  dev_t device = 0;
+  ino_t inode = 0;
+  /// Tells it from a later one with its inode. It is 0 if the file system does not say.
+  std::uint64_t born = 0;
+
+  /// As statx(2) finds it.
+  static Result<FileId> at(int folder, const char* path);
+  auto operator<=>(const FileId&) const = default;
+};
+
 /// Where a look-up may not go.
 struct Bounds {
   /// The process sees something else at and under these paths.
   std::vector<std::string_view> covered;
-  /// Known by device and inode, so that no other name for them helps.
-  std::vector<std::pair<dev_t, ino_t>> hidden;
+  /// So no other name for them helps.
+  std::vector<FileId> hidden;
 
-  [[nodiscard]] bool hides(const struct stat& status) const;
+  [[nodiscard]] bool hides(const Found& found) const;
 };
 
 struct Found {

@@ -1,10 +1,12 @@
 #include "host/private_links.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -40,11 +42,22 @@ std::string link_name(const Path& target) {
 
 }  // namespace
 
+std::vector<Path> with_real_paths(std::vector<Path> paths) {
+  for (const Path& path : std::vector(paths)) {
+    std::error_code error;
+    Path real = std::filesystem::weakly_canonical(path, error);
+    if (!error && real != path) paths.push_back(std::move(real));
+  }
+  return paths;
+}
+
 Result<> make_private(const Path& folder, const Path& target) {
   const Path links = private_links_in(folder);
   TRY(make_folders(links));
-  if (::symlink(target.c_str(), (links / link_name(target)).c_str()) != 0 && errno != EEXIST) {
-    return fail_errno("cannot hide {} from programs", target.string());
+  for (const Path& path : with_real_paths({target})) {
+    if (::symlink(path.c_str(), (links / link_name(path)).c_str()) != 0 && errno != EEXIST) {
+      return fail_errno("cannot hide {} from programs", target.string());
+    }
   }
   return {};
 }
@@ -72,12 +85,32 @@ struct HiddenPaths::State {
   /// Null if the folders may have changed since without a change to their stamps.
   std::shared_ptr<const std::vector<Path>> listed;
   std::vector<Stamp> stamps;
+  /// What each path led to when it last led anywhere.
+  std::map<std::string, FileId> last_found;
 };
 
 HiddenPaths::HiddenPaths(std::vector<Path> hidden) : state_(std::make_shared<State>()) {
   std::ranges::copy_if(hidden, std::inserter(state_->folders, state_->folders.end()),
                        is_folder_of_links);
   state_->given = std::move(hidden);
+  std::ignore = files();
+}
+
+std::vector<FileId> HiddenPaths::files() const {
+  std::vector<FileId> files;
+  const auto paths = current();
+  for (const Path& path : *paths) {
+    const Result<FileId> found = FileId::at(AT_FDCWD, path.c_str());
+    const std::scoped_lock lock(state_->mutex);
+    if (found) state_->last_found[path.native()] = *found;
+    const auto last = state_->last_found.find(path.native());
+    if (last == state_->last_found.end()) continue;
+    // Without a time of birth, one that is gone cannot be told from the next with its inode.
+    if (found || found.error().code != ENOENT || last->second.born != 0) {
+      files.push_back(last->second);
+    }
+  }
+  return files;
 }
 
 std::shared_ptr<const std::vector<Path>> HiddenPaths::current() const {

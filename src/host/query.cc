@@ -106,13 +106,7 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
   if (query.strings_size() < 2 || query.numbers_size() < 2) {
     return fail(EINVAL, "a host query needs two strings and two numbers");
   }
-  Bounds bounds{.covered = split(query.strings(1), '\0')};
-  const auto hidden = viewer.hidden.current();
-  for (const Path& path : *hidden) {
-    struct stat status{};
-    if (::stat(path.c_str(), &status) == 0)
-      bounds.hidden.emplace_back(status.st_dev, status.st_ino);
-  }
+  const Bounds bounds{.covered = split(query.strings(1), '\0'), .hidden = viewer.hidden.files()};
 
   // Not every user may ask this for the first time.
   std::ignore = own_machine();
@@ -130,7 +124,7 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
     reply.outcome.set_error(EXDEV);
     return reply;
   }
-  if (bounds.hides(found.status) && query.code() != query_stat) return fail(EACCES);
+  if (bounds.hides(found) && query.code() != query_stat) return fail(EACCES);
   TRY(describe(query, found, reply));
   return reply;
 }

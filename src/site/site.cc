@@ -77,7 +77,7 @@ std::vector<Path> Site::private_paths(const Machine& machine) const {
     if (other.host == machine.host) others.insert(host::private_links_in(other.dir));
   }
   paths.insert(paths.end(), others.begin(), others.end());
-  return paths;
+  return host::with_real_paths(std::move(paths));
 }
 
 }  // namespace perdure::site

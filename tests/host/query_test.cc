@@ -57,6 +57,31 @@ TEST_F(HostQuery, AHiddenFolderOrFileCannotBeReachedByAnyName) {
   EXPECT_EQ(error_of(query_open, folder / "twin"), EACCES);
 }
 
+TEST_F(HostQuery, WhatIsHiddenStaysSoWhenTheWayToItIsMoved) {
+  fs::create_directory(folder / "disk");
+  fs::create_symlink("disk", folder / "way");
+  ASSERT_TRUE(replace_file(folder / "disk/key", "secret"));
+  viewer.hidden = with_real_paths({folder / "way/key", private_links_in(folder / "way")});
+  ASSERT_TRUE(make_private(folder / "way", folder / "way/later"));
+
+  fs::rename(folder / "way", folder / "aside");
+  ASSERT_TRUE(replace_file(folder / "disk/later", "secret"));
+
+  EXPECT_EQ(error_of(query_open, folder / "disk/key"), EACCES);
+  EXPECT_EQ(error_of(query_open, folder / "disk/later"), EACCES);
+}
+
+TEST_F(HostQuery, AFileThatTakesOverTheInodeOfAHiddenOneIsNotHidden) {
+  ASSERT_TRUE(replace_file(folder / "key", "secret"));
+  const Found found = look_up((folder / "key").native(), true, {}).value();
+  FileId id = FileId::at(found.fd.get(), "").value();
+  EXPECT_TRUE(Bounds{.hidden = {id}}.hides(found));
+
+  --id.born;
+
+  EXPECT_FALSE(Bounds{.hidden = {id}}.hides(found));
+}
+
 TEST_F(HostQuery, ALinkToACoveredPathIsHandedBack) {
   fs::create_symlink("absent/mounted", folder / "way");
   fs::create_symlink("/proc/self/status", folder / "status");
