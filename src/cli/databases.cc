@@ -14,6 +14,7 @@
 #include "names/subscriber.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
+#include "site/passwords.h"
 
 namespace perdure::cli {
 namespace {
@@ -80,9 +81,18 @@ Result<std::string> read_url(const Path& file) {
 
 Result<std::string> url_of(const site::Site& site, const site::Part& part) {
   const std::optional<Path> file = site.url_file_of(part);
-  if (!file) return part.database;
-  TRY(hide(part, *file));
-  return read_url(*file);
+  if (file) TRY(hide(part, *file));
+  const std::string url = file ? TRY(read_url(*file)) : part.database;
+  const site::Part* listed = site.find(part.name);
+  if (file || (listed != nullptr && !listed->database.empty())) {
+    const Result<> closed = site::guard_password(file.value_or(site.file), url);
+    if (!closed) {
+      const bool is_open = closed.error().code == EACCES;
+      return fail(is_open ? kit::external::refusal : kit::external::outage, "{}",
+                  closed.error().message);
+    }
+  }
+  return url;
 }
 
 }  // namespace

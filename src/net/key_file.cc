@@ -34,25 +34,26 @@ Result<Contents> read_contents(const Path& file) {
   return Contents{std::move(*keys), text.size()};
 }
 
-/// Whoever reads the key commands the site, and a copy made by hand is usually open to all.
-Result<> close_to_others(const Fd& opened, const Path& file) {
+/// Whoever owns the key knows it, and whoever owns its folder can put another there.
+Result<> check_owner(const Path& path) {
   struct stat status{};
-  if (::fstat(opened.get(), &status) != 0) return fail_errno("cannot examine {}", file.string());
-  if (!S_ISREG(status.st_mode) || (status.st_mode & (S_IROTH | S_IWOTH)) == 0) return {};
-  if (::fchmod(opened.get(), status.st_mode & (S_IRWXU | S_IRWXG)) != 0) {
-    return fail(EACCES, "{} is open to every user; give it to the site's user, with mode 600",
-                file.string());
+  if (::stat(path.c_str(), &status) != 0) return fail_errno("cannot examine {}", path.string());
+  const char* admin = ::geteuid() == 0 ? std::getenv("SUDO_UID") : nullptr;
+  if (status.st_uid == 0 || status.st_uid == ::geteuid() ||
+      (admin != nullptr && admin == std::to_string(status.st_uid))) {
+    return {};
   }
-  spdlog::warn("{} was open to every user, and is now closed; rotate the key if any has read it",
-               file.string());
-  return {};
+  return fail(EPERM,
+              "{} belongs to user {}, who could then command this site; start the site as that "
+              "user, or give it a folder and a key of its own",
+              path.string(), status.st_uid);
 }
 
 /// Lengthens the file with blanks, or else writes the keys, and says whether it holds them now. In
 /// one step, a power cut could keep the new bytes and the old length.
 Result<bool> take_step(const Path& file, const KeySet& wanted, Course course) {
   const Fd reader = TRY(open_file(file, O_RDONLY));
-  TRY(close_to_others(reader, file));
+  TRY(close_to_others(file, "key"));
   const Hold locked = lock(reader, LOCK_EX);
   const auto [held, size] = TRY(read_contents(file));
   if (held == wanted) return true;
@@ -83,20 +84,36 @@ Result<bool> take_step(const Path& file, const KeySet& wanted, Course course) {
 
 }  // namespace
 
+Result<> close_to_others(const Path& file, std::string_view secret) {
+  struct stat status{};
+  if (::stat(file.c_str(), &status) != 0) return fail_errno("cannot examine {}", file.string());
+  if (!S_ISREG(status.st_mode) || (status.st_mode & (S_IROTH | S_IWOTH)) == 0) return {};
+  if (::chmod(file.c_str(), status.st_mode & (S_IRWXU | S_IRWXG)) != 0) {
+    return fail(EACCES,
+                "{} is open to every user, and holds a {}; give it to the site's user, with mode "
+                "600",
+                file.string(), secret);
+  }
+  spdlog::warn("{} was open to every user, and is now closed; rotate the {} if any has read it",
+               file.string(), secret);
+  return {};
+}
+
 Result<KeySet> read_keys(const Path& file) {
   const Result<Fd> reader = open_file(file, O_RDONLY);
   if (!reader) {
     return fail(reader.error().code, "{}; copy the site's key there, or let `perdure up` make one",
                 reader.error().message);
   }
-  TRY(close_to_others(*reader, file));
+  TRY(close_to_others(file, "key"));
   const Hold locked = lock(*reader, LOCK_SH);
   return TRY(read_contents(file)).keys;
 }
 
 Result<> make_key_file(const Path& file) {
-  if (::access(file.c_str(), F_OK) == 0) return {};
   TRY(make_folders(file.parent_path()));
+  TRY(check_owner(file.parent_path()));
+  if (::access(file.c_str(), F_OK) == 0) return check_owner(file);
   const Path draft = file.string() + "." + to_hex(random_bytes(4));
   TRY(replace_file(draft, to_hex(random_bytes(Key::secret_bytes)) + "\n"));
   const Hold tidy([&] { ::unlink(draft.c_str()); });
@@ -104,6 +121,7 @@ Result<> make_key_file(const Path& file) {
   if (::link(draft.c_str(), file.c_str()) != 0 && errno != EEXIST) {
     return fail_errno("cannot make {}", file.string());
   }
+  TRY(check_owner(file));
   return sync_folder(file.parent_path());
 }
 

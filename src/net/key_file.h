@@ -5,9 +5,14 @@
 
 namespace perdure::net {
 
+/// A file that is made by hand is usually open to all. This takes that away, or fails. `secret` is
+/// a word for what it holds.
+Result<> close_to_others(const Path& file, std::string_view secret);
+
 Result<KeySet> read_keys(const Path& file);
 
-/// Makes the file with a fresh key, unless it exists. Safe when several callers race.
+/// Makes the file with a fresh key, unless it exists. Safe when several callers race. It refuses a
+/// file or a folder that belongs to any user but this one, root, and whoever ran sudo.
 Result<> make_key_file(const Path& file);
 
 /// Which way a rotation goes. Going back only drops a key that was added and never used.

@@ -11,6 +11,7 @@
 #include "io/priority.h"
 #include "net/network.h"
 #include "site/part_folder.h"
+#include "site/passwords.h"
 
 namespace perdure::site {
 namespace {
@@ -64,6 +65,9 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   if (const auto hidden = host::make_private(part.machine->dir, part.dir()); !hidden) {
     spdlog::warn("{}", hidden.error().message);
   }
+  // A server that needs a password refuses to use it from such a file.
+  if (const auto closed = guard_passwords(site); !closed)
+    spdlog::warn("{}", closed.error().message);
   Fd lock = TRY(lock_folder(part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
   context.part = std::move(part);

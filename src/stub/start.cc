@@ -54,15 +54,28 @@ void tie_to_node() {
   if (system_call(SYS_read, lifeline_fd, address_of(&byte), 1) != -EAGAIN) exit_with(1);
 }
 
+/// Linux ignores a limit of 0 if `core_pattern` names a program, and takes 1 to mean that that gets
+/// nothing. One that names a socket, or a hard limit of 0, leaves only the filter on memory.
+void forbid_core_dumps() {
+  const long filter = system_call(SYS_open, address_of("/proc/self/coredump_filter"), O_WRONLY);
+  if (filter >= 0) {
+    system_call(SYS_write, filter, address_of("0"), 1);
+    system_call(SYS_close, filter);
+  }
+  const rlimit one_byte{1, 1};
+  const rlimit none{0, 0};
+  if (system_call(SYS_setrlimit, RLIMIT_CORE, address_of(&one_byte)) == 0) return;
+  require(Step::drop_rights, system_call(SYS_setrlimit, RLIMIT_CORE, address_of(&none)));
+}
+
 void drop_rights() {
+  forbid_core_dumps();
   const Mailbox& mailbox = shared().mailbox;
   if (mailbox.change_user != 0) {
     require(Step::drop_rights, system_call(SYS_setgroups, 0));
     require(Step::drop_rights, system_call(SYS_setgid, mailbox.gid));
     require(Step::drop_rights, system_call(SYS_setuid, mailbox.uid));
   }
-  const rlimit no_core{0, 0};
-  require(Step::drop_rights, system_call(SYS_setrlimit, RLIMIT_CORE, address_of(&no_core)));
   require(Step::drop_rights, system_call(SYS_chdir, address_of("/")));
   require(Step::drop_rights, system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1));
 }

@@ -1,0 +1,17 @@
+# A crash collector could get a program's memory
+
+**How it showed.** By reading. core(5) says that `RLIMIT_CORE` is not enforced when `core_pattern` is a pipe. It was not
+reproduced, since that means changing a setting of the whole machine.
+
+**Cause.** The stub relied on a limit of 0.
+
+**Fix.** It sets the limit to 1, which Linux takes to forbid a piped dump and which is too small for a file. It also
+clears `coredump_filter`, so a dump that is made all the same holds none of the program's mappings. `PR_SET_DUMPABLE`
+would keep a node that is not root from reading the program's memory.
+
+**Test.** `test_a_programs_memory_goes_into_no_core_dump_of_the_host` checks both settings, and failed without the fix.
+
+**Cost.** Three more system calls at each start of a stub. Under a hard limit of 0, or a pattern that names a socket, a
+collector still gets the registers.
+
+**Second reader.** Nobody has tried to break it yet.

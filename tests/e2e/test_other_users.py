@@ -1,0 +1,51 @@
+"""Other users of a machine, and its collector of crashes, learn none of a site's secrets."""
+
+import os
+import resource
+import stat
+from pathlib import Path
+
+import pytest
+from test_databases import make_database  # noqa: F401
+
+STRANGER = 61235
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+@pytest.mark.parametrize("theirs", ["key", "."])
+def test_up_refuses_a_key_or_a_folder_of_another_user(empty_site, theirs):
+    empty_site.dir.mkdir()
+    (empty_site.dir / "key").write_text(os.urandom(32).hex())
+    os.chown(empty_site.dir / theirs, STRANGER, STRANGER)
+
+    assert f"belongs to user {STRANGER}" in empty_site.refusal("up", "--nodes=1")
+
+    os.chown(empty_site.dir / theirs, 0, 0)
+    empty_site.run("up")
+
+
+@pytest.mark.parametrize("holder", ["site.toml", "url"])
+def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database,  # noqa: F811
+                                                      holder):
+    redis = make_database("redis").start()
+    url = empty_site.work / "url"
+    url.write_text(redis.url)
+    empty_site.run("up", "--nodes=1", "--redis", f"file:{url}" if holder == "url" else redis.url)
+    empty_site.run("down")
+    file = url if holder == "url" else empty_site.dir / "site.toml"
+    file.chmod(0o644)
+
+    empty_site.run("up")
+
+    assert stat.S_IMODE(file.stat().st_mode) == 0o640
+
+
+def test_a_programs_memory_goes_into_no_core_dump_of_the_host(lone):
+    lone.run("run", "--detach", "--name", "nap", "--", "sleep", 3600)
+    pid = lone.wait_for("nap", lambda one: one["state"] == "running" and one["pid"])["pid"]
+
+    assert int(Path(f"/proc/{pid}/coredump_filter").read_text(), 16) == 0
+    # Only a limit of 1 stops a `core_pattern` that is a pipe.
+    limit = "1" if resource.getrlimit(resource.RLIMIT_CORE)[1] != 0 else "0"
+    lines = Path(f"/proc/{pid}/limits").read_text().splitlines()
+    assert [limit, limit] in [line.split()[4:6] for line in lines if "core file" in line]
