@@ -82,7 +82,7 @@ Result<std::string> read_url(const Path& file) {
 Result<std::string> url_of(const site::Site& site, const site::Part& part) {
   const std::optional<Path> file = site.url_file_of(part);
   if (file) TRY(hide(part, *file));
-  const std::string url = file ? TRY(read_url(*file)) : part.database;
+  std::string url = file ? TRY(read_url(*file)) : part.database;
   const site::Part* listed = site.find(part.name);
   if (file || (listed != nullptr && !listed->database.empty())) {
     const Result<> closed = site::guard_password(file.value_or(site.file), url);
