@@ -21,12 +21,13 @@ Log::Log(SavedLog saved, BlobStore& blob_store)
       state_(std::move(saved)),
       blob_store_(blob_store) {
   find_head();
-  first_unwritten_ = head_.index + 1;
+  first_unwritten_ = (changed_ ? base() : head_).index + 1;
   for (std::uint64_t index = base().index + 1; index <= head_.index; ++index) {
     if (at(index).is_config()) configs_[index] = at(index).config();
   }
   participants_ = store::participants(config());
   for (const SavedEntry& each : state_.entries) count_in(each.entry);
+  if (changed_) unwritten_bytes_ = bytes_;
   if (!changed_) syncing_ = {promise(), whole(), head_, config_changes_};
 }
 
@@ -82,6 +83,7 @@ void Log::raise_promise(Ballot ballot) {
 }
 
 void Log::make_whole() {
+  state_.is_only_learned = false;
   if (!std::exchange(state_.whole, true)) note_pressing_change();
 }
 
@@ -272,6 +274,7 @@ std::string Log::encode_state() const {
   change.set_removed(removed());
   change.set_promise(promise().value());
   change.set_whole(whole());
+  change.set_is_only_learned(state_.is_only_learned);
   change.set_erasure(erasure());
   change.set_is_erased(state_.is_erased);
   base().copy_to(change.mutable_base());

@@ -32,6 +32,8 @@ struct SavedLog {
   /// The replica was created here or has been proven since. One that was only learned of from a
   /// peer is known to have lost its disk, so its word helps nobody's proof.
   bool whole = false;
+  /// It was learned of from a peer, and has not been whole or emptied since.
+  bool is_only_learned = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
   /// The dropped entries through this one are to leave no trace on any replica.
@@ -39,7 +41,7 @@ struct SavedLog {
   /// This node's files hold none of those, nor anything from before a `reset`.
   bool is_erased = true;
   std::deque<SavedEntry> entries;
-  /// The batch that holds the latest change, or 0.
+  /// The batch that holds the latest change, or 0 if all of it has yet to be written.
   std::uint64_t batch = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/wal/files.h"
+
 namespace perdure::store {
 namespace {
 
@@ -26,8 +28,13 @@ void DamagedFiles::remove() {
   // The next start finds any that are left.
   worker_->run(
       [&disk = disk_, names = std::exchange(names_, {})] {
-        for (const std::string& name : names) std::ignore = disk.remove(name);
-        std::ignore = disk.sync();
+        // Without its record, what is left of a series could pass for all of it.
+        for (const bool is_log : {true, false}) {
+          for (const std::string& name : names) {
+            if (WalFileName::parse(name).has_value() == is_log) std::ignore = disk.remove(name);
+          }
+          if (!disk.sync()) return;
+        }
       },
       [this] { is_removing_ = false; });
 }

@@ -23,6 +23,12 @@ struct WalFileName {
   [[nodiscard]] std::string text() const;
 };
 
+/// "last-log-SERIES" holds a copy of the header of the series' newest file, from before anything in
+/// that file was acknowledged. So the loss of that file, or of its header, cannot go unnoticed.
+[[nodiscard]] std::string last_file_record(std::uint64_t series);
+/// The series that a file of either kind belongs to.
+[[nodiscard]] std::optional<std::uint64_t> series_of(const std::string& name);
+
 struct WalFile {
   WalFileName name;
   disk::FileHeader header;
@@ -31,6 +37,8 @@ struct WalFile {
   bool condemned = false;
   /// A file that a start has found may have been created just before a crash.
   bool name_is_synced = false;
+  /// At a start: the series' record names it, so its first batch and its blanks were durable.
+  bool is_recorded = false;
 };
 
 /// Creates a file of zeros, so that no write to it changes the file system's own records.
@@ -84,12 +92,13 @@ class WalWriter {
 
  private:
   [[nodiscard]] std::string_view payload_of(WalBatch& batch) const;
-  [[nodiscard]] bool fits(std::size_t payload_bytes) const;
   [[nodiscard]] bool can_retire_a_file(std::uint64_t oldest_needed) const;
   [[nodiscard]] Usage usage() const;
   Result<WalFile> make_file(std::size_t first_payload_bytes);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
   Result<> fill(WalFile& file, std::string_view payload);
+  Result<> append(std::string_view payload);
+  Result<> record_last_file();
   void remove(const WalFile& file);
   void retire_files(std::uint64_t oldest_needed);
 
@@ -99,6 +108,10 @@ class WalWriter {
   WalLayout layout_;
   /// The last live file, while it may be written.
   std::optional<OpenFile> open_;
+  /// The last live file holds the present batch, and has yet to be recorded.
+  bool owes_record_ = false;
+  /// Once its name is durable.
+  std::shared_ptr<io::File> record_;
 };
 
 }  // namespace perdure::store

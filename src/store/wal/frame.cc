@@ -18,6 +18,16 @@ std::uint32_t checksum_of_length(std::uint32_t length, std::uint64_t seed) {
   return static_cast<std::uint32_t>(hash64(length, seed));
 }
 
+/// Empty unless its length is sound. A blank's is 0.
+std::optional<Prefix> read_prefix(std::string_view file, std::uint64_t salt, std::uint64_t offset) {
+  Prefix prefix{};
+  if (offset + sizeof prefix > file.size()) return std::nullopt;
+  std::memcpy(&prefix, file.data() + offset, sizeof prefix);
+  const bool is_sound =
+      prefix.length_checksum == checksum_of_length(prefix.length, hash64(offset, salt));
+  return is_sound ? std::optional(prefix) : std::nullopt;
+}
+
 }  // namespace
 
 std::size_t frame_bytes(std::size_t payload_bytes) {
@@ -41,14 +51,39 @@ std::string make_frame(std::string_view payload, std::uint64_t salt, std::uint64
 
 std::optional<std::string_view> read_frame(std::string_view file, std::uint64_t salt,
                                            std::uint64_t offset) {
-  Prefix prefix{};
-  if (offset + sizeof prefix > file.size()) return std::nullopt;
-  std::memcpy(&prefix, file.data() + offset, sizeof prefix);
-  const std::uint64_t seed = hash64(offset, salt);
-  if (prefix.length_checksum != checksum_of_length(prefix.length, seed)) return std::nullopt;
-  const std::string_view payload = file.substr(offset + sizeof prefix, prefix.length);
-  if (hash64(payload, seed) != prefix.payload_checksum) return std::nullopt;
+  const std::optional<Prefix> prefix = read_prefix(file, salt, offset);
+  if (!prefix || prefix->length == 0) return std::nullopt;
+  const std::string_view payload = file.substr(offset + sizeof(Prefix), prefix->length);
+  if (hash64(payload, hash64(offset, salt)) != prefix->payload_checksum) return std::nullopt;
   return payload;
+}
+
+std::string_view guess_payload(std::string_view file, std::uint64_t offset) {
+  Prefix prefix{};
+  if (offset + sizeof prefix > file.size()) return {};
+  std::memcpy(&prefix, file.data() + offset, sizeof prefix);
+  return file.substr(offset + sizeof prefix, prefix.length);
+}
+
+void write_blanks(std::span<char> out, std::uint64_t salt, std::uint64_t offset) {
+  for (std::size_t at = 0; at < out.size(); at += sector_bytes) {
+    const Prefix prefix{0, 0, checksum_of_length(0, hash64(offset + at, salt))};
+    std::memcpy(&out[at], &prefix, sizeof prefix);
+  }
+}
+
+std::string make_blanks(std::uint64_t salt, std::uint64_t offset, std::uint64_t end) {
+  std::string blanks(end - offset, '\0');
+  write_blanks(blanks, salt, offset);
+  return blanks;
+}
+
+bool is_end_of_frames(std::string_view file, std::uint64_t salt, std::uint64_t offset) {
+  std::optional<Prefix> prefix = read_prefix(file, salt, offset);
+  if (prefix && prefix->length > 0) {
+    prefix = read_prefix(file, salt, offset + frame_bytes(prefix->length));
+  }
+  return prefix && prefix->length == 0;
 }
 
 }  // namespace perdure::store

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -9,6 +10,10 @@
 // length (4) and the payload, padded to whole sectors so that a torn write spoils no earlier frame.
 // Both checksums cover a salt and the frame's offset, so neither a stale frame nor a payload that
 // imitates one is taken for a frame.
+//
+// A *blank* is a sector that says, under the same salt, that no frame has been written there. The
+// sector after a frame is a durable blank before the frame is written. So a log ends with a blank,
+// or with a torn frame and a blank, and any other end is damage.
 namespace perdure::store {
 
 inline constexpr std::size_t sector_bytes = 512;
@@ -23,5 +28,17 @@ void write_frame(char* out, std::string_view payload, std::uint64_t salt, std::u
 /// The payload of the frame at `offset` in `file`, if a sound one is there.
 [[nodiscard]] std::optional<std::string_view> read_frame(std::string_view file, std::uint64_t salt,
                                                          std::uint64_t offset);
+
+/// What lies at `offset` if its length is believed unchecked, for a file whose salt is lost.
+[[nodiscard]] std::string_view guess_payload(std::string_view file, std::uint64_t offset);
+
+/// `out` is whole sectors of zeros, which belong at `offset`.
+void write_blanks(std::span<char> out, std::uint64_t salt, std::uint64_t offset);
+[[nodiscard]] std::string make_blanks(std::uint64_t salt, std::uint64_t offset, std::uint64_t end);
+
+/// Whether no write at `offset`, where there is no sound frame, can have been completed and
+/// followed.
+[[nodiscard]] bool is_end_of_frames(std::string_view file, std::uint64_t salt,
+                                    std::uint64_t offset);
 
 }  // namespace perdure::store

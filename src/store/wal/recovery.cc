@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
+#include <set>
 
 #include "base/formats.h"
 #include "store/wal/frame.h"
@@ -64,6 +66,10 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     if (!payload) break;
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
+  }
+  if (!end && file.is_recorded &&
+      (frames.empty() || !is_end_of_frames(bytes, file.header.salt(), offset))) {
+    return damage(file, "is damaged");
   }
   for (; !end && offset < bytes.size(); offset += sector_bytes) {
     if (read_frame(bytes, file.header.salt(), offset)) return damage(file, "is damaged");
@@ -127,6 +133,7 @@ class Replay {
     log_.removed = change.removed();
     log_.erasure = change.erasure();
     log_.is_erased = change.is_erased();
+    log_.is_only_learned = change.is_only_learned();
     log_.batch = batch;
     auto& entries = log_.entries;
     if (change.first_index() < first_ || change.first_index() > first_ + entries.size()) {
@@ -223,8 +230,57 @@ Recovered empty_log(WalFileName next_name) {
   return recovered;
 }
 
-Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFileName next_name,
-                              NodeId self) {
+/// What the series' record says, if there is a sound one.
+Result<std::optional<disk::FileHeader>> read_record(io::Disk& disk, std::uint64_t series) {
+  auto opened = disk.open(last_file_record(series));
+  if (!opened && opened.error().code == ENOENT) return std::nullopt;
+  const auto file = TRY(std::move(opened));
+  file->bypass_cache();
+  const std::string sector = TRY(file->read(0, sector_bytes));
+  const auto payload = read_frame(sector, 0, 0);
+  disk::FileHeader header;
+  if (!payload || !header.ParseFromArray(payload->data(), std::ssize(*payload)))
+    return std::nullopt;
+  return header;
+}
+
+/// A header can be torn away only with the first batch, so a second shows that it was lost later.
+Result<> check_was_never_begun(io::Disk& disk, const WalFile& file) {
+  std::string buffer;
+  const std::string_view bytes = TRY(read_whole(disk, file, buffer));
+  disk::Batch batch;
+  std::optional<std::uint64_t> previous;
+  for (std::uint64_t offset = sector_bytes; offset < bytes.size(); offset += sector_bytes) {
+    const std::string_view payload = guess_payload(bytes, offset);
+    if (!batch.ParseFromArray(payload.data(), std::ssize(payload)) || batch.number() == 0) continue;
+    if (previous == batch.number() - 1) return damage(file, "has a damaged header");
+    previous = batch.number();
+  }
+  return {};
+}
+
+/// Fails unless the newest file that anything was acknowledged from is among `files`.
+Result<> find_recorded_file(io::Disk& disk, std::span<WalFile> files, std::uint64_t series) {
+  const std::optional<disk::FileHeader> record = TRY(read_record(disk, series));
+  for (WalFile& file : files) {
+    if (!record && file.header.generation() == 0) TRY(check_was_never_begun(disk, file));
+    file.is_recorded = record && file.header.generation() == record->generation() &&
+                       file.header.salt() == record->salt();
+  }
+  if (!record || std::ranges::any_of(files, &WalFile::is_recorded)) return {};
+  return fail(EIO, "the newest file of the store's log is missing, or has a damaged header");
+}
+
+Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
+                              std::span<const std::string> names, NodeId self) {
+  std::vector<WalFile> files;
+  WalFileName next_name{series, 0};
+  for (const std::string& text : names) {
+    const auto name = WalFileName::parse(text);
+    if (!name || name->series != series) continue;
+    files.push_back({*name});
+    next_name.number = std::max(next_name.number, name->number + 1);
+  }
   // Damage to one file must not hide that the others are not ours to replace.
   Result<> headers;
   for (WalFile& file : files) {
@@ -233,7 +289,9 @@ Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFil
     if (headers) headers = std::move(header);
   }
   TRY(headers);
+  TRY(find_recorded_file(disk, files, series));
   Recovered recovered = empty_log(next_name);
+  if (files.empty()) return recovered;
   std::ranges::sort(files, std::greater{},
                     [](const auto& file) { return file.header.generation(); });
   const std::uint64_t newest = TRY(read_logs(disk, files, recovered));
@@ -255,10 +313,25 @@ Result<Recovered> read_series(io::Disk& disk, std::vector<WalFile> files, WalFil
 std::vector<std::string> files_before(std::uint64_t series, std::span<const std::string> files) {
   std::vector<std::string> earlier;
   std::ranges::copy_if(files, std::back_inserter(earlier), [&](const std::string& text) {
-    const auto name = WalFileName::parse(text);
-    return name && name->series < series;
+    return series_of(text).value_or(series) < series;
   });
   return earlier;
+}
+
+/// Puts `earlier` logs in the place of those that are missing, or have only been learned of since.
+/// Such a replica has counted for nothing, so its earlier log is as good as if it had been off.
+void take_back(std::vector<SavedLog> earlier, std::vector<SavedLog>& logs) {
+  const auto shard_of = [](const SavedLog& log) { return log.config.shard(); };
+  for (SavedLog& log : earlier) {
+    log.batch = 0;
+    const auto later = std::ranges::find(logs, shard_of(log), shard_of);
+    if (later == logs.end()) {
+      logs.push_back(std::move(log));
+    } else if (later->is_only_learned && !log.is_only_learned && later->era <= log.era) {
+      log.promise = std::max(log.promise, later->promise);
+      *later = std::move(log);
+    }
+  }
 }
 
 }  // namespace
@@ -275,25 +348,30 @@ Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end, Node
 
 Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                           const Options& options) {
-  std::map<std::uint64_t, std::vector<WalFile>> all_series;
-  for (const std::string& text : files) {
-    if (const auto name = WalFileName::parse(text)) all_series[name->series].push_back({*name});
+  std::set<std::uint64_t, std::greater<>> all_series;
+  for (const std::string& name : files) {
+    if (const auto series = series_of(name)) all_series.insert(*series);
   }
   if (all_series.empty()) return empty_log({});
-  auto& [series, in_use] = *all_series.rbegin();
-  WalFileName next_name{series, 0};
-  for (const WalFile& file : in_use) {
-    next_name.number = std::max(next_name.number, file.name.number + 1);
+  const std::uint64_t series = *all_series.begin();
+  auto recovered = read_series(disk, series, files, options.self);
+  if (recovered) {
+    recovered->damaged_files = files_before(series, files);
+    // What could not be read at one start may be sound. But a series that is not hides how far the
+    // replicas got, and would make any before it an old disk.
+    for (const std::uint64_t earlier : all_series | std::views::drop(1)) {
+      auto reread = read_series(disk, earlier, files, options.self);
+      if (!reread) break;
+      take_back(std::move(reread->logs), recovered->logs);
+    }
   }
-
-  auto recovered = read_series(disk, std::move(in_use), next_name, options.self);
-  if (recovered) recovered->damaged_files = files_before(series, files);
   if (recovered || recovered.error().code != EIO) return recovered;
   if (options.nodes.size() <= 1) {
     return fail(EIO, "{}, and no other node has a copy; restore the folder from a backup",
                 recovered.error().message);
   }
-  spdlog::error("{}; refilling from the other nodes", recovered.error().message);
+  spdlog::error("{}; refilling from the other nodes, and trying it again at the next start",
+                recovered.error().message);
   Recovered fresh = empty_log({series + 1, 0});
   fresh.damaged_files = files_before(series + 1, files);
   return fresh;
