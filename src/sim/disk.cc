@@ -19,6 +19,7 @@ class Disk::OpenFile final : public io::File {
   Result<std::uint64_t> size() override { return inode_->cached.size(); }
 
   Result<std::string> read(std::uint64_t offset, std::size_t size) override {
+    TRY(check_readable(offset, size));
     return inode_->cached.substr(std::min<std::size_t>(offset, inode_->cached.size()), size);
   }
 
@@ -27,6 +28,9 @@ class Disk::OpenFile final : public io::File {
       expect_aligned(read.offset, read.into.size());
       const std::size_t offset = std::min<std::size_t>(read.offset, inode_->cached.size());
       read.got = inode_->cached.copy(read.into.data(), read.into.size(), offset);
+      if (const Result<> readable = check_readable(offset, *read.got); !readable) {
+        read.got = std::unexpected(readable.error());
+      }
     }
   }
 
@@ -87,6 +91,13 @@ class Disk::OpenFile final : public io::File {
   }
 
  private:
+  [[nodiscard]] Result<> check_readable(std::uint64_t offset, std::size_t size) const {
+    const auto [first, end] = inode_->unreadable;
+    if (offset < end && (offset >= first || first - offset < size))
+      return fail(EIO, "Input/output error");
+    return {};
+  }
+
   void overwrite(std::uint64_t offset, std::string_view bytes) {
     inode_->cached.replace(offset, bytes.size(), bytes);
     disk_.bytes_written_ += bytes.size();
@@ -212,6 +223,14 @@ void Disk::flip_bit(const std::string& name, std::uint64_t offset) {
   for (std::string* bytes : {&inode.cached, &inode.synced}) {
     if (offset < bytes->size()) (*bytes)[offset] ^= 1;
   }
+}
+
+void Disk::fail_reads(const std::string& name, std::uint64_t offset, std::uint64_t end) {
+  cached_.at(name)->unreadable = {offset, end};
+}
+
+void Disk::mend_reads() {
+  for (const auto& [name, inode] : cached_) inode->unreadable = {};
 }
 
 std::uint64_t Disk::used_bytes() const {

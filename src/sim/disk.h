@@ -38,6 +38,11 @@ class Disk final : public io::Disk {
   void restore(const Image& image);
   void flip_bit(const std::string& name, std::uint64_t offset);
 
+  /// Reads of any of these bytes fail, though they are sound, until `mend_reads`.
+  void fail_reads(const std::string& name, std::uint64_t offset = 0,
+                  std::uint64_t end = UINT64_MAX);
+  void mend_reads();
+
   /// While the disk is full, no file can be created or grow.
   void set_full(bool full) { full_ = full; }
   /// Its files may take this much together. What they discard does not count.
@@ -60,6 +65,8 @@ class Disk final : public io::Disk {
     std::string synced;
     std::set<std::uint64_t> dirty_sectors;
     std::set<std::uint64_t> discarded_sectors;
+    /// The first byte that cannot be read, and the one after the last.
+    std::pair<std::uint64_t, std::uint64_t> unreadable;
   };
   using Folder = std::map<std::string, std::shared_ptr<Inode>>;
 

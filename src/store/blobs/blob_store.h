@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,11 @@ class BlobStore {
   void finish_loading();
   /// Removes the other blobs that were found. Call it once the saved logs are known to be durable.
   void remove_strays();
+
+  /// Some of the index could not be read at the start, so no space from before then is reused.
+  [[nodiscard]] bool has_unread_pages() const { return pack_->has_unread_pages(); }
+  /// Call it only while every log is known, and has all its blobs.
+  void give_up_unread_pages();
 
   /// `sources` may have the blob, the first most likely.
   void retain(BlobId id, std::span<const NodeId> sources);
@@ -113,7 +119,10 @@ class BlobStore {
   template <typename Value>
   using ById = boost::unordered_flat_map<BlobId, Value, std::hash<BlobId>>;
 
+  void salvage(BlobId id);
   void salvage_next();
+  void doubt(BlobId id);
+  void recheck();
   void start_writing_soon();
   void start_writing();
   void rest_after(std::size_t bytes);
@@ -137,6 +146,11 @@ class BlobStore {
   ById<std::size_t> strays_;
   /// Strays that are wanted after all. They count as being written, and the first is being checked.
   std::deque<BlobId> unchecked_;
+  /// Those that could not be read. The fault may pass, so any that stay missing are tried again.
+  std::set<BlobId> doubted_;
+  Ticks recheck_at_ = 0;
+  Ticks recheck_pause_ = 0;
+  bool is_giving_up_ = false;
   std::deque<Release> released_;
   std::uint64_t released_bytes_ = 0;
   /// Set until the pack is told to erase, which is once the blobs released by then have gone.

@@ -37,7 +37,8 @@ std::vector<Placement> Index::list() const {
   return placements;
 }
 
-std::vector<Index::Page> Index::draft(std::span<const Placement> fresh) const {
+std::vector<Index::Page> Index::draft(std::span<const Placement> fresh,
+                                      const std::set<std::size_t>& barred) const {
   std::vector<std::size_t> donors;
   for (std::size_t page = 0; page < pages_.size(); ++page) {
     if (!pages_[page].empty()) donors.push_back(page);
@@ -61,7 +62,7 @@ std::vector<Index::Page> Index::draft(std::span<const Placement> fresh) const {
   std::vector<Page> pages;
   std::span<const Placement> rest = entries;
   for (std::size_t number = 0; pages.size() < page_count && !rest.empty(); ++number) {
-    if (number < pages_.size() && !pages_[number].empty()) continue;
+    if (barred.contains(number) || (number < pages_.size() && !pages_[number].empty())) continue;
     const auto taken = rest.first(std::min(rest.size(), page_entries_));
     pages.push_back({number, {taken.begin(), taken.end()}});
     rest = rest.subspan(taken.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -32,8 +33,10 @@ class Index {
   /// Of any entry that it has read.
   [[nodiscard]] std::uint64_t last_serial() const { return last_serial_; }
 
-  /// The pages to write so that the file has `fresh`. They change nothing here until `adopt`.
-  [[nodiscard]] std::vector<Page> draft(std::span<const Placement> fresh) const;
+  /// The pages to write so that the file has `fresh`, none of which is `barred`. They change
+  /// nothing here until `adopt`.
+  [[nodiscard]] std::vector<Page> draft(std::span<const Placement> fresh,
+                                        const std::set<std::size_t>& barred = {}) const;
   /// Once they are synced. Nothing else may have changed since `draft`.
   void adopt(const std::vector<Page>& pages);
   void erase(BlobId id);

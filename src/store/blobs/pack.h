@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "io/disk.h"
 #include "store/blobs/index.h"
@@ -16,6 +17,9 @@ namespace perdure::store {
 ///
 /// A blob is found after a crash if its `write` succeeded and it has not been removed. Others may
 /// be found too, with or without their bytes.
+///
+/// A page of the index that cannot be read may be sound at the next start. So neither it nor any of
+/// the data that was there is overwritten, until it is given up.
 class Pack {
  public:
   /// Reads the index, and writes nothing. `files` lists the disk. Another format is refused.
@@ -37,6 +41,9 @@ class Pack {
   [[nodiscard]] Result<> check(BlobId id, Urgency urgency);
   /// The same for a blob that the index listed at the start, which is then known to be durable.
   [[nodiscard]] Result<> salvage(BlobId id);
+  [[nodiscard]] bool has_unread_pages() const;
+  /// Call it only once no blob that they may list is needed.
+  [[nodiscard]] Result<> give_up_unread_pages();
   /// Gives back the space that there has been no use for since the last call.
   void shrink();
   /// Gives back all free space beyond `bytes`.
@@ -51,6 +58,8 @@ class Pack {
   Result<> attach();
   Result<> make_writable();
   [[nodiscard]] Extent extent_of(const Placement& placement) const;
+  [[nodiscard]] std::vector<Extent> unused_within(std::uint64_t bytes) const;
+  void release(Extent extent);
   void carry_out(std::span<io::File::Read> reads, Urgency urgency);
   Result<> write_data(std::span<const Blob> blobs, std::span<const Extent> extents,
                       Urgency urgency);
@@ -63,12 +72,15 @@ class Pack {
   std::shared_ptr<io::File> index_file_;
   /// The index file as it was found, until that is known to be durable.
   std::optional<std::string> found_index_;
+  std::set<std::size_t> unread_pages_;
+  /// While there are any, the data before this offset counts as in use.
+  std::uint64_t guarded_bytes_ = 0;
   std::uint64_t serial_ = 0;
   bool can_discard_ = true;
   Space space_;
   std::string buffer_;
   RightOfWay right_of_way_;
-  /// Held to change `index_`, and to read it on other threads.
+  /// Held to change `index_` or `unread_pages_`, and to read them on other threads.
   mutable std::mutex mutex_;
   Index index_;
 };
