@@ -3,11 +3,13 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "guest/host_check.h"
+#include "io/timer.h"
 #include "node/allocator.h"
 #include "node/node.h"
 #include "site/monitoring/exporter.h"
 #include "site/node_size.h"
 #include "site/precedence.h"
+#include "site/site_watch.h"
 
 namespace perdure::cli {
 namespace {
@@ -44,6 +46,14 @@ Result<int> run_node(const site::PartContext& context) {
       TRY(node::Node::open(*context.loop, *context.network, *context.port, options_of(context)));
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
+  // A store believes only the machine that it finds at a node's address.
+  site::SiteWatch file(context.site.file);
+  io::Timer next_look(*context.loop, [&] {
+    next_look.set_after(1s);
+    if (const std::optional<site::Site> site = file.look())
+      node->set_addresses(site->node_addresses());
+  });
+  next_look.set_after(1s);
   context.run();
   return 0;
 }

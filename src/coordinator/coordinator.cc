@@ -94,17 +94,23 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
     return std::unexpected(wrong_shard_count(recorded, options_.shard_count));
   }
   if (!stored.exists()) return make_plan(survey);
+  if (stored.plan.site_id() == 0) {
+    stored.plan.set_site_id(loop_.random() | 1);
+    write(std::move(stored));
+    return {};
+  }
   retired_ = stored.retired();
   drained_ = stored.drained();
   all_created_ = stored.plan.uncreated().empty();
   if (!all_created_) return create(std::move(stored), survey);
-  tend(survey, replies);
+  tend(survey, replies, stored.plan.site_id());
   return {};
 }
 
 Result<> Coordinator::make_plan(const Survey& survey) {
   StoredPlan stored;
   stored.plan.set_shard_count(options_.shard_count);
+  stored.plan.set_site_id(loop_.random() | 1);
   stored.set_retired(retired_);
   stored.set_drained(survey.drained);
   if (all_created_ || std::ranges::any_of(survey.shards, &ShardView::used)) {
@@ -137,6 +143,12 @@ Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
   for (const store::ShardConfig& config : sent) {
     for (const NodeId node : members_of(config)) *requests[node].add_create() = config;
   }
+  store::SiteMark site = survey.site;
+  if (survey.marks.empty()) {
+    site.set_id(stored.plan.site_id());
+    site.set_is_sealed(true);
+  }
+  for (auto& [node, request] : requests) *request.mutable_site() = site;
   nodes_.ask_again(requests, creation_patience,
                    [=, this, stored = std::move(stored)](const Replies& replies) mutable {
                      for (const store::ShardConfig& config : sent) {
@@ -163,7 +175,7 @@ void Coordinator::write(StoredPlan stored) {
   }));
 }
 
-void Coordinator::tend(const Survey& survey, const Replies& replies) {
+void Coordinator::tend(const Survey& survey, const Replies& replies, std::uint64_t site_id) {
   const Coordinator::Roll& roll = options_.roll;
   Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, retired_), loop_.now());
   for (const NodeId node : survey.answered) {
@@ -173,6 +185,12 @@ void Coordinator::tend(const Survey& survey, const Replies& replies) {
       (*advice.requests[node].mutable_addresses())[unknown] = address->second.text();
     }
   }
+  if (!survey.strangers.empty()) {
+    advice.obstacle =
+        fmt::format("node-{} holds another site's store; give it its own folder, or an empty one",
+                    survey.strangers.begin()->value());
+  }
+  survey.announce_site(site_id, advice.requests);
   survey.announce_drained(drained_, advice.requests);
   nodes_.ask_again(advice.requests, node_patience,
                    [this, obstacle = std::move(advice.obstacle)](const Replies&) {

@@ -52,7 +52,7 @@ class Coordinator {
   Result<> create(StoredPlan stored, const Survey& survey);
   void record(StoredPlan stored, const std::set<std::uint64_t>& created);
   void write(StoredPlan stored);
-  void tend(const Survey& survey, const Replies& replies);
+  void tend(const Survey& survey, const Replies& replies, std::uint64_t site_id);
 
   io::Loop& loop_;
   control::Store& control_;

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "store/identity.h"
 #include "store/log/config.h"
 
 namespace perdure::coordinator {
@@ -23,6 +24,27 @@ void add_replica(ShardView& view, NodeId node, const store::ShardStatus& status)
   view.owner = status.owned() ? std::optional(node) : std::nullopt;
 }
 
+store::SiteMark commonest_site(const NodeAdmin::Replies& replies) {
+  using Kind = std::pair<bool, std::uint64_t>;
+  std::map<Kind, std::pair<store::SiteMark, std::size_t>> kinds;
+  for (const auto& [node, reply] : replies) {
+    if (!reply || !reply->has_site()) continue;
+    auto& [mark, count] = kinds[{reply->site().is_sealed(), reply->site().id()}];
+    mark = reply->site();
+    ++count;
+  }
+  store::SiteMark best;
+  std::size_t best_support = 0;
+  for (const auto& [kind, candidate] : kinds) {
+    std::size_t support = 0;
+    for (const auto& [other_kind, other] : kinds) {
+      if (store::are_of_one_site(candidate.first, other.first)) support += other.second;
+    }
+    if (support >= best_support) std::tie(best, best_support) = std::pair(candidate.first, support);
+  }
+  return best;
+}
+
 }  // namespace
 
 std::vector<NodeId> ShardView::lacking_tombstones() const {
@@ -35,10 +57,13 @@ std::vector<NodeId> ShardView::lacking_tombstones() const {
 }
 
 Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
-    : shards(shard_count), recorded_count(shard_count) {
+    : site(commonest_site(replies)), shards(shard_count), recorded_count(shard_count) {
   for (const auto& [node, reply] : replies) {
-    (reply ? answered : silent).insert(node);
-    if (!reply) continue;
+    const bool has_mark = reply && reply->has_site();
+    if (has_mark && !store::are_of_one_site(site, reply->site())) strangers.insert(node);
+    (reply && !strangers.contains(node) ? answered : silent).insert(node);
+    if (silent.contains(node)) continue;
+    if (has_mark) marks[node] = reply->site();
     drained_lists[node] = std::set<NodeId>(reply->drained().begin(), reply->drained().end());
     recovering = recovering || reply->recovering();
     sizes[node] = reply->size();
@@ -56,6 +81,19 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
   for (ShardView& view : shards) {
     std::erase_if(view.replicas,
                   [&](const auto& entry) { return entry.second.era() < view.status.era(); });
+  }
+}
+
+void Survey::announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) const {
+  // A node that is away may have an ID, or lack it.
+  if (site.id() == 0 && !silent.empty()) return;
+  store::SiteMark wanted = site;
+  if (site.id() == 0) wanted.set_id(new_id);
+  const auto has_id = [&](NodeId node) { return marks.contains(node) && marks.at(node).id() != 0; };
+  if (silent.empty() && std::ranges::all_of(answered, has_id)) wanted.set_is_sealed(true);
+  for (const NodeId node : answered) {
+    if (has_id(node) && marks.at(node).is_sealed() == wanted.is_sealed()) continue;
+    *requests[node].mutable_site() = wanted;
   }
 }
 

@@ -34,6 +34,15 @@ struct Survey {
   /// Adds to `requests` what tells each node that these are drained, unless it knows.
   void announce_drained(const std::set<NodeId>& nodes, NodeAdmin::Requests& requests) const;
 
+  /// Adds to `requests` the next step towards a sealed mark on every node. `new_id` is for a site
+  /// that has none.
+  void announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) const;
+
+  /// The furthest mark of the site that most nodes belong to, and each node's that has one.
+  store::SiteMark site;
+  std::map<NodeId, store::SiteMark> marks;
+  /// Those that hold another site's store. They count as silent.
+  std::set<NodeId> strangers;
   std::vector<ShardView> shards;
   std::set<NodeId> answered;
   std::set<NodeId> silent;

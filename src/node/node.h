@@ -39,6 +39,9 @@ class Node final : public store::Owner {
                                             Options options);
   ~Node() override;
 
+  /// Call it when site.toml has changed.
+  void set_addresses(const std::map<NodeId, io::Address>& nodes) { store_->set_addresses(nodes); }
+
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
   void on_lost(ShardId shard) override;

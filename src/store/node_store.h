@@ -8,6 +8,7 @@
 #include "store/blobs/turns.h"
 #include "store/drained_nodes.h"
 #include "store/eraser.h"
+#include "store/identity.h"
 #include "store/log/group_commit.h"
 #include "store/open.h"
 #include "store/peers/mesh.h"
@@ -48,6 +49,9 @@ class NodeStore final : public Store {
     return turns_.take(bytes, room.bytes);
   }
   [[nodiscard]] bool has_come(std::uint64_t turn) const override { return turns_.has_come(turn); }
+  [[nodiscard]] bool lacks(BlobId id) const override {
+    return blobs_.local().retains(id) && !blobs_.local().has(id);
+  }
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
   void set_checkpoint_delay(Duration delay) override {
@@ -56,6 +60,7 @@ class NodeStore final : public Store {
   [[nodiscard]] bool is_saturated() const override { return blobs_.is_saturated(); }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
+  void set_addresses(const std::map<NodeId, io::Address>& nodes) override;
   [[nodiscard]] std::vector<ShardStatus> status() const override;
 
  private:
@@ -91,12 +96,14 @@ class NodeStore final : public Store {
   Replica* learn_of_shard(const wire::Report& report);
   Result<> on_message(NodeId peer, int field, std::string_view message);
   [[nodiscard]] bool is_refilled() const;
+  [[nodiscard]] bool has_all_blobs() const;
   void on_synced(std::span<Log* const> logs);
 
   // In node_store_admin.cc.
   void on_admin(const AdminRequest& request, AdminService::Respond respond);
   Result<> carry_out(const AdminRequest& request, PendingReply& pending);
   Result<> learn_addresses(const AdminRequest& request);
+  void on_new_addresses();
   Result<> create(const ShardConfig& config);
   Result<> accept_loss(const ShardConfig& config);
   Result<> propose(const ShardConfig& config);
@@ -116,6 +123,7 @@ class NodeStore final : public Store {
   /// Blobs that no log names go once the logs that were read are known to be durable.
   bool strays_to_remove_;
   DamagedFiles damaged_files_;
+  Identity identity_;
   DrainedNodes drained_;
   DiskRoom room_;
   Turns turns_;

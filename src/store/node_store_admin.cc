@@ -32,6 +32,7 @@ void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond resp
 }
 
 Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending) {
+  if (request.has_site()) TRY(identity_.take(request.site()));
   TRY(learn_addresses(request));
   if (request.has_drained()) {
     const auto& nodes = request.drained().nodes();
@@ -60,9 +61,19 @@ Result<> NodeStore::learn_addresses(const AdminRequest& request) {
   for (const auto& [node, text] : request.addresses()) {
     options_.nodes.emplace(node, TRY(io::Address::parse(text)));
   }
+  on_new_addresses();
+  return {};
+}
+
+void NodeStore::set_addresses(const std::map<NodeId, io::Address>& nodes) {
+  if (std::ranges::includes(options_.nodes, nodes)) return;
+  for (const auto& [node, address] : nodes) options_.nodes[node] = address;
+  on_new_addresses();
+}
+
+void NodeStore::on_new_addresses() {
   for (Replica& replica : replicas_.all()) replica.on_new_addresses();
   replicas_.stir_all();
-  return {};
 }
 
 std::map<NodeId, std::string> NodeStore::addresses() const {
@@ -76,6 +87,11 @@ Result<> NodeStore::create(const ShardConfig& config) {
   if (!takes_part(config, options_.self)) {
     return fail(EINVAL, "node-{} is no member of shard {}", options_.self.value(), config.shard());
   }
+  if (!damaged_files_.empty()) {
+    return fail(EEXIST, "node-{} holds a damaged log, so the site is not new",
+                options_.self.value());
+  }
+  TRY(identity_.join(identity_.mark().value_or(SiteMark{})));
   Replica* replica = replicas_.stir(ShardId{config.shard()});
   Log& log = (replica != nullptr ? *replica : replicas_.add({.config = config})).log();
   if (!same_config(config, log.config())) {
@@ -89,6 +105,7 @@ Result<> NodeStore::create(const ShardConfig& config) {
 
 Result<> NodeStore::accept_loss(const ShardConfig& config) {
   TRY(check_shape(config));
+  TRY(identity_.join(identity_.mark().value_or(SiteMark{})));
   Replica* replica = replicas_.stir(ShardId{config.shard()});
   if (replica == nullptr) replica = &replicas_.add({.config = config, .removed = true});
   return replica->accept_loss(loop_.wall_time());
@@ -128,6 +145,7 @@ void NodeStore::send_replies() {
 
 void NodeStore::describe_node(AdminReply& reply) const {
   reply.set_node(options_.self.value());
+  if (identity_.mark()) *reply.mutable_site() = *identity_.mark();
   *reply.mutable_disk() = room_.status();
   reply.set_recovering(context_.owner.is_recovering());
   for (const NodeId node : drained_.all()) reply.add_drained(node.value());

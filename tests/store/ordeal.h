@@ -8,7 +8,7 @@ namespace perdure::store::testing {
 
 /// One seed's run: a site of its own shape, under load, and any fault at any time. There is one
 /// limit, which is the store's: only one disk at a time may have lost synced data and not yet been
-/// repaired.
+/// repaired, or two of four members if the loss is of a kind that they must find.
 class Ordeal {
  public:
   explicit Ordeal(std::uint64_t seed);
@@ -69,6 +69,9 @@ class Ordeal {
   bool roll_back_disk(std::size_t node);
   bool rot_log_while_off(std::size_t node);
   bool rot_log(std::size_t node);
+  bool damage_two_disks(std::size_t node);
+  void blot_log(std::size_t node);
+  bool start_unable_to_read(std::size_t node);
   bool rot_blob(std::size_t node);
   bool change_members(std::size_t node);
   bool hand_over(std::size_t node);
@@ -84,6 +87,7 @@ class Ordeal {
   std::vector<sim::Disk::Image> backups_;
   std::map<std::string, control::Item> control_snapshot_;
   std::optional<std::size_t> damaged_;
+  std::optional<std::size_t> also_damaged_;
   /// Files of its log that have rotted since it last started.
   std::set<std::string> rotten_logs_;
   bool loaded_ = true;

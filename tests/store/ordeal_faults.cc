@@ -30,6 +30,8 @@ std::span<const Ordeal::Fault> Ordeal::faults() {
       {"roll the disk back", &Ordeal::roll_back_disk},
       {"rot the log of a stopped node", &Ordeal::rot_log_while_off},
       {"rot the log of a running node", &Ordeal::rot_log},
+      {"damage two disks at once", &Ordeal::damage_two_disks},
+      {"fail reads during a start", &Ordeal::start_unable_to_read},
       {"rot a blob", &Ordeal::rot_blob},
       {"change members", &Ordeal::change_members},
       {"change members", &Ordeal::change_members},
@@ -197,6 +199,8 @@ bool Ordeal::is_repaired(std::size_t node) {
 }
 
 bool Ordeal::may_damage(std::size_t node) {
+  if (also_damaged_ && !(is_repaired(*also_damaged_) && is_repaired(*damaged_))) return false;
+  also_damaged_.reset();
   if (nodes() == 1 || (damaged_ && damaged_ != node && !is_repaired(*damaged_))) return false;
   if (damaged_ != node) rotten_logs_.clear();
   damaged_ = node;
@@ -235,6 +239,57 @@ bool Ordeal::rot_log(std::size_t node) {
     struck = true;
   }
   return struck;
+}
+
+bool Ordeal::damage_two_disks(std::size_t node) {
+  const auto has_four = [](const auto& replica) {
+    const ShardConfig& config = replica.second.config();
+    return config.members_size() == members_max && config.next().empty();
+  };
+  const auto can_spare_two = [&](const coordinator::ShardView& shard) {
+    return std::ranges::all_of(shard.replicas, has_four);
+  };
+  const coordinator::Survey survey = site_.survey();
+  if (survey.answered.size() < std::max(nodes(), members_max) ||
+      !std::ranges::all_of(survey.shards, can_spare_two) || (damaged_ && !is_repaired(*damaged_)) ||
+      !may_damage(node)) {
+    return false;
+  }
+  also_damaged_ = (node + 1 + chance_.below(nodes() - 1)) % nodes();
+  if (chance_.percent(50)) cut_all_power(node);
+  for (const std::size_t each : {node, *also_damaged_}) {
+    cut_power(each);
+    chance_.percent(25) ? site_.machine(each).disk().restore({}) : blot_log(each);
+  }
+  return true;
+}
+
+/// Files of the log lose their beginning or their end to zeros, or go missing.
+void Ordeal::blot_log(std::size_t node) {
+  sim::Disk::Image image = site_.machine(node).disk().image();
+  std::erase_if(image, [&](const auto& file) {
+    return file.first.starts_with("log-") && chance_.percent(15);
+  });
+  for (auto& [name, bytes] : image) {
+    if (!name.starts_with("log-") || chance_.percent(40)) continue;
+    const auto cut =
+        bytes.begin() + static_cast<std::ptrdiff_t>(chance_.below(bytes.size() / 512 + 1) * 512);
+    chance_.percent(30) ? std::fill(bytes.begin(), cut, 0) : std::fill(cut, bytes.end(), 0);
+  }
+  site_.machine(node).disk().restore(image);
+}
+
+bool Ordeal::start_unable_to_read(std::size_t node) {
+  if (!may_damage(node)) return false;
+  lose_machine(node);
+  sim::Disk& disk = site_.machine(node).disk();
+  for (const auto& [name, bytes] : disk.image()) {
+    if (!name.starts_with("log-") || chance_.percent(50)) continue;
+    disk.fail_reads(name, chance_.below(bytes.size() + 1) / 2);
+  }
+  start(node);
+  disk.mend_reads();
+  return true;
 }
 
 bool Ordeal::rot_blob(std::size_t node) {

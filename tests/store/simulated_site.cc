@@ -25,7 +25,7 @@ std::string content_of(BlobId id) {
 TestNode::TestNode(sim::Machine& machine, SimulatedSite& site, std::size_t number)
     : site_(site),
       number_(number),
-      port_(machine.network().listen(address_of(number)).value()),
+      port_(machine.network().listen({machine.host(), 1}).value()),
       turn_end_(machine.loop(), [this] { bytes_in_turn_ = 0; }) {
   auto opened = open(machine.loop(), machine.network(), *port_, machine.disk(),
                      site.options_of(number), *this);
@@ -174,8 +174,17 @@ Options SimulatedSite::options_of(std::size_t node) const {
                   .log_scrub_every = shape_.log_scrub_every};
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
     options.nodes[NodeId{each}] = address_of(each);
+    if (hosts_.contains(each)) options.nodes[NodeId{each}].host = hosts_.at(each);
   }
   return options;
+}
+
+void SimulatedSite::move_node(std::size_t node, const std::string& host) {
+  hosts_[node] = host;
+  for (std::size_t each = 0; each < shape_.nodes; ++each) {
+    if (each != node && machine(each).running())
+      nodes_[each]->store().set_addresses(options_of(each).nodes);
+  }
 }
 
 ShardConfig SimulatedSite::config_of(ShardId shard) const {

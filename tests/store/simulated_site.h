@@ -111,6 +111,8 @@ class SimulatedSite {
 
   [[nodiscard]] const Shape& shape() const { return shape_; }
   [[nodiscard]] Options options_of(std::size_t node) const;
+  /// Where the nodes that start from now on, and all that run, look for `node`.
+  void move_node(std::size_t node, const std::string& host);
   [[nodiscard]] ShardConfig config_of(ShardId shard) const;
   [[nodiscard]] sim::Machine& machine(std::size_t node) { return *machines_.at(node); }
   [[nodiscard]] TestNode& node(std::size_t node);
@@ -155,6 +157,7 @@ class SimulatedSite {
   [[nodiscard]] bool is_proven(std::size_t node, const coordinator::Survey& survey);
 
   Shape shape_;
+  std::map<std::size_t, std::string> hosts_;
   std::map<ShardId, History> histories_;
   std::vector<TestNode*> nodes_;
   std::vector<std::unique_ptr<sim::Machine>> machines_;

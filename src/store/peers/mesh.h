@@ -6,11 +6,13 @@
 #include <memory>
 #include <optional>
 #include <protozero/pbf_writer.hpp>
+#include <set>
 #include <span>
 
 #include "base/id.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "store/identity.h"
 #include "store/open.h"
 #include "store/timing.h"
 #include "store/wire.pb.h"
@@ -27,6 +29,11 @@ enum class Presence { unheard, present, silent };
 /// The boots that `boot_of` gives never go back to an earlier one, even across a restart of this
 /// node, though they are only nonces: one is believed only if it answered on a link that was opened
 /// after its predecessor was learned. Crash vectors rest on this.
+///
+/// A machine that was replaced may still run, and dial. So a new boot must also have answered at
+/// the node's address, and one that has had a successor is never believed again.
+///
+/// There is no session with a store of another site.
 class Mesh {
  public:
   struct Events {
@@ -37,7 +44,8 @@ class Mesh {
     std::function<Result<>(NodeId peer, int field, std::string_view message)> on_message;
   };
 
-  Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options, Events events);
+  Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options,
+       Identity& identity, Events events);
 
   /// Keeps in touch with `node` from now on.
   void meet(NodeId node);
@@ -87,7 +95,10 @@ class Mesh {
   struct Handshake {
     std::unique_ptr<io::Link> link;
     std::optional<NodeId> dialled;
+    /// The peer's two Hellos.
     std::optional<wire::Hello> greeting;
+    std::optional<wire::Hello> answer;
+    bool has_answered = false;
     Ticks deadline = 0;
   };
 
@@ -110,6 +121,11 @@ class Mesh {
     bool it_beats_slowly = false;
     std::uint64_t boot = 0;
     Moment boot_learned = 0;
+    /// The last to answer a dial, and those that `boot` has replaced.
+    std::uint64_t boot_at_address = 0;
+    std::set<std::uint64_t> former_boots;
+    /// The last reason that was logged for refusing a link.
+    std::string refusal;
     /// As in wire::Hello.
     std::uint64_t session = 0;
     Moment link_opened = 0;
@@ -124,6 +140,12 @@ class Mesh {
   void greet(std::unique_ptr<io::Link> link, std::optional<NodeId> dialled);
   void send_hello(io::Link& link, std::uint64_t session) const;
   void on_hello(Moment opened, std::string_view message);
+  void on_greeting(Moment opened, const wire::Hello& hello);
+  [[nodiscard]] Result<> check_greeting(const Peer& peer, const wire::Hello& hello);
+  [[nodiscard]] static bool believes(const Peer& peer, std::uint64_t boot);
+  static void refuse(Peer& peer, const std::string& reason);
+  void proceed(Moment opened);
+  void expire_handshakes();
   void adopt(Moment opened, const wire::Hello& hello);
   void on_message(Moment opened, std::string_view message);
   Result<> on_packet(Peer& peer, std::string_view packet);
@@ -138,6 +160,7 @@ class Mesh {
   io::Loop& loop_;
   io::Network& network_;
   const Options& options_;
+  Identity& identity_;
   Events events_;
   std::uint64_t boot_;
   Ticks now_ = 0;

@@ -1,0 +1,21 @@
+# Another site's disk overwrote sound replicas
+
+**Symptom.** A node was given its namesake's folder from another site, or a site started before its disks were mounted and got
+them back one by one. The foreign log had the higher ballot, so it replaced the real one on every replica.
+
+**Cause.** A store had no identity. Two shards with the same members passed for the same shard.
+
+**Fix.** A site has a random ID, in the name of a file in each store and in each Hello. Stores with different IDs have no
+session, and a survey counts the minority as away, so that `accept-loss` cannot choose it. An old site gets its ID in two steps, and only after the
+second refuses data that has none. The plan in etcd makes coordinators agree on a new ID, but any node's ID comes first.
+
+| Option | Why not |
+|---|---|
+| An ID in each shard's members | An old site needs two more changes of members for each shard, and an empty node would learn shards from either site |
+| Refill a foreign disk | It may be the only real one, as when the others were not mounted |
+| Take a store with a damaged log and no ID for an old site's | Tried. The simulator found a wiped node that could not read its empty log, and was then shut out for good |
+
+**Tests.** `Identities.*`, with power cuts and a wiped etcd while an old site is marked.
+
+**Cost.** One sync of the folder in a disk's life, or two. A backup from before the seal is refused where it used to be refilled. An empty
+node that meets the foreign disk first joins the wrong site, and must be emptied again.

@@ -1,0 +1,227 @@
+// Damage that looks like a write that never happened, and errors that look like damage.
+
+#include "store/wal/frame.h"
+#include "tests/store/blobs_on_disk.h"
+#include "tests/store/scenario.h"
+
+namespace perdure::store::testing {
+namespace {
+
+class Damage : public Scenario {
+ protected:
+  using Harm = std::function<void(sim::Disk::Image&, const std::string& newest, std::size_t at)>;
+
+  explicit Damage(std::size_t nodes = 4)
+      : Scenario({.nodes = nodes, .log_file_bytes = 256 << 10}) {}
+
+  /// So that an earlier file looks like a whole log.
+  void restart() {
+    for (std::size_t node = 0; node < site.shape().nodes; ++node) cut_power({node});
+    site.start_stopped_nodes();
+    ASSERT_TRUE(settles());
+  }
+
+  /// Each has a sync of its own.
+  void commit_three_records(std::size_t bytes = 100) {
+    for (int count = 0; count < 3; ++count) {
+      owner().append(shard, bytes);
+      ASSERT_TRUE(all_commits());
+      site.run_for(20ms);
+    }
+  }
+
+  /// Stops the node. `harm` is given the file, and the sector, where the first of those begins.
+  void strike(std::size_t node, const Harm& harm) {
+    cut_power({node});
+    const std::string& record = std::next(site.history(shard).committed().rbegin(), 2)->second;
+    sim::Disk::Image image = disk(node).image();
+    const auto file =
+        std::ranges::find_if(image, [&](auto& each) { return each.second.contains(record); });
+    ASSERT_NE(file, image.end());
+    harm(image, std::string(file->first), file->second.find(record) / sector_bytes * sector_bytes);
+    disk(node).restore(image);
+  }
+
+  static void overwrite(std::string& bytes, std::size_t from, std::size_t size, char with) {
+    size = std::min(size, bytes.size() - from);
+    bytes.replace(from, size, size, with);
+  }
+
+  static std::map<std::string, Harm> harms() {
+    return {
+        {"zeroed head", [](auto& files, auto& name, auto) { overwrite(files[name], 0, 1024, 0); }},
+        {"zeroed head and no record",
+         [](auto& files, auto& name, auto) {
+           overwrite(files[name], 0, 1024, 0);
+           files.erase("last-log-0");
+         }},
+        {"all zeros",
+         [](auto& files, auto& name, auto) { overwrite(files[name], 0, SIZE_MAX, 0); }},
+        {"zeros behind the head",
+         [](auto& files, auto& name, auto) { overwrite(files[name], sector_bytes, SIZE_MAX, 0); }},
+        {"missing", [](auto& files, auto& name, auto) { files.erase(name); }},
+        {"all missing",
+         [](auto& files, auto&, auto) {
+           std::erase_if(files, [](auto& file) { return file.first.starts_with("log-"); });
+         }},
+        {"emptied", [](auto& files, auto& name, auto) { files[name].clear(); }},
+        {"cut short", [](auto& files, auto& name, auto at) { files[name].resize(at); }},
+        {"zeroed end",
+         [](auto& files, auto& name, auto at) { overwrite(files[name], at, SIZE_MAX, 0); }},
+        {"noise from within a frame",
+         [](auto& files, auto& name, auto at) { overwrite(files[name], at + 40, SIZE_MAX, 'x'); }},
+    };
+  }
+
+  void fail_reads(std::size_t node, std::string_view prefix) {
+    for (const auto& [name, bytes] : disk(node).image()) {
+      if (name.starts_with(prefix)) disk(node).fail_reads(name);
+    }
+  }
+
+  /// Starts those nodes while they cannot read their logs, and then mends their disks.
+  void start_unable_to_read(std::initializer_list<std::size_t> nodes) {
+    for (const std::size_t node : nodes) {
+      fail_reads(node, "log-");
+      start({node});
+      disk(node).mend_reads();
+    }
+    site.run_for(2s);
+  }
+};
+
+class LoneDamage : public Damage {
+ protected:
+  LoneDamage() : Damage(1) {}
+};
+
+TEST_F(LoneDamage, ToTheNewestFileIsRefused) {
+  for (const std::size_t record_bytes : {100, 70'000}) {
+    restart();
+    commit_three_records(record_bytes);
+    cut_power({0});
+    const sim::Disk::Image sound = disk(0).image();
+    for (const auto& [what, harm] : harms()) {
+      SCOPED_TRACE(what);
+      strike(0, harm);
+      start({0});
+      EXPECT_TRUE(site.node(0).refusal());
+      cut_power({0});
+      disk(0).restore(sound);
+    }
+  }
+}
+
+TEST_F(LoneDamage, IsNotFoundInFramesOfAnySizeThatAPowerCutHasTorn) {
+  for (std::uint64_t round = 0; round < 150; ++round) {
+    site.machine(0).crash_during_io(round % 30, true);
+    while (site.machine(0).running()) {
+      owner().append(shard, site.world.chance.below(round % 2 == 0 ? 5000 : 100'000));
+      owner().trim(shard, 2);
+      site.run_for(10ms);
+    }
+    start({0});
+    ASSERT_FALSE(site.node(0).refusal()) << site.node(0).refusal()->message;
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(Damage, ToTwoNewestFilesDoesNotOutvoteTheSoundCopy) {
+  for (const auto& [what, harm] : harms()) {
+    SCOPED_TRACE(what);
+    if (what.ends_with("no record")) continue;
+    restart();
+    cut_power({3});
+    commit_three_records();
+    cut_power({0});
+    for (const std::size_t node : {1, 2}) strike(node, harm);
+    start({1, 2, 3});
+    ASSERT_FALSE(is_owned_within(3s));
+    start({0});
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(Damage, LogsThatCouldNotBeReadAreReadAtTheNextStart) {
+  ASSERT_TRUE(commits());
+  for (int round = 0; round < 2; ++round) {
+    cut_power({0, 1, 2, 3});
+    start_unable_to_read({0, 1, 2, 3});
+  }
+  restart();
+  ASSERT_TRUE(commits());
+  site.run_for(11min);
+  restart();
+}
+
+TEST_F(Damage, SoIsOneWhoseReplicaWasLearnedOfMeanwhile) {
+  ASSERT_TRUE(commits());
+  cut_power({0, 1, 2, 3});
+  start({0});
+  start_unable_to_read({1, 2, 3});
+  ASSERT_FALSE(status(1).whole());
+  restart();
+}
+
+TEST_F(Damage, ALogIsNotTakenBackFromBehindALaterOneThatIsDamaged) {
+  cut_power({1});
+  start_unable_to_read({1});
+  ASSERT_TRUE(settles());
+  commit_three_records();
+  strike(1, harms().at("zeroed end"));
+  cut_power({0, 2, 3});
+  for (int round = 0; round < 2; ++round) {
+    start({1});
+    site.run_for(1s);
+    EXPECT_TRUE(site.node(1).store().status().empty());
+    cut_power({1});
+  }
+}
+
+TEST_F(LoneDamage, BlobsOutlastAStartThatCannotReadTheIndex) {
+  const BlobId id{1, 3000};
+  owner().append_blob(shard, id);
+  ASSERT_TRUE(all_commits());
+  cut_power({0});
+  fail_reads(0, "blobs-1.index");
+  site.rotten.emplace(0, id);
+  start({0});
+  disk(0).mend_reads();
+  ASSERT_TRUE(settles());
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(commits());
+    site.run_for(1s);
+  }
+  site.rotten.clear();
+  restart();
+  EXPECT_EQ(owner().store().read_blob(id).value_or(""), content_of(id));
+}
+
+TEST_F(Damage, SpaceBehindAnUnreadIndexIsReusedOnceItsBlobsAreFetchedAgain) {
+  owner().append_blob(shard, {1, 1 << 20});
+  site.run_for(1s);
+  cut_power({2});
+  fail_reads(2, "blobs-1.index");
+  start({2});
+  site.run_for(5s);
+  const std::size_t before = disk(2).image().at("blobs-1.data").size();
+  owner().append_blob(shard, {2, 1 << 19});
+  site.run_for(1s);
+  EXPECT_EQ(disk(2).image().at("blobs-1.data").size(), before);
+}
+
+TEST_F(LoneDamage, ABlobThatCouldNotBeReadForAWhileCountsAgain) {
+  const BlobId id{1, 3000};
+  owner().append_blob(shard, id);
+  ASSERT_TRUE(all_commits());
+  fail_reads(0, "blobs-1.data");
+  EXPECT_FALSE(owner().store().read_blob(id));
+  site.run_for(1s);
+  ASSERT_EQ(owner().store().size_of(id), 0);
+  disk(0).mend_reads();
+  site.run_for(5s);
+  EXPECT_EQ(owner().store().size_of(id), id.low);
+}
+
+}  // namespace
+}  // namespace perdure::store::testing

@@ -1,0 +1,85 @@
+// Node 1's machine hangs, another takes its place, and the first wakes.
+
+#include "tests/store/scenario.h"
+
+namespace perdure::store::testing {
+namespace {
+
+class ReplacedMachine : public Scenario {
+ protected:
+  ReplacedMachine() : Scenario({.nodes = 3}) {}
+
+  /// Returns whether the new machine was proven.
+  [[nodiscard]] bool replace_node_1() {
+    site.machine(1).loop().pause(sleep);
+    wakes_at = site.world.clock.now() + sleep;
+    site.move_node(1, replacement.host());
+    successor = &replacement.start<TestNode>(site, 1);
+    return is_proven(*successor);
+  }
+
+  [[nodiscard]] bool is_proven(TestNode& node) {
+    return site.run_until([&] {
+      const auto shards = node.store().status();
+      return !shards.empty() && shards.front().proven();
+    });
+  }
+
+  void part(const std::string& one, const std::string& other) {
+    site.world.fabric.cut(one, other);
+    site.world.fabric.cut(other, one);
+  }
+
+  /// Node 2 misses a record, and then can reach only the old machine.
+  void wake_beside_a_laggard() {
+    for (const std::size_t node : {1, 2}) {
+      part(site.machine(node).host(), site.machine(0).host());
+      part(site.machine(node).host(), replacement.host());
+    }
+    ASSERT_TRUE(site.run_until([&] { return site.node(0).owns(shard); }));
+    site.node(0).append(shard);
+    site.run_for(wakes_at + 10s - site.world.clock.now());
+    EXPECT_EQ(committed(), 1);
+    EXPECT_FALSE(site.node(1).owns(shard) || site.node(2).owns(shard));
+  }
+
+  static constexpr Duration sleep = 20s;
+  sim::Machine replacement{site.world, "replacement"};
+  TestNode* successor = nullptr;
+  Instant wakes_at;
+};
+
+TEST_F(ReplacedMachine, MakesNoQuorumWithALaggard) {
+  ASSERT_TRUE(replace_node_1());
+  wake_beside_a_laggard();
+}
+
+TEST_F(ReplacedMachine, MakesNoQuorumWithALaggardThatHasForgottenIt) {
+  ASSERT_TRUE(replace_node_1());
+  cut_power({2});
+  start({2});
+  ASSERT_TRUE(is_proven(site.node(2)));
+  wake_beside_a_laggard();
+}
+
+TEST_F(ReplacedMachine, MakesNoQuorumEvenWithItsAddressBack) {
+  ASSERT_TRUE(replace_node_1());
+  site.move_node(1, site.machine(1).host());
+  wake_beside_a_laggard();
+}
+
+TEST_F(ReplacedMachine, DoesNotDisturbItsSuccessor) {
+  ASSERT_TRUE(replace_node_1());
+  cut_power({2});
+  site.run_for(wakes_at - site.world.clock.now());
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_TRUE(site.node(0).owns(shard));
+    site.node(0).append(shard);
+    site.run_for(50ms);
+    ASSERT_TRUE(site.node(0).all_committed(shard));
+  }
+  EXPECT_EQ(successor->store().status().front().head_index(), status(0).head_index());
+}
+
+}  // namespace
+}  // namespace perdure::store::testing
