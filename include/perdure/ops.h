@@ -107,7 +107,8 @@ enum {
   PERDURE_OP_LOCK = 0x110,
   /* (LOCK) -> () if it could be had, or else (type, first, after last, pid or 0 if another's) */
   PERDURE_OP_TEST_LOCK = 0x111 | PERDURE_OP_READ_BIT,
-  /* (LOCK) -> (), once it could be had. It takes no place among its handle's calls. */
+  /* (LOCK, pid or 0) -> (), once it could be had. It takes no place among its handle's calls.
+   * With a pid, EDEADLK if this wait for a lock of fcntl(2) would close a circle of such waits. */
   PERDURE_OP_AWAIT_LOCK = 0x112 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT
 };
 

@@ -38,6 +38,45 @@ struct FileLocks : WorldTest {
   std::int64_t token = life.call(file, lock(F_WRLCK)).numbers(0);
 };
 
+struct Deadlock : FileLocks {
+  Deadlock() { EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 10, 20)), Succeeds()); }
+
+  /// Every lock here is held by pid 2 of its process.
+  CallId wait_for(Life& who, Handle handle, int start, int pid = 2) {
+    handle.id = HandleId{1000U + ++waits};
+    handle.sequence = 0;
+    const CallId call = who.start(
+        handle, make_operation(PERDURE_OP_AWAIT_LOCK, {1, 0, F_WRLCK, start, start + 1, pid}));
+    world.run_for(100ms);
+    return call;
+  }
+
+  unsigned waits = 0;
+};
+
+TEST_F(Deadlock, TheWaitThatClosesACircleFailsAndTheOtherGoesOn) {
+  const CallId first = wait_for(life, file, 10);
+  const CallId second = wait_for(rival, rivals_file, 0);
+  ASSERT_TRUE(rival.answered(second));
+  EXPECT_THAT(rival.wait(second), FailsWith(EDEADLK));
+  EXPECT_FALSE(life.answered(first));
+
+  rival.call(rivals_file, lock(F_UNLCK, 10, 20));
+  EXPECT_THAT(life.wait(first), Succeeds());
+}
+
+TEST_F(Deadlock, AChildThatHoldsNothingClosesNoCircle) {
+  wait_for(life, file, 10, 3);
+  EXPECT_FALSE(rival.answered(wait_for(rival, rivals_file, 0)));
+}
+
+TEST_F(Deadlock, ACancelledWaitClosesNoCircle) {
+  const CallId first = wait_for(life, file, 10);
+  life.session->cancel(first);
+  EXPECT_THAT(life.wait(first), FailsWith(ECANCELED));
+  EXPECT_FALSE(rival.answered(wait_for(rival, rivals_file, 0)));
+}
+
 TEST_F(FileLocks, OutliveARestartOfTheServer) {
   storage.restart();
 

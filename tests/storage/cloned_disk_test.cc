@@ -87,7 +87,8 @@ TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
   EXPECT_EQ(get("live/f"), "monday again");
 
   swap_disks();
-  EXPECT_EQ(read(live), "monday tuesday wednesday");
+  EXPECT_EQ(read(live), "ESTALE");
+  EXPECT_EQ(get("live/f"), "monday tuesday wednesday");
 }
 
 TEST_F(ClonedDisk, RemovingATwinLeavesTheOthersHandleAndLocksAlone) {

@@ -44,7 +44,7 @@ class MovedFolder : public StorageTest, public ::testing::WithParamInterface<End
       ALTER TABLE objects DROP missed; DROP TABLE lock_gaps;
       ALTER TABLE intents DROP modified; ALTER TABLE intents DROP changed;
       ALTER TABLE intents DROP is_exempt;
-      DROP TABLE pinned_numbers; DROP TABLE home; DROP TABLE root;
+      DROP TABLE pinned_numbers; DROP TABLE home; DROP TABLE root; DROP TABLE stale_handles;
       UPDATE versions SET version = 3 WHERE owner = 'storage')");
     for (const auto& [number, bytes] :
          database->rows<std::int64_t, std::string>("SELECT number, intent FROM intents")) {

@@ -33,12 +33,21 @@ class MissingFile : public StorageTest {
 };
 
 TEST_F(MissingFile, GetsItsEditsBeforeAHandleReachesIt) {
-  EXPECT_EQ(read(plan_), "ESTALE");
   fs::rename(away_, files() / "disk");
   EXPECT_EQ(call(plan_, PERDURE_OP_APPEND, {}, {"!"}).numbers(0), 12);
   settle();
   restart_forgetting_what_was_applied();
   EXPECT_EQ(get("disk/plan"), "acknowledged!");
+}
+
+TEST_F(MissingFile, NeverRevivesAHandleThatItHasFailed) {
+  EXPECT_EQ(append(plan_, "first"), ESTALE);
+  fs::rename(away_, files() / "disk");
+  EXPECT_EQ(append(plan_, "second"), ESTALE);
+  restart();
+  EXPECT_EQ(read(plan_), "ESTALE");
+  close(plan_);
+  EXPECT_EQ(read(open("disk/plan")), "acknowledged");
 }
 
 TEST_F(MissingFile, GetsItsEditsWhereverACallFindsIt) {

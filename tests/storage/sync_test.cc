@@ -74,7 +74,7 @@ TEST_F(OwnDisk, HasUnderAnotherNameWhatWasWrittenBeforeOneWasRemoved) {
   append(draft, "and new");
   close(draft);
   ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"draft"}), 0);
-  run_chores();
+  ASSERT_EQ(ask(PERDURE_OP_STAT, {0}, {"draft"}), ENOENT);
   cut();
   restart();
   EXPECT_EQ(get("plan"), "old and new");

@@ -21,6 +21,8 @@ constexpr const char* schema = R"(
 /// Places among the numbers of PERDURE_OP_LOCK.
 constexpr int term_index = 5;
 constexpr int pid_index = 6;
+/// And among those of PERDURE_OP_AWAIT_LOCK.
+constexpr int waiters_pid_index = 5;
 
 std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); }
 
@@ -133,10 +135,33 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
 
 Result<kit::Outcome> Locks::await(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
-  if (find_conflicts(call, wish).standing) return is_locked();
+  LockWaits::end(call);
+  if (find_conflicts(call, wish).standing) {
+    // Linux looks for no deadlock among the locks of flock(2).
+    const std::int64_t pid = call.number(waiters_pid_index);
+    if (wish.whole_file || pid == 0) return is_locked();
+    TRY(waits_.begin(call, {{call.holder.process, pid}, call.object.id, wish.range},
+                     [&](const auto& wait) { return find_holders(call.context, wait); }));
+    return is_locked();
+  }
   if (!TRY(find_on_host(call, wish))) return kit::success();
   awaited_.insert(call.object.id);
   return is_locked();
+}
+
+std::vector<LockWaits::Party> Locks::find_holders(const kit::Context& context,
+                                                  const LockWaits::Wait& wait) {
+  std::vector<LockWaits::Party> holders;
+  database_.each<ProcessId, std::int64_t, int, std::uint64_t, std::uint64_t>(
+      "SELECT process, pid, type, start, finish FROM locks WHERE object = ? AND NOT whole_file",
+      [&](ProcessId process, std::int64_t pid, int type, std::uint64_t start, std::uint64_t end) {
+        if (LockWaits::Party(process, pid) != wait.party && context.is_standing(process) &&
+            LockRange{type, start, end}.excludes(wait.range)) {
+          holders.emplace_back(process, pid);
+        }
+      },
+      wait.object);
+  return holders;
 }
 
 Result<std::optional<LockRange>> Locks::find_on_host(const kit::Call& call, const Wish& wish) {

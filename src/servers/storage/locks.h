@@ -8,6 +8,7 @@
 #include "kit/service.h"
 #include "servers/storage/host_locks.h"
 #include "servers/storage/lock_gaps.h"
+#include "servers/storage/lock_waits.h"
 #include "servers/storage/recovery.h"
 
 namespace perdure::servers::storage {
@@ -69,6 +70,8 @@ class Locks {
   static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
+  [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
+                                                           const LockWaits::Wait& wait);
   Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
   void before_release(HostLocks::Key key, bool was_exclusive);
   void evict(kit::Context& context, const std::vector<ProcessId>& lapsed);
@@ -80,6 +83,7 @@ class Locks {
   Writeback& writeback_;
   LockGaps& gaps_;
   HostLocks host_;
+  LockWaits waits_;
   /// The files on which the host may hold more than the table says.
   std::set<HostLocks::Key> touched_;
   /// The files on which a call waits for a program of the host.
