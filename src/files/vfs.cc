@@ -27,8 +27,8 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
     : services{outside, spec}, writes(outside), private_files(services, std::move(memory_bytes)) {
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
-    auto& shared =
-        locks.try_emplace(spec.mounts(index).server(), services, writes, device).first->second;
+    auto& shared = locks.try_emplace(spec.mounts(index).server(), services, writes, locks, device)
+                       .first->second;
     mounts.push_back(std::make_unique<Mount>(services, writes, shared, index));
   }
   lay_out_tree();
@@ -121,6 +121,16 @@ void Vfs::tidy() {
     parts_->writes.on_closed(handle);
     outside().close(handle);
   }
+}
+
+Result<> Vfs::confirm_locks(Memo& memo) {
+  for (auto& [server, locks] : parts_->locks) TRY(locks.confirm_for_elsewhere(memo));
+  return {};
+}
+
+bool Vfs::has_unconfirmed_locks() const {
+  return std::ranges::any_of(parts_->locks,
+                             [](const auto& one) { return one.second.needs_confirming(); });
 }
 
 std::vector<std::string> Vfs::servers_with_locks() const {

@@ -102,6 +102,10 @@ class Vfs {
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;
+  /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
+  /// after a resume or a refusal.
+  Result<> confirm_locks(Memo& memo);
+  [[nodiscard]] bool has_unconfirmed_locks() const;
   /// What /tmp and its like hold.
   [[nodiscard]] std::uint64_t private_bytes() const;
   /// Holds the private files that have been mapped with MAP_SHARED.

@@ -15,6 +15,8 @@ static_assert(sizeof(stub::Shared::starts) <= outside::small_calls.bytes);
 stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallId next_call) {
   if (!is_wanted_ || system.requests().size() + outside::small_calls.count > requests_max)
     return {};
+  // A start may have to wait, or fail.
+  if (system.vfs().has_unconfirmed_locks()) return {};
   if (process_ != process.id || descriptor_changes_ != process.descriptors.changes()) {
     process_ = process.id;
     descriptor_changes_ = process.descriptors.changes();

@@ -24,6 +24,11 @@ constexpr int owner_index = 7;
 constexpr int group_index = 8;
 constexpr int refusals_index = 9;
 
+bool changes_something(const calls::Operation& operation) {
+  if (operation.code() == PERDURE_OP_OPEN) return (operation.numbers(0) & (O_CREAT | O_TRUNC)) != 0;
+  return (operation.code() & PERDURE_OP_READ_BIT) == 0;
+}
+
 bool tells_rights(const calls::Outcome& status) {
   return status.numbers_size() >= refusals_index + 3;
 }
@@ -59,8 +64,10 @@ Result<HandleId> Mount::attached_root() {
 
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
   const Key key("ask handle", handle.value(), operation.SerializeAsString());
-  const outside::Answer* answer =
-      TRY(memo.ask(key, [&] { return locks_.call(handle, std::move(operation)); }));
+  const outside::Answer* answer = TRY(memo.ask(key, [&]() -> Result<CallId> {
+    if (changes_something(operation)) TRY(locks_.confirm_others(memo));
+    return locks_.call(handle, std::move(operation));
+  }));
   return Reply{key, &answer->outcome};
 }
 
@@ -71,6 +78,7 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
   for (int attempt = 0;; ++attempt) {
     const Key key("ask root", index_, attempt, text);
     const auto start = [&]() -> Result<CallId> {
+      if (changes_something(operation)) TRY(locks_.confirm_others(memo));
       const HandleId root = TRY(attached_root());
       const CallId call = TRY(locks_.call(root, operation));
       std::ignore = memo.first(key, root.value());

@@ -121,6 +121,40 @@ Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
   return {};
 }
 
+const ServerLocks::Owner* ServerLocks::any_holder() const {
+  for (const auto& [id, owner] : owners_) {
+    if (!owner.has_left && !owner.held.empty()) return &owner;
+  }
+  return nullptr;
+}
+
+bool ServerLocks::needs_confirming() const {
+  return !services_.is_old_emulation() && any_holder() != nullptr &&
+         confirmed_in_ != services_.outside.resumes().count;
+}
+
+Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
+  if (!needs_confirming()) return {};
+  const Owner& holder = *any_holder();
+  const std::uint64_t resumes = services_.outside.resumes().count;
+  const Key key("confirm for elsewhere", holder.handle.value(), resumes);
+  const outside::Answer* answer = TRY(memo.ask(key, [&] {
+    calls::Operation probe = make_operation(PERDURE_OP_PROBE);
+    probe.set_lease_token(holder.token);
+    return services_.outside.call(holder.handle, probe);
+  }));
+  if (answer->outcome.error() != 0) return fail(EIO);
+  confirmed_in_ = resumes;
+  return {};
+}
+
+Result<> ServerLocks::confirm_others(Memo& memo) {
+  for (auto& [server, other] : all_) {
+    if (&other != this) TRY(other.confirm_for_elsewhere(memo));
+  }
+  return {};
+}
+
 void ServerLocks::tidy() {
   for (auto next = owners_.begin(); next != owners_.end();) {
     auto& [id, owner] = *next;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 
 #include "files/file.h"
 #include "files/mounts/write_behind.h"
@@ -18,12 +19,14 @@ using LockOwner = Id<struct LockOwnerTag>;
 ///
 /// A lock often guards other files than its own: SQLite's guards a journal, and a lock file guards
 /// anything. So while the image holds any, all its calls to that server carry the fencing token.
-/// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all.
+/// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all. So
+/// do its changes on other servers.
 class ServerLocks {
  public:
   /// `device` is that of the server's mounts.
-  ServerLocks(Services& services, WriteBehind& writes, std::uint64_t device)
-      : services_(services), writes_(writes), device_(device) {}
+  ServerLocks(Services& services, WriteBehind& writes, std::map<std::string, ServerLocks>& all,
+              std::uint64_t device)
+      : services_(services), writes_(writes), all_(all), device_(device) {}
 
   /// `handle` must stay open for as long as `uses` says.
   [[nodiscard]] LockOwner add_owner(HandleId handle, bool whole_file);
@@ -47,6 +50,12 @@ class ServerLocks {
   /// Before a write, which returns ahead of its answer: fails with EIO if the locks are lost. It
   /// asks the server only after a resume or a refusal.
   Result<> confirm(Memo& memo, HandleId handle);
+  /// Before a change on another server, which cannot check the token: the same, for the locks that
+  /// are still open.
+  Result<> confirm_for_elsewhere(Memo& memo);
+  [[nodiscard]] bool needs_confirming() const;
+  /// Before a change on this server: does that for each of the others.
+  Result<> confirm_others(Memo& memo);
   /// To be called when a call may have been refused for its token.
   void doubt() { confirmed_in_.reset(); }
 
@@ -74,12 +83,16 @@ class ServerLocks {
 
   /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
   [[nodiscard]] std::uint64_t token() const;
+  /// One that holds something and has not left, or null.
+  [[nodiscard]] const Owner* any_holder() const;
   Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
   /// True once it holds nothing on the server.
   bool release(LockOwner id, Owner& owner);
 
   Services& services_;
   WriteBehind& writes_;
+  /// Those of each of the image's servers, this one included.
+  std::map<std::string, ServerLocks>& all_;
   std::uint64_t device_;
   std::map<LockOwner, Owner> owners_;
   LockOwner last_owner_;

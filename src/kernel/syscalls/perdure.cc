@@ -47,15 +47,31 @@ bool is_writable(const Syscall& call, Address address, std::size_t size) {
   return call.process().space->memory().accessible(address, size, PROT_WRITE) == size;
 }
 
+/// A lock on a mount may guard anything, so a holder that has lost it starts no write.
+Result<> confirm_locks_for(const Syscall& call, const perdure_request& request) {
+  if ((request.code & PERDURE_OP_READ_BIT) != 0) return {};
+  return call.vfs().confirm_locks(call.thread().memo);
+}
+
+Result<CallId> start_confirmed(const Syscall& call, const perdure_request& request) {
+  TRY(confirm_locks_for(call, request));
+  return start_request(call, request);
+}
+
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
   if (count > outside::calls_max) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
+  // It cannot wait once it has started any.
+  for (const perdure_request& request : requests) {
+    const Result<> confirmed = confirm_locks_for(call, request);
+    if (!confirmed && confirmed.error().code == files::blocked_code) return files::blocked();
+  }
   std::vector<std::int64_t> calls;
   bool overloaded = false;
   for (const perdure_request& request : requests) {
     // A smaller request must not overtake one that the program will try again.
-    const Result<CallId> id = overloaded ? fail(EAGAIN) : start_request(call, request);
+    const Result<CallId> id = overloaded ? fail(EAGAIN) : start_confirmed(call, request);
     if (!id && call.system().lost()) return std::unexpected(id.error());
     overloaded = !id && id.error().code == EAGAIN;
     calls.push_back(id ? static_cast<std::int64_t>(id->value()) : -id.error().code);
@@ -94,7 +110,7 @@ Result<std::uint64_t> start_once(const Syscall& call, Address request_at, Addres
   std::uint64_t number = TRY(call.read<std::uint64_t>(number_at));
   if (number == 0) {
     const auto request = TRY(call.read<perdure_request>(request_at));
-    number = TRY(start_request(call, request)).value();
+    number = TRY(start_confirmed(call, request)).value();
     TRY(call.write(number_at, number));
   }
   return memo.first(key, number);

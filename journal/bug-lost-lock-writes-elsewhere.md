@@ -1,0 +1,20 @@
+# A holder that had lost its lock still wrote to another server
+
+**How it showed.** Two processes added to a counter on one mount, under a lock on another server's. The first was paused
+past its term. Once resumed, it overwrote the second's update, and both reported success.
+
+**Cause.** Only calls to the lock's own server carried the token.
+
+**Fix.** After a resume, a change on any other mount and a write through the client library first ask each lock's server
+whether the lock still stands. If not, they fail with `EIO` until the lock is closed or unlocked. The stub starts no
+calls by itself meanwhile.
+
+**Test.** `tests/e2e/test_lost_locks.py`.
+
+**Cost.** One more round trip for each server with locks, after each resume, and such changes wait while that server is
+down. A call that had started before the loss is not fenced, nor is one from a holder that runs on while it is cut off
+from the lock's server.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it.

@@ -1,0 +1,57 @@
+"""A process that has lost a lock on one server, and would change something on another."""
+
+import pytest
+from conftest import BUILD
+from payments import open_accounts
+
+HOLDER = """
+import errno, fcntl, os, signal, sys
+sys.path.insert(0, "/locks")
+import perdure
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+ledger = perdure.Ledger.open("ledger-0")
+data = os.open("/data/count", os.O_WRONLY | os.O_CREAT)
+lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+ledger.start_transfer("customer", "carrier", 1).wait()
+print("locked", flush=True)
+signal.sigwait([signal.SIGUSR1])
+def attempt(change):
+    try:
+        change()
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "done"
+changes = [lambda: ledger.start_transfer("customer", "carrier", 1).wait(),
+           lambda: ledger.transfer("customer", "carrier", 1),
+           lambda: os.write(data, b"1"),
+           lambda: os.ftruncate(data, 1),
+           lambda: os.close(os.open("/data/new", os.O_WRONLY | os.O_CREAT))]
+print(*map(attempt, changes))
+os.close(lock)
+print(*map(attempt, changes))
+"""
+
+
+@pytest.mark.parametrize("is_taken", [True, False])
+def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, is_taken):
+    site = open_accounts(empty_site.up(nodes=1, storage=2))
+    site.run("storage", "mkdir", "--server", "storage-0", "perdure")
+    for file in (BUILD / "python" / "perdure").glob("*.*"):
+        site.run("storage", "put", "--server", "storage-0", file, "perdure/")
+    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
+    site.run("run", "--detach", "--name", "holder", "--lock-term", 1, "--grant", "ledger-0",
+             *mounts, "--", "/usr/bin/python3", "-c", HOLDER)
+    site.wait_for_lines("holder", 1)
+    site.run("pause", "holder")
+    if is_taken:
+        site.run("run", *mounts, "--", "flock", "/locks/lock", "true")
+
+    site.run("resume", "--detach", "holder")
+    site.wait_for_state("holder", "running")
+    site.run("kill", "--signal", "USR1", "holder")
+
+    site.run("wait", "holder")
+    _, holding, afterwards = site.run("logs", "holder").stdout.splitlines()
+    assert holding.split() == ["EIO" if is_taken else "done"] * 5
+    assert afterwards.split() == ["done"] * 5
