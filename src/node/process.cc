@@ -174,17 +174,10 @@ void Process::on_life_ended(Life::End end, std::string reason) {
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
   note_event("lost", reason);
 
-  const bool awaits_repair = end == Life::End::unread && has_other_replicas();
+  const bool awaits_repair = end == Life::End::unread && history_->log().has_other_replicas();
   const auto delay = restarts_.on_lost(facilities_.loop.now(), std::move(reason), awaits_repair);
   if (!delay) return stand(Standing::PARKED, restarts_.describe_losses());
   retry_ = facilities_.loop.after(*delay, [this] { begin_life_if_still_owner(); });
-}
-
-bool Process::has_other_replicas() const {
-  return std::ranges::any_of(facilities_.store.status(), [&](const store::ShardStatus& status) {
-    return status.config().shard() == history_->log().shard().value() &&
-           status.config().members_size() > 1;
-  });
 }
 
 /// A node that wakes from a pause may have been replaced. Its checkpoint is then stale.
@@ -348,7 +341,8 @@ void Process::rest() {
   is_awake_ = false;
   if (!history_->has_retention()) return;
   if (const auto due = process::next_expiry(history_->streams(), history_->retention())) {
-    const Duration delay = std::clamp<Duration>(*due - facilities_.loop.wall_time(), 1s, 24h);
+    const Duration now = history_->log().clock().at(facilities_.loop.now());
+    const Duration delay = std::clamp<Duration>(*due - now, 1s, 24h);
     expiry_ = facilities_.loop.after(delay, [this] { wake(); });
   }
 }

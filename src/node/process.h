@@ -109,7 +109,6 @@ class Process {
   void start_if_idle();
   void apply_to_start();
   void begin_life();
-  [[nodiscard]] bool has_other_replicas() const;
   void begin_life_if_still_owner();
   void drop_life();
   void on_life_ended(process::Life::End end, std::string reason);

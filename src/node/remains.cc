@@ -82,8 +82,8 @@ void Remains::remove(bool purge) {
 }
 
 void Remains::expire() {
-  const std::vector<process::Entry> due =
-      process::expiries(history_.streams(), history_.retention(), facilities_.loop.wall_time());
+  const std::vector<process::Entry> due = process::expiries(
+      history_.streams(), history_.retention(), history_.log().clock().at(facilities_.loop.now()));
   if (due.empty()) return;
   if (is_unsealed()) {
     sealer_.reset();

@@ -16,6 +16,8 @@ constexpr Duration reclaim_every = 500ms;
 constexpr std::size_t reclaims_before_carrying = 24;
 /// Idle ones are copied only once the log has had this many times their size in garbage.
 constexpr std::uint64_t garbage_for_idle = 2;
+/// One from an earlier owner is copied at once, unless it has more log than this.
+constexpr std::size_t inherited_batch_bytes_max = 256 << 10;
 constexpr std::size_t idle_carried_max = 128;
 constexpr Duration turn_wait_max = 40s;
 /// On a disk that is all but full, it takes this part of the log's room at most.
@@ -36,11 +38,14 @@ Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id, 
       admission_(admission),
       log_(facilities.store, id, ballot, committed),
       uploads_(facilities.loop, facilities.reader, log_),
-      reclaimed_at_(facilities.loop.now()) {}
+      reclaimed_at_(facilities.loop.now()),
+      inherited_(committed) {}
 
 Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admission& admission,
                                            ShardId id, Ballot ballot, process::HistoryReader log) {
   std::unique_ptr<Shard> shard(new Shard(facilities, admission, id, ballot, log.last_index()));
+  shard->log_.clock().start(facilities.loop.now(),
+                            log.clock().value_or(facilities.loop.wall_time()));
   auto histories = TRY(log.finish(shard->log_));
   for (auto& history : histories) shard->adopt(std::move(history));
   for (const auto& [name, process] : shard->named_) shard->upgrades_.resume(*process);
@@ -183,6 +188,7 @@ remote::Tally Shard::tally() {
 void Shard::tick() {
   const Instant now = facilities_.loop.now();
   log_.room().refresh();
+  if (!processes_.empty()) log_.keep_clock(now);
   if (take_general_change(now)) {
     for (const auto& [id, process] : processes_) process->wake();
   }
@@ -236,6 +242,13 @@ bool Shard::awaits_turn(const Process& process) const {
   return facilities_.checkpoints.is_congested() && unsaved > Duration{} && unsaved < turn_wait_max;
 }
 
+/// One that is still resuming may name a blob that is lost, which no replica would accept.
+bool Shard::is_cheap_to_inherit(const Process& process) const {
+  const History& history = process.history();
+  return history.oldest() <= inherited_ && history.batch_bytes() <= inherited_batch_bytes_max &&
+         (process.state() != process::Standing::RUNNING || process.live() != nullptr);
+}
+
 void Shard::erase_purged() {
   for (const Process* process : awake_) {
     const ProcessId id = process->history().id();
@@ -281,7 +294,8 @@ bool Shard::carry_forward(LogIndex too_old, LogIndex sweep_before) {
   const bool has_all = wake_old(too_old, sweep_before);
   for (const Process* process : awake_) {
     const LogIndex oldest = process->history().oldest();
-    if (oldest >= sweep_before && (oldest >= too_old || awaits_turn(*process))) continue;
+    const bool is_due = oldest < too_old || is_cheap_to_inherit(*process);
+    if (oldest >= sweep_before && (!is_due || awaits_turn(*process))) continue;
     bytes += old.emplace_back(&process->history())->logged_bytes();
   }
   // Other shards may be doing the same, and commands need what is left.

@@ -76,6 +76,7 @@ class Shard {
   /// are left.
   bool wake_old(process::LogIndex too_old, process::LogIndex sweep_before);
   [[nodiscard]] bool awaits_turn(const Process& process) const;
+  [[nodiscard]] bool is_cheap_to_inherit(const Process& process) const;
   void reclaim();
   /// Has the store erase what purged processes have left, once the log is trimmed past it.
   void erase_purged();
@@ -107,6 +108,8 @@ class Shard {
   std::uint32_t stuck_ = 0;
 
   Instant reclaimed_at_;
+  /// The last record of an earlier owner. Nothing can be trimmed while any of those is needed.
+  process::LogIndex inherited_;
   /// How far the log had come at each of the latest reclaims, not counting what they appended.
   std::deque<process::LogIndex> progress_;
   process::LogIndex carried_through_;

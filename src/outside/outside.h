@@ -165,6 +165,10 @@ class Outside {
 
   /// Appends whole or not at all, making the stream if it is new. Returns its new end.
   virtual Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) = 0;
+  /// The same for a later piece of one write, which retention must not part from the earlier.
+  virtual Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) {
+    return append(stream, bytes);
+  }
   /// Gives up the bytes before `offset`. Offsets do not shift.
   virtual Result<> trim(std::string_view stream, std::uint64_t offset) = 0;
   [[nodiscard]] virtual std::optional<std::uint64_t> stream_end(std::string_view stream) const = 0;

@@ -88,5 +88,21 @@ TEST_F(Retention, AClockThatStepsBackMakesNothingOlder) {
   EXPECT_EQ(cut_for(retention), end());
 }
 
+TEST_F(Retention, AWriteThatCameInPiecesIsNotCut) {
+  constexpr std::size_t piece = 1 << 20;
+  for (int pieces = 0; pieces < 12; ++pieces) {
+    Entry entry;
+    entry.mutable_append()->set_stream("plans");
+    entry.mutable_append()->set_bytes(std::string(piece, 'x'));
+    entry.mutable_append()->set_continues(pieces % 3 > 0);
+    streams_.apply(entry);
+  }
+  for (std::size_t kept = 1; kept <= 4; ++kept) {
+    outside::Retention retention;
+    retention.set_journal_bytes(kept * piece);
+    EXPECT_EQ(cut_for(retention), (kept <= 3 ? 9 : 6) * piece);
+  }
+}
+
 }  // namespace
 }  // namespace perdure::process

@@ -38,7 +38,7 @@ class JournalFile final : public NamedFile {
   /// Every write appends, wherever it asks to go.
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
     TRY(pace_long_write(outside(), memo));
-    const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes));
+    const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
     if (!at) set_cursor(outside().stream_end(stream()).value_or(0));
     return size;
   }

@@ -111,7 +111,7 @@ class Output final : public File {
 
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset) override {
     TRY(pace_long_write(outside_, memo));
-    return append_to_stream(outside_, stream_, bytes);
+    return append_to_stream(outside_, stream_, bytes, memo.progress() > 0);
   }
   Result<> sync(Memo& memo) override { return sync_streams(outside_, memo); }
   int poll() override { return POLLOUT | POLLWRNORM; }
@@ -155,9 +155,10 @@ void add_stream_kinds(Restorer& restorer, Services& services) {
 }
 
 Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view stream,
-                                     std::string_view bytes) {
+                                     std::string_view bytes, bool continues) {
   bytes = bytes.substr(0, outside::append_bytes_max);
-  const Result<std::uint64_t> end = outside.append(stream, bytes);
+  const Result<std::uint64_t> end =
+      continues ? outside.append_more(stream, bytes) : outside.append(stream, bytes);
   if (!end && end.error().code == EAGAIN) return blocked();
   TRY(end);
   return bytes.size();

@@ -12,7 +12,7 @@ void add_stream_kinds(Restorer& restorer, Services& services);
 
 /// Appends as much of `bytes` as a stream takes at once, and returns how much that is.
 Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view stream,
-                                     std::string_view bytes);
+                                     std::string_view bytes, bool continues = false);
 /// Call it before each piece of a write, so that one huge write cannot outrun the log.
 Result<> pace_long_write(outside::Outside& outside, Memo& memo);
 /// Blocks until all that has been appended is durable.

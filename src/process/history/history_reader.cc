@@ -26,6 +26,7 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
   }
   TRY(check_format("its log", record.version(), record_version));
   positions_.read(payload);
+  clock_s_ = std::max(clock_s_, record.clock_s());
   for (const auto& sleeper : record.tick().sleepers()) {
     gathered_[stored_id<ProcessId>(sleeper.process())].ticked = Duration(sleeper.running_ns());
   }
@@ -80,6 +81,18 @@ Result<std::size_t> HistoryReader::digest_next() {
   const Batch decoded = batch.decode();
   for (const Entry& entry : decoded.entries()) saved.streams.apply(entry);
   return batch.bytes().size();
+}
+
+std::optional<Duration> HistoryReader::clock() const {
+  std::int64_t latest_s = clock_s_;
+  for (const History::Saved& saved : digested_) {
+    for (const auto& [name, stream] : saved.streams.all()) {
+      // A mark is rounded up.
+      for (const std::int64_t second : stream.mark_seconds())
+        latest_s = std::max(latest_s, second - 1);
+    }
+  }
+  return latest_s > 0 ? std::optional<Duration>(latest_s * 1s) : std::nullopt;
 }
 
 Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& log) {

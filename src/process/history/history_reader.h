@@ -18,6 +18,8 @@ class HistoryReader {
   [[nodiscard]] bool digest();
 
   [[nodiscard]] LogIndex last_index() const { return last_index_; }
+  /// The latest reading of the shard's RetentionClock that it has met, if any.
+  [[nodiscard]] std::optional<Duration> clock() const;
   /// And then this, once. It also gives `log` its positions.
   [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
 
@@ -38,6 +40,7 @@ class HistoryReader {
   /// Once it has failed, nothing more is done.
   Result<> outcome_;
   LogIndex last_index_;
+  std::int64_t clock_s_ = 0;
   Positions positions_;
   /// Processes move from one to the other. The last to arrive may still lack batches.
   std::map<ProcessId, Gathered> gathered_;

@@ -28,8 +28,8 @@ void erase_mark(Stream& stream, int place) {
 }
 
 std::uint64_t cut_for(const Stream& stream, std::uint64_t bytes, std::uint64_t age_s,
-                      Duration wall) {
-  const std::int64_t now_s = std::chrono::floor<std::chrono::seconds>(wall).count();
+                      Duration now) {
+  const std::int64_t now_s = std::chrono::floor<std::chrono::seconds>(now).count();
   std::uint64_t cut = 0;
   for (int i = 0; i < stream.mark_offsets_size(); ++i) {
     const bool is_surplus = end_of(stream) - stream.mark_offsets(i) >= bytes;
@@ -41,8 +41,8 @@ std::uint64_t cut_for(const Stream& stream, std::uint64_t bytes, std::uint64_t a
 
 }  // namespace
 
-void mark_end(Stream& stream, Duration wall) {
-  std::int64_t second = std::chrono::ceil<std::chrono::seconds>(wall).count();
+void mark_end(Stream& stream, Duration now) {
+  std::int64_t second = std::chrono::ceil<std::chrono::seconds>(now).count();
   if (!stream.mark_seconds().empty()) second = std::max(second, *stream.mark_seconds().rbegin());
   stream.add_mark_offsets(end_of(stream));
   stream.add_mark_seconds(second);
@@ -57,8 +57,12 @@ void mark_end(Stream& stream, Duration wall) {
   }
 }
 
+void unmark_end(Stream& stream) {
+  if (!stream.mark_offsets().empty()) erase_mark(stream, stream.mark_offsets_size() - 1);
+}
+
 std::vector<Entry> expiries(const Streams& streams, const outside::Retention& retention,
-                            Duration wall) {
+                            Duration now) {
   const auto limit = [](bool is_set, std::uint64_t value) { return is_set ? value : no_limit; };
   const std::pair of_output(limit(retention.has_output_bytes(), retention.output_bytes()),
                             limit(retention.has_output_age_s(), retention.output_age_s()));
@@ -67,7 +71,7 @@ std::vector<Entry> expiries(const Streams& streams, const outside::Retention& re
   std::vector<Entry> due;
   for (const auto& [name, stream] : streams.all()) {
     const auto [bytes, age_s] = name == output_stream ? of_output : of_journals;
-    const std::uint64_t cut = cut_for(stream, bytes, age_s, wall);
+    const std::uint64_t cut = cut_for(stream, bytes, age_s, now);
     if (cut <= stream.start()) continue;
     Entry::Trim& trim = *due.emplace_back().mutable_expired();
     trim.set_stream(name);

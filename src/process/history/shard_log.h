@@ -5,6 +5,7 @@
 
 #include "process/history/positions.h"
 #include "process/history/record.pb.h"
+#include "process/history/retention_clock.h"
 #include "process/history/shard_room.h"
 #include "store/store.h"
 
@@ -35,6 +36,10 @@ class ShardLog {
   [[nodiscard]] bool is_congested() const { return store_.is_congested(shard_); }
   /// So a damaged blob may yet be repaired.
   [[nodiscard]] bool has_other_replicas() const;
+
+  [[nodiscard]] RetentionClock& clock() { return clock_; }
+  /// Called a few times a second. Now and then it appends a record only to save the clock.
+  void keep_clock(Instant now);
 
   [[nodiscard]] Positions& positions() { return positions_; }
 
@@ -72,6 +77,7 @@ class ShardLog {
   LogIndex committed_;
   LogIndex summary_;
   Positions positions_;
+  RetentionClock clock_;
   ShardRoom room_{store_, shard_};
   /// In order of index.
   std::deque<Waiter> waiting_;

@@ -88,8 +88,10 @@ void Streams::apply(const Entry& entry) {
   const auto append = [&](const std::string& name, const std::string& bytes) {
     const auto [place, is_new] = streams_.try_emplace(name);
     if (is_new) place->second.set_name(place->first);
+    if (entry.append().continues()) unmark_end(place->second);
     append_to_tail(*place->second.mutable_tail(), bytes);
-    mark_end(place->second, Duration(entry.wall_ns()));
+    mark_end(place->second,
+             entry.has_written_s() ? entry.written_s() * 1s : Duration(entry.wall_ns()));
   };
   if (entry.has_append()) {
     append(entry.append().stream(), entry.append().bytes());

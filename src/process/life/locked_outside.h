@@ -74,6 +74,9 @@ class LockedOutside final : public outside::Outside {
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override {
     return locked()->append(stream, bytes);
   }
+  Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override {
+    return locked()->append_more(stream, bytes);
+  }
   Result<> trim(std::string_view stream, std::uint64_t offset) override {
     return locked()->trim(stream, offset);
   }

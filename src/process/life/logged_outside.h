@@ -64,7 +64,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] const Streams& streams() const { return streams_.all(); }
   bool take_unhurried_bytes() { return streams_.take_unhurried_bytes(); }
   [[nodiscard]] std::vector<Entry> retention_events() const {
-    return streams_.retention_events(facilities_.loop.wall_time());
+    return streams_.retention_events(history_.log().clock().at(facilities_.loop.now()));
   }
 
   [[nodiscard]] UpgradePoint& upgrade_point() { return upgrade_point_; }
@@ -128,7 +128,10 @@ class LoggedOutside final : public outside::Outside {
   }
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override {
-    return streams_.append(stream, bytes);
+    return streams_.append(stream, bytes, false);
+  }
+  Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override {
+    return streams_.append(stream, bytes, true);
   }
   Result<> trim(std::string_view stream, std::uint64_t offset) override {
     return streams_.trim(stream, offset);

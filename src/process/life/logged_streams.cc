@@ -34,12 +34,13 @@ void LoggedStreams::save(Image& image, Checkpoint& checkpoint) const {
   streams_.save(*checkpoint.mutable_streams());
 }
 
-Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes) {
+Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes,
+                                            bool continues) {
   if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
   TRY(check_room_for(bytes.size()));
   const bool is_error = stream == outside::standard_error;
   if (is_error || stream == outside::standard_output) {
-    write(output_stream, OutputFrame{is_error, bytes}.encode());
+    write(output_stream, OutputFrame{is_error, bytes}.encode(), continues);
     return (is_error ? error_bytes_ : output_bytes_) += bytes.size();
   }
   const bool is_journal = stream != outside::leftovers;
@@ -50,7 +51,7 @@ Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string
     upgrade_point_.on_change();
     takes_.on_change();
   }
-  write(stream, bytes);
+  write(stream, bytes, continues);
   return old_end.value_or(0) + bytes.size();
 }
 
@@ -83,9 +84,9 @@ bool LoggedStreams::has_room_for(std::size_t bytes) const {
   return disk_bytes_max_ == 0 || streams_.kept_bytes() + bytes <= disk_bytes_max_;
 }
 
-std::vector<Entry> LoggedStreams::retention_events(Duration wall_time) const {
+std::vector<Entry> LoggedStreams::retention_events(Duration now) const {
   const outside::Retention& retention = history_.retention();
-  std::vector<Entry> events = expiries(streams_, retention, wall_time);
+  std::vector<Entry> events = expiries(streams_, retention, now);
   if (retention.has_disk_bytes_max() && retention.disk_bytes_max() != disk_bytes_max_) {
     events.emplace_back().set_disk_bytes_max(retention.disk_bytes_max());
   }
@@ -101,11 +102,12 @@ Result<> LoggedStreams::check_room_for(std::size_t bytes) const {
   return fail(EDQUOT);
 }
 
-void LoggedStreams::write(std::string_view stream, std::string_view bytes) {
+void LoggedStreams::write(std::string_view stream, std::string_view bytes, bool continues) {
   const Entry* entry =
       tape_.observe(Entry::kAppend, hash64(bytes, hash64(stream)), [&](Entry& fresh) {
         fresh.mutable_append()->mutable_stream()->assign(stream);
         fresh.mutable_append()->mutable_bytes()->assign(bytes);
+        fresh.mutable_append()->set_continues(continues);
       });
   if (entry != nullptr) streams_.apply(*entry);
   has_unhurried_bytes_ = !tape_.is_logged();

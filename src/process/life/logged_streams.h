@@ -36,7 +36,7 @@ class LoggedStreams {
   [[nodiscard]] std::vector<std::string> journals() const;
   [[nodiscard]] bool has_room_for(std::size_t bytes) const;
 
-  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes);
+  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes, bool continues);
   Result<> trim(std::string_view stream, std::uint64_t offset);
 
   /// The program's stub may take output by itself, under the present limit.
@@ -47,14 +47,14 @@ class LoggedStreams {
   void apply(const Entry& event);
 
   /// The events that would bring the streams into line with the history's Retention.
-  [[nodiscard]] std::vector<Entry> retention_events(Duration wall_time) const;
+  [[nodiscard]] std::vector<Entry> retention_events(Duration now) const;
   /// For a parallel process, whose every commit is a checkpoint: true once after it has added to a
   /// stream. Nothing else would have that committed before the next periodic one.
   bool take_unhurried_bytes() { return std::exchange(has_unhurried_bytes_, false); }
 
  private:
   Result<> check_room_for(std::size_t bytes) const;
-  void write(std::string_view stream, std::string_view bytes);
+  void write(std::string_view stream, std::string_view bytes, bool continues);
 
   const History& history_;
   Tape& tape_;

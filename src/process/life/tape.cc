@@ -106,6 +106,11 @@ const Entry& Tape::record(Entry& event) {
   event.set_trail(position_.trail());
   event.set_running_ns(running_now().count());
   event.set_wall_ns(loop_.wall_time().count());
+  if (event.has_append() || !event.readings().output().empty()) {
+    event.set_written_s(ceil<std::chrono::seconds>(history_.log().clock().at(loop_.now())).count());
+  } else {
+    event.clear_written_s();
+  }
   pass(event);
   if (!is_logged_) recorder_.break_replay();
   // Appended bytes pile up until a checkpoint, so the recorder counts them even to drop them.
