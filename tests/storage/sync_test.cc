@@ -89,5 +89,16 @@ TEST_F(OwnDisk, HasUnderAnotherNameWhatWasWrittenAfterOneWasRemoved) {
   EXPECT_EQ(get("plan"), "old and new");
 }
 
+TEST_F(OwnDisk, NeverHasACallersBytesUnderARealSetIdBit) {
+  put("tool", "original");
+  ASSERT_EQ(::chmod((files() / "tool").c_str(), 06755), 0);
+  const Handle tool = open("tool");
+  ::syncfs(open_file(files(), O_RDONLY)->get());
+  ASSERT_EQ(call(tool, PERDURE_OP_WRITE, {0}, {"replaced"}).error(), 0);
+  cut();
+  restart();
+  EXPECT_EQ(describe_tree(files()).at("tool"), "mode 100755, 1 links: replaced");
+}
+
 }  // namespace
 }  // namespace perdure::testing

@@ -53,7 +53,7 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
 
 Result<> resize(Request& request, ObjectId id, const Inode& file, const Status& found,
                 std::int64_t size) {
-  drop_set_ids(file, found.stx_mode);
+  TRY(drop_set_ids(file, found.stx_mode));
   Intent intent = make_intent(Intent::TRUNCATE);
   intent.set_offset(size);
   return request.edit(std::move(intent), id, file, found);
@@ -120,7 +120,7 @@ Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset
   const std::int64_t end = start + std::ssize(bytes);
   TRY(may_have_size(request.inode, end));
   if (offset) TRY(request.may_overwrite(request.inode, status));
-  drop_set_ids(request.inode, status.stx_mode);
+  TRY(drop_set_ids(request.inode, status.stx_mode));
   Intent intent = make_intent(offset ? Intent::WRITE : Intent::APPEND);
   intent.set_offset(start);
   intent.set_data(bytes.data(), bytes.size());

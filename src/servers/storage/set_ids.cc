@@ -53,10 +53,12 @@ Result<> set_shown_mode(const Inode& inode, mode_t mode) {
   return checked(::chmod(inode.alias().c_str(), mode));
 }
 
-void drop_set_ids(const Inode& file, mode_t real_mode) {
+Result<> drop_set_ids(const Inode& file, mode_t real_mode) {
   const mode_t mode = shown_mode(file, real_mode);
   const mode_t bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
-  if (bits != 0) std::ignore = set_shown_mode(file, mode & ALLPERMS & ~bits);
+  // Linux does it for a server that does not own the file.
+  if (bits == 0 || !set_shown_mode(file, mode & ALLPERMS & ~bits)) return {};
+  return (real_mode & bits) != 0 ? file.sync() : Result<>();
 }
 
 }  // namespace perdure::servers::storage
