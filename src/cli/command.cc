@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "cli/output.h"
+
 namespace perdure::cli {
 namespace {
 
@@ -16,8 +18,7 @@ CLI::App& add_described(CLI::App& parent, const Help& help) {
 int exit_status(const Result<int>& result) {
   if (result) return *result;
   const Error& error = result.error();
-  fmt::print(stderr, "perdure: {}\n",
-             error.message.empty() ? std::strerror(error.code) : error.message);
+  complain(error.message.empty() ? std::strerror(error.code) : error.message);
   return EXIT_FAILURE;
 }
 

@@ -1,4 +1,3 @@
-#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -8,7 +7,9 @@
 #include "cli/commands.h"
 #include "cli/manual/outline.h"
 #include "cli/option_checks.h"
+#include "cli/output.h"
 #include "cli/secrets.h"
+#include "site/standard_streams.h"
 
 /// For jemalloc: all threads share what is freed, and it goes back to the host within 3 s.
 extern "C" {
@@ -54,11 +55,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_option_checks(app, typed);
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  // Or else the first file that is opened would pass for standard input.
-  if (::fcntl(STDIN_FILENO, F_GETFD) < 0) ::open("/dev/null", O_RDONLY);
+int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("perdure"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::warn);
@@ -90,4 +87,11 @@ int main(int argc, char** argv) {
   if (!app.get_subcommands().empty()) return 0;
   fmt::print(stderr, "{}", app.help());
   return usage_status;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  perdure::site::fill_standard_streams();
+  return perdure::cli::with_output_checked([&] { return run(argc, argv); });
 }

@@ -21,8 +21,8 @@ std::string check_digits(std::string& text, bool has_unit) {
   std::int64_t number = 0;
   const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
   const std::string unit = rest;
-  // A word, such as "all", is for the option's own check.
-  if (has_unit && error == std::errc::invalid_argument && std::isalpha(text[0]) != 0) return "";
+  // Whether that word is allowed is for the option's own check.
+  if (has_unit && CLI::detail::to_lower(text) == "all") return "";
   if (error == std::errc::result_out_of_range) return fmt::format("'{}' is too large", text);
   if (error != std::errc{} || text.starts_with('-') ||
       unit.find_first_not_of(has_unit ? " bBdDeEgGhHiIkKmMpPsStT" : "") != std::string::npos) {

@@ -4,14 +4,21 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
+#include <cstring>
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <system_error>
+
+#include "remote/words.h"
 
 namespace perdure::cli {
 
 namespace {
 
-void print_rows(const std::vector<Row>& rows, std::vector<std::size_t>& widths) {
-  for (const Row& row : rows) {
+void print_rows(std::vector<Row> rows, std::vector<std::size_t>& widths) {
+  for (Row& row : rows) {
+    for (std::string& cell : row) cell = remote::as_one_line(cell);
     widths.resize(std::max(widths.size(), row.size()));
     for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
   }
@@ -21,6 +28,12 @@ void print_rows(const std::vector<Row>& rows, std::vector<std::size_t>& widths) 
     line.erase(line.find_last_not_of(' ') + 1);
     fmt::print("{}\n", line);
   }
+}
+
+int report_lost_output(int error, std::string_view outcome) {
+  if (error == EPIPE) return 128 + SIGPIPE;
+  complain(fmt::format("cannot write the output: {}{}", std::strerror(error), outcome));
+  return EXIT_FAILURE;
 }
 
 }  // namespace
@@ -36,16 +49,41 @@ void Table::add(Row row) {
   if (rows_.size() == page_rows) flush();
 }
 
-void Table::flush() {
-  print_rows(rows_, widths_);
-  rows_.clear();
-}
+void Table::flush() { print_rows(std::exchange(rows_, {}), widths_); }
 
 std::string json_text(const nlohmann::ordered_json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 void print_json(const nlohmann::ordered_json& value) { fmt::print("{}\n", json_text(value)); }
+
+void complain(std::string_view message) {
+  std::string text = "perdure: ";
+  for (const auto line : std::views::split(message, '\n')) {
+    text += remote::as_one_line(std::string_view(line)) + '\n';
+  }
+  std::ignore = std::fputs(text.c_str(), stderr);
+}
+
+Result<> sync_output(int fd) {
+  if (::fdatasync(fd) == 0 || errno == EINVAL || errno == EROFS) return {};
+  return fail_errno("cannot sync the output");
+}
+
+int with_output_checked(const std::function<int()>& command) {
+  int status = 0;
+  try {
+    status = command();
+  } catch (const std::system_error& error) {
+    // That is how fmt::print reports a failed write.
+    if (std::ferror(stdout) == 0 && std::ferror(stderr) == 0) throw;
+    return report_lost_output(error.code().value(), "");
+  }
+  if (status != 0) return status;
+  errno = EIO;
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return 0;
+  return report_lost_output(errno, ". The command itself was carried out");
+}
 
 void Progress::show(std::string_view text) {
   const Instant now = Instant::clock::now();
@@ -55,10 +93,11 @@ void Progress::show(std::string_view text) {
     shown_since_ = now;
     // A line that wraps could not be erased.
     constexpr std::size_t columns_max = 79;
-    if (is_terminal) fmt::print(stderr, "\r\033[K{}", text.substr(0, columns_max));
+    const std::string line = "\r\033[K" + remote::as_one_line(text).substr(0, columns_max);
+    if (is_terminal) std::ignore = std::fputs(line.c_str(), stderr);
   } else if (!is_terminal && !text.empty() && now - shown_since_.value_or(now) >= long_wait) {
     shown_since_.reset();
-    fmt::print(stderr, "perdure: {}\n", text);
+    complain(text);
   }
 }
 

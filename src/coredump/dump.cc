@@ -83,11 +83,14 @@ Result<Dump> dump(const process::Checkpoint& checkpoint, const Fetch& fetch, int
   Copies copies = TRY(copy_objects(objects, files, draft_folder));
   copies.program = folder / copies.program.lexically_relative(draft_folder);
 
+  // Whole on the disk before it takes the place of an earlier one.
+  if (::syncfs(file.get()) != 0) return fail_errno("cannot sync {}", core.string());
   fs::remove_all(folder, ignored);
   if (::rename(draft_folder.c_str(), folder.c_str()) != 0 ||
       ::rename(draft_core.c_str(), core.c_str()) != 0) {
     return fail_errno("cannot write {}", core.string());
   }
+  TRY(sync_folder(Path(draft) / ".."));
   return Dump{.process = {process.record.id(), process.record.context().executable()},
               .threads = process.threads.size(),
               .others = process.others,

@@ -19,7 +19,11 @@ std::string as_one_line(std::string_view text) {
   line.reserve(text.size());
   for (const char letter : text) {
     const auto code = static_cast<unsigned char>(letter);
-    if (code >= ' ' && code != 0x7f) {
+    if (code >= 0x80 && code < 0xa0 && line.ends_with('\xc2')) {
+      // Terminals obey the controls from U+0080 to U+009F too.
+      line.pop_back();
+      line += fmt::format("\\u{:04x}", code);
+    } else if (code >= ' ' && code != 0x7f) {
       line += letter;
     } else {
       line += letter == '\n' ? "\\n" : fmt::format("\\x{:02x}", code);

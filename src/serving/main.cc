@@ -7,6 +7,7 @@
 
 #include "serving/serve.h"
 #include "site/locate.h"
+#include "site/standard_streams.h"
 
 namespace perdure::serving {
 namespace {
@@ -31,13 +32,16 @@ Result<> run(const Options& options, const std::function<Result<kit::Program>(co
 }  // namespace
 
 int main(int argc, char** argv, const std::function<Result<kit::Program>(const Path&)>& open) {
+  site::fill_standard_streams();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("server"));
   Options options;
   CLI::App app("Runs a server for the durable programs of a Perdure site.");
   app.footer(fmt::format("Example:\n  {} --dir demo --name mine-0", argv[0]));
   app.add_option("--name", options.name, "The name that programs attach to")->required();
-  app.add_option("--dir", options.location.dir, "The site's folder. Default: $PERDURE_DIR");
-  app.add_option("--site", options.location.file, "The site's site.toml, in place of --dir");
+  app.add_option("--dir", options.location.dir, "The site's folder. Default: $PERDURE_DIR")
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--site", options.location.file, "The site's site.toml, in place of --dir")
+      ->check(CLI::ExistingFile);
   app.add_option("--machine", options.machine, "This machine, in a site of several hosts");
   app.add_option("--port", options.port, "Listen here, and not on a fresh port");
   try {

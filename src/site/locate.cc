@@ -35,6 +35,10 @@ Result<Path> Location::site_file() const {
   Path path = file;
   if (path.empty()) {
     Path folder = dir.empty() ? from_environment("PERDURE_DIR") : dir;
+    if (is_personal() && std::getenv("PERDURE_DIR") != nullptr) {
+      return fail(EINVAL,
+                  "PERDURE_DIR is empty; name a site in it, or unset it for your personal site");
+    }
     if (is_personal()) folder = TRY(personal_folder());
     path = folder / site_file_name;
   }
@@ -55,9 +59,9 @@ Result<Site> find_site(const Location& location) {
 }
 
 Result<Site> ensure_site(const Location& location) {
-  Site site =
-      TRY(location.file.empty() ? read_or_make_site(TRY(location.site_file()), personal_shape)
-                                : find_site(location));
+  const bool may_make = location.file.empty() && location.dir.empty();
+  Site site = TRY(may_make ? read_or_make_site(TRY(location.site_file()), personal_shape)
+                           : find_site(location));
   if (site.personal) TRY(start_parts(site, site.parts, {}));
   return site;
 }

@@ -18,9 +18,10 @@ struct Location {
 /// For a command that needs the site to exist. It starts nothing.
 Result<Site> find_site(const Location& location);
 
-/// For `run` and `resume`. Where there is no site yet, it makes a personal one: one node, no etcd,
-/// and storage-0 serving "/". It quietly starts whatever part of a personal site is not running,
-/// and returns once that site is ready. Any other site is left to its operator.
+/// For `run` and `resume`. Where there is no site yet and no option names one, it makes a personal
+/// one: one node, no etcd, and storage-0 serving "/". It quietly starts whatever part of a personal
+/// site is not running, and returns once that site is ready. Any other site is left to its
+/// operator.
 Result<Site> ensure_site(const Location& location);
 
 }  // namespace perdure::site

@@ -8,8 +8,8 @@ from conftest import ROOT
 NONSENSE = {
     "N": ["-1", "nan", "inf", "0x10", "1" * 25, "3x"],
     "SECONDS": ["-1", "0", "nan", "1e30"],
-    "SIZE": ["-1", "-1GiB", "nan", "0x10", "1" * 25, "99999999999GiB"],
-    "AGE": ["-1s", "nan", "5", "1" * 25 + "s"],
+    "SIZE": ["-1", "-1GiB", "nan", "0x10", "1" * 25, "99999999999GiB", "KiB", "b", " KiB"],
+    "AGE": ["-1s", "nan", "5", "1" * 25 + "s", "d"],
     "TIME": ["-1", "nan", "1e30"],
     "PORT": ["-1", "65536"],
     "ID": ["-1", "0"],
@@ -35,6 +35,17 @@ def test_no_option_takes_an_empty_value_or_a_number_that_is_none(empty_site):
     assert tried > set(NONSENSE) and not empty_site.dir.exists()
 
 
+def test_a_mistyped_or_empty_folder_stands_for_no_other_site(empty_site, tmp_path):
+    for command in (["run", "--", "true"], ["resume"]):
+        assert "there is no site" in empty_site.refusal(command[0], "--dir", "sight", *command[1:])
+    assert not (empty_site.work / "sight").exists()
+
+    done = empty_site.run("up", "--no-wait", "--only", "names-9", check=False,
+                          env={**empty_site.env, "PERDURE_DIR": ""})
+    assert done.returncode == 1 and "PERDURE_DIR is empty" in done.stderr
+    assert not (tmp_path / "state").exists()
+
+
 def test_a_url_that_could_never_work_makes_no_site(empty_site):
     (empty_site.work / "url").write_text("garbage")
     for option in ("--redis", "--postgres"):
@@ -58,6 +69,7 @@ def test_what_cannot_be_honoured_starts_nothing(lone):
             "--mount /m=queue-0": "not a storage server", "--mount /m=:there": "no server",
             "--dir a --site b": "not both", "--name ''": "empty",
             "--name= --replace": "nothing follows",
+            "--mount /m=storage-0:": "is not /PATH=SERVER",
             "--mount /perdure/journal=storage-0": "of its own"}.items():
         assert cause in lone.refusal("run", *shlex.split(options), "--", "true"), options
     assert lone.processes() == {}

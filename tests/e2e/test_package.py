@@ -40,7 +40,8 @@ def test_every_library_that_the_command_loads_is_a_dependency(user):
 
 
 def test_the_python_module_works_under_the_packaged_command(user):
-    user.run("PYTHONPATH=~/root/usr/lib/python3/dist-packages perdure run --dir notes --name py -- "
+    user.run("PERDURE_DIR=notes PYTHONPATH=~/root/usr/lib/python3/dist-packages "
+             "perdure run --name py -- "
              """python3 -c 'import perdure; perdure.journal("notes").append("hello")'""")
 
     assert user.run("perdure journal --dir notes py notes") == "hello"

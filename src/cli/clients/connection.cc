@@ -1,30 +1,91 @@
 #include "cli/clients/connection.h"
 
+#include <algorithm>
 #include <csignal>
+#include <cstring>
+#include <set>
 
 #include "calls/make_client.h"
 #include "calls/protocol.h"
 #include "cli/wait_notice.h"
+#include "names/subscriber.h"
 
 namespace perdure::cli {
 namespace {
 
 /// What audits show in place of a process's name.
 constexpr const char* caller_name = "(command line)";
+constexpr Duration names_patience = 10s;
 
 struct Choice {
   site::Location location;
   std::string server;
 };
 
-Result<std::string> choose_server(const site::Site& site, site::Kind kind, std::string_view name) {
-  // A server need not be in site.toml, so it is for the name service to know such a name or not.
-  if (!name.empty() && site.find(name) == nullptr) return std::string(name);
-  for (const site::Part& part : site.parts_of(kind)) {
-    if (name.empty() || part.name == name) return part.name;
+using Names = std::vector<std::string>;
+
+bool is_lower(const std::string& one, const std::string& other) {
+  return ::strverscmp(one.c_str(), other.c_str()) < 0;
+}
+
+/// A server need not be in site.toml, so only the name service knows them all.
+Result<Names> ask_for_servers(const site::Context& context, site::Kind kind) {
+  std::set<std::string> known;
+  const auto table =
+      names::subscribe(*context.loop, *context.network,
+                       context.site.addresses_of(site::Kind::names), [&](const Names& changed) {
+                         known.insert(changed.begin(), changed.end());
+                         context.loop->stop();
+                       });
+  const WaitNotice notice(context, "the name service to list the servers");
+  const Instant deadline = context.loop->now() + names_patience;
+  const Hold timer = context.loop->after(names_patience, [&] { context.loop->stop(); });
+  while (!table->complete() && context.loop->now() < deadline) context.loop->run();
+  if (!table->complete()) {
+    return fail(ETIMEDOUT,
+                "the name service cannot say which {} servers there are; see `perdure status`, or "
+                "choose one with --server",
+                name_of(kind));
   }
-  return fail(ENOENT, "the site has no {} server{}; `perdure status` lists its parts",
-              name_of(kind), name.empty() ? "" : fmt::format(" named '{}'", name));
+  std::erase_if(known, [&](const std::string& name) {
+    const names::Entry& entry = *table->find(name);
+    const bool is_retired = entry.volume().empty();
+    return is_retired || entry.kind() != name_of(kind);
+  });
+  return Names(known.begin(), known.end());
+}
+
+/// Those that a command without --server is about.
+Result<Names> choose_by_default(const site::Context& context, site::Kind kind, bool means_all) {
+  Names servers;
+  for (const site::Part& part : context.site.parts_of(kind)) servers.push_back(part.name);
+  const std::string first = servers.empty() ? "" : servers.front();
+  if (!means_all && first == fmt::format("{}-0", name_of(kind))) return Names{first};
+  if (means_all || !servers.empty()) {
+    std::ranges::move(TRY(ask_for_servers(context, kind)), std::back_inserter(servers));
+  }
+  if (servers.empty()) {
+    return fail(ENOENT, "the site has no {} server; `perdure status` lists its parts",
+                name_of(kind));
+  }
+  std::ranges::sort(servers, is_lower);
+  servers.erase(std::ranges::unique(servers).begin(), servers.end());
+  if (means_all) return servers;
+  // Moving a server to another machine changes the order in site.toml.
+  const auto lowest = std::ranges::find_if(servers, [&](const std::string& name) {
+    return name.starts_with(fmt::format("{}-", name_of(kind)));
+  });
+  if (*lowest == first) return Names{first};
+  return fail(EINVAL,
+              "{} is the first {} server by number, and {} in site.toml; choose with --server",
+              *lowest, name_of(kind), first);
+}
+
+Result<Names> choose_by_name(const site::Site& site, site::Kind kind, const std::string& name) {
+  const site::Part* listed = site.find(name);
+  if (listed == nullptr || listed->kind == kind) return Names{name};
+  return fail(ENOENT, "the site has no {} server named '{}'; `perdure status` lists its parts",
+              name_of(kind), name);
 }
 
 Result<> attach_chosen(Connection& connection, const site::Site& site, site::Kind kind,
@@ -67,17 +128,19 @@ Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings s
 }
 
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,
-                             std::function<Result<>(Connection&)> action) {
+                             std::function<Result<>(Connection&)> action,
+                             std::function<bool()> means_all) {
   const auto choice = std::make_shared<Choice>();
-  CLI::App& command =
-      add_command(group, help, [choice, kind, action = std::move(action)]() -> Result<int> {
+  CLI::App& command = add_command(
+      group, help,
+      [choice, kind, action = std::move(action),
+       means_all = std::move(means_all)]() -> Result<int> {
         // A reader that goes away must not end the command before it has closed its handles.
         std::signal(SIGPIPE, SIG_IGN);
         const site::Context context = TRY(open_site(choice->location));
-        std::vector peers{TRY(choose_server(context.site, kind, choice->server))};
-        for (const site::Part& part : context.site.parts_of(kind)) {
-          if (choice->server.empty() && part.name != peers.front()) peers.push_back(part.name);
-        }
+        const Names peers =
+            TRY(choice->server.empty() ? choose_by_default(context, kind, means_all && means_all())
+                                       : choose_by_name(context.site, kind, choice->server));
         Connection connection(context, peers);
         TRY(attach_chosen(connection, context.site, kind, peers.front()));
         const Result<> result = action(connection);

@@ -35,8 +35,10 @@ class Connection {
   std::vector<std::string> peers_;
 };
 
-/// Adds a command with the site options and --server, which runs `action` on that server.
+/// Adds a command with the site options and --server, which runs `action` on that server. With no
+/// --server, `means_all` may ask for every server of the kind as the connection's peers.
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,
-                             std::function<Result<>(Connection&)> action);
+                             std::function<Result<>(Connection&)> action,
+                             std::function<bool()> means_all = {});
 
 }  // namespace perdure::cli

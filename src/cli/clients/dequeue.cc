@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/clients/interruption.h"
+#include "cli/output.h"
 #include "perdure/ops.h"
 
 namespace perdure::cli {
@@ -18,9 +19,8 @@ constexpr Duration look_every = 20ms;
 
 Result<> write_out(const std::string& text) {
   TRY(write_all(STDOUT_FILENO, text));
-  // A file is about to hold the only copy. A pipe or a terminal cannot be synced.
-  if (::fdatasync(STDOUT_FILENO) == 0 || errno == EINVAL || errno == EROFS) return {};
-  return fail_errno("cannot sync standard output");
+  // A file is about to hold the only copy.
+  return sync_output(STDOUT_FILENO);
 }
 
 Result<> unless_lost(const Result<calls::Outcome>& outcome, std::int64_t id) {

@@ -161,8 +161,7 @@ Row entry_row(const Json& entry) {
 }
 
 Result<> list_entries(Connection& ledger, const Options& options) {
-  // An audit of a process must not miss what it did on another ledger.
-  const std::size_t ledgers = options.process.empty() ? 1 : ledger.peers().size();
+  const std::size_t ledgers = ledger.peers().size();
   Table table;
   const auto add_row = [&](const std::string& server, Row row) {
     if (ledgers > 1) row.insert(row.begin(), server);
@@ -199,9 +198,12 @@ void add_ledger_commands(CLI::App& app) {
   CLI::App& group = add_group(app, {"ledger", "Open accounts, move money and audit a ledger",
                                     "perdure ledger entries --process plan-7"});
   const auto options = std::make_shared<Options>();
+  // An audit of a process must not miss what it did on another ledger.
+  const auto means_all = [options] { return !options->process.empty(); };
   const auto add = [&](const Help& help, auto action) -> CLI::App& {
-    return add_client_command(group, site::Kind::ledger, help,
-                              [=](Connection& ledger) { return action(ledger, *options); });
+    return add_client_command(
+        group, site::Kind::ledger, help,
+        [=](Connection& ledger) { return action(ledger, *options); }, means_all);
   };
 
   CLI::App& open =

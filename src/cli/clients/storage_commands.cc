@@ -145,30 +145,45 @@ Result<> cat(Connection& storage, const Options& options) {
   return download(storage, file, STDOUT_FILENO, nullptr);
 }
 
-/// A file that is there stays until its successor is whole. It may be the very one that is served.
+/// The copy gets its name only once it is whole and on the disk. Until then a file that is there
+/// stays, and may be the very one that is served.
 Result<> fill_local(const Path& local, mode_t original,
                     const std::function<Result<>(int fd)>& fill) {
   struct stat old{};
-  const bool replaces = ::stat(local.c_str(), &old) == 0 && S_ISREG(old.st_mode);
-  const Fd opened = TRY(open_file(local, O_WRONLY | O_CREAT, original & ACCESSPERMS));
-  if (!replaces) return fill(opened.get());
-
+  const bool replaces = ::lstat(local.c_str(), &old) == 0;
   std::error_code error;
-  const Path real = std::filesystem::canonical(local, error);
+  if (replaces) {
+    // This also makes the target of a link that has none.
+    const Fd opened = TRY(open_file(local, O_WRONLY | O_CREAT, original & ACCESSPERMS));
+    if (::fstat(opened.get(), &old) != 0) return fail_errno("cannot find {}", local.string());
+    if (!S_ISREG(old.st_mode)) {
+      TRY(fill(opened.get()));
+      return sync_output(opened.get());
+    }
+  }
+
+  const Path real = replaces ? canonical(local, error) : absolute(local, error);
   if (error) return fail(error.value(), "cannot find {}: {}", local.string(), error.message());
   const Path draft = real.parent_path() / (".get-" + ProcessId::random().hex());
   defer_interruption();
-  const Fd copy = TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL));
+  const Fd copy(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                       replaces ? S_IRUSR | S_IWUSR : original & ACCESSPERMS));
+  if (!copy) return fail_errno("cannot save {}", local.string());
   const Hold tidy([&] { ::unlink(draft.c_str()); });
   TRY(fill(copy.get()));
-  // Not every user or file system can set these.
-  std::ignore = ::fchown(copy.get(), old.st_uid, -1);
-  if (::fchown(copy.get(), -1, old.st_gid) != 0) old.st_mode &= ~S_IRWXG;
-  ::fchmod(copy.get(), mode_of_copy(original, old.st_mode));
+  if (replaces) {
+    // Not every user or file system can set these.
+    std::ignore = ::fchown(copy.get(), old.st_uid, -1);
+    if (::fchown(copy.get(), -1, old.st_gid) != 0) old.st_mode &= ~S_IRWXG;
+    ::fchmod(copy.get(), mode_of_copy(original, old.st_mode));
+  }
   if (::fsync(copy.get()) != 0 || ::rename(draft.c_str(), real.c_str()) != 0) {
     return fail_errno("cannot save {}", local.string());
   }
-  return {};
+  // A folder that may only be written to cannot be opened for a sync.
+  Result<> synced = sync_folder(real.parent_path());
+  if (!synced && synced.error().code == EACCES && ::syncfs(copy.get()) == 0) return {};
+  return synced;
 }
 
 Result<> get(Connection& storage, const Options& options) {

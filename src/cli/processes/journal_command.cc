@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/processes/fleet.h"
 #include "cli/processes/growing_copy.h"
+#include "remote/words.h"
 
 namespace perdure::cli {
 namespace {
@@ -88,7 +89,7 @@ Result<> save(Fleet& fleet, Journal& journal, const Path& folder, const remote::
   if (saved || saved.error().code != EEXIST) return saved;
   const Path kept = TRY(move_aside(path));
   fmt::print(stderr, "perdure: the journal does not begin with {}, so that is kept as {}\n",
-             path.string(), kept.string());
+             remote::as_one_line(path.native()), remote::as_one_line(kept.native()));
   return fill();
 }
 
@@ -141,12 +142,12 @@ Result<int> journal(const Options& options) {
     if (journals.size() > 1) {
       TRY(write_all(STDOUT_FILENO,
                     fmt::format("{}==> {} {} <==\n", &one == journals.data() ? "" : "\n",
-                                one.process, one.extent.stream())));
+                                one.process, remote::as_one_line(one.extent.stream()))));
     }
     TRY(copy(fleet, one, std::bind_front(write_all, STDOUT_FILENO)));
     if (one.extent.start() > 0) {
       fmt::print(stderr, "perdure: {}: the first {} bytes of journal {} are gone: {}\n",
-                 one.process, one.extent.start(), one.extent.stream(),
+                 one.process, one.extent.start(), remote::as_one_line(one.extent.stream()),
                  "it trimmed them, or its retention did");
     }
   }

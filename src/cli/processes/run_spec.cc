@@ -65,7 +65,8 @@ std::string normal(const Path& absolute) {
 
 Result<outside::Mount> parse_mount(const std::string& text) {
   const std::size_t equals = text.find('=');
-  if (!text.starts_with('/') || equals == std::string::npos || equals + 1 == text.size()) {
+  if (!text.starts_with('/') || equals == std::string::npos || equals + 1 == text.size() ||
+      text.find(':', equals) + 1 == text.size()) {
     return fail(EINVAL, "--mount {} is not /PATH=SERVER or /PATH=SERVER:FOLDER", text);
   }
   const std::string source = text.substr(equals + 1);

@@ -106,7 +106,7 @@ std::string verdict_on(const ProcessInfo& process) {
     return fmt::format(
         "{} is stuck{}: {}", process.name(),
         stuck.has_for_ns() ? " for " + remote::in_words(Duration(stuck.for_ns())) : "",
-        stuck.why());
+        as_one_line(stuck.why()));
   }
   std::string doing = process.state() == ProcessInfo::exited
                           ? fmt::format("has exited with status {}", process.exit_status())

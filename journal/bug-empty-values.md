@@ -1,0 +1,14 @@
+# An empty or mistyped value stood for something else
+
+**How it showed.** `--keep-journals KiB`, as from an unset variable, dropped a journal. `--mount /job=storage-0:`
+mounted the whole server. An empty `PERDURE_DIR` meant the personal site, and `run --dir` with a typing error made a
+new site and ran the program there.
+
+**Cause.** The check of numbers let any word through for the sake of `all`, and the parser read a bare unit as 0. The
+others took a missing value for the default.
+
+**Fix.** Only `all` passes as a word. The others are refused. Only `up` makes a site at a `--dir`.
+
+**Test.** `tests/e2e/test_options.py`. Three of its tests failed before.
+
+**Cost.** A script that had `run --dir` make its site now needs `up` first, or `PERDURE_DIR`.

@@ -1,0 +1,13 @@
+# Saved copies were not on the disk
+
+**How it showed.** `storage get` gave status 0, the original was removed, and a power cut took the copy. `core` had
+the same fault.
+
+**Cause.** Only a copy that replaced a file was synced, and its folder never was. A core was renamed into place
+unsynced.
+
+**Fix.** Every copy is a draft that is synced and renamed, and then its folder is synced.
+
+**Test.** `test_saved_copies_outlive_a_power_cut`, which failed before.
+
+**Cost.** Two syncs for a `get`, and one of the whole file system for a `core`. Not measured.
