@@ -13,6 +13,8 @@
 #include "cli/watching/resume_progress.h"
 #include "health/examiner.h"
 #include "site/layout.h"
+#include "site/part_folder.h"
+#include "site/ports.h"
 #include "site/start.h"
 #include "site/status.h"
 #include "site/stop.h"
@@ -32,6 +34,9 @@ struct Selection {
   std::string machine;
   std::vector<std::string> only;
   std::vector<std::string> except;
+
+  /// Otherwise it means those of this host.
+  [[nodiscard]] bool names_parts() const { return !machine.empty() || !only.empty(); }
 };
 
 void add_selection_options(CLI::App& command, Selection& selection) {
@@ -148,12 +153,18 @@ Result<int> up(const UpOptions& options) {
       TRY(may_make ? site::read_or_make_site(TRY(selection.location.site_file()), shape)
                    : site::find_site(selection.location));
   TRY(check_sizes(site, options));
-  const std::vector<site::Part> parts = TRY(select_parts(site, selection));
+  std::vector<site::Part> parts = TRY(select_parts(site, selection));
+  site::LocalHosts local;
+  const auto is_distant = [&](const site::Part& part) {
+    return !local.contains(part.machine->host) && !site::holder_of(part);
+  };
+  const bool is_one_host = !selection.names_parts() && !std::ranges::all_of(parts, is_distant) &&
+                           std::erase_if(parts, is_distant) > 0;
 
   // One machine cannot wait for the site, since the others may be started after it.
-  const site::Await await = options.no_wait              ? site::Await::nothing
-                            : !selection.machine.empty() ? site::Await::started
-                                                         : site::Await::ready;
+  const site::Await await = options.no_wait                             ? site::Await::nothing
+                            : !selection.machine.empty() || is_one_host ? site::Await::started
+                                                                        : site::Await::ready;
   const Instant began = std::chrono::steady_clock::now();
   Progress progress;
   const std::size_t launched =
@@ -174,8 +185,9 @@ Result<int> down(const Selection& selection) {
   const site::Context context = TRY(open_site(selection.location));
   const std::vector<site::Part> parts = TRY(select_parts(context.site, selection));
   Progress progress;
+  const site::Scope scope = selection.names_parts() ? site::Scope::named : site::Scope::this_host;
   const std::size_t stopped =
-      TRY(site::stop_parts(context, parts, std::bind_front(&Progress::show, &progress)));
+      TRY(site::stop_parts(context, parts, scope, std::bind_front(&Progress::show, &progress)));
   progress.show("");
   fmt::print("Stopped {} of the {} parts in {}.\n", stopped, context.site.parts.size(),
              context.site.file.string());
@@ -223,6 +235,7 @@ void print_status(const site::Status& status, const health::Problems& problems) 
   print_table(rows);
   const site::ShardHealth& shards = status.shards;
   fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
+  if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);
   if (std::ranges::count(status.parts, "locked-out", &site::PartStatus::state) > 0) {
     fmt::print(
         "Some parts and this machine do not accept each other's keys. A machine that was off while "

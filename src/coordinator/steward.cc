@@ -148,11 +148,32 @@ class Steward::Round {
           is_away_for(member, steward_.patience_.repair) && is_ailing(shard, member);
       if ((is_lost || terrain_.is_retired(member)) && replace(shard, member)) return true;
     }
-    if (members.size() >= terrain_.members_possible()) return false;
+    if (members.size() > terrain_.members_possible()) return drop_surplus(shard);
+    if (members.size() == terrain_.members_possible()) return false;
     const auto newcomer = choose_newcomer(shard, members, repairs_per_node);
     if (!newcomer) return false;
     members.push_back(*newcomer);
     propose(shard, members);
+    return true;
+  }
+
+  /// A site that gains its third rack has shards with two members in one, whose loss would take
+  /// their quorum. One of those goes once the shard has a member in every rack.
+  bool drop_surplus(const ShardView& shard) {
+    const Nodes members = members_of(shard.config());
+    const auto may_hold = [&](NodeId node) { return terrain_.may_hold(node); };
+    if (!shard.status.ailing().empty() || !std::ranges::all_of(members, may_hold) ||
+        !terrain_.spares(members).empty()) {
+      return false;
+    }
+    Nodes leavers = members;
+    std::erase_if(leavers, [&](NodeId node) {
+      return node == shard.owner || terrain_.fits(node, without(members, node));
+    });
+    if (leavers.empty()) return false;
+    propose(shard, without(members, std::ranges::max(leavers, {}, [&](NodeId node) {
+                             return std::pair(node != members.front(), loads_[node].count);
+                           })));
     return true;
   }
 

@@ -135,7 +135,7 @@ class Judge {
       add("shard-count", true, "site.toml has the wrong count of shards", {{"", shards.trouble}},
           "Put it back.");
     } else if (shards.without_quorum > 0) {
-      add("no-quorum", true, "No quorum for " + counted(shards.without_quorum, "shard"),
+      add("no-quorum", true, counted(shards.without_quorum, "shard") + " with no quorum",
           {{"", shards.trouble}},
           "Start the missing nodes or, if their disks are lost for good, see "
           "`perdure shard accept-loss`.");

@@ -1,10 +1,13 @@
 #include "site/part_folder.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/formats.h"
 #include "base/version.h"
@@ -49,34 +52,94 @@ std::optional<std::string> published(const Part& part, pid_t pid, const char* fi
   return record[field].get<std::string>();
 }
 
+// A part holds two locks. The kernel names the holder of a process's lock, in any PID namespace and
+// to any release. But it drops that lock once the part closes any name of the file, as a node may
+// for a program. A descriptor's lock stays, and names no holder, so its length says who that is.
+constexpr off_t process_lock_start = off_t{1} << 62;
+constexpr int pid_bits = 22;
+
+off_t own_pid_namespace() {
+  struct stat status{};
+  return ::stat("/proc/self/ns/pid", &status) == 0 ? static_cast<off_t>(status.st_ino) : 0;
+}
+
+std::string status_of(pid_t pid) {
+  return read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+}
+
+/// Until it runs its own program, a child that a part has spawned shares the descriptor's lock.
+bool has_ended(pid_t pid) {
+  if (::kill(pid, 0) != 0 && errno == ESRCH) return true;
+  const std::string status = status_of(pid);
+  return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+}
+
+std::unexpected<Error> out_of_sight(const Part& part) {
+  return fail(ESRCH, "its folder {} is held by a process of another PID namespace or machine",
+              part.dir().string());
+}
+
+Result<struct flock> find_lock(const Part& part, int file, off_t at) {
+  struct flock lock{.l_type = F_WRLCK, .l_start = at, .l_len = 1};
+  if (::fcntl(file, F_OFD_GETLK, &lock) == 0) return lock;
+  return fail_errno("cannot look at {}", lock_file(part).string());
+}
+
+Result<std::optional<pid_t>> ask_descriptors_lock(const Part& part, int file) {
+  const struct flock lock = TRY(find_lock(part, file, 0));
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  if (lock.l_pid > 0) return lock.l_pid;  // Release 0.1.0 has one lock, on the whole file.
+  if (lock.l_len >> pid_bits != own_pid_namespace()) return out_of_sight(part);
+  const auto pid = static_cast<pid_t>(lock.l_len % (1 << pid_bits));
+  return pid == 0 || has_ended(pid) ? std::nullopt : std::optional(pid);
+}
+
+bool take_locks(const Part& part, int file) {
+  struct flock lock{.l_type = F_WRLCK, .l_start = process_lock_start};
+  if (::fcntl(file, F_SETLK, &lock) != 0) return false;
+  lock = {.l_type = F_WRLCK, .l_len = own_pid_namespace() << pid_bits | ::getpid()};
+  for (const Instant deadline = Instant::clock::now() + 10s;; std::this_thread::sleep_for(1ms)) {
+    if (::fcntl(file, F_OFD_SETLK, &lock) == 0) return true;
+    if (errno != EAGAIN) return false;
+    if (ask_descriptors_lock(part, file) != std::optional<pid_t>() ||
+        Instant::clock::now() > deadline) {
+      errno = EAGAIN;
+      return false;
+    }
+  }
+}
+
 }  // namespace
 
 Result<Fd> lock_folder(const Part& part) {
   TRY(make_folders(part.dir()));
   Fd file = TRY(open_file(lock_file(part), O_RDWR | O_CREAT));
-  struct flock lock{.l_type = F_WRLCK};
-  if (::fcntl(file.get(), F_SETLK, &lock) == 0) {
+  if (take_locks(part, file.get())) {
     TRY(check_mark(part));
     return file;
   }
   if (errno != EAGAIN && errno != EACCES) return fail_errno("cannot lock {}", part.dir().string());
+  file = {};
   return fail(EBUSY,
               "{} is already running, as process {}, and its folder {} is in use; stop it first",
               part.name, holder_of(part).value_or(0), part.dir().string());
 }
 
-std::optional<pid_t> holder_of(const Part& part) {
+Result<std::optional<pid_t>> find_holder(const Part& part) {
   const auto file = open_file(lock_file(part), O_RDONLY);
-  struct flock lock{.l_type = F_WRLCK};
-  if (!file || ::fcntl(file->get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
-    return std::nullopt;
-  }
+  if (!file && (file.error().code == ENOENT || file.error().code == ENOTDIR)) return std::nullopt;
+  if (!file) return std::unexpected(file.error());
+  const struct flock lock = TRY(find_lock(part, file->get(), process_lock_start));
+  if (lock.l_type == F_UNLCK) return ask_descriptors_lock(part, file->get());
+  if (lock.l_pid <= 0) return out_of_sight(part);
   return lock.l_pid;
 }
 
-bool is_frozen(pid_t pid) {
-  return read_file(fmt::format("/proc/{}/status", pid)).value_or("").contains("\nState:\tT");
+std::optional<pid_t> holder_of(const Part& part) {
+  return find_holder(part).value_or(std::nullopt);
 }
+
+bool is_frozen(pid_t pid) { return status_of(pid).contains("\nState:\tT"); }
 
 Result<> publish(const Part& part, const std::string& address) {
   const nlohmann::json record = {{"version", record_format},

@@ -12,12 +12,14 @@
 namespace perdure::site {
 
 /// Makes the folder and locks it, for as long as this process keeps the descriptor open. The lock
-/// passes through exec and never to a child. Its holder must not call `holder_of` on the same part,
-/// because closing any descriptor of the file would release it. A folder in a newer format is
+/// passes through exec, and a child must close the descriptor. A folder in a newer format is
 /// refused.
 Result<Fd> lock_folder(const Part& part);
 
-/// The process that runs on the part's folder. Asking does not disturb one that is starting.
+/// The process that runs on the part's folder. Asking does not disturb one that is starting. It
+/// fails if this process cannot tell, or could not name it.
+Result<std::optional<pid_t>> find_holder(const Part& part);
+/// The same, for a caller that has another way to find a part which this does not show.
 std::optional<pid_t> holder_of(const Part& part);
 
 /// Whether a signal has stopped that process.

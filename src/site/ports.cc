@@ -57,4 +57,10 @@ Result<std::uint16_t> find_free_ports(const std::string& host, int count) {
 
 bool is_local(const std::string& host) { return net::open_listener({host, 0}).has_value(); }
 
+bool LocalHosts::contains(const std::string& host) {
+  const auto [known, is_new] = known_.try_emplace(host);
+  if (is_new) known->second = is_local(host);
+  return known->second;
+}
+
 }  // namespace perdure::site

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/result.h"
@@ -14,5 +15,14 @@ Result<std::uint16_t> find_free_ports(const std::string& host, int count);
 
 /// Whether `host` is one of this machine's addresses.
 bool is_local(const std::string& host);
+
+/// The same for many parts, with one look at each host.
+class LocalHosts {
+ public:
+  bool contains(const std::string& host);
+
+ private:
+  std::map<std::string, bool> known_;
+};
 
 }  // namespace perdure::site

@@ -77,7 +77,8 @@ bool Attendee::is_at_odds_with(const net::KeyIds& own) const {
 
 bool is_here(const Part& part) {
   std::error_code ignored;
-  return std::filesystem::exists(part.dir(), ignored) && is_local(part.machine->host);
+  return std::filesystem::exists(part.dir(), ignored) && is_local(part.machine->host) &&
+         find_holder(part);
 }
 
 std::vector<Attendee> find_attendees(const Context& context) {

@@ -23,7 +23,7 @@ struct Attendee {
   [[nodiscard]] net::KeyIds keys() const;
 };
 
-/// Whether the part's folder is on this machine.
+/// Whether the part's folder is on this machine, and tells this process if the part runs.
 bool is_here(const Part& part);
 
 /// Every part, and every other server that is registered. None has been asked yet, but those that

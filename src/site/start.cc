@@ -1,6 +1,7 @@
 #include "site/start.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/back_off.h"
 #include "coordinator/node_admin.h"
@@ -17,6 +18,7 @@ namespace perdure::site {
 namespace {
 
 constexpr Duration node_patience = 500ms;
+constexpr Duration names_patience = 2s;
 /// Most servers have registered by then.
 constexpr Duration explain_after = 1s;
 /// A new member of etcd may wait to be admitted, and the site works without it.
@@ -82,66 +84,120 @@ class Vigil {
  public:
   Vigil(const Context& context, Starter& starter, const StartOptions& options)
       : context_(context), starter_(starter), options_(options) {
-    if (options.await != Await::ready) return;
-    const Site& site = context.site;
-    const auto expects = std::bind_front(&Starter::expects, &starter);
-    if (std::ranges::all_of(site.parts_of(Kind::node), expects)) {
-      nodes_.emplace(*context.loop, *context.network, site.node_addresses());
-    }
-    if (std::ranges::any_of(site.parts_of(Kind::names), expects)) {
-      names_ = names::subscribe(*context.loop, *context.network, site.addresses_of(Kind::names),
-                                [](const auto&) {});
+    if (options.await == Await::ready &&
+        std::ranges::all_of(context.site.parts_of(Kind::node),
+                            std::bind_front(&Starter::expects, &starter))) {
+      nodes_.emplace(*context.loop, *context.network, context.site.node_addresses());
     }
   }
 
   Result<> wait() {
-    const Instant began = context_.loop->now();
-    for (;;) {
-      survey_shards();
-      if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
-      TRY(starter_.look());
-      const Duration waited = context_.loop->now() - began;
-      std::string awaited = first_awaited(waited);
-      if (awaited.empty() && waited < std::min(new_etcd_patience, options_.patience)) {
-        awaited = first_new_etcd();
-      }
-      if (awaited.empty()) return {};
+    TRY(await([this] { return first_starting(); }));
+    if (!nodes_) {
+      coordinator::NodeAdmin nodes(*context_.loop, *context_.network,
+                                   context_.site.node_addresses());
+      TRY(survey_shards(nodes));
+    }
+    watch_names();
+    return await([this]() -> Result<std::string> {
+      if (nodes_) TRY(survey_shards(*nodes_));
+      const std::string awaited = first_unready();
+      const bool waits_for_etcd =
+          awaited.empty() && waited() < std::min(new_etcd_patience, options_.patience);
+      return waits_for_etcd ? first_new_etcd() : awaited;
+    });
+  }
 
-      if (waited > options_.patience) {
+ private:
+  [[nodiscard]] Duration waited() const { return context_.loop->now() - began_; }
+
+  /// `first_awaited` gives what is still lacking, or nothing.
+  Result<> await(const std::function<Result<std::string>()>& first_awaited) {
+    for (;; context_.run_for(back_off(waited(), 5ms, 200ms))) {
+      TRY(starter_.look());
+      const std::string awaited = TRY(first_awaited());
+      if (awaited.empty()) return {};
+      if (waited() > options_.patience) {
         return fail(ETIMEDOUT,
                     "the site is not ready: {}; see `perdure status`, and each part's log",
                     awaited);
       }
       if (options_.on_progress) options_.on_progress(awaited);
-      context_.run_for(back_off(waited, 5ms, 200ms));
     }
   }
 
- private:
-  void survey_shards() {
-    if (!nodes_) return;
-    nodes_->ask_all({}, node_patience, [this](const auto& replies) {
+  /// A part listens before it reads its folder, and answers only once it has accepted that.
+  std::string first_starting() {
+    std::vector<Attendee> silent;
+    for (const auto& [part, launched, address, is_new_etcd] : starter_.members()) {
+      if (!address) return fmt::format("{} is starting", part.name);
+      if (launched && !is_server(part.kind) && part.kind != Kind::etcd &&
+          !answered_.contains(part.name)) {
+        silent.push_back({part, part.address});
+      }
+    }
+    call_roll(context_, silent, {}, node_patience);
+    std::string awaited;
+    for (const Attendee& one : silent) {
+      if (one.reply) answered_.insert(one.part.name);
+      if (!one.reply && awaited.empty()) awaited = fmt::format("{} is starting", one.part.name);
+    }
+    return awaited;
+  }
+
+  /// Whether a replica runs or is about to. One on another machine does, unless it is known not to.
+  [[nodiscard]] bool expects_names() const {
+    std::vector<Attendee> others;
+    for (const Part& replica : context_.site.parts_of(Kind::names)) {
+      if (starter_.expects(replica)) return true;
+      if (!is_here(replica)) others.push_back({replica, replica.address});
+    }
+    call_roll(context_, others, {}, node_patience);
+    return std::ranges::any_of(others, [](const Attendee& one) {
+      std::error_code ignored;
+      return one.reply || (!one.is_stopped() && !exists(one.part.dir(), ignored));
+    });
+  }
+
+  void watch_names() {
+    const auto serves = [](const Starter::Member& member) { return is_server(member.part.kind); };
+    const bool may_register = options_.await == Await::ready || shards_.owned == shards_.count;
+    if (!may_register || std::ranges::none_of(starter_.members(), serves) || !expects_names())
+      return;
+    names_ = names::subscribe(*context_.loop, *context_.network,
+                              context_.site.addresses_of(Kind::names), [](const auto&) {});
+    if (options_.await == Await::ready) return;
+    const Instant deadline = context_.loop->now() + names_patience;
+    while (!names_->complete() && context_.loop->now() < deadline) context_.run_for(5ms);
+  }
+
+  Result<> survey_shards(coordinator::NodeAdmin& nodes) {
+    nodes.ask_all({}, node_patience, [this](const auto& replies) {
       shards_ = judge_shards({replies, context_.site.shard_count}, context_.site);
       context_.loop->stop();
     });
     context_.loop->run();
+    if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
+    return {};
   }
 
-  [[nodiscard]] std::string first_awaited(Duration waited) const {
+  [[nodiscard]] std::string first_unready() const {
     for (const auto& member : starter_.members()) {
       if (!member.address) return fmt::format("{} is starting", member.part.name);
     }
-    if (!shards_.trouble.empty() && shards_.owned < shards_.count) {
+    if (nodes_ && shards_.owned < shards_.count) {
       return fmt::format("{} of {} shards are owned; {}", shards_.owned, shards_.count,
                          shards_.trouble);
     }
     for (const auto& member : starter_.members()) {
       if (!names_ || !is_server(member.part.kind)) continue;
       const names::Entry* entry = names_->find(member.part.name);
+      // A new name needs etcd, which may be on a machine that is started later.
+      if (entry == nullptr && options_.await == Await::started) continue;
       if (entry == nullptr || !entry->running() || entry->address() != member.address) {
         const auto address = io::Address::parse(*member.address);
         const bool asks =
-            options_.explain && address && waited >= std::min(explain_after, options_.patience);
+            options_.explain && address && waited() >= std::min(explain_after, options_.patience);
         const std::string why = asks ? options_.explain(context_, member.part, *address) : "";
         return fmt::format("{} is not registered{}{}", member.part.name, why.empty() ? "" : ": ",
                            why);
@@ -168,6 +224,8 @@ class Vigil {
   std::optional<coordinator::NodeAdmin> nodes_;
   std::unique_ptr<names::Subscriber> names_;
   ShardHealth shards_;
+  std::set<std::string> answered_;
+  Instant began_ = context_.loop->now();
 };
 
 /// Whether the others have rotated the key while these parts' machine was off.

@@ -11,7 +11,8 @@ struct Context;
 
 enum class Await : std::uint8_t {
   nothing,
-  /// Each part holds its folder and listens.
+  /// Each part has accepted its folder and listens. If every shard is owned, each of these servers
+  /// that has a bound name is registered too.
   started,
   /// Also, if the parts that they need are running: every shard is owned, and each of these servers
   /// is registered.

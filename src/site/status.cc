@@ -15,10 +15,11 @@ constexpr Duration patience = 1s;
 
 /// What this machine alone can tell.
 PartStatus inspect(const Part& part, bool is_here) {
+  const auto holder = find_holder(part);
   PartStatus status{.part = part,
-                    .pid = holder_of(part),
+                    .pid = holder.value_or(std::nullopt),
                     .address = part.address.port == 0 ? "" : part.address.text(),
-                    .state = is_here ? "stopped" : "unknown"};
+                    .state = is_here && holder ? "stopped" : "unknown"};
   if (!status.pid) return status;
   const auto address = published_address(part, *status.pid);
   status.address = address.value_or(status.address);
@@ -28,12 +29,10 @@ PartStatus inspect(const Part& part, bool is_here) {
 }
 
 std::vector<PartStatus> inspect_all(const Site& site) {
-  std::map<std::string, bool> is_here;
+  LocalHosts local;
   std::vector<PartStatus> parts;
   for (const Part& part : site.parts) {
-    const std::string& host = part.machine->host;
-    if (!is_here.contains(host)) is_here[host] = is_local(host);
-    parts.push_back(inspect(part, is_here[host]));
+    parts.push_back(inspect(part, local.contains(part.machine->host)));
   }
   std::ranges::sort(parts, {}, [](const PartStatus& status) {
     return std::pair(status.part.kind, status.part.number);

@@ -1,14 +1,18 @@
 #include "site/stop.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "coordinator/node_admin.h"
 #include "site/part_folder.h"
+#include "site/ports.h"
+#include "site/roll_call.h"
 
 namespace perdure::site {
 namespace {
@@ -34,23 +38,70 @@ struct Running {
   }
 };
 
-std::vector<Running> find_running(const std::vector<Part>& parts) {
+/// The parts that a command is to stop, by what their folders tell.
+struct Search {
   std::vector<Running> running;
-  for (const Part& part : parts) {
-    const auto pid = holder_of(part);
-    if (!pid) continue;
-    Fd process(::syscall(SYS_pidfd_open, *pid, 0));
-    if (process && holder_of(part) == pid) running.push_back({&part, std::move(process)});
+  /// No process holds their folders here.
+  std::vector<const Part*> absent;
+  /// Each names a part that may run on, and says why.
+  std::vector<std::string> obstacles;
+
+  Result<> look_for(const Part& part) {
+    while (const std::optional<pid_t> pid = TRY(find_holder(part))) {
+      Fd process(::syscall(SYS_pidfd_open, *pid, 0));
+      if (!process && errno != ESRCH) return fail_errno("cannot reach process {}", *pid);
+      if (!process || holder_of(part) != pid) continue;
+      if (::kill(*pid, 0) != 0 && errno == EPERM) return fail(EPERM, "it is another user's");
+      running.push_back({&part, std::move(process)});
+      return {};
+    }
+    absent.push_back(&part);
+    return {};
   }
-  return running;
+};
+
+Result<Search> search_folders(const std::vector<Part>& parts, Scope scope) {
+  Search search;
+  for (const Part& part : parts) {
+    if (const Result<> found = search.look_for(part); !found) {
+      search.obstacles.push_back(fmt::format("{}: {}", part.name, found.error().message));
+    }
+  }
+  LocalHosts local;
+  const auto is_distant = [&](const Part* part) { return !local.contains(part->machine->host); };
+  const auto distant = std::ranges::find_if(search.absent, is_distant);
+  if (distant != search.absent.end() &&
+      (scope == Scope::named ||
+       (search.running.empty() && std::ranges::all_of(search.absent, is_distant)))) {
+    const Part& part = **distant;
+    return fail(
+        EREMOTE,
+        "{} is on {} ({}), so nothing was stopped; give this command there, with --machine {}",
+        part.name, part.machine->name, part.machine->host, part.machine->name);
+  }
+  std::erase_if(search.absent, is_distant);
+  return search;
 }
 
-std::map<NodeId, io::Address> nodes_among(const std::vector<Part>& parts) {
-  std::map<NodeId, io::Address> addresses;
-  for (const Part& part : parts) {
-    if (part.kind == Kind::node) addresses.emplace(part.number, part.address);
+/// A part may run from another folder, or a server on another machine, than site.toml says.
+void ask_absent(const Context& context, Search& search, Scope scope) {
+  if (search.absent.empty()) return;
+  std::set<std::string> absent;
+  for (const Part* part : search.absent) absent.insert(part->name);
+  LocalHosts local;
+  std::vector<Attendee> attendees = find_attendees(context);
+  std::erase_if(attendees, [&](const Attendee& one) {
+    // The keeper of etcd outlives it by a moment.
+    return !absent.contains(one.part.name) || one.part.kind == Kind::etcd ||
+           (scope == Scope::this_host && !local.contains(one.address.host));
+  });
+  call_roll(context, attendees, {}, hold_patience);
+  for (const Attendee& one : attendees) {
+    if (!one.reply) continue;
+    search.obstacles.push_back(fmt::format("{}: it runs at {}, but not from {} on this machine",
+                                           one.part.name, one.address.text(),
+                                           one.part.dir().string()));
   }
-  return addresses;
 }
 
 void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_elections) {
@@ -75,19 +126,19 @@ void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_e
   context.loop->run();
 }
 
-}  // namespace
-
-Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& parts,
-                               const std::function<void(const std::string&)>& on_progress) {
-  const std::vector<Running> running = find_running(parts);
-  if (running.empty()) return 0;
-  for (const Running& one : running) one.signal(SIGCONT);
+Result<> stop_running(const Context& context, const Search& search,
+                      const std::function<void(const std::string&)>& on_progress) {
+  const std::vector<Running>& running = search.running;
   on_progress("taking checkpoints");
-  const std::map<NodeId, io::Address> addresses = nodes_among(parts);
+  std::map<NodeId, io::Address> addresses;
+  for (const Running& one : running) {
+    if (one.part->kind == Kind::node) addresses.emplace(one.part->number, one.part->address);
+  }
+  const std::size_t stopped = std::ranges::count(search.absent, Kind::node, &Part::kind);
   // The nodes run their processes again as soon as its links close, so it lasts until they are
   // gone.
   coordinator::NodeAdmin nodes(*context.loop, *context.network, addresses);
-  quiesce(context, nodes, addresses.size() == context.site.node_addresses().size());
+  quiesce(context, nodes, addresses.size() + stopped == context.site.node_addresses().size());
 
   // On SIGTERM, etcd spends seconds trying to hand over to members that are stopping too.
   for (const Running& one : running) one.signal(one.part->kind == Kind::etcd ? SIGKILL : SIGTERM);
@@ -98,10 +149,22 @@ Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& 
   }
   for (const Running& one : running) {
     if (one.ends_by(deadline + exit_patience)) continue;
-    return fail(EBUSY, "{} does not stop; it may be another user's, or be stuck on its disk",
-                one.part->name);
+    return fail(EBUSY, "{} does not stop; it may be stuck on its disk", one.part->name);
   }
-  return running.size();
+  return {};
+}
+
+}  // namespace
+
+Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& parts, Scope scope,
+                               const std::function<void(const std::string&)>& on_progress) {
+  Search search = TRY(search_folders(parts, scope));
+  for (const Running& one : search.running) one.signal(SIGCONT);
+  ask_absent(context, search, scope);
+  if (!search.running.empty()) TRY(stop_running(context, search, on_progress));
+  if (search.obstacles.empty()) return search.running.size();
+  return fail(EBUSY, "stopped {} parts, and cannot stop {} from here:\n  {}", search.running.size(),
+              search.obstacles.size(), fmt::join(search.obstacles, "\n  "));
 }
 
 }  // namespace perdure::site

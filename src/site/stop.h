@@ -8,12 +8,19 @@
 
 namespace perdure::site {
 
-/// Has the nodes among `parts` checkpoint and stop their processes, then ends all of `parts` that
-/// run on this machine, and waits until they are gone. It gives their count. If `parts` holds every
-/// node, elections are held off first, so that nothing fails over.
+enum class Scope : std::uint8_t {
+  /// Parts on other hosts are passed over.
+  this_host,
+  /// One of those is an error, and nothing is stopped.
+  named,
+};
+
+/// Has the nodes among `parts` checkpoint and stop their processes, then ends all of `parts`, and
+/// waits until they are gone. It gives their count, or fails and names those that may run on. If
+/// no node is to be left, elections are held off first, so that nothing fails over.
 ///
 /// A part that does not answer is killed, which loses nothing that was committed.
-Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& parts,
+Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& parts, Scope scope,
                                const std::function<void(const std::string&)>& on_progress);
 
 }  // namespace perdure::site

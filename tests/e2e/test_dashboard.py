@@ -67,7 +67,7 @@ def test_the_overview_follows_a_site_through_an_outage(site, browser):
 
         # Two of four racks leave no quorum, so the recovery lasts until they return.
         site.kill("node-0", "node-1", "ledger-0")
-        browser.wait_for("#health", "No quorum", "1 server down", "2 nodes down")
+        browser.wait_for("#health", "no quorum", "1 server down", "2 nodes down")
         browser.wait_for("#recovery", "no quorum", "Lost node-0, node-1")
         eventually(lambda: browser.texts(".node.down b") == ["node-0", "node-1"])
         assert browser.texts("[data-state=unowned] b") != ["0"]

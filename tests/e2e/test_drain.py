@@ -51,3 +51,20 @@ def test_a_drain_that_would_break_a_quorum_is_refused(site):
 
     site.run("drain", "node-3")
     assert drained(site) == {"node-3"}
+
+
+def test_a_repeated_drain_is_checked_as_the_first_was(site):
+    site.run("drain", "node-3")
+    site.kill("node-1")
+
+    assert "node-1 does not answer, so start it first" in site.refusal("drain", "node-3")
+
+
+def test_one_of_three_racks_is_drained_only_with_consent(empty_site):
+    site = empty_site.up(nodes=3)
+
+    assert "would have only two replicas" in site.refusal("drain", "rack-2")
+    assert not drained(site)
+
+    site.run("drain", "rack-2", "--yes")
+    assert drained(site) == {"node-2"}

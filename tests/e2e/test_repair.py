@@ -156,7 +156,7 @@ def test_shards_without_a_quorum_wait_until_their_loss_is_accepted(bank):
     for name in ("node-0", "node-1", "node-2"):
         shutil.rmtree(bank.dir / name)
     bank.run("up", "--no-wait")
-    eventually(lambda: "No quorum for 8 shards" in bank.run("status").stdout)
+    eventually(lambda: "\n8 have no quorum" in bank.run("status").stdout)
     eventually(lambda: "of the 2 other replicas needed" in bank.run("status").stdout)
 
     listed = bank.run("shard", "accept-loss", check=False)

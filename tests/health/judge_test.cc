@@ -56,7 +56,7 @@ TEST_F(HealthTest, AShardWithoutAnOwnerIsRecoveringOnlyWhileItHasAQuorum) {
   EXPECT_THAT(headlines(), ElementsAre("Recovering 1 shard"));
 
   for (const int node : {0, 1, 2}) replica(node).set_lacks_quorum(true);
-  EXPECT_THAT(headlines(), ElementsAre("No quorum for 1 shard"));
+  EXPECT_THAT(headlines(), ElementsAre("1 shard with no quorum"));
 }
 
 TEST_F(HealthTest, WhatNodesSeeInThemselvesIsSummedWithTheUrgentFirst) {

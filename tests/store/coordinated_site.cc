@@ -22,12 +22,18 @@ CoordinatedSite::CoordinatedSite(std::uint64_t seed, const Shape& shape, std::si
                .shard_count = shape.shards,
                .patience = patience,
                .survey_every = survey_every} {
-  for (std::size_t node = 0; node < shape.nodes; ++node) {
+  hosts_.emplace_back(world, "coordinator-0");
+  hosts_.emplace_back(world, "coordinator-1");
+  set_racks(racks);
+}
+
+void CoordinatedSite::set_racks(std::size_t racks) {
+  options_.roll.places.clear();
+  for (std::size_t node = 0; node < shape().nodes; ++node) {
     options_.roll.places.push_back(
         {NodeId{node}, machine(node).host(), std::to_string(node % racks)});
   }
-  hosts_.emplace_back(world, "coordinator-0");
-  hosts_.emplace_back(world, "coordinator-1");
+  for (sim::Machine& host : hosts_) host.kill();
   start_stopped_coordinators();
 }
 

@@ -15,6 +15,8 @@ class CoordinatedSite : public SimulatedSite {
 
   [[nodiscard]] sim::Machine& coordinator_host(std::size_t number) { return hosts_.at(number); }
   void start_stopped_coordinators();
+  /// As if site.toml had been edited, and the coordinators restarted.
+  void set_racks(std::size_t racks);
 
   /// As the control store has it now.
   [[nodiscard]] coordinator::Terrain terrain();

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "tests/store/coordinated_site.h"
 
 namespace perdure::store::testing {
@@ -22,6 +24,8 @@ class Repair : public ::testing::Test {
     }
     site->run_for(1s);
   }
+
+  void set_racks(std::size_t racks) { site->set_racks(racks_ = racks); }
 
   void TearDown() override { EXPECT_THAT(site->violations, IsEmpty()); }
 
@@ -88,6 +92,24 @@ TEST_F(Repair, ALostMachineIsReplacedAfterAMinuteAndGetsItsShareWhenItReturns) {
   EXPECT_TRUE(site->is_in_order());
   EXPECT_GE(replicas()[2], 14);
   EXPECT_GE(owned()[2], 3);
+}
+
+TEST_F(Repair, ASiteThatGainsAThirdRackOutlivesTheLossOfAny) {
+  make_site(6, 2);
+
+  set_racks(3);
+  site->run_for(2min);
+
+  const std::vector<int> counts = replicas();
+  EXPECT_EQ(std::reduce(counts.begin(), counts.end()), 3 * 24);
+  for (std::size_t rack = 0; rack < 3; ++rack) {
+    cut_power(rack);
+    cut_power(rack + 3);
+    site->run_for(5s);
+    for (const auto& shard : site->survey().shards) EXPECT_TRUE(shard.owner) << rack;
+    site->start_stopped_nodes();
+    site->run_for(5s);
+  }
 }
 
 TEST_F(Repair, ARackThatReturnsAfterItsRepairGetsTheSameRolesBack) {

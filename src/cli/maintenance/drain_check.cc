@@ -42,6 +42,14 @@ Result<> check_members(const Nodes& members, const ShardView& shard, const Drain
     }
   }
   const std::size_t quorum = store::quorum_of(members.size());
+  // A replica that restarts must be proven by two others, since its disk may be old.
+  if (sound >= quorum && sound <= 2 && !drain.may_leave_two) {
+    return fail(ECANCELED,
+                "shard {} would have only two replicas, as the site has three racks. If either of "
+                "their nodes then restarts, it stands still until the drained one is back. Add a "
+                "fourth rack first, or --yes to go ahead.",
+                shard.config().shard());
+  }
   if (sound >= quorum) return {};
   return fail(
       sound + catching_up >= quorum ? EAGAIN : EBUSY,

@@ -10,6 +10,8 @@ struct Drain {
   std::set<NodeId> added;
   /// With those that are drained already.
   std::set<NodeId> all;
+  /// The operator accepts shards that the restart of one more node would stop.
+  bool may_leave_two = false;
 };
 
 /// Fails unless each of their shards keeps a quorum without any drained node. The code is EAGAIN if

@@ -28,6 +28,7 @@ struct Options {
   site::Location location;
   std::vector<std::string> names;
   int timeout_s = 600;
+  bool yes = false;
 };
 
 Result<std::set<NodeId>> find_nodes(const site::Site& site, const std::vector<std::string>& names) {
@@ -60,7 +61,8 @@ class Drainer {
         deadline_(context.loop->now() + timeout) {}
 
   /// Gives how many shards moved.
-  Result<std::size_t> drain() {
+  Result<std::size_t> drain(bool may_leave_two) {
+    may_leave_two_ = may_leave_two;
     const std::size_t owned = count_owned(TRY(shards_.survey()));
     TRY(record(true));
     TRY(await_departure(owned));
@@ -101,17 +103,21 @@ class Drainer {
   /// The write fails if the list has changed since it was read, so two drains cannot both pass.
   Result<> try_to_record(bool are_drained) {
     StoredPlan stored = TRY(await_plan(context_, *control_));
-    Drain drain{.all = stored.drained()};
+    Drain drain{.added = nodes_, .all = stored.drained(), .may_leave_two = may_leave_two_};
     for (const NodeId node : nodes_) {
-      if (!are_drained) drain.all.erase(node);
-      if (are_drained && drain.all.insert(node).second) drain.added.insert(node);
+      if (are_drained) {
+        drain.all.insert(node);
+      } else {
+        drain.all.erase(node);
+      }
     }
     drained_ = drain.all;
-    if (drained_ == stored.drained()) return {};
+    // A repeat is checked too, since the machines are stopped next.
     if (are_drained) {
       TRY(check_shards_outlast(drain, TRY(shards_.survey())));
       TRY(check_etcd_outlasts(drain, context_));
     }
+    if (drained_ == stored.drained()) return {};
     stored.set_drained(drained_);
     const auto write = [&](auto done) { write_plan(*control_, stored, std::move(done)); };
     if (TRY(ask_control_store<bool>(context_, write))) return {};
@@ -168,6 +174,7 @@ class Drainer {
   Shards shards_;
   std::set<NodeId> nodes_;
   Instant deadline_;
+  bool may_leave_two_ = false;
   /// What the control store last said.
   std::set<NodeId> drained_;
   Progress progress_;
@@ -192,7 +199,7 @@ Result<int> drain(const Options& options) {
   const site::Context context = TRY(open_site(options.location));
   const std::set<NodeId> nodes = TRY(find_nodes(context.site, options.names));
   const std::size_t moved =
-      TRY(Drainer(context, nodes, std::chrono::seconds(options.timeout_s)).drain());
+      TRY(Drainer(context, nodes, std::chrono::seconds(options.timeout_s)).drain(options.yes));
   fmt::print("Drained {}: {} shards moved. No process runs there until `perdure undrain`.\n",
              fmt::join(options.names, ", "), moved);
   mention_servers(nodes, context.site);
@@ -223,12 +230,15 @@ CLI::App& add(CLI::App& app, const Help& help, const std::shared_ptr<Options>& o
 
 void add_drain_commands(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  add(app,
-      {"drain",
-       "Move the processes off a node or rack and keep them off, so that it can be stopped",
-       "perdure drain rack-2"},
-      options, drain)
-      .add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
+  CLI::App& drainer =
+      add(app,
+          {"drain",
+           "Move the processes off a node or rack and keep them off, so that it can be stopped",
+           "perdure drain rack-2"},
+          options, drain);
+  drainer.add_flag("--yes", options->yes,
+                   "Go ahead even if shards are left with only two replicas");
+  drainer.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->check(CLI::PositiveNumber)
       ->type_name("SECONDS");
   add(app, {"undrain", "Let a drained node or rack run processes again", "perdure undrain rack-2"},

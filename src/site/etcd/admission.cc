@@ -91,6 +91,10 @@ class Applicant {
       if (ask(witness, Door::clients, "/v3/kv/range", any_key.dump())) {
         caught_up_.insert(witness.name);
       }
+    } else if (const auto gone = std::find_if(members.begin(), members.end(),
+                                              std::bind_front(&Applicant::is_replaced, this));
+               gone != members.end()) {
+      change_members(witness, "remove", {{"ID", gone->at("id").dump()}});
     } else if (self == members.end()) {
       change_members(witness, "add", {{"peerURLs", urls}});
     } else if (self->contains("clientURLs")) {  // A member gains these when it first takes part.
@@ -101,15 +105,36 @@ class Applicant {
     return std::nullopt;
   }
 
+  /// Whether site.toml has no member at this one's address, and nothing answers there. etcd admits
+  /// no other while it is listed.
+  [[nodiscard]] bool is_replaced(const Json& member) const {
+    constexpr std::string_view scheme = "https://";
+    const std::string url = member.value(Json::json_pointer("/peerURLs/0"), "");
+    const auto is_listed = [&](const Part& one) {
+      return etcd_url(one.address, Door::peers) == url;
+    };
+    if (is_founding() || !url.starts_with(scheme) || std::ranges::any_of(members_, is_listed))
+      return false;
+    std::string place = url.substr(scheme.size());
+    std::erase_if(place, [](char letter) { return letter == '[' || letter == ']'; });
+    const Result<io::Address> address = io::Address::parse(place);
+    return address && !ask(*address, "/members", "");
+  }
+
   void change_members(const Part& through, const std::string& verb, const Json& request) const {
     if (ask(through, Door::clients, "/v3/cluster/member/" + verb, request.dump())) {
-      spdlog::info("this member's data was lost, so etcd was asked to {} it", verb);
+      spdlog::info("this member has no data, so etcd was asked to {} {}", verb, request.dump());
     }
   }
 
   Result<std::string> ask(const Part& member, Door door, const std::string& path,
                           const std::string& body = "") const {
-    control::Gateway gateway(*context_.loop, context_.keys, {address_of(member.address, door)});
+    return ask(address_of(member.address, door), path, body);
+  }
+
+  Result<std::string> ask(const io::Address& address, const std::string& path,
+                          const std::string& body) const {
+    control::Gateway gateway(*context_.loop, context_.keys, {address});
     return context_.wait_for<std::string>(
         [&](auto done) { gateway.request(path, body, std::move(done)); });
   }

@@ -1,0 +1,147 @@
+"""After status 0, `up` has started and `down` has stopped all that they were asked to."""
+
+import fcntl
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from conftest import PERDURE, eventually
+from hosts import Hosts
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+class Machines:
+    """Each has a network namespace, and its own folder with a copy of site.toml and the key."""
+
+    def __init__(self, hosts, make_site):
+        self.hosts = hosts
+        self.sites = [make_site() for _ in hosts.addresses]
+        for site, address in zip(self.sites, hosts.addresses):
+            site.command = hosts.on(address, PERDURE)
+            site.dir.mkdir()
+            (site.dir / "key").touch(0o600)
+            (site.dir / "key").write_text((hosts.folder / "key").read_text())
+
+    def __getitem__(self, number):
+        return self.sites[number]
+
+    def describe(self, *parts):
+        """Takes the parts of each machine, as words."""
+        text = "version = 1\nshards = 4\n"
+        for number, names in enumerate(parts):
+            text += (f'[[machine]]\nname = "m{number}"\nrack = "r{number}"\nport = 11000\n'
+                     f'host = "{self.hosts.addresses[number]}"\nparts = {names.split()}\n')
+        for site in self.sites:
+            (site.dir / "site.toml").write_text(text)
+
+
+@pytest.fixture
+def machines(tmp_path, make_site):
+    with Hosts(tmp_path, 2) as hosts:
+        made = Machines(hosts, make_site)
+        try:
+            yield made
+        finally:
+            for site in made.sites:
+                site.tear_down()
+
+
+def state(site, part):
+    return site.parts()[part]["state"]
+
+
+def has_ledger(site):
+    return site.run("ledger", "open", "customer", 5, check=False).returncode == 0
+
+
+@needs_root
+def test_each_machine_starts_and_stops_only_its_own_parts(machines):
+    machines.describe("node-0 names-0 etcd-0 coordinator-0 ledger-0", "node-1")
+    assert "Started 5 of the 6" in machines[0].run("up").stdout
+    assert "Started 1 of the 6" in machines[1].run("up").stdout
+    assert not (machines[0].dir / "node-1").exists()
+    eventually(lambda: has_ledger(machines[0]))
+    machines[0].run("run", "--detach", "--name", "p", "--count", 4, "--", "sleep", 1000)
+
+    for option in (["--machine", "m0"], ["--only", "ledger-0"], ["--only", "node-*"]):
+        assert "is on m0" in machines[1].refusal("down", *option)
+    assert {part["state"] for part in machines[1].parts().values()} == {"running"}
+
+    assert "Stopped 1 of the 6" in machines[1].run("down").stdout
+    machines[1].run("up")
+    machines[0].run("checkpoint", "p-*")
+
+
+@needs_root
+def test_a_refused_server_fails_up_though_names_is_on_another_machine(machines):
+    machines.describe("node-0 names-0 etcd-0 coordinator-0", "ledger-0")
+    for number in (0, 1):
+        machines[number].run("up", "--machine", f"m{number}")
+    eventually(lambda: has_ledger(machines[1]))
+
+    for option in (["--only", "ledger-0"], ["--machine", "m1"]):
+        machines[1].run("down", *option)
+        shutil.rmtree(machines[1].dir / "ledger-0")
+        assert "ledger-0 exited with status 1" in machines[1].refusal("up", *option)
+
+
+@needs_root
+def test_a_member_of_etcd_is_replaced_at_another_address(machines):
+    first = "node-0 names-0 coordinator-0 etcd-0 etcd-1"
+    machines.describe(first + " etcd-2", "")
+    site = machines[0].up()
+
+    def writes():
+        return site.run("node", "retire", "node-0", "--undo", check=False).returncode == 0
+
+    eventually(writes)
+    site.kill("etcd-2")
+    machines.describe(first, "etcd-2")
+    machines[1].run("up", "--machine", "m1")
+    eventually((machines[1].dir / "etcd-2/data/member/wal").exists, "the new member to start")
+    site.kill("etcd-1")
+
+    eventually(writes)
+
+
+@needs_root
+def test_a_part_in_another_pid_namespace_is_not_taken_for_stopped(lone):
+    lone.command = ["unshare", "--pid", "--fork", "--mount-proc", PERDURE]
+    try:
+        assert "ledger-0: its folder" in lone.refusal("down", "--only", "ledger-0")
+        assert state(lone, "ledger-0") == "running"
+    finally:
+        lone.command = [PERDURE]
+
+
+def test_a_copy_of_the_site_file_in_another_folder_stops_nothing_and_says_so(lone):
+    for name in ("site.toml", "key"):
+        shutil.copy(lone.dir / name, lone.work)
+
+    refusal = lone.refusal("down", "--dir", lone.work)
+
+    assert "node-0: it runs at" in refusal and "ledger-0: it runs at" in refusal
+
+
+def test_a_part_that_has_read_its_own_lock_still_holds_its_folder(lone):
+    pid = lone.parts()["storage-0"]["pid"]
+    os.link(lone.dir / "storage-0/lock", lone.dir / "storage-0/files/backup")
+    lone.run("storage", "cat", "backup")
+    lone.run("storage", "rm", "backup")
+
+    def has_lost_a_lock():
+        with open(lone.dir / "storage-0/lock", "r+") as lock:
+            try:
+                fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 1 << 62)
+            except OSError:
+                return False
+        return True
+
+    eventually(has_lost_a_lock, "the server to close the file")
+
+    assert lone.parts()["storage-0"]["pid"] == pid
+    assert "already running" in lone.refusal("serve", "storage")
+    assert "Stopped 1 of" in lone.run("down", "--only", "storage-0").stdout
+    assert not [*Path(f"/proc/{pid}").glob("fd/*")]
