@@ -31,6 +31,7 @@ PartStatus inspect(const Part& part, bool is_here) {
 std::vector<PartStatus> inspect_all(const Site& site) {
   LocalHosts local;
   std::vector<PartStatus> parts;
+  parts.reserve(site.parts.size());
   for (const Part& part : site.parts) {
     parts.push_back(inspect(part, local.contains(part.machine->host)));
   }
