@@ -156,9 +156,12 @@ class Call(Generic[T]):
         result = self._receiver.result
         # No handler runs between the mark and the raise or the return.
         if result.error != 0:
-            error = _error_of(result)
-            self._is_given = not result.flags & _library.TIMED_OUT
-            raise error
+            # In a variable, the error would keep this call alive in a cycle.
+            try:
+                raise _error_of(result)
+            except CallError:
+                self._is_given = not result.flags & _library.TIMED_OUT
+                raise
         self._reply = self._reply or _reply_of(result)
         value = self._decode(self._reply)
         self._reply, self._is_given = None, True

@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import gc
 import signal
 import threading
 import unittest
+import weakref
 
 import perdure
 from perdure import Lease, Ledger, Queue
@@ -71,6 +73,19 @@ class Cases(unittest.TestCase):
         with self.refused(errno.ETIMEDOUT):
             queue.take(timeout=0.01)
         queue.start_take()
+        queue.enqueue("job")
+        self.assertEqual(queue.length(), (1, 0))
+
+    def test_a_take_that_is_dropped_after_its_timeout_ends_at_once(self):
+        queue = open_queue("dropped")
+        call = queue.start_take()
+        dropped = weakref.ref(call)
+        gc.disable()
+        self.addCleanup(gc.enable)
+        with contextlib.suppress(perdure.CallError):
+            call.wait(0.01)
+        del call
+        self.assertIsNone(dropped())
         queue.enqueue("job")
         self.assertEqual(queue.length(), (1, 0))
 
