@@ -28,6 +28,7 @@ STAMPER = """
 file = os.open("/dev/shm/beat", os.O_WRONLY | os.O_CREAT)
 os.unlink("/dev/shm/beat")
 start = time.time_ns()
+os.fstat(file)
 sum(range(3_000_000))
 os.write(file, b"x")
 print(os.fstat(file).st_mtime_ns - start > 1_000_000)

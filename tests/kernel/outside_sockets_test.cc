@@ -33,12 +33,16 @@ calls::Outcome take_all(const calls::Operation&) {
 
 TEST(OutsideSockets, AnsweredSendsOnIdleSocketsDoNotFillTheTableOfCalls) {
   Process run(
-      python("lines = [connect() for _ in range(100)]\n"
-             "print(sum(line.send(b'x') for line in lines for _ in range(60)))"));
+      python("lines = [connect() for _ in range(10)]\n"
+             "print(sum(line.send(b'x') for line in lines for _ in range(60)))\n"
+             "os.read(os.pipe()[0], 1)"));
   run.outside.network = take_all;
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "6000\n"}));
-  EXPECT_EQ(run.outside.calls_remembered(), 0);
+  ASSERT_EQ(run.advance(), kernel::Kernel::State::blocked);
+
+  EXPECT_EQ(run.stream(outside::standard_output), "600\n");
+  // What opened each socket, and a receive on it.
+  EXPECT_LE(run.outside.calls_remembered(), 20);
 }
 
 TEST(OutsideSockets, BytesThatAPeerNeverTookFailTheProcess) {
