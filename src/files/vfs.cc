@@ -143,13 +143,20 @@ std::vector<std::string> Vfs::servers_with_locks() const {
 
 Result<> Vfs::sync(Memo& memo) {
   TRY(parts_->writes.wait_for_all(memo));
+  for (const auto& mount : parts_->mounts) {
+    // sync(2) reports no error.
+    Result<> synced = mount->sync(memo, std::nullopt, Mount::Extent::server);
+    if (!synced && must_run_again(synced.error())) return synced;
+  }
   return sync_streams(outside(), memo);
 }
 
 Result<> Vfs::sync(Memo& memo, const File& file) {
-  TRY(sync(memo));
+  TRY(parts_->writes.wait_for_all(memo));
+  TRY(sync_streams(outside(), memo));
   const auto* mounted = dynamic_cast<const MountedFile*>(&file);
   if (mounted == nullptr || is_old_emulation()) return {};
+  TRY(mounted->mount().sync(memo, mounted->handle(), Mount::Extent::server));
   WriteBehind& writes = parts_->writes;
   return writes.lost().confirm_server(MountedInode::of(mounted->first_status()), writes.author());
 }

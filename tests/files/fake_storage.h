@@ -23,6 +23,9 @@ class FakeStorage {
   void fail_writes_with(int error) { write_error_ = error; }
   [[nodiscard]] std::size_t open_handles() const { return handles_.size(); }
 
+  /// At each PERDURE_OP_SYNC, the size of its handle's file, or -1 if it was for all files.
+  std::vector<std::int64_t> synced_sizes;
+
   /// What a path is relative to, and how many of its bytes said so.
   struct Start {
     int fd = -1;

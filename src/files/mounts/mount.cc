@@ -101,6 +101,15 @@ Result<const calls::Outcome*> Mount::ask_file(Memo& memo, HandleId handle,
   return outcome;
 }
 
+Result<> Mount::sync(Memo& memo, std::optional<HandleId> handle, Extent extent) {
+  if (services_.is_old_emulation() || (!handle && !root_)) return {};
+  const auto operation = make_operation(PERDURE_OP_SYNC, {extent == Extent::server ? 1 : 0});
+  const auto synced = handle ? ask_file(memo, *handle, operation) : ask_folder(memo, operation);
+  // A server of release 0.1.0 has only its log to offer.
+  if (synced || synced.error().code == EOPNOTSUPP) return {};
+  return std::unexpected(synced.error());
+}
+
 Mount::Route Mount::route_to(Place& place, bool may_use_anchor) const {
   const auto* anchor = dynamic_cast<MountedFile*>(place.anchor.get());
   const auto after = [&](std::size_t size) {

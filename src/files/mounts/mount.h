@@ -30,6 +30,10 @@ class Mount final : public FileSystem {
 
   /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
   Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
+  enum class Extent : std::uint8_t { file, server };
+  /// Puts answered writes on their files' own disks. With no handle it asks on the root, unless the
+  /// image has not used this mount.
+  Result<> sync(Memo& memo, std::optional<HandleId> handle, Extent extent);
   [[nodiscard]] Result<Status> status_from(const calls::Outcome& outcome) const;
   /// These two take paths from the mount's own folder, and fail at a link.
   Result<const calls::Outcome*> ask_folder(Memo& memo, const calls::Operation& operation);

@@ -52,7 +52,9 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool
     const Result<> taken = try_to_set(memo, id, lock);
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
     const auto freed = memo.ask(Key("await lock"), [&] {
-      return call(owner.handle, about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock));
+      calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
+      if (!services_.is_old_emulation()) wait.add_numbers(lock.pid);
+      return call(owner.handle, std::move(wait));
     });
     if (!freed && freed.error().code == blocked_code) return waiting();
     TRY(outcome_of(*TRY(freed)));
