@@ -5,9 +5,10 @@ server's folder, or another hard link lacked them. The round of syncs that start
 
 **Cause.** `fsync` only waited for the writes' answers. The redo finds a file by its path, and dropped the edits of one whose known name a call had removed.
 
-**Fix.** `PERDURE_OP_SYNC` waits for a round that covers the file, and its edits leave the log before the reply. `fsync`, `fdatasync`, `O_SYNC`, `sync` and `syncfs` send it.
+**Fix.** `PERDURE_OP_SYNC` waits for a round that covers the file, and its edits leave the log before the reply. `fsync`, `fdatasync`, `O_SYNC`, `sync` and `syncfs` send it,
+as does `perdure storage put`.
 A file is also synced before one of its several names is removed, and after each edit while the server knows none of its names. The redo stays, for `close`.
 
-**Tests.** `OwnDisk.*`.
+**Tests.** `OwnDisk.*`, `MountSync.*`.
 
 **Cost.** An `fsync` is one more call, with a sync of the edited files and a commit. That was not measured. A server of 0.1.0 lacks the operation, and `fsync` then means what it did.
