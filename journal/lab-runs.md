@@ -142,6 +142,23 @@ and 914. The baseline [never settled at this scale](baseline.md). Half of a resu
 
 **A checkpoint seemed younger than it was** (P3, `stepped-clocks`), when the wall clock was set back while it was being stored. It is now dated by the steady clock.
 
+## On the rebuilt call path
+
+Each has a fresh seed and its disks in memory. The host had 32 cores, and ran compilers and other tests meanwhile, so the times
+say little about speed. "Load" is the range of its load average.
+
+| Scenario | Scale | Commit | Seed | Load | Calls | Verdict | Failovers | Timeouts; false ones | Resumed, s | p50, p99, ms |
+|---|---|---|--:|---|--:|---|--:|--:|--:|--:|
+| `random`, 6 min | `tiny` | `349570d` | 87866 | 87 to 144 | 290,354 | passed | 495 | 9,661; 3 | | 4.9, 25 |
+| `random`, 5 min, ThreadSanitizer | `tiny` | `61eb820` | 51703 | 46 to 96 | 284,340 | passed, with no report | 371 | 6,286; 0 | | 7.9, 42 |
+| `steady` | `small` | `349570d` | 86837 | 85 to 116 | 594,687 | passed | 0 | 0; 0 | | 8.4, 37 |
+| `site-restart` | `small` | `349570d` | 15587 | 88 to 117 | 615,798 | passed | 0 | 0; 0 | 4.8 | 8.1, 36 |
+| `rack-loss` | `small` | `349570d` | 47306 | 114 to 146 | 833,881 | passed | 400 | 16,362; 0 | 7.6 | 8.1, 28 |
+
+- The three false timeouts came within 2 s of each other, 16 s into a `slow_link` of one rack. We did not show whether the link's queue or the busy host caused them.
+- Only the first run reached every case of P11.
+- The sanitizer's build did not link at first, since the lab's noise program is static (`83075a1`).
+
 ## Open
 
 - **P10 in that hour.** The late calls were in the `slow-disk` episodes that kept one rack at 5 MiB/s and 20 ms for 48 to 74 s. The longest took 78 s.
