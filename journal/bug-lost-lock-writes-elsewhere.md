@@ -5,9 +5,9 @@ past its term. Once resumed, it overwrote the second's update, and both reported
 
 **Cause.** Only calls to the lock's own server carried the token.
 
-**Fix.** After a resume, a change on any other mount and a write through the client library first ask each lock's server
-whether the lock still stands. If not, they fail with `EIO` until the lock is closed or unlocked. The stub starts no
-calls by itself meanwhile.
+**Fix.** After a resume, a change on any other mount, a write through the client library and a TCP connection to the
+outside first ask each lock's server whether the lock still stands. If not, they fail with `EIO` until the lock is
+closed or unlocked. The stub starts no calls by itself meanwhile.
 
 **Test.** `tests/e2e/test_lost_locks.py`.
 

@@ -1,11 +1,13 @@
 """A process that has lost a lock on one server, and would change something on another."""
 
+import socket
+
 import pytest
 from conftest import BUILD
 from payments import open_accounts
 
 HOLDER = """
-import errno, fcntl, os, signal, sys
+import errno, fcntl, os, signal, socket, sys
 sys.path.insert(0, "/locks")
 import perdure
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
@@ -25,6 +27,7 @@ def attempt(change):
 changes = [lambda: ledger.start_transfer("customer", "carrier", 1).wait(),
            lambda: ledger.transfer("customer", "carrier", 1),
            lambda: os.write(data, b"1"),
+           lambda: socket.socket().connect(("127.0.0.1", int(sys.argv[1]))),
            lambda: os.ftruncate(data, 1),
            lambda: os.close(os.open("/data/new", os.O_WRONLY | os.O_CREAT))]
 print(*map(attempt, changes))
@@ -33,15 +36,21 @@ print(*map(attempt, changes))
 """
 
 
+@pytest.fixture
+def port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield listener.getsockname()[1]
+
+
 @pytest.mark.parametrize("is_taken", [True, False])
-def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, is_taken):
+def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, port, is_taken):
     site = open_accounts(empty_site.up(nodes=1, storage=2))
     site.run("storage", "mkdir", "--server", "storage-0", "perdure")
     for file in (BUILD / "python" / "perdure").glob("*.*"):
         site.run("storage", "put", "--server", "storage-0", file, "perdure/")
     mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
     site.run("run", "--detach", "--name", "holder", "--lock-term", 1, "--grant", "ledger-0",
-             *mounts, "--", "/usr/bin/python3", "-c", HOLDER)
+             *mounts, "--", "/usr/bin/python3", "-c", HOLDER, port)
     site.wait_for_lines("holder", 1)
     site.run("pause", "holder")
     if is_taken:
@@ -53,5 +62,5 @@ def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, is_taken):
 
     site.run("wait", "holder")
     _, holding, afterwards = site.run("logs", "holder").stdout.splitlines()
-    assert holding.split() == ["EIO" if is_taken else "done"] * 5
-    assert afterwards.split() == ["done"] * 5
+    assert holding.split() == ["EIO" if is_taken else "done"] * 6
+    assert afterwards.split() == ["done"] * 6

@@ -148,6 +148,7 @@ Result<> InternetSocket::connect_outside(const Syscall& call, const InternetAddr
     return call.unsupported("TCP connection from a chosen port", EADDRNOTAVAIL);
   }
   if (is_first) {
+    TRY(call.vfs().confirm_locks(memo));
     TRY(open_line(call, peer.bytes()));
     state_.set_is_connecting(!call.is_old_emulation());
   }
