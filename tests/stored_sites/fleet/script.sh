@@ -13,6 +13,7 @@ while :; do
   total=$((total + job))
   cat "job-$job" >/tmp/letter &
   wait $!
+  # shellcheck disable=SC2002 # The pipe is wanted.
   letter=$(cd /tmp && cat letter | cat)
   echo "$letter $total $$@$(uname -n)" >/var/tmp/line
   cat /var/tmp/line >>./done
