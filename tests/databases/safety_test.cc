@@ -1,5 +1,7 @@
 // Whose data a server takes, under which settings it commits, and whom it tells its password.
 
+#include <fstream>
+
 #include "kit/postgres/parameters.h"
 #include "tests/databases/support.h"
 
@@ -270,6 +272,21 @@ TEST_P(Tls, AnAuthorityThatCannotBeReadIsNamed) {
   start();
 
   EXPECT_THAT(complaint(open(url + "-absent")), HasSubstr("certificate-absent"));
+}
+
+struct PostgresTls : Tls {};
+INSTANTIATE_TEST_SUITE_P(Databases, PostgresTls, ::testing::Values(Kind::postgres), name_of);
+
+TEST_P(PostgresTls, IsNotDemandedWhereNoPasswordIsAtStake) {
+  start();
+  const std::string at = by_another_name(without_options());
+  const std::string anonymous = "postgresql://perdure" + at.substr(at.find('@'));
+  ::setenv("HOME", file("").c_str(), 1);
+
+  EXPECT_THAT(complaint(open(anonymous)), HasSubstr("no password supplied"));
+
+  std::ofstream(file(".pgpass")) << "*:*:*:*:secret\n";
+  EXPECT_THAT(complaint(open(anonymous)), HasSubstr("certificate"));
 }
 
 struct ClientTls : Tls {};

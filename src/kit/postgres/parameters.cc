@@ -66,12 +66,11 @@ bool are_all_ports(const std::string& ports) {
   });
 }
 
-bool has_own_authorities() {
+bool is_in_home(const char* file) {
   const char* home = std::getenv("HOME");
   const passwd* user = home == nullptr ? ::getpwuid(::geteuid()) : nullptr;
   if (user != nullptr) home = user->pw_dir;
-  return home != nullptr &&
-         ::access((std::filesystem::path(home) / ".postgresql/root.crt").c_str(), F_OK) == 0;
+  return home != nullptr && ::access((std::filesystem::path(home) / file).c_str(), F_OK) == 0;
 }
 
 /// `chosen` has the URL's values, and then the environment's.
@@ -83,16 +82,19 @@ Result<> protect(Values& values, Values chosen) {
       (!has_service || names_place)) {
     return {};
   }
-  const std::string& mode = chosen["sslmode"];
-  if (mode.empty() || mode == "verify-full") {
-    values["sslmode"] = "verify-full";
-    if (!chosen.contains("sslrootcert") && !has_service && !has_own_authorities()) {
+  const bool has_authority = chosen.contains("sslrootcert") || is_in_home(".postgresql/root.crt");
+  const bool may_have_password = chosen.contains("password") || chosen.contains("passfile") ||
+                                 has_service || is_in_home(".pgpass");
+  const char* usual_mode = may_have_password || has_authority ? "verify-full" : "prefer";
+  const std::string& mode = chosen.try_emplace("sslmode", usual_mode).first->second;
+  values["sslmode"] = mode;
+  if (mode == "verify-full") {
+    if (!has_authority && !has_service) {
       const char* file = std::getenv(X509_get_default_cert_file_env());
       values["sslrootcert"] = file != nullptr ? file : X509_get_default_cert_file();
     }
     return {};
   }
-  values["sslmode"] = mode;
   if (mode == "verify-ca") return {};
   if (chosen.contains("password") || has_service) {
     return fail(EINVAL,
