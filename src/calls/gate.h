@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <string>
+#include <vector>
 
 #include "base/fifo.h"
 #include "calls/rpc.h"
@@ -39,6 +41,12 @@ class Gate {
   bool retire(Rpc& rpc, Mark result);
   /// Lets the server free the handle's records up to `sequence`, and its mark too if `closed`.
   void settle(Route& route, HandleId handle, std::uint64_t sequence, bool closed, Mark causes);
+  /// No further call leaves by this route until it is released.
+  void hold(const Route& route) { held_.push_back(&route); }
+  void release(const Route& route);
+  [[nodiscard]] bool is_held(const Route* route) const {
+    return std::ranges::find(held_, route) != held_.end();
+  }
   /// A server has found this life fenced or diverged, so nothing more may leave.
   void shut() { is_shut_ = true; }
 
@@ -85,6 +93,7 @@ class Gate {
   boost::unordered_flat_map<HandleId, Lane, std::hash<HandleId>> lanes_;
   /// In the order of their causes. There are at most three for each call.
   Fifo<Wait, 3> waits_;
+  std::vector<const Route*> held_;
   Caller caller_;
 
   Client& client_;

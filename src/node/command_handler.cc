@@ -22,6 +22,10 @@ using remote::Request;
 constexpr std::size_t read_bytes_max = 4 << 20;
 constexpr Duration room_check_every = 1s;
 constexpr Duration room_wait_max = 5s;
+/// Long enough for a node to give up a silent connection, and to make another.
+constexpr Duration farewell_wait_max = 9s;
+/// The same for a server that is connected, and so only busy.
+constexpr Duration busy_farewell_wait_max = 1min;
 
 Reply reply_about(const Process& process) {
   Reply reply;
@@ -83,7 +87,25 @@ void CommandHandler::serve(Request request, Responder responder) {
   auto job =
       std::make_unique<Job>(std::move(request), std::move(responder), facilities_.loop.now());
   if (job->request.has_spawn()) return spawn(std::move(job));
+  if (job->request.has_taker()) return end_if_lost(std::move(job));
   act(std::move(job));
+}
+
+void CommandHandler::end_if_lost(JobPtr job) {
+  const Request::Taker& taker = job->request.taker();
+  const std::optional<ProcessId> id = ProcessId::parse(taker.process());
+  if (!id) return job->responder.refuse({EINVAL, "the request names no process"});
+  // A process takes nothing before its first base is committed.
+  if (shard_.has_had(*id)) return confirm(std::move(job), {});
+  process::Base base;
+  base.mutable_spec()->set_name(job->request.name());
+  base.mutable_standing()->set_state(Standing::PURGED);
+  base.mutable_standing()->set_has_abandoned_calls(true);
+  *base.mutable_checkpoint()->mutable_servers() = taker.servers();
+  base.mutable_checkpoint()->mutable_parting()->set_manner(calls::Parting::UNKNOWN);
+  shard_.adopt(process::History::create(shard_.log(), *id, std::move(base)));
+  Reply reply = reply_about(*shard_.with_id(*id));
+  confirm_when_settled(std::move(job), std::move(reply), "was lost");
 }
 
 void CommandHandler::spawn(JobPtr job) {
@@ -151,8 +173,14 @@ void CommandHandler::create(JobPtr job) {
   const std::string& name = job->request.name();
   const auto id = process::stored_id<ProcessId>(spawn.process());
   Process* earlier = shard_.find(name);
+  const auto confirm_start = [&](const Process& process) {
+    Reply reply = reply_about(process);
+    if (!spawn.replace()) return confirm(std::move(job), std::move(reply));
+    reply.set_needs_acknowledgement(process.history().launch().is_unacknowledged());
+    confirm_when_settled(std::move(job), std::move(reply), "has been replaced");
+  };
   if (earlier != nullptr && earlier->history().origin() == spawn.process()) {
-    return confirm(std::move(job), reply_about(*earlier));
+    return confirm_start(*earlier);
   }
   if (shard_.has_had(id)) {
     Reply reply;
@@ -161,10 +189,10 @@ void CommandHandler::create(JobPtr job) {
     reply.mutable_process()->set_state(remote::ProcessInfo::removed);
     return confirm(std::move(job), std::move(reply));
   }
+  process::Base base = first_base_for(spawn, earlier == nullptr ? nullptr : &earlier->history());
   if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
-    const bool is_repeat =
-        !spawn.replace() && !earlier->has_ended() && is_same_run(earlier->history().spec(), spawn);
-    if (is_repeat) return confirm(std::move(job), reply_about(*earlier));
+    if (is_repeat(spawn, earlier->history()) && !earlier->is_killed())
+      return confirm_start(*earlier);
     if (!spawn.replace()) {
       return confirm(
           std::move(job),
@@ -186,9 +214,8 @@ void CommandHandler::create(JobPtr job) {
   if (shard_.log().room().reported().bytes == 0) {
     return job->responder.refuse(no_room(shard_, "another process"));
   }
-  shard_.create(id, spawn.spec());
-  Reply reply = reply_about(*shard_.find(name));
-  confirm(std::move(job), std::move(reply));
+  shard_.create(id, std::move(base));
+  confirm_start(*shard_.find(name));
 }
 
 void CommandHandler::act(JobPtr job) {
@@ -238,6 +265,12 @@ void CommandHandler::act(JobPtr job) {
     case Request::kWithdrawUpgrade:
       shard_.upgrades().on_input(*process, UpgradeInput::withdrawal);
       return confirm(std::move(job), reply_about(*process));
+    case Request::kAcknowledge:
+      if (process::Launch launch = process->history().launch(); launch.is_unacknowledged()) {
+        launch.set_is_unacknowledged(false);
+        process->history().append(launch);
+      }
+      return confirm(std::move(job), {});
     case Request::kSignal:
       if (request.signal() < 1 || request.signal() > SIGRTMAX) break;
       return signal(std::move(job), *process);
@@ -250,10 +283,12 @@ void CommandHandler::act(JobPtr job) {
 void CommandHandler::answer_for_absent(JobPtr job, const Process* other) {
   const Request& request = job->request;
   // An earlier copy of the request may have done it.
-  const bool is_done = !request.origin().empty() && request.has_command() &&
-                       (request.command() == Request::KILL ||
-                        (other == nullptr && request.command() >= Request::REMOVE));
-  if (is_done) return confirm(std::move(job), {});
+  if (!request.origin().empty() && request.has_command()) {
+    if (request.command() == Request::KILL)
+      return confirm_when_settled(std::move(job), {}, "has ended");
+    if (other == nullptr && request.command() >= Request::REMOVE)
+      return confirm(std::move(job), {});
+  }
   const std::string name = request.name();
   if (other != nullptr) return confirm(std::move(job), fail(ESTALE, "{} has been replaced", name));
   confirm(std::move(job), fail(ENOENT, "no process is named {}; `perdure ps` lists them", name));
@@ -269,7 +304,10 @@ void CommandHandler::command(JobPtr job, Process& process) {
   switch (job->request.command()) {
     case Request::KILL:
       process.kill();
-      is_done = process.has_ended();
+      if (process.has_ended()) {
+        return confirm_when_settled(std::move(job), reply_about(process), "has ended");
+      }
+      is_done = false;
       break;
     case Request::PAUSE:
       process.pause();
@@ -405,6 +443,28 @@ void CommandHandler::retry_on_change(JobPtr job, Process& process,
   process.watch(lifetime_.guard([this, step, job = std::move(job)]() mutable {
     if (job->must_finish || job->responder.is_wanted()) (this->*step)(std::move(job));
   }));
+}
+
+void CommandHandler::confirm_when_settled(JobPtr job, Reply reply, std::string_view done) {
+  const std::string name = job->request.name();
+  process::Farewells& farewells = shard_.log().farewells();
+  std::vector<std::string> servers = farewells.in_doubt(name);
+  std::erase_if(servers, [&](const std::string& server) { return !facilities_.may_exist(server); });
+  if (servers.empty()) return confirm(std::move(job), std::move(reply));
+  const bool is_away = !facilities_.client.state_of(servers.front()).trouble.empty();
+  if (facilities_.loop.now() - job->arrived_at >=
+      (is_away ? farewell_wait_max : busy_farewell_wait_max)) {
+    return confirm(std::move(job),
+                   fail(ETIMEDOUT,
+                        "{} {}, but {} does not answer, and may yet run a write that was under "
+                        "way; repeat this command until it does",
+                        name, done, servers.front()));
+  }
+  farewells.after(name, servers.front(), lifetime_.guard([this] { farewell_watchers_.notify(); }));
+  farewell_watchers_.add(
+      lifetime_.guard([this, job = std::move(job), reply = std::move(reply), done]() mutable {
+        confirm_when_settled(std::move(job), std::move(reply), done);
+      }));
 }
 
 void CommandHandler::confirm(JobPtr job, Result<Reply> reply) {

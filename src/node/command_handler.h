@@ -42,6 +42,7 @@ class CommandHandler {
   /// Refuses the job if the disks fill while `pin` is on its way, and stay full.
   void watch_room(Job& job, std::shared_ptr<const process::Pin> pin, Instant fitted_at);
   void create(JobPtr job);
+  void end_if_lost(JobPtr job);
   void act(JobPtr job);
   /// Its process has been removed or replaced. `other` has the name, if any has.
   void answer_for_absent(JobPtr job, const Process* other);
@@ -58,10 +59,14 @@ class CommandHandler {
 
   /// Runs the job again after the process's next change.
   void retry_on_change(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
+  /// Confirms the reply once no server can run a write that an ended process of the name has
+  /// abandoned. If that takes long it fails, and says what has been `done`.
+  void confirm_when_settled(JobPtr job, remote::Reply reply, std::string_view done);
   void confirm(JobPtr job, Result<remote::Reply> reply);
 
   process::Facilities& facilities_;
   Shard& shard_;
+  Watchers farewell_watchers_{facilities_.loop};
   ChangeOrder order_{shard_.log().ballot()};
   ImageLoans loans_{facilities_, shard_};
   Lifetime lifetime_;

@@ -17,8 +17,6 @@ using process::Standing;
 
 /// How long a killed process may wait for its last writes.
 constexpr Duration kill_grace = 2s;
-/// A server that is down must not hold up calls to the others.
-constexpr Duration farewell_wait_max = 1s;
 constexpr std::size_t reports_max = 32;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
 constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
@@ -80,17 +78,6 @@ void Process::restart() {
   begin_life_if_still_owner();
 }
 
-void Process::await_farewell_of(Process& other) {
-  if (!other.remains_.is_saying_farewell()) return;
-  const auto open_gate = [this] {
-    farewell_wait_ = {};
-    if (life_) life_->keep_gate_shut(false);
-  };
-  other.remains_.after_farewell(lifetime_.guard(open_gate));
-  farewell_wait_ = facilities_.loop.after(farewell_wait_max, open_gate);
-  if (life_) life_->keep_gate_shut(true);
-}
-
 void Process::apply_to_start() {
   const auto hurry = [this](bool is_overdue) {
     if (!live() || (life_->may_be_loading() && !is_overdue)) return false;
@@ -134,7 +121,6 @@ void Process::begin_life() {
                 detail.set_failure(fmt::format("{}, so the old program carries on", obstacle));
                 upgrades_.on_input(*this, UpgradeInput::withdrawal, std::move(detail));
               }});
-  life_->keep_gate_shut(static_cast<bool>(farewell_wait_));
 }
 
 void Process::on_life_changed() {

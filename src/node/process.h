@@ -55,6 +55,7 @@ class Process {
 
   /// Ends it soon, whatever its state.
   void kill();
+  [[nodiscard]] bool is_killed() const { return is_killed_; }
   /// Stops it at a fresh checkpoint, until `resume`. One that has yet to replay its log cannot take
   /// one, so ask again after each change.
   void pause();
@@ -75,9 +76,6 @@ class Process {
   void end_without_life(std::string reason = {});
   /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
   void restart();
-  /// Keeps its calls back, for a second at most, until the servers have let go of what the other
-  /// held.
-  void await_farewell_of(Process& other);
   [[nodiscard]] Remains& remains() { return remains_; }
   void report(std::string text);
   void note_event(std::string_view kind, std::string_view text) const;
@@ -142,9 +140,6 @@ class Process {
   RoomWait room_wait_;
   Remains remains_{facilities_, *history_};
   Restarts restarts_;
-
-  /// Set while its calls wait for another's farewell.
-  Hold farewell_wait_;
 
   Instant feeder_seen_at_;
   std::optional<Instant> stopping_since_;

@@ -20,6 +20,7 @@ Standing killed(std::string reason) {
   standing.set_state(Standing::ENDED);
   standing.set_exit_status(128 + SIGKILL);
   standing.set_reason(std::move(reason));
+  standing.set_has_abandoned_calls(true);
   return standing;
 }
 
@@ -60,10 +61,7 @@ void Remains::end_unsealed() {
 void Remains::say_farewell() {
   if (history_.checkpoint().servers().empty()) return;
   farewell_.emplace(facilities_.client, history_, [this] {
-    facilities_.loop.post(lifetime_.guard([this] {
-      farewell_.reset();
-      after_farewell_();
-    }));
+    facilities_.loop.post(lifetime_.guard([this] { farewell_.reset(); }));
   });
 }
 

@@ -18,7 +18,6 @@ class Remains {
 
   /// Its last checkpoint is on its way.
   [[nodiscard]] bool is_ending() const { return writer_ != nullptr; }
-  [[nodiscard]] bool is_saying_farewell() const { return farewell_.has_value(); }
   /// It was killed on a full disk, so the last of its output and journals is still in batches.
   [[nodiscard]] bool is_unsealed() const {
     return history_.standing().state() >= process::Standing::ENDED && !history_.batches().empty();
@@ -30,8 +29,6 @@ class Remains {
   void end(std::string reason = {});
   /// It has ended.
   void say_farewell();
-  /// In the place of any earlier one.
-  void after_farewell(Task task) { after_farewell_ = std::move(task); }
   /// Of one that has ended: drops its output, and with `purge` its journals too.
   void remove(bool purge);
   /// Drops what its Retention no longer keeps. No replay may be left to do.
@@ -50,7 +47,6 @@ class Remains {
   /// Of one that is unsealed. Nothing waits for it.
   std::unique_ptr<process::CheckpointWriter> sealer_;
   std::optional<Farewell> farewell_;
-  Task after_farewell_ = [] {};
   Lifetime lifetime_;
 };
 

@@ -48,7 +48,7 @@ Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admi
                             log.clock().value_or(facilities.loop.wall_time()));
   auto histories = TRY(log.finish(shard->log_));
   for (auto& history : histories) shard->adopt(std::move(history));
-  for (const auto& [name, process] : shard->named_) shard->upgrades_.resume(*process);
+  for (const auto& [name, process] : shard->named_) shard->upgrades_.review(name);
   return shard;
 }
 
@@ -69,9 +69,8 @@ bool Shard::has_had(ProcessId id) const {
   return processes_.contains(id) || gone_[0].contains(id) || gone_[1].contains(id);
 }
 
-void Shard::create(ProcessId id, const outside::Spec& spec) {
-  process::Base base = process::first_base(spec);
-  if (const auto earlier = named_.find(spec.name()); earlier != named_.end()) {
+void Shard::create(ProcessId id, process::Base base) {
+  if (const auto earlier = named_.find(base.spec().name()); earlier != named_.end()) {
     const History& history = earlier->second->history();
     base.set_generation(history.generation() + 1);
     for (const process::Stream& stream : history.checkpoint().streams()) {

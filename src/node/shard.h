@@ -43,7 +43,7 @@ class Shard {
   void give_name_to(Process& process) { named_.at(process.history().spec().name()) = &process; }
   /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
   /// and passes on its journals.
-  void create(ProcessId id, const outside::Spec& spec);
+  void create(ProcessId id, process::Base base);
 
   /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
   /// and all is committed.

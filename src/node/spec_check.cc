@@ -1,7 +1,9 @@
 #include "node/spec_check.h"
 
 #include <algorithm>
+#include <csignal>
 
+#include "base/hash.h"
 #include "outside/uploads.h"
 #include "remote/names.h"
 
@@ -15,6 +17,39 @@ constexpr Duration interval_max = 24h;
 Result<> check_server(const std::string& server, const process::Facilities& facilities) {
   if (facilities.may_exist(server)) return {};
   return fail(ENOENT, "no server is named {}; `perdure status` lists them", server);
+}
+
+/// In any order.
+std::uint64_t hash_of_given(const remote::Request::Spawn& spawn) {
+  std::uint64_t hash = 0;
+  for (const std::string& variable : spawn.given_variables()) hash += hash64(variable);
+  return hash;
+}
+
+bool is_same_run(const process::History& earlier, const remote::Request::Spawn& spawn) {
+  outside::Spec one = earlier.spec();
+  outside::Spec other = spawn.spec();
+  if (earlier.launch().has_given_variables() &&
+      earlier.launch().given_variables() != hash_of_given(spawn))
+    return false;
+  for (const std::string& variable : spawn.given_variables()) {
+    if (std::ranges::count(one.environment(), variable) == 0) return false;
+  }
+  if (spawn.keeps_disk_limit()) other.set_disk_bytes_max(one.disk_bytes_max());
+  // An input that is fed is checked as it is fed.
+  const bool is_fed = one.has_input() && !one.has_stored_input();
+  if (other.has_stored_input() && !is_fed &&
+      outside::stored_input(one) != outside::stored_input(other)) {
+    return false;
+  }
+  for (outside::Spec* spec : {&one, &other}) {
+    spec->clear_environment();
+    spec->clear_umask();
+    spec->clear_has_input();
+    spec->clear_stored_input();
+    spec->clear_input_is_typed();
+  }
+  return one.SerializeAsString() == other.SerializeAsString();
 }
 
 }  // namespace
@@ -44,25 +79,37 @@ Result<> check_spawn(const remote::Request& request, const process::Facilities& 
   return {};
 }
 
-bool is_same_run(outside::Spec one, const remote::Request::Spawn& spawn) {
-  outside::Spec other = spawn.spec();
-  for (const std::string& variable : spawn.given_variables()) {
-    if (std::ranges::count(one.environment(), variable) == 0) return false;
+process::Base first_base_for(const remote::Request::Spawn& spawn, const process::History* earlier) {
+  process::Base base = process::first_base(spawn.spec());
+  process::Launch& launch = *base.mutable_launch();
+  launch.set_given_variables(hash_of_given(spawn));
+  if (!spawn.replace()) return base;
+  launch.set_is_unacknowledged(spawn.telling() == remote::Request::Spawn::ACKNOWLEDGES);
+  launch.set_is_followed(spawn.telling() == remote::Request::Spawn::FOLLOWS);
+  if (earlier == nullptr) return base;
+  outside::Retention retention = earlier->retention();
+  if (spawn.keeps_disk_limit()) {
+    base.mutable_spec()->set_disk_bytes_max(retention.has_disk_bytes_max()
+                                                ? retention.disk_bytes_max()
+                                                : earlier->spec().disk_bytes_max());
   }
-  // An input that is fed is checked as it is fed.
-  const bool is_fed = one.has_input() && !one.has_stored_input();
-  if (other.has_stored_input() && !is_fed &&
-      outside::stored_input(one) != outside::stored_input(other)) {
-    return false;
-  }
-  for (outside::Spec* spec : {&one, &other}) {
-    spec->clear_environment();
-    spec->clear_umask();
-    spec->clear_has_input();
-    spec->clear_stored_input();
-    spec->clear_input_is_typed();
-  }
-  return one.SerializeAsString() == other.SerializeAsString();
+  retention.clear_disk_bytes_max();
+  retention.MergeFrom(spawn.spec().retention());
+  if (retention.ByteSizeLong() > 0) *base.mutable_retention() = retention;
+  return base;
+}
+
+bool is_repeat(const remote::Request::Spawn& spawn, const process::History& earlier) {
+  using process::Standing;
+  const Standing& standing = earlier.standing();
+  const bool has_ended = standing.state() >= Standing::ENDED;
+  if (!spawn.replace()) return !has_ended && is_same_run(earlier, spawn);
+  // To replace one of these is the way to mend it.
+  if (standing.state() == Standing::PARKED || standing.exit_status() == 128 + SIGKILL) return false;
+  const process::Launch& launch = earlier.launch();
+  return spawn.telling() != remote::Request::Spawn::UNSAID &&
+         (launch.is_unacknowledged() || (launch.is_followed() && !has_ended)) &&
+         is_same_run(earlier, spawn);
 }
 
 }  // namespace perdure::node

@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "outside/spec.pb.h"
+#include "process/history/history.h"
 #include "process/life/facilities.h"
 #include "remote/remote.pb.h"
 
@@ -10,8 +11,12 @@ namespace perdure::node {
 /// Refuses a spawn that is malformed, past a limit, or names a server that the site lacks.
 Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities);
 
-/// Whether two specs come from the same command. Of the environment only the variables that were
-/// given count, as the rest differs from one terminal to the next.
-[[nodiscard]] bool is_same_run(outside::Spec one, const remote::Request::Spawn& spawn);
+/// Whether the spawn only repeats the command that started `earlier`. Of the environment only the
+/// variables that were given count, as the rest differs from one terminal to the next.
+[[nodiscard]] bool is_repeat(const remote::Request::Spawn& spawn, const process::History& earlier);
+
+/// A replacement keeps those limits of the `earlier` process, if any, that it does not set.
+[[nodiscard]] process::Base first_base_for(const remote::Request::Spawn& spawn,
+                                           const process::History* earlier);
 
 }  // namespace perdure::node

@@ -23,6 +23,7 @@ std::string failure_of(const Standing& standing) {
 void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
   Upgrade moved = history.upgrade();
   moved.set_stage(stage);
+  if (stage == Upgrade::REACHED) moved.set_holds_messages(history.checkpoint().messages_held() > 0);
   moved.set_failure(std::move(failure));
   if (stage != Upgrade::ASKED && stage != Upgrade::REACHED) moved.clear_spec();
   history.append(std::move(moved));
@@ -48,7 +49,8 @@ bool Upgrades::has_passed_watch(const Process& process) {
   if (life == nullptr || !life->has_kernel() || now < end) return false;
   const ProcessId id = process.history().id();
   for (const process::Call& call : life->dispatcher().table().unanswered()) {
-    if (!call.is_in_outbox() || call.may_wait() || call.timed_out || call.started_at >= end)
+    if (!life->dispatcher().waits_for_server(call) || call.may_wait() || call.timed_out ||
+        call.started_at >= end)
       continue;
     extended_[id] = now + std::max(end - call.started_at, extension_min);
     return false;
@@ -87,11 +89,6 @@ Process* Upgrades::predecessor_of(const Process& successor) const {
   const std::optional<ProcessId> id = ProcessId::parse(successor.history().upgrade().predecessor());
   Process* found = id ? shard_.with_id(*id) : nullptr;
   return found == &successor ? nullptr : found;
-}
-
-void Upgrades::resume(Process& process) {
-  if (Process* predecessor = predecessor_of(process)) process.await_farewell_of(*predecessor);
-  on_input(process, news_of(process));
 }
 
 void Upgrades::review(const std::string& name) {
@@ -146,7 +143,6 @@ void Upgrades::commit(Process& successor) {
   standing.set_state(Standing::PURGED);
   predecessor.history().append(std::move(remains), std::move(standing));
   predecessor.remains().say_farewell();
-  successor.await_farewell_of(predecessor);
   INVARIANT(phase_of(successor) == UpgradePhase::committed);
 }
 

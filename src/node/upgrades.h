@@ -16,8 +16,6 @@ class Upgrades {
  public:
   explicit Upgrades(Shard& shard) : shard_(shard) {}
 
-  /// For each named process of a shard that has just been opened.
-  void resume(Process& process);
   /// `detail` is the Upgrade that a request asks for. For a withdrawal it may give a failure.
   void on_input(Process& process, UpgradeInput input, process::Upgrade detail = {});
   /// Takes the step that is due for the process that has this name, if any is.

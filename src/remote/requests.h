@@ -11,6 +11,7 @@ namespace perdure::remote {
       return request.command() != Request::DESCRIBE && request.command() != Request::CHECKPOINT;
     case Request::kRetain:
       return request.retain().ByteSizeLong() > 0;
+    case Request::kAcknowledge:
     case Request::kSpawn:
     case Request::kSignal:
     case Request::kUpgrade:

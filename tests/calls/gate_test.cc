@@ -66,6 +66,19 @@ TEST_F(OutputGate, AWriteLeavesOnlyOnceItsCausesAreCommitted) {
   EXPECT_THAT(released(), ElementsAre(1));
 }
 
+TEST_F(OutputGate, AHeldRouteLetsNothingOutUntilItIsReleased) {
+  gate.hold(*route);
+  admit(PERDURE_OP_APPEND, 5);
+  admit(PERDURE_OP_READ, 5, 2);
+  gate.on_committed(Mark{5});
+  clock.run_for(1h);
+  EXPECT_THAT(released(), IsEmpty());
+
+  gate.release(*route);
+
+  EXPECT_THAT(released(), ::testing::UnorderedElementsAre(1, 2));
+}
+
 TEST_F(OutputGate, AReadNeedsNoCommitButKeepsItsPlaceOnItsHandle) {
   admit(PERDURE_OP_APPEND, 5);
   admit(PERDURE_OP_READ, 5);

@@ -1,8 +1,10 @@
 """What a command says of processes is true, and it always gives an answer."""
 
+import json
 import signal
+from pathlib import Path
 
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, eventually
 
 
 def test_a_name_that_is_not_utf_8_is_refused(lone):
@@ -32,3 +34,23 @@ def test_ctrl_c_ends_the_command_of_a_paused_process(lone):
         finally:
             command.kill()
     assert command.returncode == 1 and lone.processes()["job"]["state"] == "paused"
+
+
+def test_ps_shows_no_exit_that_lacks_a_quorum(site):
+    site.run("run", "--detach", "--name", "job", "--mount", "/d=storage-0", "--", "bash", "-c",
+             "[ -e /d/go ]; echo ready; until [ -e /d/go ]; do sleep 0.01; done; exit 7")
+    site.wait_for_lines("job", 1)
+    job = site.wait_for_state("job", "running")
+    site.kill(*(name for name in site.parts() if name.startswith("node-") and name != job["node"]))
+    (site.dir / "storage-0/files/go").touch()
+
+    def is_over():
+        """The owner may also give the shard up first."""
+        listed = site.run("ps", "--json", check=False).stdout
+        shown = next(iter(json.loads(listed)["processes"]), None)
+        assert not shown or shown["state"] != "exited"
+        return not shown or not shown["pid"] and not Path(f"/proc/{job['pid']}").exists()
+
+    eventually(is_over)
+    site.run("up")
+    assert site.run("wait", "job", check=False).returncode == 7

@@ -1,9 +1,10 @@
 """What passes from an old program to a new one, and what `upgrade` says of the new one's watch."""
 
 import contextlib
+import time
 
 import pytest
-from conftest import BUILD, PATIENCE_S, eventually
+from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
 
 IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
 
@@ -72,3 +73,51 @@ def test_another_upgrade_takes_the_place_of_one_that_is_watched(lone, change):
         assert lone.run("upgrade", "p", "--watch", 0, *python("v3", IDLE)).stdout == "1 upgraded\n"
         assert command.wait(PATIENCE_S) == 1
     printed(lone, "v3")
+
+
+WORKER = """
+jobs = perdure.Queue.open("queue-0", "jobs")
+while jobs.length().waiting + jobs.length().taken:
+    job = jobs.take()
+    print(job.body.decode())
+    job.ack()
+"""
+
+
+def test_a_taken_job_is_back_in_its_place_before_the_new_program_takes_one(lone):
+    for body in "abc":
+        lone.run("queue", "enqueue", "jobs", body)
+    start(lone, f"job = perdure.Queue.open('queue-0', 'jobs').take()\n{IDLE}")
+    lone.run("upgrade", "p", "--watch", 3600, *python("v2", WORKER))
+    assert lone.run("logs", "p").stdout.split() == ["v1", "v2", "a", "b", "c"]
+
+
+def test_a_take_is_no_change_if_the_old_program_holds_no_job(lone):
+    for body in "ab":
+        lone.run("queue", "enqueue", "jobs", body)
+    taking = "jobs = perdure.Queue.open('queue-0', 'jobs')\njob = jobs.take()"
+    start(lone, f"{taking}\njob.ack()\n{IDLE}")
+    assert "so the old one carries on" in lone.refusal(
+        "upgrade", "p", "--watch", 3600, *python("v2", f"{taking}\nsys.exit(3)"))
+
+
+def test_a_program_does_not_pass_its_watch_while_it_waits_for_a_server(lone):
+    start(lone, IDLE)
+    lone.kill("ledger-0")
+    watch_s, asked_at = 2, time.monotonic()
+    with lone.start("upgrade", "p", "--watch", watch_s, "--", PROGRAMS / "relay", "v2",
+                    "fail-at-once") as command:
+        lone.wait_for("p", lambda one: "ledger-0" in (one["waiting_for"] or ""))
+        # On a stalled machine the program may have run for the whole watch before its call.
+        has_called_in_time = time.monotonic() - asked_at < watch_s
+        lone.wait_for("p", lambda one: one["stuck"])
+        lone.run("up")
+        assert command.wait(PATIENCE_S) == 1 or not has_called_in_time
+
+
+def test_wait_goes_on_when_a_parked_program_gives_way_to_the_old_one(lone):
+    start(lone, IDLE, "--memory", "32MiB")
+    with lone.start("wait", "p") as waiter:
+        said = lone.refusal("upgrade", "p", "--watch", 3600, "--", PROGRAMS / "intruder", "memory")
+        lone.run("kill", "p")
+        assert "memory limit" in said and waiter.wait(PATIENCE_S) == 137

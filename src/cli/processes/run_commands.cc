@@ -34,6 +34,7 @@ struct RunOptions {
   std::optional<std::uint32_t> count;
   bool detach = false;
   bool replace = false;
+  bool has_disk_limit = false;
 };
 
 struct ResumeOptions {
@@ -66,6 +67,8 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
     Request::Spawn& spawn = *request.mutable_spawn();
     spawn.set_process(ProcessId::random().bytes());
     spawn.set_replace(options.replace);
+    spawn.set_telling(options.detach ? Request::Spawn::ACKNOWLEDGES : Request::Spawn::FOLLOWS);
+    spawn.set_keeps_disk_limit(options.replace && !options.has_disk_limit);
     outside::Spec& own = *spawn.mutable_spec() = spec;
     own.set_name(request.name());
     *spawn.mutable_given_variables() = given.environment();
@@ -96,6 +99,33 @@ Result<> check_all_started(const std::vector<Result<remote::Reply>>& replies) {
               first->error().message, failures, replies.size(), others);
 }
 
+void say_which_were_not_replaced(const std::vector<Request>& requests,
+                                 const std::vector<Result<remote::Reply>>& replies) {
+  std::vector<std::string> names;
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    const bool is_own = replies[i]->process().origin() == requests[i].spawn().process();
+    if (!is_own) names.push_back(requests[i].name());
+  }
+  if (names.empty()) return;
+  fmt::print(stderr,
+             "perdure: the same command has started {}{} and has not finished, so this one only "
+             "carries on. To start afresh, `perdure kill` first\n",
+             names.front(), names.size() == 1 ? "" : fmt::format(" and {} more", names.size() - 1));
+}
+
+/// From here on, the same `run --replace` is no repeat, and replaces these processes.
+void acknowledge(Fleet& fleet, const std::vector<Result<remote::Reply>>& replies) {
+  std::vector<Request> requests;
+  for (const auto& reply : replies) {
+    if (!reply->needs_acknowledgement()) continue;
+    Request& request = requests.emplace_back(request_for(reply->process().name()));
+    request.set_origin(reply->process().origin());
+    request.set_acknowledge(true);
+  }
+  // They have started all the same. The next such command says that it takes itself for a repeat.
+  std::ignore = fleet.ask_all(std::move(requests));
+}
+
 Result<int> run(const RunOptions& options) {
   if (!options.name.empty()) TRY(remote::check_process_name(options.name));
   Program program = TRY(prepare_program(options.spec));
@@ -108,6 +138,7 @@ Result<int> run(const RunOptions& options) {
   TRY(remote::check_process_name(requests.back().name()));
   const auto replies = ask_with_program(fleet, program, requests);
   TRY(check_all_started(replies));
+  if (options.replace) say_which_were_not_replaced(requests, replies);
   const ProcessInfo& started = replies.back()->process();
   const std::string& origin = started.origin();
   // A repeat finds the process that an earlier command started.
@@ -125,8 +156,11 @@ Result<int> run(const RunOptions& options) {
     }
     fmt::print("{}\n",
                requests.size() == 1 ? name : fmt::format("{} to {}", name, requests.back().name()));
+    if (std::fflush(stdout) != 0) return fail_errno("cannot write to standard output");
+    acknowledge(fleet, replies);
     return 0;
   }
+  acknowledge(fleet, replies);
   if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
     fmt::print(stderr, "perdure: running as {}\n", name);
   }
@@ -203,7 +237,11 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
                                    "perdure run --name plan -- ./solver depot.vrp -o tour.txt\n"
                                    "perdure run --detach --name plan --count 100 --mount "
                                    "/plans=storage-0 --grant 'ledger-*' -- ./planner"},
-                                  [options] { return run(*options); });
+                                  [options, &app] {
+                                    options->has_disk_limit =
+                                        app.get_subcommand("run")->count("--disk") > 0;
+                                    return run(*options);
+                                  });
   add_site_options(command, options->location);
   RunSpecOptions& spec = options->spec;
   command.add_option("--name", options->name, "Unique in the site; made up if left out");

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "cli/commands.h"
+#include "cli/processes/lost_takers.h"
 #include "cli/processes/selection.h"
 
 namespace perdure::cli {
@@ -39,10 +40,13 @@ Result<int> kill(Options options) {
   Fleet fleet(TRY(open_site(options.selection.location)));
   const std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
   TRY(check_consent(options.yes, signal == SIGKILL ? "kill" : "signal", names));
-  return ask_each(fleet, names, [&](Request& request) {
+  const int status = ask_each(fleet, names, [&](Request& request) {
     if (signal == SIGKILL) return request.set_command(Request::KILL);
     request.set_signal(signal);
   });
+  if (status != 0 && signal == SIGKILL && names.size() == 1)
+    TRY(end_lost_takers(fleet, names.front()));
+  return status;
 }
 
 Result<int> remove(const Options& options) {

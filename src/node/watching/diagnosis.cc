@@ -79,14 +79,15 @@ struct Suspect {
 };
 
 /// Nothing if the wait is the program's own choice.
-std::optional<Suspect> judge(const Call& call, bool is_behind_waiter, Duration age,
+std::optional<Suspect> judge(const process::Dispatcher& dispatcher, const Call& call,
+                             bool is_behind_waiter, Duration age,
                              const process::Facilities& facilities) {
   if (call.target == SavedCall::HOST) return Suspect{Stuck::call, &call, age};
   if (call.target == SavedCall::SYNC || call.target == SavedCall::YIELD) {
     return Suspect{Stuck::quorum, &call, age};
   }
   if (call.target != SavedCall::SERVER || is_behind_waiter) return std::nullopt;
-  if (!call.is_in_outbox()) return Suspect{Stuck::quorum, &call, age};
+  if (!dispatcher.waits_for_server(call)) return Suspect{Stuck::quorum, &call, age};
   const calls::Client::ServerState server = facilities.client.state_of(call.server->name);
   if (!server.trouble.empty()) {
     const Duration away = facilities.loop.now() - server.lost_at;
@@ -109,7 +110,7 @@ std::optional<Suspect> find_suspect(const process::Dispatcher& dispatcher,
     if (call.may_wait()) with_waiter.insert(call.handle);
     const Duration age = now - waiting_since(call, now);
     if (age < after) continue;
-    const auto suspect = judge(call, is_behind_waiter, age, facilities);
+    const auto suspect = judge(dispatcher, call, is_behind_waiter, age, facilities);
     if (suspect && suspect->lasted >= after && (!worst || suspect->cause < worst->cause)) {
       worst = suspect;
     }

@@ -62,6 +62,7 @@ void keep_only_name(Base& base) {
   spec.set_name(base.spec().name());
   *base.mutable_spec() = std::move(spec);
   base.mutable_standing()->clear_reason();
+  base.clear_launch();
 }
 
 }  // namespace
@@ -172,6 +173,11 @@ Base History::successor() const {
 
 LogIndex History::append(const outside::Retention& retention) {
   *base_.mutable_retention() = retention;
+  return append(standing());
+}
+
+LogIndex History::append(const Launch& launch) {
+  *base_.mutable_launch() = launch;
   return append(standing());
 }
 

@@ -48,6 +48,7 @@ class History {
   [[nodiscard]] std::uint64_t generation() const { return base_.generation(); }
   [[nodiscard]] const Standing& standing() const { return base_.standing(); }
   [[nodiscard]] const Checkpoint& checkpoint() const { return base_.checkpoint(); }
+  [[nodiscard]] const Launch& launch() const { return base_.launch(); }
   [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
   [[nodiscard]] const outside::Retention& retention() const { return base_.retention(); }
@@ -89,6 +90,7 @@ class History {
   LogIndex append(Checkpoint checkpoint, Standing standing);
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
   LogIndex append(const outside::Retention& retention);
+  LogIndex append(const Launch& launch);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);
   /// Takes the name and the streams back from a successor that has ended.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "process/history/farewells.h"
 #include "process/history/positions.h"
 #include "process/history/record.pb.h"
 #include "process/history/retention_clock.h"
@@ -42,6 +43,7 @@ class ShardLog {
   void keep_clock(Instant now);
 
   [[nodiscard]] Positions& positions() { return positions_; }
+  [[nodiscard]] Farewells& farewells() { return farewells_; }
 
   /// The record takes along what has changed in `positions`.
   LogIndex append(Record& record, const std::vector<BlobId>& blobs);
@@ -77,6 +79,7 @@ class ShardLog {
   LogIndex committed_;
   LogIndex summary_;
   Positions positions_;
+  Farewells farewells_;
   RetentionClock clock_;
   ShardRoom room_{store_, shard_};
   /// In order of index.

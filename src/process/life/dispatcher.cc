@@ -99,7 +99,21 @@ void Dispatcher::send(Call& call) {
   } else if (call.code == PERDURE_OP_ATTACH && !wait_check_.is_set()) {
     wait_check_.set_after(wait_check_every, wait_check_slack);
   }
+  if (call.code != PERDURE_OP_ATTACH) await_farewells(*call.server);
   gate_.admit(call, route, recorder_.mark());
+}
+
+void Dispatcher::await_farewells(const KnownServer& server) {
+  Farewells& farewells = view_.history.log().farewells();
+  const std::string& name = view_.history.spec().name();
+  const calls::Route& route = *server.route;
+  if (!farewells.is_pending(name, server.name) || gate_.is_held(&route)) return;
+  gate_.hold(route);
+  farewells.after(name, server.name, lifetime_.guard([this, &route] { gate_.release(route); }));
+}
+
+bool Dispatcher::waits_for_server(const Call& call) const {
+  return call.is_in_outbox() || (call.stage == Call::Stage::gated && gate_.is_held(call.route));
 }
 
 void Dispatcher::start_timeout(Call& call) {
@@ -170,7 +184,7 @@ void Dispatcher::feed(std::string bytes) {
 std::string Dispatcher::waiting_for() const {
   std::string first;
   for (const Call& call : view_.table.unanswered()) {
-    if (!call.is_in_outbox()) continue;
+    if (!waits_for_server(call)) continue;
     const std::string trouble = facilities_.client.state_of(call.server->name).trouble;
     if (!trouble.empty()) return fmt::format("{}: {}", call.server->name, trouble);
     if (first.empty()) first = call.server->name;

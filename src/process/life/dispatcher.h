@@ -60,6 +60,8 @@ class Dispatcher final : private calls::Sender {
   [[nodiscard]] bool wants_input() const { return input_.has_value(); }
   void feed(std::string bytes);
 
+  /// It has left, or its server has yet to answer the farewell of an earlier process of the name.
+  [[nodiscard]] bool waits_for_server(const Call& call) const;
   /// The oldest call that waits for a server, in words. Empty if there is none.
   [[nodiscard]] std::string waiting_for() const;
   [[nodiscard]] const CallTable& table() const { return view_.table; }
@@ -79,6 +81,7 @@ class Dispatcher final : private calls::Sender {
   [[nodiscard]] Positions& positions() const { return view_.history.log().positions(); }
   calls::Route& route_to(KnownServer& server);
   void send(Call& call);
+  void await_farewells(const KnownServer& server);
   void hurry();
   void check_waits();
   void end_yields();
@@ -110,6 +113,7 @@ class Dispatcher final : private calls::Sender {
   io::Timer wait_check_;
   LocalReader reader_;
   SocketTable sockets_;
+  Lifetime lifetime_;
 };
 
 }  // namespace perdure::process

@@ -56,9 +56,6 @@ class Life {
   [[nodiscard]] int host_pid() const;
   [[nodiscard]] const Weight& weight() const { return weight_; }
 
-  /// While this is set, no call leaves that has not left already.
-  void keep_gate_shut(bool is_shut);
-
   // The rest need a live one.
 
   [[nodiscard]] std::uint64_t resumes() const { return outside_.resumes().count; }
@@ -171,7 +168,6 @@ class Life {
   /// The running thread has had its time, and is being interrupted.
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
-  bool is_gate_shut_ = false;
   /// The alarm has rung, and waits for the life to settle.
   bool is_alarm_due_ = false;
   /// So does a `follow_retention`.
@@ -201,8 +197,6 @@ class Life {
   std::vector<Task> inputs_;
   /// How the program ended. The life goes on until its last writes are answered.
   std::optional<Standing> ending_;
-  /// The latest commit that the gate has not been told of.
-  std::optional<Mark> withheld_;
   /// These two are as the kernel last gave them.
   mutable int host_pid_ = 0;
   std::vector<std::string> lock_servers_;

@@ -1,4 +1,4 @@
-// How a life ends at an upgrade point, and how its successor's first calls are kept back.
+// How a life ends at an upgrade point.
 #include "process/life/life.h"
 
 namespace perdure::process {
@@ -38,11 +38,6 @@ void Life::on_parting_checkpoint() {
   const char* obstacle = upgrade_obstacle();
   if (obstacle == nullptr) return stop(End::parted, {});
   events_.on_upgrade_obstacle(obstacle);
-}
-
-void Life::keep_gate_shut(bool is_shut) {
-  is_gate_shut_ = is_shut;
-  if (!is_shut && withheld_) on_committed(*std::exchange(withheld_, std::nullopt));
 }
 
 }  // namespace perdure::process

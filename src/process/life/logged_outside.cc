@@ -14,7 +14,7 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
       events_(std::move(events)),
       tape_(facilities.loop, history, recorder,
             {.on_resumed = [this] { has_changed_ = true; }, .on_live = [this] { go_live(); }}),
-      upgrade_point_(history.is_at(Upgrade::WATCHED), events_.on_first_change),
+      upgrade_point_(history.upgrade(), events_.on_first_change),
       clocks_(tape_, events_.host_cpu_time),
       streams_(history, tape_, recorder, takes_, upgrade_point_, events_.on_report),
       calls_(history, tape_, takes_, upgrade_point_) {}
@@ -26,7 +26,7 @@ void LoggedOutside::restore(const Image& image, PinnedFiles files) {
   clocks_.restore(image);
   streams_.restore(image);
   calls_.restore(image);
-  takes_.restore(history_.checkpoint().parting(), calls_.table());
+  takes_.restore(history_.checkpoint(), calls_.table());
 }
 
 void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
@@ -37,6 +37,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   calls_.save(image, draft.checkpoint);
   save_files(draft);
   *draft.checkpoint.mutable_parting() = takes_.parting();
+  draft.checkpoint.set_messages_held(takes_.held());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }
 

@@ -6,7 +6,11 @@
 
 namespace perdure::process {
 
-void Takes::restore(const calls::Parting& saved, const CallTable& table) {
+void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
+  const calls::Parting& saved = checkpoint.parting();
+  // Release 0.1.0 did not count, so no number of acks may bring this to 0.
+  const bool is_unknown = !checkpoint.has_messages_held() && !table.handles().empty();
+  held_ = is_unknown ? UINT64_MAX / 2 : checkpoint.messages_held();
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
   if (saved.manner() == calls::Parting::TRACKED) return;
@@ -52,6 +56,12 @@ void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
   if (call.target != SavedCall::SERVER) return;
   if (call.code == PERDURE_OP_CLOSE) handles_.erase(call.handle);
   const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
+  if (outcome.error() == 0) {
+    const bool lets_go =
+        code == PERDURE_OP_ACK || code == PERDURE_OP_RELEASE || code == PERDURE_OP_SET_ASIDE;
+    if (code == PERDURE_OP_TAKE) ++held_;
+    if (lets_go && held_ > 0) --held_;
+  }
   if (code != PERDURE_OP_TAKE || outcome.error() != 0 || call.forgotten) return;
   calls::Parting::Takes& takes = handles_[call.handle];
   takes.set_handle(call.handle.value());

@@ -13,8 +13,8 @@ namespace perdure::process {
 /// It moves on only with the program and the log, so a replay comes to the same state.
 class Takes {
  public:
-  /// `saved` is the checkpoint's, and `table` is of the same instant.
-  void restore(const calls::Parting& saved, const CallTable& table);
+  /// `table` is of the checkpoint's instant.
+  void restore(const Checkpoint& checkpoint, const CallTable& table);
 
   /// A call that may have an effect is about to be made.
   void on_call(const Call& call) {
@@ -24,6 +24,8 @@ class Takes {
   void on_change_for(HandleId handle);
   void on_answered(const Call& call, const calls::Outcome& outcome);
 
+  /// It holds no more messages than this.
+  [[nodiscard]] std::uint64_t held() const { return held_; }
   /// For the process's end, or for the close of one handle.
   [[nodiscard]] calls::Parting parting() const;
   [[nodiscard]] calls::Parting parting_with(HandleId handle) const;
@@ -32,6 +34,7 @@ class Takes {
   static bool changes_something(const Call& call);
 
   std::map<HandleId, calls::Parting::Takes> handles_;
+  std::uint64_t held_ = 0;
   /// A message has been taken since the last change.
   bool has_fresh_ = false;
 };

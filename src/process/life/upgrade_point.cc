@@ -28,6 +28,14 @@ void UpgradePoint::save(Image& image) const {
 
 void UpgradePoint::on_change() {
   is_idle_since_point_ = false;
+  end_trial();
+}
+
+bool UpgradePoint::is_take(const Call& call) {
+  return (call.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE;
+}
+
+void UpgradePoint::end_trial() {
   if (std::exchange(is_on_trial_, false)) on_first_change_();
 }
 

@@ -13,8 +13,10 @@ class UpgradePoint {
  public:
   /// If an upgrade has started the program, `on_first_change` is called before it records its
   /// first lasting change in this life.
-  UpgradePoint(bool is_on_trial, std::function<void()> on_first_change)
-      : is_on_trial_(is_on_trial), on_first_change_(std::move(on_first_change)) {}
+  UpgradePoint(const Upgrade& upgrade, std::function<void()> on_first_change)
+      : is_on_trial_(upgrade.stage() == Upgrade::WATCHED),
+        is_take_a_change_(upgrade.holds_messages()),
+        on_first_change_(std::move(on_first_change)) {}
 
   void restore(const Image& image);
   void save(Image& image) const;
@@ -28,6 +30,7 @@ class UpgradePoint {
   /// Before a call with an effect is recorded.
   void on_call(const Call& call) {
     if ((is_idle_since_point_ || is_on_trial_) && !call.leaves_no_trace) on_change();
+    if (is_on_trial_ && is_take_a_change_ && is_take(call)) end_trial();
   }
   /// Before any other change is.
   void on_change();
@@ -57,6 +60,9 @@ class UpgradePoint {
   }
 
  private:
+  [[nodiscard]] static bool is_take(const Call& call);
+  void end_trial();
+
   bool is_held_ = false;
   bool has_untaken_signal_ = false;
   /// How far it had come when that checkpoint was asked for.
@@ -67,6 +73,8 @@ class UpgradePoint {
   bool is_idle_since_point_ = false;
   /// An upgrade has started it, and it has changed nothing in this life.
   bool is_on_trial_;
+  /// The old program holds messages, which must be back in their places before a take.
+  bool is_take_a_change_;
   std::function<void()> on_first_change_;
 };
 

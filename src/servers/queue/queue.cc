@@ -1,7 +1,10 @@
 #include "servers/queue/queue.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <atomic>
+#include <set>
 
 #include "kit/external/open.h"
 #include "kit/sqlite/open.h"
@@ -100,6 +103,21 @@ class Queues final : public kit::Service {
     for (const Taken& taken : messages_->taken_by({})) {
       messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
       set_aside(context, taken, "its server was rebound, and its taker may have changed something");
+    }
+  }
+
+  void list_locks(Context&, const calls::HoldingsQuery& query, calls::Holdings& holdings) override {
+    if (!query.has_takers()) return;
+    std::set<ProcessId> listed;
+    for (const Taken& taken : messages_->taken_by({})) {
+      if (taken.has_term || ::fnmatch(query.takers().c_str(), taken.taker.c_str(), 0) != 0)
+        continue;
+      if (!listed.insert(taken.holder.process).second) continue;
+      if (holdings.takers_size() == calls::Holdings::takers_max)
+        return holdings.set_is_partial(true);
+      calls::Holdings::Taker& taker = *holdings.add_takers();
+      taker.set_process(taken.holder.process.bytes());
+      taker.set_name(taken.taker);
     }
   }
 

@@ -1,0 +1,13 @@
+# `ps` showed an exit status that a power cut then changed
+
+**How it showed.** A program exited while its node's disk was stalled. `ps` showed its status. After a power cut it ran again, and had another.
+
+**Cause.** `ps` and `inspect` wait for no quorum, and showed what was only appended. So did the `exited` event.
+
+**Fix.** They show an end, a pause or a parking only once it is committed.
+
+**Test.** `test_ps_shows_no_exit_that_lacks_a_quorum`.
+
+**Cost.** They show it one commit later.
+
+**Second reader.** Nobody has tried to break it.

@@ -1,0 +1,14 @@
+# An upgrade hid the job that the old program held
+
+**How it showed.** A worker was upgraded in the middle of a job. The new program found the queue empty and exited with 0, or did the jobs out of order.
+
+**Cause.** A take was no change, so the old process stayed dormant, and kept its message.
+
+**Fix.** A checkpoint counts the messages that its process holds. If the old program may hold any, the new one's first take is a change, and waits until they are back.
+
+**Test.** `test_a_taken_job_is_back_in_its_place`, and `test_a_take_is_no_change_if` for the other side.
+
+**Cost.** After such a take the old program cannot carry on. A process from release 0.1.0 is assumed to hold messages. A message that a queue hands to a waiting `take`
+at the very moment of the upgrade is not counted, and returns at the new program's first change or at the end of its watch.
+
+**Second reader.** Nobody has tried to break it.

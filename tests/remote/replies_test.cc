@@ -1,0 +1,71 @@
+#include "remote/replies.h"
+
+#include <gtest/gtest.h>
+
+#include "remote/names.h"
+#include "remote/peer.h"
+#include "sim/machine.h"
+
+namespace perdure::remote {
+namespace {
+
+/// A node that answers each request with `answer`, and a command that asks it.
+struct Pair {
+  explicit Pair(sim::Machine& machine)
+      : port(machine.network().listen({machine.host(), 1}).value()),
+        peer(machine.loop(), machine.network(), port->address()) {
+    serving = port->serve(std::string(service), [this](std::unique_ptr<io::Link> accepted) {
+      link = std::move(accepted);
+      link->start({.on_message = [this](std::string_view message) { serve(message); },
+                   .on_close = [](const Error&) {}});
+    });
+  }
+
+  void serve(std::string_view message) {
+    Request request;
+    ASSERT_TRUE(request.ParseFromString(std::string(message)));
+    answer.set_id(request.id());
+    send_reply(*link, answer, takes_parts && request.takes_parts());
+  }
+
+  std::unique_ptr<io::Port> port;
+  Peer peer;
+  Hold serving;
+  std::unique_ptr<io::Link> link;
+  Reply answer;
+  bool takes_parts = true;
+};
+
+class LongReply : public ::testing::Test {
+ protected:
+  LongReply() {
+    for (int i = 0; i < 9000; ++i) {
+      pair.answer.add_shards()->add_processes()->set_program(std::string(4000, 'p'));
+    }
+  }
+
+  Result<Reply> ask() {
+    Result<Reply> got = fail(EIO, "no answer");
+    pair.peer.ask({}, [&](Result<Reply> reply) { got = std::move(reply); });
+    world.clock.run_for(10s);
+    return got;
+  }
+
+  sim::World world{1};
+  sim::Machine machine{world, "a"};
+  Pair& pair = machine.start<Pair>();
+};
+
+TEST_F(LongReply, ArrivesWholeAndSoDoesTheNext) {
+  ASSERT_GT(pair.answer.ByteSizeLong(), io::message_bytes_max);
+  EXPECT_EQ(ask().value().shards_size(), 9000);
+  EXPECT_EQ(ask().value().shards_size(), 9000);
+}
+
+TEST_F(LongReply, IsAnErrorForACallerThatTakesNoParts) {
+  pair.takes_parts = false;
+  EXPECT_EQ(ask().value().error(), EMSGSIZE);
+}
+
+}  // namespace
+}  // namespace perdure::remote
