@@ -6,6 +6,7 @@
 #include "io/timer.h"
 #include "node/allocator.h"
 #include "node/node.h"
+#include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
 #include "site/node_size.h"
 #include "site/precedence.h"
@@ -41,9 +42,14 @@ Result<int> run_node(const site::PartContext& context) {
   if (const Result<> taken = site::take_precedence(); !taken) {
     spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
+  TRY(site::check_starts(context.site, context.part));
   node::purge_in_background();
   const auto node =
       TRY(node::Node::open(*context.loop, *context.network, *context.port, options_of(context)));
+  // A node must start on a full disk.
+  if (const Result<> counted = site::count_start(context.site, context.part); !counted) {
+    spdlog::warn("{}", counted.error().message);
+  }
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   // A store believes only the machine that it finds at a node's address.

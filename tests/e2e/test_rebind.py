@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 
@@ -79,3 +80,29 @@ def test_a_rebind_waits_for_an_etcd_that_is_still_starting(site):
         assert_waits(rebind, 1)
         site.run("up", "--except", "queue-0")
         assert "is now bound" in rebind.communicate(timeout=PATIENCE_S)[0]
+
+
+def test_an_only_node_is_refused_as_an_old_copy_until_the_loss_is_accepted(lone):
+    def write(text):
+        lone.run("run", "--name", "job", "--replace", "--mount", "/m=storage-0", "--",
+                 "sh", "-c", f"echo {text} > /m/result")
+
+    node, backup = lone.dir / "node-0", lone.work / "backup"
+    (lone.dir / "storage-0/files").chmod(0o777)
+    lone.run("down")
+    shutil.copytree(node, backup)
+    for _ in range(2):
+        lone.run("up")
+        write("lost")
+        lone.run("down")
+    shutil.rmtree(node)
+    backup.rename(node)
+
+    assert "old copy: it has seen 1 of the node's 3 starts" in lone.refusal("up")
+
+    lone.run("down")
+    lone.run("server", "rebind", "storage-0")
+    (lone.dir / "control/starts-3").unlink()
+    lone.run("up")
+    write("restored")
+    assert lone.run("storage", "cat", "result").stdout == "restored\n"
