@@ -43,10 +43,9 @@ Result<site::Part> choose_server(const site::Site& site, const Options& options,
 
 Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& part) {
   if (part.kind == Kind::storage) {
-    return servers::open_storage(
-        part.dir(), part.root,
-        part.root.empty() ? std::vector<Path>{}
-                          : host::follow_private_links(site.private_paths(*part.machine)));
+    if (part.root.empty()) return servers::open_storage(part.dir());
+    const host::HiddenPaths hidden(site.private_paths(*part.machine));
+    return servers::open_storage(part.dir(), part.root, {}, [hidden] { return hidden.current(); });
   }
   if (part.kind == Kind::queue) return servers::open_queue(part.dir());
   return servers::open_ledger(part.dir());

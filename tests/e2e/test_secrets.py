@@ -90,3 +90,19 @@ def test_a_variables_value_is_not_in_the_process_list(lone, option):
         assert run.stdout.readline() == "hunter2 A=hunter2\n"
         # The program's own arguments show, as they would without Perdure.
         assert Path(f"/proc/{run.pid}/cmdline").read_text().count("hunter2") == 1
+
+
+def test_a_part_that_is_added_under_a_served_root_is_not_served(lone):
+    lone.run("down")
+    toml = lone.dir / "site.toml"
+    toml.write_text(f'{toml.read_text()}\n[roots]\nstorage-1 = "{lone.dir}"\n'.replace(
+        '"storage-0"', '"storage-0", "storage-1"'))
+    (lone.dir / "plain").write_text("no secret")
+    lone.run("up")
+
+    toml.write_text(toml.read_text().replace('"ledger-0"', '"ledger-0", "ledger-1"'))
+    lone.run("up")
+
+    assert lone.run("storage", "cat", "--server", "storage-1", "plain").stdout == "no secret"
+    assert "the site itself" in lone.refusal("storage", "cat", "--server", "storage-1",
+                                             "ledger-1/part.json")

@@ -41,23 +41,43 @@ bool is_within(std::string_view path, std::string_view folder) {
          (path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/'));
 }
 
-Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden) {
+Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, ListHidden list_hidden) {
   const Inode top = TRY(Inode::at(root));
   if (!top.is_folder()) return fail(ENOTDIR, "cannot serve {}: it is no folder", root.string());
   const std::string real_path = TRY(top.real_path());
   Tree tree(top, real_path == "/" ? "" : real_path);
-  for (const Path& path : hidden) {
-    if (const auto inode = Inode::at(path)) {
-      if (inode->is(top)) {
-        return fail(EINVAL, "cannot serve {}: it is one of the site's own folders", root.string());
-      }
-      tree.hidden_.push_back(*inode);
-    }
-    std::error_code ignored;
-    const Path real = std::filesystem::weakly_canonical(path, ignored);
-    if (auto inside = tree.from_root(real.native())) tree.hidden_paths_.push_back(*inside);
+  for (const Path& path : hidden) tree.hide(path);
+  tree.hidden_->list = std::move(list_hidden);
+  tree.hide_newcomers();
+  if (tree.hides(top)) {
+    return fail(EINVAL, "cannot serve {}: it is one of the site's own folders", root.string());
   }
   return tree;
+}
+
+void Tree::hide(const Path& path) const {
+  if (!hidden_->given.insert(path).second) return;
+  if (const auto inode = Inode::at(path)) hidden_->inodes.push_back(*inode);
+  // A link may lead to what has yet to be made.
+  std::error_code no_link;
+  const Path target = std::filesystem::read_symlink(path, no_link);
+  std::error_code ignored;
+  const Path real =
+      std::filesystem::weakly_canonical(no_link ? path : path.parent_path() / target, ignored);
+  if (auto inside = from_root(real.native())) hidden_->paths.push_back(*inside);
+}
+
+void Tree::hide_newcomers() const {
+  if (!hidden_->list) return;
+  const auto listed = hidden_->list();
+  const std::scoped_lock lock(hidden_->mutex);
+  if (std::exchange(hidden_->last_list, listed) == listed) return;
+  for (const Path& path : *listed) hide(path);
+}
+
+bool Tree::hides(const Inode& inode) const {
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->inodes, [&](const Inode& one) { return one.is(inode); });
 }
 
 Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
@@ -70,6 +90,7 @@ Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
 
 Result<Place> Tree::walk(const Inode& start, std::string_view path, Step step) const {
   TRY(check_form(path));
+  hide_newcomers();
   Place place{.folder = start, .entry = start, .wants_folder = path.ends_with('/')};
   for (std::size_t from = 0; (from = path.find_first_not_of('/', from)) != path.npos;) {
     if (!place.entry) return fail(ENOENT);
@@ -126,7 +147,8 @@ Result<std::string> Tree::path_of(const Place& place) const {
 }
 
 bool Tree::shelters_hidden(std::string_view path) const {
-  return std::ranges::any_of(hidden_paths_,
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->paths,
                              [&](const std::string& hidden) { return is_within(hidden, path); });
 }
 
@@ -136,7 +158,8 @@ std::optional<std::string> Tree::from_root(std::string_view real_path) const {
 }
 
 bool Tree::is_hidden(std::string_view path) const {
-  return std::ranges::any_of(hidden_paths_,
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->paths,
                              [&](const std::string& hidden) { return is_within(path, hidden); });
 }
 
@@ -144,8 +167,8 @@ Result<> Tree::admit(const Inode& folder, const std::string& name, const Inode& 
   if (!entry.shares_mount_with(folder) && belongs_to_kernel(entry)) {
     return fail(EACCES, "{} is one of the kernel's file systems, which are not served", name);
   }
-  bool hidden = std::ranges::any_of(hidden_, [&](const Inode& one) { return one.is(entry); });
-  if (!hidden && !hidden_paths_.empty()) {
+  bool hidden = hides(entry);
+  if (!hidden && shelters_hidden("")) {
     const auto above = path_of(folder);
     hidden = above && is_hidden(join(*above, name));
   }

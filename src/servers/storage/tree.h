@@ -1,11 +1,15 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "servers/storage/inode.h"
+#include "servers/storage/storage.h"
 
 namespace perdure::servers::storage {
 
@@ -31,7 +35,8 @@ struct Place {
 /// The part of the host's files that a server serves. No walk leaves it.
 class Tree {
  public:
-  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden);
+  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden,
+                           ListHidden list_hidden = nullptr);
 
   [[nodiscard]] const Inode& root() const { return root_; }
   /// Walks down from `start` with a caller's rights, and stops at the first link.
@@ -53,20 +58,33 @@ class Tree {
   /// `is_start` if the folder was not opened by this walk.
   using Step = Result<Inode> (*)(const Inode& folder, const std::string& name, bool is_start);
 
+  /// It only grows.
+  struct Hidden {
+    ListHidden list;
+    std::mutex mutex;
+    std::shared_ptr<const std::vector<Path>> last_list;
+    std::set<Path> given;
+    /// By inode, for when one is mounted elsewhere too, and by path, for when one is replaced.
+    std::vector<Inode> inodes;
+    std::vector<std::string> paths;
+  };
+
   Tree(Inode root, std::string root_path)
       : root_(std::move(root)), root_path_(std::move(root_path)) {}
 
   [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path, Step step) const;
   [[nodiscard]] std::optional<std::string> from_root(std::string_view real_path) const;
+  /// The caller holds the mutex, or has the only reference.
+  void hide(const Path& path) const;
+  void hide_newcomers() const;
+  [[nodiscard]] bool hides(const Inode& inode) const;
   [[nodiscard]] bool is_hidden(std::string_view path) const;
   /// Refuses what is hidden, and the kernel's own file systems.
   Result<> admit(const Inode& folder, const std::string& name, const Inode& entry) const;
 
   Inode root_;
   std::string root_path_;
-  /// By inode, for when one is mounted elsewhere too, and by path, for when one is replaced.
-  std::vector<Inode> hidden_;
-  std::vector<std::string> hidden_paths_;
+  std::shared_ptr<Hidden> hidden_ = std::make_shared<Hidden>();
 };
 
 /// Whether `path` is `folder` or lies below it. The empty folder is the root.
