@@ -6,12 +6,12 @@ succeeded, as did two exclusive creates, and an append of `parcel` vanished into
 **Cause.** A redo took any folder, link or empty file of that name for its own, and searched for an append as a substring.
 
 **Fix.** The file `traces`. A new entry is made under a hidden name, its identity is synced there, and only then is it renamed. A redo
-accepts only that identity, and otherwise gives `EEXIST`, or `EIO` with an unknown effect. The same file says whether appends were begun, and
+accepts only that identity, and otherwise gives `EEXIST`, or `EIO` with an unknown effect. The same file says whether a batch's changes were begun, and
 where a displaced one landed. Without that evidence, only whole lines or long records are recognised.
 
 **Tests.** `LookAlike.*`.
 
-**Cost.** One more sync for each `mkdir` and `symlink`, and one unsynced write for each batch with appends. Neither was measured.
+**Cost.** One more sync for each `mkdir` and `symlink`, and one unsynced write for each batch with appends or changes of names. Neither was measured.
 
-**Still open.** An equal append, when the crash falls within the server's own system call or cuts the power; and an equal removal, rename or
-hard link. The file system keeps no author for these, and to call each unknown would fail every such call that a plain crash catches.
+**Still open.** An equal append, removal, rename or hard link, when the crash falls after the server has begun its own, or cuts the power.
+The file system keeps no author for these, and to call each unknown would fail every such call that a plain crash catches.

@@ -70,6 +70,18 @@ TEST_F(LookAlike, AnothersEmptyFileFailsOnlyAnExclusiveCreate) {
   EXPECT_THAT(errors_after_restart(), ElementsAre(0)) << "it is run again";
 }
 
+TEST_F(LookAlike, AnothersRemovalOrRenameIsNotTakenForOneThatWasNeverTried) {
+  put("token", "");
+  commit_call(root_, PERDURE_OP_REMOVE, {0}, {"token"});
+  fs::remove(files() / "token");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(ENOENT));
+
+  put("job", "");
+  commit_call(root_, PERDURE_OP_RENAME, {0}, {"job", "taken"});
+  fs::rename(files() / "job", files() / "taken");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
 TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
   commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
   other_appends("parcel\n");

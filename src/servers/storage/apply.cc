@@ -166,6 +166,7 @@ bool looks_made(const Intent& intent, const Place& place) {
 
 bool was_made(const NameChange& change, const Place& place) {
   const Intent& intent = change.intent;
+  if (change.traces.was_never_begun(change.number)) return false;
   if (intent.draft().empty() || intent.is_in_copy()) return looks_made(intent, place);
   return place.holds(intent.identity()) ||
          (place.entry && change.traces.has_entry(change.number, place.entry->identity()));

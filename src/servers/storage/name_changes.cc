@@ -74,6 +74,7 @@ Result<> NameChanges::redo(const std::vector<Edit>& changes) {
 bool NameChanges::fails_as_new(const Change& change) const {
   const Intent& intent = change.intent;
   if (lacks_room(change.made.error())) return true;
+  if (intent.kind() == Intent::REMOVE) return traces_.was_never_begun(change.number);
   if (change.made.error().code != EEXIST || intent.draft().empty() || intent.is_in_copy()) {
     return false;
   }
@@ -87,6 +88,7 @@ Result<> NameChanges::after_commit() {
   if (unapplied_.empty()) return {};
   ++batches_;
   unconfirmed_.swap(unapplied_);
+  traces_.note_begun(unconfirmed_.back().number);
   std::vector<Inode> unsynced;
   for (Change& change : unconfirmed_) {
     change.made = collect(

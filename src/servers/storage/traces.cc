@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/hash.h"
 
 namespace perdure::servers::storage {
@@ -28,7 +30,8 @@ Result<> Traces::start(std::int64_t last_issued) {
 }
 
 void Traces::note_begun(std::int64_t number) {
-  if (!write(found_.begun, {number, cache_})) std::ignore = ::ftruncate(file_.get(), 0);
+  noted_ = std::max(noted_, number);
+  if (!write(found_.begun, {noted_, cache_})) std::ignore = ::ftruncate(file_.get(), 0);
 }
 
 void Traces::note_landing(std::int64_t number, std::int64_t offset) {

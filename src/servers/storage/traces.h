@@ -19,7 +19,7 @@ class Traces {
 
   // What these note is not synced, so a start may know less.
 
-  /// Call it before the appends up to this number are tried.
+  /// Call it before the appends or changes of names up to this number are tried.
   void note_begun(std::int64_t number);
   [[nodiscard]] bool was_never_begun(std::int64_t number) const { return number > begun_; }
   /// For an append that has missed its logged offset.
@@ -57,6 +57,8 @@ class Traces {
   /// What the last incarnation left.
   Contents found_;
   std::int64_t begun_ = INT64_MAX;
+  /// The highest that this one has noted.
+  std::int64_t noted_ = 0;
 };
 
 }  // namespace perdure::servers::storage
