@@ -40,7 +40,7 @@ class PageStore {
   Result<> copy(std::span<const Range> dirty, std::size_t moves_max, PageAccess& memory);
   /// Every page that was written since the last time, or since the restore, has been copied since.
   void hand_over(SavedPages& saved, Snapshot& snapshot);
-  /// Both at once, with `moves_for` the dirty pages.
+  /// Both at once, with `moves_for` the dirty pages. Those in lost blobs count as dirty.
   Result<> save(std::span<const Range> dirty, PageAccess& memory, SavedPages& saved,
                 Snapshot& snapshot);
   void set_effort(Effort effort) { effort_ = effort; }
@@ -50,6 +50,9 @@ class PageStore {
   /// Into an empty store. The pages of blobs that are `left_out` are the caller's to bring in.
   Result<> restore(const SavedPages& saved, Source& source, PageAccess& memory,
                    const std::function<bool(const SavedBlob&)>& left_out = nullptr);
+
+  /// The pages whose saved copies are in those blobs.
+  [[nodiscard]] Ranges pages_in(const std::set<BlobId>& ids) const;
 
   /// These pages are gone, or are back to what their mapping starts with.
   void forget(Range range);

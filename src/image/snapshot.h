@@ -20,6 +20,8 @@ inline constexpr std::size_t blob_bytes_max = 8 << 20;
 /// Checkpoints complete in order, or the life ends. So a blob that the previous snapshot added or
 /// kept may be kept by this one, and any that is not kept is gone for good.
 struct Snapshot {
+  /// Blobs of the previous snapshot that have rotted. What they held is to be stored again.
+  std::set<BlobId> lost;
   std::vector<std::pair<BlobId, std::string>> added;
   std::set<BlobId> kept;
   /// Those of either kind that a restore reads at once.
@@ -30,7 +32,6 @@ struct Snapshot {
 
   BlobId add_blob(std::string bytes) {
     INVARIANT(bytes.size() <= blob_bytes_max);
-    /// Collects the bulk of one checkpoint while the process is paused. Compression comes later.
     return added.emplace_back(BlobId::random(), std::move(bytes)).first;
   }
   void keep_blob(BlobId id) { kept.insert(id); }

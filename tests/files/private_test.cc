@@ -23,6 +23,21 @@ TEST(PrivateFiles, ACheckpointSavesOnlyWhatChanged) {
   EXPECT_TRUE(process.read_whole("/tmp/big").value() == bytes.replace(100'000, 7, "changed"));
 }
 
+TEST(PrivateFiles, WhatHasRottedIsStoredAgain) {
+  Process process;
+  process.crashes_at_each_step = false;
+  // So many that their description takes a blob too.
+  for (int number = 0; number < 300; ++number) {
+    ASSERT_TRUE(process.write_whole(fmt::format("/tmp/{}", number), std::to_string(number)));
+  }
+  process.checkpoint();
+
+  process.rot();
+  process.crash();
+
+  EXPECT_EQ(process.read_whole("/tmp/299").value(), "299");
+}
+
 TEST(PrivateFiles, RewritingAFileDoesNotGrowWhatIsStored) {
   Process process;
   process.crashes_at_each_step = false;

@@ -47,8 +47,12 @@ void Process::answer_all() {
   while (outside.answer_one()) vfs().tidy();
 }
 
+void Process::rot() {
+  for (const auto& [id, bytes] : std::exchange(blobs_, {})) lost_.insert(id);
+}
+
 std::size_t Process::checkpoint() {
-  image::Snapshot snapshot;
+  image::Snapshot snapshot{.lost = std::exchange(lost_, {})};
   files::Saver saver(snapshot);
   last_ = {life_->context.save(saver), life_->descriptors.save(saver), life_->memo.save(saver),
            life_->other_memo.save(saver), vfs().save(saver)};

@@ -63,6 +63,8 @@ class Process final : private files::ProcessView, private image::Source {
 
   /// Returns the bytes of the blobs that the checkpoint added.
   std::size_t checkpoint();
+  /// Every stored blob is lost, and the next checkpoint is told so.
+  void rot();
   void crash();
   void answer_all();
   [[nodiscard]] std::size_t stored_bytes() const;
@@ -105,6 +107,7 @@ class Process final : private files::ProcessView, private image::Source {
   std::unique_ptr<Life> life_;
   Checkpoint last_;
   std::map<BlobId, std::string> blobs_;
+  std::set<BlobId> lost_;
 };
 
 /// 0 for a success.

@@ -67,7 +67,7 @@ class PageStoreTest : public ::testing::Test {
   std::size_t save() {
     std::vector<Range> ranges;
     for (const Address page : std::exchange(dirty, {})) ranges.push_back({page, page + page_bytes});
-    Snapshot snapshot;
+    Snapshot snapshot{.lost = std::exchange(lost, {})};
     saved.Clear();
     memory.pages_read = 0;
     EXPECT_TRUE(store.save(ranges, memory, saved, snapshot));
@@ -94,10 +94,21 @@ class PageStoreTest : public ::testing::Test {
 
   FakeMemory memory;
   std::set<Address> dirty;
+  std::set<BlobId> lost;
   PageStore store;
   SavedPages saved;
   testing::FakeBlobs blob_store;
 };
+
+TEST_F(PageStoreTest, ThePagesOfALostBlobAreStoredAgain) {
+  fill(3 * blob_pages_max);
+  save();
+  lost.insert(blob_store.blobs.extract(blob_store.blobs.begin()).key());
+  set(5, 99);
+
+  EXPECT_LE(save(), blob_pages_max + 1);
+  crash_and_restore();
+}
 
 TEST_F(PageStoreTest, ZerosAreStoredOnlyOverAFile) {
   set(1, 7);

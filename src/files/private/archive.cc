@@ -47,6 +47,10 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
 }  // namespace
 
 SavedPrivate Archive::save(Inodes& inodes, image::Snapshot& snapshot) {
+  for (const BlobId id : snapshot.lost) {
+    if (packs_.erase(id) > 0 || std::ranges::count(last_.blobs(), id.bytes()) > 0)
+      last_revision_.reset();
+  }
   const bool changed = last_revision_ != inodes.revision();
   if (changed) drop_poor_packs(inodes.all());
   for (const auto& [id, size] : packs_) snapshot.keep_blob(id);

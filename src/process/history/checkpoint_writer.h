@@ -23,6 +23,8 @@ class CheckpointWriter {
     /// About how many bytes that gives.
     std::size_t image_bytes = 0;
     image::Snapshot snapshot;
+    /// Each runs on the packer, and gives a rotten blob of a pinned file anew.
+    std::vector<std::function<PackedBlob()>> lost_chunks;
     store::Urgency urgency = store::Urgency::urgent;
   };
 

@@ -82,6 +82,8 @@ class Checkpointer {
   /// False if the rest is quick enough for a pause.
   bool start_copying(kernel::Kernel& kernel, bool is_computing);
   [[nodiscard]] bool is_abandoned() const;
+  [[nodiscard]] std::set<BlobId> find_lost_blobs() const;
+  void add_lost_chunks(CheckpointWriter::Draft& draft) const;
   void save_outside(Image image, CheckpointWriter::Draft& draft);
   void write(CheckpointWriter::Draft draft);
 

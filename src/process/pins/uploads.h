@@ -10,6 +10,9 @@
 
 namespace perdure::process {
 
+/// The bytes of that one of the file's blobs. Blocks.
+[[nodiscard]] std::shared_ptr<const std::string> read_chunk(const Pin& pin, std::size_t number);
+
 /// Puts pinned files into one shard, once however many of its processes open them.
 class Uploads {
  public:

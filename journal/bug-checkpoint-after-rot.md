@@ -1,0 +1,13 @@
+# A checkpoint named a blob that was known to be dead
+
+**Symptom.** On a one-node site a block of an old checkpoint rotted, and the node logged it. `checkpoint` and `down` then
+succeeded, and the program, whose memory had been intact, could never be resumed.
+
+**Cause.** A checkpoint keeps the blobs of unchanged pages, and nothing told it that one was gone.
+
+**Fix.** Each checkpoint asks the store which of the last one's blobs it lacks. Their pages count as dirty, the temporary files in
+them are packed again, and a pinned file's chunk is put again from its pin. Pages that a resume has yet to bring in are not in memory, so only another replica can supply those.
+
+**Tests.** `test_a_checkpoint_stores_again_what_is_known_to_have_rotted`, `ThePagesOfALostBlobAreStoredAgain`, `WhatHasRottedIsStoredAgain`.
+
+**Cost.** One look-up for each blob at each checkpoint; not measured. Rot that nothing has read yet stays unknown until the scrub reaches it.
