@@ -430,12 +430,24 @@ void CommandHandler::send_stream(JobPtr job, Reply reply, const process::Stream*
       [excerpt = std::move(excerpt), &store = facilities_.store] { return excerpt.read(store); },
       lifetime_.guard([this, job = std::move(job),
                        reply = std::move(reply)](Result<std::string> bytes) mutable {
-        if (!bytes && bytes.error().code == ENOTSUP) return job->responder.refuse(bytes.error());
-        // The blob was merged away meanwhile, or is being repaired.
-        if (!bytes) return job->responder.refuse({EAGAIN, bytes.error().message});
+        if (!bytes) return job->responder.refuse(explain_failed_read(*job, reply, bytes.error()));
         reply.set_bytes(std::move(*bytes));
         confirm(std::move(job), std::move(reply));
       }));
+}
+
+Error CommandHandler::explain_failed_read(const Job& job, const Reply& reply, const Error& cause) {
+  if (cause.code == ENOTSUP) return cause;
+  const std::string& name = job.request.name();
+  const std::string& stream = reply.extent().stream();
+  if (!failing_reads_.has_lasted({name, stream, reply.offset()}, facilities_.loop.now())) {
+    return {EAGAIN, cause.message};
+  }
+  const std::string what = stream == process::output_stream ? "the output" : "journal " + stream;
+  return {ENODATA,
+          fmt::format(
+              "{} of {} is damaged after offset {}, and no replica has supplied a sound copy ({})",
+              what, name, reply.offset(), cause.message)};
 }
 
 void CommandHandler::retry_on_change(JobPtr job, Process& process,

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "node/change_order.h"
+#include "node/failing_reads.h"
 #include "node/responder.h"
 #include "node/shard.h"
 #include "node/watching/image_loans.h"
@@ -57,6 +58,9 @@ class CommandHandler {
   void send_stream(JobPtr job, remote::Reply reply, const process::Stream* stream,
                    std::uint64_t offset);
 
+  [[nodiscard]] Error explain_failed_read(const Job& job, const remote::Reply& reply,
+                                          const Error& cause);
+
   /// Runs the job again after the process's next change.
   void retry_on_change(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
   /// Confirms the reply once no server can run a write that an ended process of the name has
@@ -68,6 +72,7 @@ class CommandHandler {
   Shard& shard_;
   Watchers farewell_watchers_{facilities_.loop};
   ChangeOrder order_{shard_.log().ballot()};
+  FailingReads failing_reads_;
   ImageLoans loans_{facilities_, shard_};
   Lifetime lifetime_;
 };

@@ -1,5 +1,7 @@
-"""Checkpoints that were damaged while their node was down."""
+"""Checkpoints and journals that were damaged on the disk."""
 
+import os
+import re
 import struct
 
 from conftest import eventually
@@ -69,3 +71,63 @@ def test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes(site):
     grower = site.processes()["grower"]
     assert grower["state"] == "resuming"
     assert "blob" in grower["reason"]
+
+
+def rot_blobs_with(node, pattern):
+    """Damages each match of `pattern`, and returns the IDs of the blobs that held one."""
+    index = node / "store/blobs-1.index"
+    entries = sorted(struct.iter_unpack("<16sQQQ24x", index.read_bytes()), key=lambda e: -e[1])
+    ids = set()
+    with index.with_suffix(".data").open("r+b") as file:
+        for found in re.finditer(pattern, file.read()):
+            os.pwrite(file.fileno(), bytes([found[0][0] ^ 1]), found.start())
+            ids.update([name.hex() for name, _, offset, size in entries
+                        if 0 <= found.start() - offset < size + 8 * (size // 4088)][:1])
+        os.fsync(file.fileno())
+    assert ids
+    return ids
+
+
+def test_a_checkpoint_stores_again_what_is_known_to_have_rotted(lone):
+    """The shell reads its script as it goes, so only the pinned file has the end of it."""
+    kept = "Zq7Xv3Jw9K-Ym2Hp8Rt4Q"
+    (lone.work / "app").mkdir()
+    (lone.work / "app/keep.sh").write_text(
+        'exec 3< /perdure/resumed; echo ready; dd bs=4096 count=1 <&3 >/dev/null\n'
+        'echo "$KEPT"; exit\n'
+        + "#\n" * 10_000 + "# only in the file\n")
+    lone.run("run", "--detach", "--name", "keeper", "--bundle", "app", "--checkpoint-every", "600",
+             "--env", f"KEPT={kept}", "--", "/bin/sh", lone.work / "app/keep.sh")
+    lone.wait_for_lines("keeper", 1)
+    lone.run("checkpoint", "keeper")
+    node = lone.dir / "node-0"
+    rot_blobs_with(node, kept.replace("-", "|").encode())  # A checksum may split either half.
+    (script,) = rot_blobs_with(node, b"only in the file")
+
+    def is_whole():
+        lone.run("checkpoint", "keeper")
+        return lone.run("core", "keeper", check=False).returncode == 0
+
+    eventually(is_whole, "a checkpoint whose pages can be read")
+    eventually(lambda: f"{script} is damaged" in (node / "log").read_text(), "the scrub")
+    lone.run("down")
+    lone.run("up")
+
+    assert lone.run("wait", "keeper", check=False).returncode == 0
+    assert kept in lone.run("logs", "keeper").stdout
+
+
+def test_a_journal_with_no_sound_copy_fails_by_name_and_the_others_are_saved(lone):
+    texts = {"job-0": "abcdefghijklmnopqrstuvwxyz", "job-1": "ABCDEFGHIJKLMNOPQRSTUVWXYZ"}
+    for name, text in texts.items():
+        lone.run("run", "--name", name, "--", "/bin/sh", "-c",
+                 f"(echo {text}; seq 20000) >> /perdure/journal/plans")
+    lone.run("down")
+    rot_blobs_with(lone.dir / "node-0", b"mnopqrstuvwxyz\n1\n")
+    lone.run("up")
+
+    refusal = lone.refusal("journal", "job-*", "--into", "saved")
+
+    assert "journal plans of job-0 is damaged" in refusal
+    saved = (lone.work / "saved/job-1/plans").read_text().split()
+    assert saved == [texts["job-1"], *map(str, range(1, 20_001))]

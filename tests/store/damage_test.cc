@@ -223,5 +223,53 @@ TEST_F(LoneDamage, ABlobThatCouldNotBeReadForAWhileCountsAgain) {
   EXPECT_EQ(owner().store().size_of(id), id.low);
 }
 
+class LostBlob : public Damage {
+ protected:
+  static constexpr BlobId id{1, 3000};
+
+  void rot_on(std::initializer_list<std::size_t> nodes) {
+    owner().append_blob(shard, id);
+    site.run_for(3s);
+    for (std::size_t node = 0; node < 4; ++node) site.rotten.emplace(node, id);
+    for (const std::size_t node : nodes) {
+      rot_blob_on(disk(node), id, 0);
+      EXPECT_FALSE(site.node(node).store().read_blob(id));
+    }
+  }
+
+  void wipe_node_3() {
+    cut_power({3});
+    disk(3).restore({});
+    start({3});
+  }
+};
+
+TEST_F(LostBlob, HoldsUpNoRecordThatNamesItAgain) {
+  rot_on({0, 1, 2, 3});
+  site.run_for(1s);
+  owner().append(shard, 20, {id});
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(LostBlob, HoldsUpNoRefill) {
+  rot_on({0, 1, 2, 3});
+  wipe_node_3();
+  ASSERT_TRUE(settles());
+  cut_power({2});
+  owner().append(shard, 20, {id});
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(LostBlob, IsWaitedForWhileAMemberThatIsAwayMayHaveIt) {
+  rot_on({0, 1, 3});
+  cut_power({2});
+  wipe_node_3();
+  site.run_for(20s);
+  EXPECT_FALSE(status(3).proven());
+  start({2});
+  ASSERT_TRUE(settles());
+  EXPECT_EQ(read_blob_on(disk(3), id).value_or(""), content_of(id));
+}
+
 }  // namespace
 }  // namespace perdure::store::testing

@@ -98,6 +98,13 @@ TEST_F(Identities, AnotherSitesDiskIsShutOut) { expect_shut_out(other_sites_disk
 
 TEST_F(Identities, SoIsOneWithoutAMark) { expect_shut_out(unmarked(other_sites_disks()[1])); }
 
+TEST_F(Identities, TheDiskOfAOneNodeSiteOwnsNothing) {
+  CoordinatedSite other(2, {.nodes = 1}, 1);
+  ASSERT_TRUE(settles(other));
+  swap_disk(site, 0, other.machine(0).disk().image());
+  EXPECT_FALSE(site.run_until([&] { return site.node(0).owns(shard); }, 30s, 10ms));
+}
+
 TEST_F(Identities, AWipedNodeTakesTheMarkOfItsPeers) {
   site.control.available = false;
   swap_disk(site, 1, {});

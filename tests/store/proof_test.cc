@@ -96,5 +96,37 @@ TEST_F(Proof, AnAcknowledgementFromALostDiskDoesNotCount) {
   EXPECT_EQ(committed(), 0);
 }
 
+class GrownShard : public Scenario {
+ protected:
+  GrownShard() : Scenario({.nodes = 3, .placement = {only_node_0()}}) {}
+
+  static ShardConfig only_node_0() {
+    ShardConfig config;
+    config.set_shard_count(1);
+    config.set_version(1);
+    config.add_members(0);
+    return config;
+  }
+};
+
+TEST_F(GrownShard, ADiskFromWhenItHadOneMemberCatchesUp) {
+  const sim::Disk::Image old = disk(0).image();
+  for (const int newcomer : {1, 2}) {
+    AdminRequest request;
+    (*request.add_propose() = status(0).config()).add_members(newcomer);
+    site.ask(0, request);
+    ASSERT_TRUE(site.run_until([&] {
+      return status(0).config().members_size() == newcomer + 1 && !status(0).changing();
+    }));
+  }
+  ASSERT_TRUE(commits());
+  cut_power({0});
+  disk(0).restore(old);
+  start({0});
+
+  ASSERT_TRUE(settles());
+  EXPECT_EQ(status(0).config().members_size(), 3);
+}
+
 }  // namespace
 }  // namespace perdure::store::testing

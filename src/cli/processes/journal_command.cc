@@ -97,6 +97,7 @@ Result<> save(Fleet& fleet, Journal& journal, const Path& folder, const remote::
 Result<> save_all(Fleet& fleet, std::span<Journal> journals, const Path& folder) {
   constexpr std::uint64_t batch_bytes_max = 64 << 20;
   TRY(make_folders(folder));
+  std::size_t damaged = 0;
   while (!journals.empty()) {
     std::vector<remote::Request> requests;
     for (std::uint64_t bytes = 0; bytes < batch_bytes_max && requests.size() < journals.size();) {
@@ -105,13 +106,20 @@ Result<> save_all(Fleet& fleet, std::span<Journal> journals, const Path& folder)
       bytes += journal.extent.end() - journal.extent.start();
     }
     for (auto& reply : fleet.ask_all(std::move(requests))) {
-      TRY(save(fleet, journals.front(), folder, TRY(std::move(reply))));
+      const Result<> saved =
+          reply ? save(fleet, journals.front(), folder, *reply) : std::unexpected(reply.error());
+      if (!saved && saved.error().code != ENODATA) return saved;
+      if (!saved) {
+        fmt::print(stderr, "perdure: {}\n", remote::as_one_line(saved.error().message));
+        ++damaged;
+      }
       journals = journals.subspan(1);
     }
   }
   // One sync for all, since the user may purge the journals next.
   const Fd saved = TRY(open_file(folder, O_RDONLY | O_DIRECTORY));
   if (::syncfs(saved.get()) != 0) return fail_errno("cannot sync {}", folder.string());
+  if (damaged > 0) return fail(ENODATA, "all journals were saved but the {} above", damaged);
   return {};
 }
 

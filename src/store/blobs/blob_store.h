@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -48,6 +49,9 @@ class BlobStore {
   /// Of a retained blob. It is not sought until it has a source.
   void add_sources(BlobId id, std::span<const NodeId> sources);
   void release(BlobId id);
+  /// That node was asked for a blob that is missed here, and had no sound copy.
+  void note_denial(BlobId id, NodeId node);
+  [[nodiscard]] bool has_denied(BlobId id, NodeId node) const;
   /// A replica is far behind. The entries that it has yet to see may name what was pushed here, or
   /// what its old entries named, so for now those blobs linger for up to a minute, if there is
   /// room. Old blobs linger until it has caught up.
@@ -151,6 +155,8 @@ class BlobStore {
   Ticks recheck_at_ = 0;
   Ticks recheck_pause_ = 0;
   bool is_giving_up_ = false;
+  /// Until the blob comes, or is no longer wanted.
+  std::map<BlobId, std::set<NodeId>> denials_;
   std::deque<Release> released_;
   std::uint64_t released_bytes_ = 0;
   /// Set until the pack is told to erase, which is once the blobs released by then have gone.

@@ -106,6 +106,8 @@ void Fetcher::on_message(NodeId node, std::string_view message) {
   if (blob.bytes) {
     blob_store_.store(blob, Need::fetched);
     count(blob);
+  } else {
+    blob_store_.note_denial(blob.id, node);
   }
   try_next_source(blob.id);
   step();

@@ -34,6 +34,7 @@ void Intake::stop() {
   waited_ = 0;
   source_.reset();
   taken_bytes_ = 0;
+  committed_ = 0;
 }
 
 std::optional<NodeId> Intake::next_source(const Roster& roster, NodeId self, bool needs_best) {
@@ -88,6 +89,7 @@ void Intake::on_slice(NodeId from, Slice& slice) {
   INVARIANT(slice.leading <= log_.promise() && slice.head.ballot <= log_.promise());
   if (slice.base_config && !follow_base(slice)) return stop();
   feed_ended_ = slice.is_last;
+  if (slice.leading != Ballot{}) committed_ = slice.committed;
   log_.await(slice.awaited);
 
   Position previous = slice.previous;
@@ -120,7 +122,9 @@ void Intake::queue(NodeId from, Arrival arrival) {
 
 void Intake::seek_blobs(bool urgent) {
   if (unsought_.empty()) return;
-  std::erase_if(sought_, [&](BlobId id) { return !blob_store_.misses(id); });
+  std::erase_if(sought_, [&](BlobId id) {
+    return !blob_store_.misses(id) || blob_store_.has_denied(id, *source_);
+  });
   Nodes sources = log_.participants();
   sources.insert(sources.begin(), *source_);
   for (; !unsought_.empty(); unsought_.pop_front()) {
@@ -135,6 +139,17 @@ void Intake::seek_blobs(bool urgent) {
   }
 }
 
+/// One lost blob must not stop the shard. It is still sought, and its loss shows when it is read.
+bool Intake::can_do_without(BlobId id, std::uint64_t index) const {
+  if (!blob_store_.has_denied(id, *source_)) return false;
+  const auto lacks_it = [&](NodeId node) {
+    return node == self_ || blob_store_.has_denied(id, node);
+  };
+  // An entry that is not committed may yet be given up, so it must bring no new loss.
+  return (index <= committed_ && std::ranges::all_of(log_.participants(), lacks_it)) ||
+         log_.names(id);
+}
+
 Intake::Outcome Intake::take(Arrival& arrival) {
   const Position position{arrival.entry.ballot(), arrival.previous.index + 1};
   const std::vector<BlobId> blobs = arrival.entry.blobs();
@@ -143,7 +158,10 @@ Intake::Outcome Intake::take(Arrival& arrival) {
     if (!may_replace_ours(arrival.leading, arrival.head) || !log_.holds(arrival.previous)) {
       return Outcome::refused;
     }
-    if (is_paused_ || !log_.has_blobs_of(arrival.entry)) return Outcome::waiting;
+    const auto is_settled = [&](BlobId id) {
+      return blob_store_.has(id) || can_do_without(id, position.index);
+    };
+    if (is_paused_ || !std::ranges::all_of(blobs, is_settled)) return Outcome::waiting;
     log_.put(position.index, std::move(arrival.entry));
   }
   for (const BlobId id : blobs) blob_store_.release(id);

@@ -15,11 +15,11 @@ namespace perdure::store {
 ///
 /// Our entries give way only where they conflict with the log of the ballot that we have promised,
 /// or with a better log. Either holds every entry that we were ever counted for. An entry is taken
-/// only once its blobs are stored.
+/// only once its blobs are stored, but for those that waiting would not bring.
 class Intake {
  public:
-  Intake(Log& log, BlobStore& blob_store, Mesh& mesh, RefillPace& pace)
-      : log_(log), blob_store_(blob_store), mesh_(mesh), pace_(pace) {}
+  Intake(NodeId self, Log& log, BlobStore& blob_store, Mesh& mesh, RefillPace& pace)
+      : log_(log), self_(self), blob_store_(blob_store), mesh_(mesh), pace_(pace) {}
 
   [[nodiscard]] std::optional<NodeId> source() const { return source_; }
   /// After a step: whether some entry waits for its blobs.
@@ -64,6 +64,7 @@ class Intake {
   [[nodiscard]] bool follow_base(const SliceHeader& slice);
   void queue(NodeId from, Arrival arrival);
   void seek_blobs(bool urgent);
+  [[nodiscard]] bool can_do_without(BlobId id, std::uint64_t index) const;
   Outcome take(Arrival& arrival);
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 
@@ -73,6 +74,8 @@ class Intake {
   std::uint64_t ticket_ = 0;
   /// Taken, and not yet given back to the source as credit.
   std::size_t taken_bytes_ = 0;
+  /// How much of its log the source has committed, if it leads.
+  std::uint64_t committed_ = 0;
   bool has_taken_ = false;
   /// The source has sent its last slice.
   bool feed_ended_ = false;
@@ -80,6 +83,7 @@ class Intake {
   /// The source's credit bounds it.
   std::deque<Arrival> queue_;
 
+  NodeId self_;
   BlobStore& blob_store_;
   Mesh& mesh_;
   RefillPace& pace_;

@@ -69,6 +69,12 @@ bool Log::has_blobs_of(const Entry& entry) const {
          std::ranges::all_of(entry.blobs(), [&](BlobId id) { return blob_store_.has(id); });
 }
 
+bool Log::names(BlobId id) const {
+  return std::ranges::any_of(state_.entries, [&](const SavedEntry& each) {
+    return each.entry.names_blobs() && std::ranges::count(each.entry.blobs(), id) > 0;
+  });
+}
+
 std::optional<std::uint64_t> Log::first_lacking_blob() const {
   const auto found = std::ranges::find_if_not(
       state_.entries, [&](const SavedEntry& each) { return has_blobs_of(each.entry); });

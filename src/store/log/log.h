@@ -91,6 +91,8 @@ class Log {
   /// A position that a log with this head shares with ours, or else our base.
   [[nodiscard]] Position shared_with(Position other_head) const;
   [[nodiscard]] bool has_blobs_of(const Entry& entry) const;
+  /// It looks through all entries.
+  [[nodiscard]] bool names(BlobId id) const;
   /// The first entry that names a blob which is not here.
   [[nodiscard]] std::optional<std::uint64_t> first_lacking_blob() const;
 

@@ -108,6 +108,7 @@ class Replica {
   /// The owner that it follows, or null.
   [[nodiscard]] const Report* leader() const { return roster_.leader(log_.promise()); }
 
+  void prove();
   void take_entries();
   void commit();
   void lead();
@@ -128,6 +129,8 @@ class Replica {
   bool is_steady_ = false;
   /// Its owner has yet to be told of a sync that it does not wait for.
   bool owes_advance_ = false;
+  /// An operator has made it the only member, in this boot.
+  bool is_vouched_for_ = false;
   std::uint64_t committed_ = 0;
   /// What Log::config_changes was when the other parts last heard of it.
   std::uint64_t config_followed_ = 0;

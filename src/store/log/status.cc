@@ -8,6 +8,8 @@ std::string why_unproven(const Replica& replica) {
     return fmt::format("{} of the {} other replicas needed have answered with their data",
                        tally->answers, tally->needed);
   }
+  if (replica.roster().voters().size() == 1)
+    return "the only member first listens to the other nodes";
   return replica.proof().is_starved() ? "stalled on a blob that no running replica supplies"
                                       : "catching up";
 }

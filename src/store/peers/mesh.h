@@ -57,6 +57,9 @@ class Mesh {
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
   [[nodiscard]] bool connected(NodeId node) const;
+  /// Meets every node of the site. Returns whether each has spoken, or else has had time to, in
+  /// which none has turned out to be of another site.
+  [[nodiscard]] bool listen_to_all();
 
   /// These queue for the next `flush`, and do nothing without a session.
   void send(NodeId to, const wire::Report& report);
@@ -114,6 +117,8 @@ class Mesh {
     Ticks sent = 0;
 
     Presence presence = Presence::unheard;
+    /// It has sent a packet. A session's first has its reports.
+    bool has_spoken = false;
     /// It is to get fast heartbeats.
     bool is_close = true;
     /// What each end has announced in this session.
@@ -164,6 +169,8 @@ class Mesh {
   Events events_;
   std::uint64_t boot_;
   Ticks now_ = 0;
+  /// When it started, or last met a store of another site.
+  Ticks listening_since_ = 0;
   /// The latest.
   Moment moment_ = 0;
   /// None is ever removed.
