@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/maintenance/drain_check.h"
 #include "cli/output.h"
 #include "cli/shards.h"
 #include "coordinator/plan.h"
@@ -90,21 +91,36 @@ Result<> await_departure(const Options& options, const site::Context& context, S
   }
 }
 
+Result<> await_announcement(const site::Context& context, Shards& shards, control::Store& control,
+                            store::Exclusions exclusions) {
+  const Instant deadline = context.loop->now() + 30s;
+  while (!TRY(shards.announce(exclusions, TRY(shards.survey()), control))) {
+    if (context.loop->now() > deadline)
+      return fail(ETIMEDOUT, "the nodes have yet to note it; repeat this command");
+    context.run_for(20ms);
+  }
+  return {};
+}
+
 /// False if the plan changed meanwhile.
 Result<bool> try_to_record(const Options& options, const site::Context& context, Shards& shards,
                            NodeId leaver) {
   const auto control = context.control_store();
   StoredPlan stored = TRY(await_plan(context, *control));
+  const Survey survey = TRY(shards.survey());
+  stored.catch_up(survey.exclusions);
   std::set<NodeId> retired = stored.retired();
   if (options.undo) {
     retired.erase(leaver);
   } else if (retired.insert(leaver).second) {
-    TRY(check_retirement(options, leaver, TRY(shards.survey()),
-                         Terrain(context.site.node_places(), retired)));
+    TRY(check_retirement(options, leaver, survey, Terrain(context.site.node_places(), retired)));
+    if (!options.yes) TRY(check_heirs_match({leaver}, context));
   }
   stored.set_retired(retired);
-  return ask_control_store<bool>(
-      context, [&](auto done) { coordinator::write_plan(*control, stored, std::move(done)); });
+  const auto write = [&](auto done) { coordinator::write_plan(*control, stored, std::move(done)); };
+  if (!TRY(ask_control_store<bool>(context, write))) return false;
+  TRY(await_announcement(context, shards, *control, stored.exclusions()));
+  return true;
 }
 
 Result<int> retire(const Options& options) {
@@ -139,7 +155,8 @@ void add_retire_command(CLI::App& app) {
        "perdure node retire node-3"},
       [options] { return retire(*options); });
   command.add_option("node", options->name, "Its name")->required();
-  command.add_flag("--yes", options->yes, "Go ahead even if shards are left with fewer replicas");
+  command.add_flag("--yes", options->yes,
+                   "Go ahead even if shards are left with fewer replicas, or CPUs differ");
   command.add_flag("--undo", options->undo, "Let the node hold replicas again");
   command.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->type_name("SECONDS");

@@ -28,7 +28,8 @@ struct Options {
 
 std::string name_of(NodeId node) { return site::list_nodes({node}); }
 
-std::string state_of(const ShardView& shard, const Survey& survey) {
+std::string state_of(const ShardView& shard, const Survey& survey,
+                     const coordinator::Terrain& terrain) {
   const store::ShardStatus& status = shard.status;
   if (!shard.owner) return "waiting: " + site::why_waiting(shard, survey);
   if (status.changing()) return "changing";
@@ -36,6 +37,7 @@ std::string state_of(const ShardView& shard, const Survey& survey) {
     return "away or behind: " +
            site::list_nodes(coordinator::Nodes(status.ailing().begin(), status.ailing().end()));
   }
+  if (std::string flaw = site::flaw_in_members(shard, terrain); !flaw.empty()) return flaw;
   coordinator::Nodes former = shard.lacking_tombstones();
   std::erase_if(former, [&](NodeId node) {
     return !survey.answered.contains(node) && !survey.silent.contains(node);
@@ -51,6 +53,7 @@ Result<int> list(const Options& options) {
   using Json = nlohmann::ordered_json;
   const site::Context context = TRY(open_site(options.location));
   const Survey survey = TRY(Shards(context).survey());
+  const coordinator::Terrain terrain = site::terrain_of(survey, context.site);
   Json entries = Json::array();
   std::vector<Row> rows{{"SHARD", "OWNER", "MEMBERS", "STATE"}};
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
@@ -61,9 +64,10 @@ Result<int> list(const Options& options) {
     entries.push_back({{"shard", number},
                        {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
                        {"members", names},
-                       {"state", state_of(shard, survey)}});
+                       {"state", state_of(shard, survey, terrain)}});
     rows.push_back({std::to_string(number), shard.owner ? name_of(*shard.owner) : "-",
-                    members.empty() ? "-" : site::list_nodes(members), state_of(shard, survey)});
+                    members.empty() ? "-" : site::list_nodes(members),
+                    state_of(shard, survey, terrain)});
   }
   options.json ? print_json({{"shards", entries}}) : print_table(rows);
   return 0;
@@ -165,8 +169,11 @@ Result<int> accept_loss(const Options& options) {
     return fail(ETIMEDOUT, "shard {} still has no owner ({})", *waits,
                 site::why_waiting(now.shards[*waits], now));
   }
-  fmt::print("\nThese {} shards run again, and the coordinator is giving them new replicas.\n",
-             shards.size());
+  fmt::print(
+      "\nThese {} shards run again, each with one replica, until `perdure shard list` says ok. "
+      "That needs most of etcd: if most of its members are lost too, stop and empty the rest, and "
+      "start them all.\n",
+      shards.size());
   return 0;
 }
 

@@ -29,6 +29,18 @@ Replies Shards::ask(const coordinator::NodeAdmin::Requests& requests) {
       [&](auto done) { nodes_.ask_again(requests, patience, done); });
 }
 
+Result<bool> Shards::announce(store::Exclusions& exclusions, const coordinator::Survey& survey,
+                              control::Store& control) {
+  if (survey.has_taken(exclusions)) return true;
+  coordinator::StoredPlan stored = TRY(await_plan(context_, control));
+  stored.catch_up(survey.exclusions);
+  exclusions = stored.exclusions();
+  coordinator::NodeAdmin::Requests requests;
+  survey.announce_exclusions(exclusions, requests);
+  if (!requests.empty()) ask(requests);
+  return false;
+}
+
 Result<coordinator::StoredPlan> await_plan(const site::Context& context, control::Store& control) {
   const WaitNotice notice(context, "the control store's plan of the shards");
   for (const Instant deadline = context.loop->now() + 30s;; context.run_for(200ms)) {

@@ -16,6 +16,10 @@ class Shards {
   Result<coordinator::Survey> survey();
   /// Reaches only nodes that answered the last survey, and have not restarted since.
   coordinator::NodeAdmin::Replies ask(const coordinator::NodeAdmin::Requests& requests);
+  /// Says if the nodes of the last survey had taken `exclusions`. If not, it reads that again,
+  /// since another command may have changed it, and tells them.
+  Result<bool> announce(store::Exclusions& exclusions, const coordinator::Survey& survey,
+                        control::Store& control);
 
  private:
   const site::Context& context_;

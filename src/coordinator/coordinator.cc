@@ -46,7 +46,7 @@ void Coordinator::report(metrics::Page& page) const {
   page.gauge("perdure_coordinator_obstructed", "1 if its last round was held up. Its log says why.",
              last_trouble_.empty() ? 0 : 1);
   std::vector<std::pair<std::string, double>> retired;
-  for (const NodeId node : steward_ ? retired_ : std::set<NodeId>{}) {
+  for (const NodeId node : steward_ ? exclusions_.retired : std::set<NodeId>{}) {
     retired.emplace_back(fmt::format("node-{}", node.value()), 1);
   }
   page.gauges("perdure_node_retired", "1 for each node that is to hold nothing.", "node", retired);
@@ -99,8 +99,11 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
     write(std::move(stored));
     return {};
   }
-  retired_ = stored.retired();
-  drained_ = stored.drained();
+  if (stored.catch_up(survey.exclusions)) {
+    write(std::move(stored));
+    return {};
+  }
+  exclusions_ = stored.exclusions();
   all_created_ = stored.plan.uncreated().empty();
   if (!all_created_) return create(std::move(stored), survey);
   tend(survey, replies, stored.plan.site_id());
@@ -111,8 +114,9 @@ Result<> Coordinator::make_plan(const Survey& survey) {
   StoredPlan stored;
   stored.plan.set_shard_count(options_.shard_count);
   stored.plan.set_site_id(loop_.random() | 1);
-  stored.set_retired(retired_);
-  stored.set_drained(survey.drained);
+  stored.catch_up(exclusions_);
+  stored.catch_up(survey.exclusions);
+  if (stored.exclusions().version == 0) stored.set_drained(survey.drained);
   if (all_created_ || std::ranges::any_of(survey.shards, &ShardView::used)) {
     spdlog::warn("the control store has lost the plan of the shards; going by what the nodes hold");
   } else {
@@ -177,7 +181,8 @@ void Coordinator::write(StoredPlan stored) {
 
 void Coordinator::tend(const Survey& survey, const Replies& replies, std::uint64_t site_id) {
   const Coordinator::Roll& roll = options_.roll;
-  Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, retired_), loop_.now());
+  Steward::Advice advice =
+      steward_->advise(survey, Terrain(roll.places, exclusions_.retired), loop_.now());
   for (const NodeId node : survey.answered) {
     for (const std::uint64_t unknown : replies.at(node)->unknown_nodes()) {
       const auto address = roll.addresses.find(NodeId{unknown});
@@ -191,7 +196,7 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, std::uint64
                     survey.strangers.begin()->value());
   }
   survey.announce_site(site_id, advice.requests);
-  survey.announce_drained(drained_, advice.requests);
+  survey.announce_exclusions(exclusions_, advice.requests);
   nodes_.ask_again(advice.requests, node_patience,
                    [this, obstacle = std::move(advice.obstacle)](const Replies&) {
                      end_round(obstacle.empty() ? Result<>{} : fail(EAGAIN, "{}", obstacle));

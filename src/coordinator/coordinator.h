@@ -63,9 +63,8 @@ class Coordinator {
   std::optional<Steward> steward_;
   /// What the plan said when it was last read.
   bool all_created_ = false;
-  std::set<NodeId> retired_;
+  store::Exclusions exclusions_;
   bool control_answers_ = false;
-  std::set<NodeId> drained_;
   std::string last_trouble_;
   Instant started_at_;
   Hold timer_;

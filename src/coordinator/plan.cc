@@ -22,11 +22,28 @@ Result<StoredPlan> decode(Result<std::optional<control::Item>> read) {
 
 }  // namespace
 
+store::Exclusions StoredPlan::exclusions() const {
+  return {plan.exclusions_version(), drained(), retired()};
+}
+
+bool StoredPlan::catch_up(const store::Exclusions& seen) {
+  if (seen.version > plan.exclusions_version()) {
+    set_drained(seen.drained);
+    set_retired(seen.retired);
+    plan.set_exclusions_version(seen.version);
+    return true;
+  }
+  if (plan.exclusions_version() > 0 || exclusions() == store::Exclusions{}) return false;
+  plan.set_exclusions_version(1);
+  return true;
+}
+
 std::set<NodeId> StoredPlan::retired() const {
   return std::set<NodeId>(plan.retired().begin(), plan.retired().end());
 }
 
 void StoredPlan::set_retired(const std::set<NodeId>& nodes) {
+  if (nodes != retired()) plan.set_exclusions_version(plan.exclusions_version() + 1);
   plan.clear_retired();
   for (const NodeId node : nodes) plan.add_retired(node.value());
 }
@@ -36,6 +53,7 @@ std::set<NodeId> StoredPlan::drained() const {
 }
 
 void StoredPlan::set_drained(const std::set<NodeId>& nodes) {
+  if (nodes != drained()) plan.set_exclusions_version(plan.exclusions_version() + 1);
   plan.clear_drained();
   for (const NodeId node : nodes) plan.add_drained(node.value());
 }

@@ -4,6 +4,7 @@
 
 #include "control/store.h"
 #include "coordinator/plan.pb.h"
+#include "store/exclusions.h"
 
 namespace perdure::coordinator {
 
@@ -13,6 +14,11 @@ struct StoredPlan {
   control::Revision revision;
 
   [[nodiscard]] bool exists() const { return revision != control::Revision{}; }
+  [[nodiscard]] store::Exclusions exclusions() const;
+  /// Takes `seen` if it is later than the plan's, and gives lists from release 0.1.0 a version.
+  /// Says if the plan changed.
+  bool catch_up(const store::Exclusions& seen);
+  /// A change of either list raises the version of the exclusions.
   [[nodiscard]] std::set<NodeId> retired() const;
   void set_retired(const std::set<NodeId>& nodes);
   [[nodiscard]] std::set<NodeId> drained() const;

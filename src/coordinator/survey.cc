@@ -64,7 +64,12 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     (reply && !strangers.contains(node) ? answered : silent).insert(node);
     if (silent.contains(node)) continue;
     if (has_mark) marks[node] = reply->site();
-    drained_lists[node] = std::set<NodeId>(reply->drained().begin(), reply->drained().end());
+    exclusions_of[node] = {reply->exclusions_version(),
+                           std::set<NodeId>(reply->drained().begin(), reply->drained().end()),
+                           std::set<NodeId>(reply->retired().begin(), reply->retired().end())};
+    if (exclusions_of[node].version > exclusions.version) exclusions = exclusions_of[node];
+    if (!reply->has_exclusions_version()) without_version.insert(node);
+    if (reply->is_saving_exclusions()) ++saving_exclusions;
     recovering = recovering || reply->recovering();
     sizes[node] = reply->size();
     for (const store::ShardStatus& status : reply->shards()) {
@@ -73,8 +78,8 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
       if (config.shard() < shard_count) add_replica(shards[config.shard()], node, status);
     }
   }
-  for (const auto& [witness, nodes] : drained_lists) {
-    for (const NodeId node : nodes) {
+  for (const auto& [witness, known] : exclusions_of) {
+    for (const NodeId node : known.drained) {
       if (node == witness || !answered.contains(node)) drained.insert(node);
     }
   }
@@ -97,12 +102,23 @@ void Survey::announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) 
   }
 }
 
-void Survey::announce_drained(const std::set<NodeId>& nodes, NodeAdmin::Requests& requests) const {
-  for (const auto& [witness, known] : drained_lists) {
-    if (known == nodes) continue;
-    store::NodeList& list = *requests[witness].mutable_drained();
-    for (const NodeId node : nodes) list.add_nodes(node.value());
+void Survey::announce_exclusions(const store::Exclusions& wanted,
+                                 NodeAdmin::Requests& requests) const {
+  for (const auto& [witness, known] : exclusions_of) {
+    if (without_version.contains(witness) ? known.drained == wanted.drained : known == wanted)
+      continue;
+    store::AdminRequest& request = requests[witness];
+    store::NodeList& list = *request.mutable_drained();
+    for (const NodeId node : wanted.drained) list.add_nodes(node.value());
+    for (const NodeId node : wanted.retired) request.add_retired(node.value());
+    request.set_exclusions_version(wanted.version);
   }
+}
+
+bool Survey::has_taken(const store::Exclusions& wanted) const {
+  NodeAdmin::Requests lacking;
+  announce_exclusions(wanted, lacking);
+  return lacking.empty() && saving_exclusions * 2 <= exclusions_of.size();
 }
 
 }  // namespace perdure::coordinator

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/node_admin.h"
+#include "store/exclusions.h"
 
 namespace perdure::coordinator {
 
@@ -31,8 +32,10 @@ struct ShardView {
 struct Survey {
   Survey(const NodeAdmin::Replies& replies, std::size_t shard_count);
 
-  /// Adds to `requests` what tells each node that these are drained, unless it knows.
-  void announce_drained(const std::set<NodeId>& nodes, NodeAdmin::Requests& requests) const;
+  /// Adds to `requests` what tells each node these exclusions, unless it knows.
+  void announce_exclusions(const store::Exclusions& wanted, NodeAdmin::Requests& requests) const;
+  /// Whether every node that answered goes by it, and most have it on their disks.
+  [[nodiscard]] bool has_taken(const store::Exclusions& wanted) const;
 
   /// Adds to `requests` the next step towards a sealed mark on every node. `new_id` is for a site
   /// that has none.
@@ -49,8 +52,12 @@ struct Survey {
   std::map<NodeId, store::Resources> sizes;
   /// By their own word or, if they are silent, by any other node's.
   std::set<NodeId> drained;
-  /// Which ones each node that answered takes to be drained.
-  std::map<NodeId, std::set<NodeId>> drained_lists;
+  /// Each node's that answered, and the latest of those.
+  std::map<NodeId, store::Exclusions> exclusions_of;
+  store::Exclusions exclusions;
+  /// Nodes of release 0.1.0, which keep only who is drained.
+  std::set<NodeId> without_version;
+  std::size_t saving_exclusions = 0;
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count;
   /// Some process has yet to resume.

@@ -10,6 +10,7 @@
 #include "host/private_links.h"
 #include "io/priority.h"
 #include "net/network.h"
+#include "site/cpu_match.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
 
@@ -74,6 +75,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   context.lock = std::move(lock);
 
   const Part& self = context.part;
+  if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {
     auto port = listen_patiently(context, self.address);

@@ -4,6 +4,7 @@
 
 #include "base/version.h"
 #include "net/key_file.h"
+#include "site/cpu_match.h"
 
 namespace perdure::site {
 namespace {
@@ -63,6 +64,7 @@ void PartService::reply(io::Link& link, const std::string& error) const {
   PartReply reply;
   reply.set_name(options_.name);
   reply.set_version(std::string(version()));
+  reply.set_register_layout(register_layout());
   reply.set_error(error);
   reply.set_key_in_use(ids.in_use);
   reply.set_next_key(ids.next);

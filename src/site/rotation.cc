@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "site/etcd/member.h"
 #include "site/part_folder.h"
+#include "site/shard_health.h"
 
 namespace perdure::site {
 namespace {
@@ -81,6 +82,7 @@ Result<Rotation::Outcome> Rotation::step_to(const KeySet& wanted, Course course,
   survey();
   TRY(check_none_is_ahead(ids, course));
   if (is_ready) {
+    TRY(check_none_is_unlisted());
     // Those that missed the step before.
     if (course == Course::forward) spread(context_.keys.held().ids(), course);
     if (auto locked_out = failing(is_ready, true); !locked_out.empty()) {
@@ -107,6 +109,13 @@ Result<Rotation::Outcome> Rotation::step_to(const KeySet& wanted, Course course,
   return Outcome{.keys = ids,
                  .parts = static_cast<std::size_t>(std::ranges::count_if(attendees_, is_done)),
                  .left_behind = failing(has_them, false)};
+}
+
+Result<> Rotation::check_none_is_unlisted() const {
+  coordinator::NodeAdmin nodes(*context_.loop, *context_.network, context_.site.node_addresses());
+  const auto replies = context_.wait_for<coordinator::NodeAdmin::Replies>(
+      [&](auto done) { nodes.ask_all({}, survey_patience, done); });
+  return check_nodes_are_listed({*replies, context_.site.shard_count}, context_.site);
 }
 
 void Rotation::survey() {

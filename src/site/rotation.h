@@ -43,6 +43,7 @@ class Rotation {
   Result<Outcome> step_to(const net::KeySet& wanted, net::Course course, const Test& is_ready);
   void survey();
   [[nodiscard]] Result<> check_none_is_ahead(const net::KeyIds& wanted, net::Course course) const;
+  [[nodiscard]] Result<> check_none_is_unlisted() const;
   [[nodiscard]] bool is_left_out(const Part& part) const;
   /// By machine: why its parts, or those that start there later, may fail `test`.
   [[nodiscard]] std::vector<std::string> failing(const Test& test, bool heeds_without) const;

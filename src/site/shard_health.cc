@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "coordinator/terrain.h"
-
 namespace perdure::site {
 namespace {
 
@@ -20,7 +18,12 @@ Nodes members_away(const ShardView& shard, const Survey& survey) {
 }
 
 std::string outlook(const ShardView& shard, NodeId away, const Survey& survey, const Site& site) {
-  const coordinator::Terrain terrain(site.node_places(), {});
+  if (survey.strangers.contains(away)) {
+    return fmt::format(
+        "node-{} holds another site's store; give it its own folder, or an empty one",
+        away.value());
+  }
+  const coordinator::Terrain terrain = terrain_of(survey, site);
   const Nodes others = coordinator::without(coordinator::members_of(shard.config()), away);
   const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
   if (std::ranges::any_of(terrain.spares(others), runs)) {
@@ -50,6 +53,40 @@ std::string list_nodes(const std::vector<NodeId>& nodes) {
   return text;
 }
 
+coordinator::Terrain terrain_of(const Survey& survey, const Site& site) {
+  return {site.node_places(), survey.exclusions.retired};
+}
+
+std::string flaw_in_members(const ShardView& shard, const coordinator::Terrain& terrain) {
+  const Nodes members = coordinator::members_of(shard.config());
+  if (members.size() < terrain.members_possible()) {
+    return fmt::format(
+        "has {} of its {} members: adding one needs a coordinator, most of etcd, and a running "
+        "node in another {}",
+        members.size(), terrain.members_possible(), terrain.domain_name());
+  }
+  const auto is_crowded = [&](NodeId node) {
+    return terrain.may_hold(node) && !terrain.fits(node, coordinator::without(members, node));
+  };
+  if (std::ranges::none_of(members, is_crowded)) return "";
+  return fmt::format("has two members in one {}: moving one needs a coordinator and most of etcd",
+                     terrain.domain_name());
+}
+
+Result<> check_nodes_are_listed(const Survey& survey, const Site& site) {
+  for (const ShardView& shard : survey.shards) {
+    for (const NodeId node : store::participants(shard.config())) {
+      const bool is_listed = survey.answered.contains(node) || survey.silent.contains(node);
+      if (is_listed || std::ranges::count(shard.status.ailing(), node.value()) > 0) continue;
+      return fail(ESTALE,
+                  "node-{} holds replicas, but is not in {}, which is out of date; copy the "
+                  "site.toml of a coordinator's machine over it",
+                  node.value(), site.file.string());
+    }
+  }
+  return {};
+}
+
 bool lacks_quorum(const ShardView& shard) {
   return !shard.owner && std::ranges::all_of(shard.replicas, [](const auto& replica) {
     return replica.second.lacks_quorum();
@@ -74,6 +111,7 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
   if (health.recorded_count != health.count) {
     health.trouble = coordinator::wrong_shard_count(health.recorded_count, health.count).message;
   }
+  const coordinator::Terrain terrain = terrain_of(survey, site);
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
     const ShardView& shard = survey.shards[number];
     if (shard.used && lacks_quorum(shard)) ++health.without_quorum;
@@ -83,8 +121,10 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
         if (survey.answered.contains(NodeId{node})) ++health.behind[NodeId{node}];
       }
       const Nodes away = members_away(shard, survey);
-      if (!away.empty() && health.degraded++ == 0) {
-        health.repair = outlook(shard, away.front(), survey, site);
+      const std::string flaw = flaw_in_members(shard, terrain);
+      if ((!away.empty() || !flaw.empty()) && health.degraded++ == 0) {
+        health.repair = away.empty() ? fmt::format("shard-{} {}", number, flaw)
+                                     : outlook(shard, away.front(), survey, site);
       }
     } else if (health.trouble.empty()) {
       health.trouble =

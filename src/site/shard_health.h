@@ -4,6 +4,7 @@
 #include <string>
 
 #include "coordinator/survey.h"
+#include "coordinator/terrain.h"
 #include "site/site.h"
 
 namespace perdure::site {
@@ -17,7 +18,8 @@ struct ShardHealth {
   std::string trouble;
   /// Shards that have too few replicas running to elect an owner.
   std::size_t without_quorum = 0;
-  /// Owned shards with a member that is away, and what is to become of the first one's replica.
+  /// Owned shards with a member that is away, lacking or misplaced, and what is to become of the
+  /// first one's replica.
   std::size_t degraded = 0;
   std::string repair;
   /// How many replicas each running node has that do not keep up with their owners.
@@ -26,6 +28,16 @@ struct ShardHealth {
 };
 
 ShardHealth judge_shards(const coordinator::Survey& survey, const Site& site);
+
+/// Where the site's replicas may be, by site.toml and by the nodes' word on who is retired.
+coordinator::Terrain terrain_of(const coordinator::Survey& survey, const Site& site);
+
+/// Why the shard's members would outlive less than the site allows. Empty if they would not.
+std::string flaw_in_members(const coordinator::ShardView& shard,
+                            const coordinator::Terrain& terrain);
+
+/// Fails if a running node holds a replica and is not in site.toml.
+Result<> check_nodes_are_listed(const coordinator::Survey& survey, const Site& site);
 
 /// What a shard that has no owner waits for.
 std::string why_waiting(const coordinator::ShardView& shard, const coordinator::Survey& survey);

@@ -6,13 +6,14 @@
 #include "store/admin_service.h"
 #include "store/blobs/blob_service.h"
 #include "store/blobs/turns.h"
-#include "store/drained_nodes.h"
 #include "store/eraser.h"
 #include "store/identity.h"
+#include "store/kept_exclusions.h"
 #include "store/log/group_commit.h"
 #include "store/open.h"
 #include "store/peers/mesh.h"
 #include "store/replica_table.h"
+#include "store/told_addresses.h"
 #include "store/wal/damaged_files.h"
 #include "store/wal/recovery.h"
 #include "store/wal/wal.h"
@@ -103,6 +104,7 @@ class NodeStore final : public Store {
   void on_admin(const AdminRequest& request, AdminService::Respond respond);
   Result<> carry_out(const AdminRequest& request, PendingReply& pending);
   Result<> learn_addresses(const AdminRequest& request);
+  [[nodiscard]] bool is_sure_of_address(NodeId node) const;
   void on_new_addresses();
   Result<> create(const ShardConfig& config);
   Result<> accept_loss(const ShardConfig& config);
@@ -124,7 +126,8 @@ class NodeStore final : public Store {
   bool strays_to_remove_;
   DamagedFiles damaged_files_;
   Identity identity_;
-  DrainedNodes drained_;
+  KeptExclusions exclusions_;
+  ToldAddresses told_addresses_;
   DiskRoom room_;
   Turns turns_;
   Mesh mesh_;

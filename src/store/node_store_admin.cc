@@ -34,12 +34,7 @@ void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond resp
 Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending) {
   if (request.has_site()) TRY(identity_.take(request.site()));
   TRY(learn_addresses(request));
-  if (request.has_drained()) {
-    const auto& nodes = request.drained().nodes();
-    const std::set<NodeId> drained(nodes.begin(), nodes.end());
-    if (drained != drained_.all()) replicas_.stir_all();
-    drained_.replace(drained);
-  }
+  if (exclusions_.take(request)) replicas_.stir_all();
   for (const ShardConfig& config : request.create()) {
     TRY(create(config));
     pending.created.emplace_back(config.shard());
@@ -58,16 +53,28 @@ Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending
 
 Result<> NodeStore::learn_addresses(const AdminRequest& request) {
   if (request.addresses().empty()) return {};
-  for (const auto& [node, text] : request.addresses()) {
-    options_.nodes.emplace(node, TRY(io::Address::parse(text)));
+  for (const auto& [number, text] : request.addresses()) {
+    const NodeId node{number};
+    if (is_sure_of_address(node)) continue;
+    const io::Address address = TRY(io::Address::parse(text));
+    options_.nodes[node] = address;
+    told_addresses_.note(node, address);
   }
   on_new_addresses();
   return {};
 }
 
+bool NodeStore::is_sure_of_address(NodeId node) const {
+  return options_.nodes.contains(node) && !told_addresses_.is_in_doubt(node);
+}
+
 void NodeStore::set_addresses(const std::map<NodeId, io::Address>& nodes) {
+  for (const auto& [node, address] : nodes) told_addresses_.settle(node);
   if (std::ranges::includes(options_.nodes, nodes)) return;
-  for (const auto& [node, address] : nodes) options_.nodes[node] = address;
+  for (const auto& [node, address] : nodes) {
+    if (std::exchange(options_.nodes[node], address) != address)
+      told_addresses_.note(node, address);
+  }
   on_new_addresses();
 }
 
@@ -148,11 +155,11 @@ void NodeStore::describe_node(AdminReply& reply) const {
   if (identity_.mark()) *reply.mutable_site() = *identity_.mark();
   *reply.mutable_disk() = room_.status();
   reply.set_recovering(context_.owner.is_recovering());
-  for (const NodeId node : drained_.all()) reply.add_drained(node.value());
+  exclusions_.describe(reply);
   std::set<std::uint64_t> unknown;
   for (ShardStatus& shard : status()) {
     for (const NodeId node : participants(shard.config())) {
-      if (!options_.nodes.contains(node)) unknown.insert(node.value());
+      if (!is_sure_of_address(node)) unknown.insert(node.value());
     }
     *reply.add_shards() = std::move(shard);
   }

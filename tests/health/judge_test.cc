@@ -15,9 +15,9 @@ using testing::Not;
 struct HealthTest : testing::Test {
   HealthTest() {
     site.shard_count = 1;
-    const auto machine = std::make_shared<site::Machine>();
     for (std::uint64_t number = 0; number < 3; ++number) {
       const std::string name = fmt::format("node-{}", number);
+      const auto machine = std::make_shared<site::Machine>(site::Machine{.name = name});
       site.parts.push_back({.name = name, .number = number, .machine = machine});
       readings.push_back({name, Kind::node, {}});
       store::ShardStatus& status = *stores[NodeId{number}]->add_shards();
@@ -49,6 +49,16 @@ TEST_F(HealthTest, AReplicaThatIsBeingRefilledIsAProblemThoughEveryPartAnswers) 
 
   EXPECT_THAT(headlines(), ElementsAre("1 node catching up"));
   EXPECT_THAT(problems().front().details(), ElementsAre("node-2: 1 replica"));
+}
+
+TEST_F(HealthTest, AShardThatLacksAMemberIsAProblemUnlessANodeIsRetired) {
+  replica(0).mutable_config()->mutable_members()->RemoveLast();
+  ASSERT_THAT(headlines(), ElementsAre("1 shard short of a replica"));
+  EXPECT_THAT(problems().front().details(), ElementsAre(testing::HasSubstr("most of etcd")));
+
+  stores[NodeId{0}]->add_retired(2);
+  stores[NodeId{0}]->set_exclusions_version(1);
+  EXPECT_THAT(headlines(), IsEmpty());
 }
 
 TEST_F(HealthTest, AShardWithoutAnOwnerIsRecoveringOnlyWhileItHasAQuorum) {

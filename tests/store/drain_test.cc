@@ -93,6 +93,26 @@ TEST_F(Drain, TheListOutlivesTheControlStoreAndTheCoordinators) {
   EXPECT_TRUE(site.control.items.contains("shards"));
 }
 
+TEST_F(Drain, AnOldControlStoreBringsBackNoDrainedOrRetiredNode) {
+  site.set_drained({});
+  ASSERT_TRUE(site.run_until([&] { return site.is_in_order(); }, 20s, 500ms));
+  const auto backup = site.control.items.at("shards");
+  site.set_drained(rack);
+  site.set_retired({NodeId{2}});
+  site.run_for(20s);
+  kill_coordinators();
+  for (std::size_t node = 0; node < nodes; ++node) site.machine(node).cut_power();
+
+  site.control.items["shards"] = backup;
+  site.start_stopped_nodes();
+  site.start_stopped_coordinators();
+
+  expect_kept_away(20s);
+  EXPECT_THAT(site.retired(), ::testing::ElementsAre(NodeId{2}));
+  for (const auto& shard : site.survey().shards)
+    EXPECT_FALSE(takes_part(shard.config(), NodeId{2}));
+}
+
 TEST_F(Drain, AShardThatHasOnlyDrainedMembersStillGetsAnOwner) {
   std::set<NodeId> all;
   for (std::size_t node = 0; node < nodes; ++node) all.emplace(node);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "site/cpu_match.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
 #include "site/part_folder.h"
@@ -93,6 +94,23 @@ Result<> check_shards_outlast(const Drain& drain, const Survey& survey) {
     }
   }
   return verdict;
+}
+
+Result<> check_heirs_match(const std::set<NodeId>& leavers, const site::Context& context) {
+  std::vector<site::Attendee> nodes;
+  for (const site::Part& node : context.site.parts_of(site::Kind::node))
+    nodes.push_back({node, node.address});
+  site::call_roll(context, nodes, {}, 2s);
+  const auto heirs = std::ranges::stable_partition(nodes, [&](const site::Attendee& node) {
+    return leavers.contains(NodeId{node.part.number});
+  });
+  for (const site::Attendee& leaver : std::span(nodes.begin(), heirs.begin())) {
+    if (!leaver.reply) continue;
+    const Result<> checked =
+        site::check_cpus_match(leaver.part.name, leaver.reply->register_layout(), heirs);
+    if (!checked) return fail(ECANCELED, "{}. Add --yes to go ahead.", checked.error().message);
+  }
+  return {};
 }
 
 Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context) {

@@ -21,6 +21,9 @@ Result<> check_shards_outlast(const Drain& drain, const coordinator::Survey& sur
 /// The same for etcd, unless it could never do without the added nodes' machines.
 Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context);
 
+/// Fails if their processes could move to a node whose CPU cannot run them.
+Result<> check_heirs_match(const std::set<NodeId>& leavers, const site::Context& context);
+
 /// The parts on the machines of these nodes.
 std::vector<site::Part> parts_beside(const std::set<NodeId>& nodes, const site::Site& site);
 

@@ -61,8 +61,8 @@ class Drainer {
         deadline_(context.loop->now() + timeout) {}
 
   /// Gives how many shards moved.
-  Result<std::size_t> drain(bool may_leave_two) {
-    may_leave_two_ = may_leave_two;
+  Result<std::size_t> drain(bool is_forced) {
+    is_forced_ = is_forced;
     const std::size_t owned = count_owned(TRY(shards_.survey()));
     TRY(record(true));
     TRY(await_departure(owned));
@@ -74,7 +74,10 @@ class Drainer {
     TRY(record(false));
     for (;; context_.run_for(look_every)) {
       const Survey survey = TRY(shards_.survey());
-      TRY(announce(survey));
+      if (!TRY(shards_.announce(exclusions_, survey, *control_))) {
+        if (context_.loop->now() < deadline_ + grace) continue;
+        return fail(ETIMEDOUT, "the nodes have yet to note it; repeat this command");
+      }
       store::Nodes silent;
       std::ranges::set_intersection(nodes_, survey.silent, std::back_inserter(silent));
       if (silent.empty() || context_.loop->now() > deadline_) return silent;
@@ -103,7 +106,10 @@ class Drainer {
   /// The write fails if the list has changed since it was read, so two drains cannot both pass.
   Result<> try_to_record(bool are_drained) {
     StoredPlan stored = TRY(await_plan(context_, *control_));
-    Drain drain{.added = nodes_, .all = stored.drained(), .may_leave_two = may_leave_two_};
+    const Survey survey = TRY(shards_.survey());
+    const store::Exclusions found = stored.exclusions();
+    stored.catch_up(survey.exclusions);
+    Drain drain{.added = nodes_, .all = stored.drained(), .may_leave_two = is_forced_};
     for (const NodeId node : nodes_) {
       if (are_drained) {
         drain.all.insert(node);
@@ -111,30 +117,18 @@ class Drainer {
         drain.all.erase(node);
       }
     }
-    drained_ = drain.all;
     // A repeat is checked too, since the machines are stopped next.
     if (are_drained) {
-      TRY(check_shards_outlast(drain, TRY(shards_.survey())));
+      TRY(check_shards_outlast(drain, survey));
       TRY(check_etcd_outlasts(drain, context_));
+      if (!is_forced_) TRY(check_heirs_match(nodes_, context_));
     }
-    if (drained_ == stored.drained()) return {};
-    stored.set_drained(drained_);
+    stored.set_drained(drain.all);
+    exclusions_ = stored.exclusions();
+    if (exclusions_ == found) return {};
     const auto write = [&](auto done) { write_plan(*control_, stored, std::move(done)); };
     if (TRY(ask_control_store<bool>(context_, write))) return {};
     return fail(EAGAIN, "the plan of the shards keeps changing; repeat this command");
-  }
-
-  /// Gives whether every running node knew already.
-  Result<bool> announce(const Survey& survey) {
-    coordinator::NodeAdmin::Requests requests;
-    survey.announce_drained(drained_, requests);
-    if (requests.empty()) return true;
-    // They may know better than this command does.
-    drained_ = TRY(await_plan(context_, *control_)).drained();
-    requests.clear();
-    survey.announce_drained(drained_, requests);
-    shards_.ask(requests);
-    return false;
   }
 
   Result<> await_departure(std::size_t owned) {
@@ -145,8 +139,8 @@ class Drainer {
     };
     for (Instant last_busy = context_.loop->now();; context_.run_for(look_every)) {
       const Survey survey = TRY(shards_.survey());
-      const bool is_known = TRY(announce(survey));
-      if (!std::ranges::includes(drained_, nodes_)) {
+      const bool is_known = TRY(shards_.announce(exclusions_, survey, *control_));
+      if (!std::ranges::includes(exclusions_.drained, nodes_)) {
         return fail(ECANCELED, "another command has undrained it meanwhile");
       }
       const std::size_t left =
@@ -174,9 +168,9 @@ class Drainer {
   Shards shards_;
   std::set<NodeId> nodes_;
   Instant deadline_;
-  bool may_leave_two_ = false;
+  bool is_forced_ = false;
   /// What the control store last said.
-  std::set<NodeId> drained_;
+  store::Exclusions exclusions_;
   Progress progress_;
 };
 
@@ -237,7 +231,7 @@ void add_drain_commands(CLI::App& app) {
            "perdure drain rack-2"},
           options, drain);
   drainer.add_flag("--yes", options->yes,
-                   "Go ahead even if shards are left with only two replicas");
+                   "Go ahead even if shards are left with only two replicas, or CPUs differ");
   drainer.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->check(CLI::PositiveNumber)
       ->type_name("SECONDS");

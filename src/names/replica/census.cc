@@ -16,8 +16,12 @@ auto rank_of(const store::ShardStatus& log) {
 
 }  // namespace
 
-Census::Census(std::uint64_t shard_count) {
-  for (std::uint64_t shard = 0; shard < shard_count; ++shard) {
+Census::Census(std::uint64_t shard_count) { resize(shard_count); }
+
+void Census::resize(std::uint64_t shard_count) {
+  open_.erase(open_.lower_bound(ShardId{shard_count}), open_.end());
+  for (std::uint64_t shard = std::exchange(shard_count_, shard_count); shard < shard_count;
+       ++shard) {
     open_.emplace_hint(open_.end(), ShardId{shard}, Answers{});
   }
 }
@@ -32,6 +36,10 @@ void Census::add(NodeId node, const Inquiry& inquiry, const Testimony& testimony
     if (is_later(seen, highest)) highest = seen;
   }
   for (const Testimony::Replica& replica : testimony.replicas()) {
+    // The count from site.toml changes with the count of nodes, unless it is written there.
+    const std::uint64_t stored = replica.status().config().shard_count();
+    if (stored > shard_count_ || (stored > 0 && !is_count_stored_)) resize(stored);
+    is_count_stored_ |= stored > 0;
     const auto shard = open_.find(ShardId{replica.status().config().shard()});
     if (shard == open_.end()) continue;
     Answer& answer = shard->second[node] = {.replica = replica};

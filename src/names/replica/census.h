@@ -55,6 +55,10 @@ class Census {
   [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers,
                                          bool allows_for_old_disk) const;
 
+  void resize(std::uint64_t shard_count);
+
+  std::uint64_t shard_count_ = 0;
+  bool is_count_stored_ = false;
   /// The shards that may have more to say.
   std::map<ShardId, Answers> open_;
   std::set<NodeId> heard_;

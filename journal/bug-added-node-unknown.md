@@ -1,0 +1,18 @@
+# An added node was unknown to machines with an old site.toml
+
+**How it showed.** After a restart without etcd, old nodes could not reach the added ones, and no shard had an owner.
+A rotation of the key from such a machine locked the new one out.
+
+**Cause.** A node kept the addresses that a coordinator told it only in memory. Commands took their own site.toml for
+the whole site.
+
+**Fix.** A node keeps those addresses on its disk, and recalls them for the members of its shards. It still asks a
+coordinator, in case one has moved. `key use` and `key retire` refuse while a running member is not in site.toml.
+
+**Test.** `test_a_restart_needs_no_coordinator_to_find_an_added_node` and
+`test_a_rotation_refuses_a_site_file_that_lacks_a_node`.
+
+**Cost.** One empty file for each such address. A host name of over about 235 bytes does not fit, and is only logged.
+
+**Set aside.** The first attempt recalled addresses by the members at the start of each saved log, which lack the
+added nodes.

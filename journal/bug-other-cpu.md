@@ -1,0 +1,16 @@
+# Processes were moved to a CPU that could not run them
+
+**How it showed.** A drain in a site with two kinds of CPU gave status 0, and parked every process that it moved.
+
+**Cause.** An image fits only a CPU with the same layout of vector registers, and nothing compared the nodes' layouts.
+
+**Fix.** Each part tells its layout. A node with no data refuses to join running nodes that have another. `drain` and
+`node retire` refuse to move processes between layouts, unless `--yes` is given.
+
+**Test.** `test_processes_are_not_moved_to_a_cpu_that_cannot_run_them`, which failed before.
+
+**Cost.** A new node asks up to eight others as it starts, for 0.5 s at most. A site that is mixed already, or whose
+nodes all start at the same instant, still parks processes at a failover.
+
+**Set aside.** Converting the saved registers is not enough: a program sizes its own buffers by the layout that it
+saw.

@@ -1,0 +1,96 @@
+"""A site whose nodes change, while some site.toml or etcd lags behind."""
+
+import os
+import re
+import subprocess
+
+from conftest import eventually
+from test_repair import shards, wipe
+
+# As a CPU that keeps its AVX registers elsewhere.
+OTHER_CPU = r"""
+#define _GNU_SOURCE
+#include <asm/prctl.h>
+#include <cpuid.h>
+#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void answer(int number, siginfo_t* info, void* context) {
+  greg_t* r = ((ucontext_t*)context)->uc_mcontext.gregs;
+  if (*(unsigned short*)r[REG_RIP] != 0xa20f) { signal(number, SIG_DFL); return; }
+  unsigned leaf = r[REG_RAX], set = r[REG_RCX], a, b, c, d;
+  syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1);
+  __cpuid_count(leaf, set, a, b, c, d);
+  syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
+  if (leaf == 0xd && set == 2) b += 64;
+  r[REG_RAX] = a, r[REG_RBX] = b, r[REG_RCX] = c, r[REG_RDX] = d, r[REG_RIP] += 2;
+}
+__attribute__((constructor)) static void begin(void) {
+  sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = answer, .sa_flags = SA_SIGINFO}, 0);
+  syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
+}
+"""
+
+
+def describe(site, name, change):
+    """Writes a changed copy of site.toml beside it."""
+    text = change((site.dir / "site.toml").read_text())
+    (site.dir / "draft").write_text(text)
+    return (site.dir / "draft").rename(site.dir / name)
+
+
+def without(node):
+    return lambda text: re.sub(f'"{node}",? ?', "", text)
+
+
+def test_a_rotation_refuses_a_site_file_that_lacks_a_node(site):
+    old = describe(site, "old.toml", without("node-3"))
+    site.run("key", "add")
+    eventually(lambda: all(shard["state"] == "ok" for shard in shards(site)))
+
+    assert "node-3 holds replicas, but is not in" in site.refusal("key", "use", "--site", old)
+
+
+def test_a_restart_needs_no_coordinator_to_find_an_added_node(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 2, "--only", "names-0")
+    describe(site, "site.toml", lambda text: text.replace("shards = 16", "shards = 2"))
+    old = describe(site, "old.toml", without("node-1"))
+    site.run("up", "--site", old)
+    site.run("down", "--only", "coordinator-*")
+    site.up()
+    eventually(lambda: all(len(shard["members"]) == 2 and shard["state"] == "ok"
+                           for shard in shards(site)))
+    site.run("down")
+
+    site.run("up", "--site", old, "--machine", "machine-0", "--only", "node-0")
+
+    site.run("up", "--only", "node-1")
+    assert site.json("status")["shards"]["owned"] == 2
+
+
+def test_a_shard_that_lacks_members_is_not_ok(empty_site):
+    site = empty_site.up(nodes=2)
+    site.run("node", "retire", "node-1", "--yes")
+    eventually(lambda: {shard["state"] for shard in shards(site)} == {"ok"})
+    site.run("down", "--only", "coordinator-*")
+
+    site.run("node", "retire", "node-1", "--undo")
+
+    assert all("has 1 of its 2 members" in shard["state"] for shard in shards(site))
+    assert "most of etcd" in site.run("status").stdout
+
+
+def test_processes_are_not_moved_to_a_cpu_that_cannot_run_them(site):
+    subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", site.work / "cpu.so"],
+                   input=OTHER_CPU, text=True, check=True)
+    other_cpu = {**site.env, "LD_PRELOAD": str(site.work / "cpu.so"),
+                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    site.run("down", "--only", "node-3")
+    site.run("up", "--only", "node-3", env=other_cpu)
+
+    assert "the CPUs of node-0 and node-3" in site.refusal("drain", "node-0")
+
+    wipe(site, "node-2")
+    refusal = site.run("up", "--only", "node-2", env=other_cpu, check=False).stderr
+    assert "give the site a machine like its others" in refusal
