@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "remote/names.h"
 #include "remote/requests.h"
@@ -38,6 +39,7 @@ struct Client::Round {
 
   std::function<void(Census)> done;
   std::map<ShardId, Claim> claims;
+  std::set<NodeId> members;
   std::size_t heard = 0;
   std::size_t refused = 0;
   std::size_t denied = 0;
@@ -54,6 +56,7 @@ struct Client::Round {
       return;
     }
     if (reply->error() == EMSGSIZE) excess = reply->message();
+    for (const std::uint64_t member : reply->members()) members.emplace(member);
     if (!reply->troubles().empty())
       trouble = fmt::format("node-{}: {}", node.value(), reply->troubles(0));
     for (Reply::OwnedShard& shard : *reply->mutable_shards()) {
@@ -154,6 +157,7 @@ void Client::survey(const Request::Survey& survey, std::function<void(Census)> d
   for (auto& [node, peer] : peers_) {
     peer.ask(request, [this, round, node](Result<Reply> reply) {
       if (!round->done) return;
+      if (reply && reply->shard_count() > 0) shard_count_ = reply->shard_count();
       round->take(node, std::move(reply));
       if (round->heard == peers_.size() || round->claims.size() == shard_count_) finish(*round);
     });
@@ -216,6 +220,12 @@ void Client::limit(Round& round) {
 
 void Client::finish(Round& round) {
   round.timer = {};
+  const auto unlisted =
+      std::ranges::find_if(round.members, [&](NodeId node) { return !peers_.contains(node); });
+  if (unlisted != round.members.end()) {
+    round.trouble = fmt::format("this machine's site.toml is out of date, as it lacks node-{}; {}",
+                                unlisted->value(), round.trouble);
+  }
   Census census{.shards_missing = shard_count_ - round.claims.size(),
                 .is_stopped = round.refused == peers_.size(),
                 .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),

@@ -56,6 +56,8 @@ class Client {
                       std::function<void(NodeReplies)> done);
   /// The events of every node that answers.
   void events(const EventQuery& query, std::function<void(Chronicle)> done);
+  /// The constructor's, until a node has told the stored one.
+  [[nodiscard]] std::uint64_t shard_count() const { return shard_count_; }
 
  private:
   struct Pending {

@@ -43,6 +43,30 @@ def without(node):
     return lambda text: re.sub(f'"{node}",? ?', "", text)
 
 
+def start_idlers(site, *options):
+    site.run("run", *options, "--detach", "--name", "idle", "--count", 8, "--", "sleep", 1000)
+
+
+def test_a_name_keeps_its_shard_when_the_default_count_changes(lone):
+    start_idlers(lone)
+    lone.run("down")
+    other = describe(lone, "other.toml", lambda text: text.replace("shards = 8", "shards = 5"))
+    lone.run("up", "--site", other, "--no-wait")
+
+    start_idlers(lone, "--site", other)
+
+    for file in (other, lone.dir / "site.toml"):
+        listed = lone.json("ps", "--site", file)["processes"]
+        assert [one["name"] for one in listed] == [f"idle-{number}" for number in range(8)]
+    eventually(lambda: lone.run("queue", "length", "q", check=False).returncode == 0)
+
+
+def test_commands_name_a_site_file_that_lacks_a_node(site):
+    old = describe(site, "old.toml", without("node-3"))
+    eventually(lambda: "site.toml is out of date" in site.run("ps", "--site", old,
+                                                              check=False).stderr)
+
+
 def test_a_rotation_refuses_a_site_file_that_lacks_a_node(site):
     old = describe(site, "old.toml", without("node-3"))
     site.run("key", "add")

@@ -32,7 +32,7 @@ Result<remote::Reply> ask_about(Fleet& fleet, const std::string& name,
   const remote::Census census = fleet.survey(remote::Request::Survey{});
   if (census.is_stopped) return fleet.not_running();
   if (census.has_wrong_key) return fail(EACCES, "{}", census.trouble);
-  const ShardId shard = remote::shard_of(name, fleet.site().shard_count);
+  const ShardId shard = remote::shard_of(name, fleet.client().shard_count());
   if (std::ranges::count(census.missing, shard) == 0) {
     remote::Request request = request_for(name);
     remote::Inspect& inspect = *request.mutable_inspect();

@@ -125,7 +125,7 @@ Result<int> ps(const Options& options) {
     fmt::print(stderr,
                "perdure: {} of {} shards have no owner just now, so their processes are not listed "
                "({}); `perdure ps --stuck` lists those\n",
-               census.shards_missing, fleet.site().shard_count, census.trouble);
+               census.shards_missing, fleet.client().shard_count(), census.trouble);
   }
   return 0;
 }
