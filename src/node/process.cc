@@ -197,8 +197,9 @@ void Process::kill() {
 }
 
 void Process::end_without_life(std::string reason) {
+  std::optional<calls::Parting> parting = live() ? std::optional(life_->parting()) : std::nullopt;
   drop_life();
-  remains_.end(std::move(reason));
+  remains_.end(std::move(reason), std::move(parting));
 }
 
 void Process::pause() {

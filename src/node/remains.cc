@@ -38,8 +38,9 @@ Result<> Remains::check_journals_are_sealed() const {
               history_.spec().name());
 }
 
-void Remains::end(std::string reason) {
-  CheckpointWriter::Draft draft{.checkpoint = history_.remains(),
+void Remains::end(std::string reason, std::optional<calls::Parting> parting) {
+  if (parting) parting_ = std::move(parting);
+  CheckpointWriter::Draft draft{.checkpoint = ending_checkpoint(),
                                 .standing = killed(std::move(reason))};
   writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, history_, std::move(draft),
                                                [this](process::LogIndex) {
@@ -50,7 +51,7 @@ void Remains::end(std::string reason) {
 
 void Remains::end_unsealed() {
   writer_.reset();
-  process::Checkpoint checkpoint = history_.remains();
+  process::Checkpoint checkpoint = ending_checkpoint();
   checkpoint.set_next_batch(history_.checkpoint().next_batch());
   checkpoint.set_resumes(history_.checkpoint().resumes());
   *checkpoint.mutable_streams() = history_.checkpoint().streams();
@@ -106,8 +107,15 @@ void Remains::tick(bool is_killed) {
       [this](process::LogIndex) { sealer_.reset(); });
 }
 
+process::Checkpoint Remains::ending_checkpoint() const {
+  process::Checkpoint checkpoint = history_.remains();
+  if (parting_) *checkpoint.mutable_parting() = *parting_;
+  return checkpoint;
+}
+
 process::Checkpoint Remains::last_checkpoint() const {
   process::Checkpoint checkpoint = history_.remains();
+  *checkpoint.mutable_parting() = history_.checkpoint().parting();
   *checkpoint.mutable_servers() = history_.checkpoint().servers();
   return checkpoint;
 }

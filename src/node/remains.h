@@ -25,8 +25,8 @@ class Remains {
   /// Fails if its journals need blobs before `remove` can keep them.
   [[nodiscard]] Result<> check_journals_are_sealed() const;
 
-  /// As if by SIGKILL.
-  void end(std::string reason = {});
+  /// As if by SIGKILL. `parting` is from its life, if that had caught up with the log.
+  void end(std::string reason, std::optional<calls::Parting> parting);
   /// It has ended.
   void say_farewell();
   /// Of one that has ended: drops its output, and with `purge` its journals too.
@@ -39,6 +39,7 @@ class Remains {
 
  private:
   void end_unsealed();
+  [[nodiscard]] process::Checkpoint ending_checkpoint() const;
   [[nodiscard]] process::Checkpoint last_checkpoint() const;
 
   process::Facilities& facilities_;
@@ -46,6 +47,7 @@ class Remains {
   std::unique_ptr<process::CheckpointWriter> writer_;
   /// Of one that is unsealed. Nothing waits for it.
   std::unique_ptr<process::CheckpointWriter> sealer_;
+  std::optional<calls::Parting> parting_;
   std::optional<Farewell> farewell_;
   Lifetime lifetime_;
 };

@@ -83,6 +83,21 @@ def test_what_a_taker_has_done_is_known_after_a_crash(site, rest, expected, paus
     assert at_rest(site) == expected
 
 
+@pytest.mark.parametrize("rest, expected", [("pay()", (0, 0, 1)), ("pass", (1, 0, 0))])
+def test_what_a_taker_has_done_is_known_though_its_exit_waits_for_a_server(site, rest, expected):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, "import fcntl; lock = open('/m/lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX); "
+         f"job.ack(); job = jobs.take(); {rest}; linger()", "--checkpoint-every", 1000)
+    site.wait_for_lines("w", 1)
+    site.run("down", "--only", "storage-0", "--only", "queue-0")
+
+    with site.start("kill", "w"):
+        site.wait_for_state("w", "exited")
+        site.run("up")
+
+    assert at_rest(site) == expected
+
+
 def test_a_write_that_python_flushes_as_it_ends_counts(site):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
     work(site, "os.log = open('/m/file', 'a'); job.ack(); job = jobs.take(); os.log.write('x')")

@@ -61,6 +61,8 @@ class Life {
   [[nodiscard]] std::uint64_t resumes() const { return outside_.resumes().count; }
   [[nodiscard]] std::string waiting_for() const { return outside_.dispatcher()->waiting_for(); }
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
+  /// What its queues are to be told if it ends now.
+  [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
   [[nodiscard]] bool has_kernel() const { return kernel_ != nullptr; }
   /// Null once the program has ended, and while it is in a slow system call.
   [[nodiscard]] const kernel::Kernel* kernel() const {

@@ -61,6 +61,8 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] bool has_writes_outstanding() const { return calls_.has_writes_outstanding(); }
   [[nodiscard]] bool awaits_host() const { return calls_.awaits_host(); }
 
+  [[nodiscard]] calls::Parting parting() const { return takes_.parting(); }
+
   [[nodiscard]] const Streams& streams() const { return streams_.all(); }
   bool take_unhurried_bytes() { return streams_.take_unhurried_bytes(); }
   [[nodiscard]] std::vector<Entry> retention_events() const {
