@@ -195,6 +195,23 @@ TEST_F(Postgres, BalanceThatWasChangedByHandIsNotOverwritten) {
   EXPECT_EQ(count(), 51);
 }
 
+TEST_F(Postgres, NoAnswerRestsOnABalanceThatWasChangedByHand) {
+  const auto ask_after = [&](const std::string& change, const calls::Operation& operation) {
+    database.sql(change);
+    const calls::Call call = handle.call(operation);
+    EXPECT_THAT(complaint(server.send({call})), HasSubstr("has changed a balance")) << change;
+    must(server.restart());
+    return must(server.send({call}))[0].outcome();
+  };
+  const calls::Operation balance_of_c = make_operation(PERDURE_OP_BALANCE, {}, {"c"});
+
+  EXPECT_EQ(ask_after("UPDATE subject.accounts SET balance = 50", subject.count).numbers(0), 50);
+  EXPECT_EQ(ask_after("UPDATE subject.accounts SET balance = 70", transfer(60)).error(), 0);
+  EXPECT_EQ(ask_after("INSERT INTO subject.accounts VALUES ('c', 5, 5)", balance_of_c).error(), 0);
+  EXPECT_EQ(ask_after("DELETE FROM subject.accounts WHERE name = 'c'", balance_of_c).error(),
+            ENOENT);
+}
+
 TEST_F(Postgres, AccountsBeyondThoseReadAtTheStartAreFound) {
   database.sql(
       "INSERT INTO subject.accounts SELECT n::text, 5, 5 FROM generate_series(1, 100100) n");

@@ -173,10 +173,18 @@ Result<> Database::take_over(const Owner& from, const Owner& to) {
   return {};
 }
 
+std::vector<Statement> Database::checks(Statement fence) {
+  std::vector<Statement> statements{std::move(fence)};
+  if (auto check = give_check_ ? give_check_() : std::nullopt) {
+    statements.push_back(*std::move(check));
+  }
+  return statements;
+}
+
 Result<> Database::confirm(const Owner& owner) {
   TRY(connection_->run(
-      fence("SELECT FROM kit_owner WHERE epoch = $1 AND holder = $2 AND commits = $3",
-            values_of(owner))));
+      checks(fence("SELECT FROM kit_owner WHERE epoch = $1 AND holder = $2 AND commits = $3",
+                   values_of(owner)))));
   return {};
 }
 
@@ -204,11 +212,12 @@ Result<> Database::commit(const Owner& owner, const external::Changes& changes) 
         {"INSERT INTO kit_audit SELECT * FROM unnest($1, $2)", {positions.value(), rows.value()}});
   }
 
-  writes_.insert(writes_.begin(),
-                 fence("UPDATE kit_owner SET commits = commits + 1 "
-                       "WHERE epoch = $1 AND holder = $2 AND commits = $3 RETURNING 1",
-                       values_of(owner)));
-  return run_safely(*connection_, std::exchange(writes_, {}));
+  std::vector<Statement> statements =
+      checks(fence("UPDATE kit_owner SET commits = commits + 1 "
+                   "WHERE epoch = $1 AND holder = $2 AND commits = $3 RETURNING 1",
+                   values_of(owner)));
+  std::ranges::move(std::exchange(writes_, {}), std::back_inserter(statements));
+  return run_safely(*connection_, std::move(statements));
 }
 
 Result<> Database::read_pairs(const std::string& sql, const Visit& visit) {

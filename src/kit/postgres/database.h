@@ -22,6 +22,11 @@ class Database final : public external::Database {
   std::vector<Row> query(const Statement& statement);
   /// Adds to the next commit. `SELECT kit_require(condition, 'why')` can make that fail.
   void write(Statement statement) { writes_.push_back(std::move(statement)); }
+  /// `give` is asked at the end of each batch, even one that only reads, for a statement that fails
+  /// unless what the batch has answered from memory is still so.
+  void check_reads_with(std::function<std::optional<Statement>()> give) {
+    give_check_ = std::move(give);
+  }
 
   Result<> check_version(const std::string& owner, std::int64_t version) override;
   Result<external::Owner> owner() override;
@@ -38,11 +43,14 @@ class Database final : public external::Database {
   /// The version of the tables of `owner`, or 0 if it has none yet.
   Result<std::int64_t> check_tables(std::string_view owner, std::int64_t version,
                                     std::int64_t oldest);
+  /// What every batch sends first.
+  std::vector<Statement> checks(Statement fence);
   Result<> read_pairs(const std::string& sql, const Visit& visit);
 
   std::unique_ptr<Connection> connection_;
   std::string schema_;
   std::vector<Statement> writes_;
+  std::function<std::optional<Statement>()> give_check_;
 };
 
 }  // namespace perdure::kit::postgres

@@ -61,6 +61,14 @@ constexpr const char* update_balances = R"(
   SELECT kit_require(count(*) = cardinality($1), 'another program has changed a balance')
   FROM changed)";
 
+// The same for those that a batch has only read.
+constexpr Number no_account = INT64_MIN;
+constexpr const char* check_balances = R"(
+  SELECT kit_require(
+    bool_and(coalesce((SELECT balance FROM accounts WHERE name = known.name), $3) = known.cents),
+    'another program has changed a balance')
+  FROM unnest($1, $2) AS known (name, cents))";
+
 /// Rows that are to be written by one statement.
 template <std::size_t width>
 class Columns {
@@ -85,7 +93,9 @@ class Columns {
 class PostgresBooks final : public Books {
  public:
   explicit PostgresBooks(kit::postgres::Database& database)
-      : db_(database), transaction_(database.transaction) {}
+      : db_(database), transaction_(database.transaction) {
+    db_.check_reads_with([this] { return check_of_reads(); });
+  }
 
   Result<> open() override {
     TRY(db_.declare("ledger", postgres_format, schema, {to_format_2}));
@@ -101,8 +111,13 @@ class PostgresBooks final : public Books {
   std::optional<Number> balance(std::string_view account) override {
     const std::string name(account);
     if (const auto found = changed_.find(name); found != changed_.end()) return found->second;
-    if (const auto found = saved_.find(name); found != saved_.end()) return found->second;
-    if (knows_all_) return std::nullopt;
+    if (const auto found = saved_.find(name); found != saved_.end()) {
+      return recalled_[name] = found->second;
+    }
+    if (knows_all_) {
+      recalled_[name] = no_account;
+      return std::nullopt;
+    }
     const auto rows =
         db_.query({"SELECT balance FROM accounts WHERE name = $1", {Value::text(name)}});
     if (rows.empty()) return std::nullopt;
@@ -192,6 +207,7 @@ class PostgresBooks final : public Books {
         updated.add({Value::text(name), Value::number(saved_.at(name)), Value::number(cents)});
       }
       saved_[name] = cents;
+      recalled_.erase(name);
     }
     opened.write(db_, "INSERT INTO accounts SELECT * FROM unnest($1, $2, $3, $4, $5, $6)");
     updated.write(db_, update_balances);
@@ -217,6 +233,17 @@ class PostgresBooks final : public Books {
     Number after_entry = 0;
   };
 
+  std::optional<kit::postgres::Statement> check_of_reads() {
+    if (recalled_.empty()) return std::nullopt;
+    Array names;
+    Array balances;
+    for (const auto& [name, cents] : std::exchange(recalled_, {})) {
+      names.add(Value::text(name));
+      balances.add(Value::number(cents));
+    }
+    return {{check_balances, {names.value(), balances.value(), Value::number(no_account)}}};
+  }
+
   kit::postgres::Database& db_;
   kit::external::Transaction& transaction_;
   std::unordered_map<std::string, Number> saved_;
@@ -226,6 +253,8 @@ class PostgresBooks final : public Books {
 
   // The batch under way.
   std::map<std::string, Number> changed_;
+  /// What it has taken from memory, even for an operation that was then refused.
+  std::map<std::string, Number> recalled_;
   std::map<std::string, Opened> openings_;
   std::map<std::string, Keyed> keys_;
   std::vector<std::array<Value, entry_width>> entries_;
