@@ -13,6 +13,6 @@ whole pages would cover more, but any other SQLite that opened the file could le
 
 **Cost.** Up to 9 bytes an entry and 18 an account. A transfer with a new key reads two more entries; not measured. The
 first start on the data of 0.1.0 rewrites every account. Its entries stay unchecked, as do the indexes that list entries
-by account or process, the kit's tables, and a queue's.
+by account or process, and the kit's tables.
 
 **Second reader.** Nobody has tried to break it yet.

@@ -91,6 +91,10 @@ Result<std::vector<calls::Outcome>> find_messages(Connection& server, HandleId w
   }
 }
 
+std::string start_of(const std::string& body) {
+  return text_of(body.substr(0, shown_bytes_max)) + (body.size() > shown_bytes_max ? "..." : "");
+}
+
 /// `where` is a queue, or the root for all of them.
 Result<> list(Connection& server, HandleId where, const Options& options) {
   std::map<std::string, HandleId> queues;
@@ -101,20 +105,20 @@ Result<> list(Connection& server, HandleId where, const Options& options) {
     if (!queues.contains(name)) queues[name] = TRY(server.open(PERDURE_OP_OPEN_QUEUE, {}, {name}));
     const auto peeked = server.call(queues[name], PERDURE_OP_PEEK, {one.numbers(0)});
     if (!peeked && peeked.error().code == ENOENT) continue;
-    const std::string body = TRY(peeked).strings(0);
+    const bool is_damaged = !peeked && peeked.error().code == EBADMSG;
+    const std::string body = is_damaged ? "" : TRY(peeked).strings(0);
     Json fields{{"queue", name},
                 {"id", one.numbers(0)},
                 {"deliveries", one.numbers(1)},
                 {"taker", one.strings(0)}};
     if (!options.taken) fields.update({{"time_ns", one.numbers(2)}, {"reason", one.strings(1)}});
-    if (options.json) messages.push_back(with_body(std::move(fields), body));
+    if (options.json) messages.push_back(is_damaged ? fields : with_body(fields, body));
     // Quoted, so that no text in them can pass for another row.
     rows.push_back(
         {name, std::to_string(one.numbers(0)), std::to_string(one.numbers(1)), one.strings(0),
          options.taken ? "-"
                        : fmt::format("{:%F %T}", fmt::gmtime(one.numbers(2) / std::nano::den)),
-         options.taken ? "-" : text_of(one.strings(1)),
-         text_of(body.substr(0, shown_bytes_max)) + (body.size() > shown_bytes_max ? "..." : "")});
+         options.taken ? "-" : text_of(one.strings(1)), is_damaged ? "-" : start_of(body)});
   }
   if (options.json) {
     print_json({{"messages", std::move(messages)}});

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/hash.h"
+#include "kit/sqlite/checksum.h"
 #include "servers/ledger/books.h"
 
 namespace perdure::servers {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::int64_t sqlite_format = 2;
 
+using kit::sqlite::checksum_of;
 using Number = std::int64_t;
 
 /// Past so many balances and keys, memory is emptied.
@@ -53,14 +55,6 @@ constexpr std::array accounts_beside{
 constexpr std::array keys_beside{
     "SELECT key, id FROM entries WHERE key >= ? AND key <> '' ORDER BY key LIMIT 1",
     "SELECT key, id FROM entries WHERE key < ? AND key <> '' ORDER BY key DESC LIMIT 1"};
-
-/// These are stored, so changing one is a change of format. None is 0.
-template <typename... Values>
-Number checksum_of(const Values&... values) {
-  std::uint64_t hash = 0;
-  ((hash = hash64(values, hash)), ...);
-  return static_cast<Number>(hash | 1);
-}
 
 Number opening_checksum(Number after, const Books::Opening& opening) {
   return checksum_of(after, opening.account, opening.cents, opening.process_name,

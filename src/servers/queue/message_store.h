@@ -26,7 +26,8 @@ class MessageStore {
     std::int64_t id = 0;
     /// How often it has been taken.
     std::int64_t deliveries = 0;
-    std::string body;
+    /// Missing if it is damaged.
+    std::optional<std::string> body;
   };
 
   struct Taken {
@@ -62,7 +63,8 @@ class MessageStore {
 
   /// Returns an ID one above any before it.
   virtual std::int64_t add(Queue queue, std::string_view body) = 0;
-  virtual std::optional<std::string> body_of(Queue queue, std::int64_t id) = 0;
+  /// ENOENT if the queue has no such message, and EBADMSG if it is damaged.
+  virtual Result<std::string> body_of(Queue queue, std::int64_t id) = 0;
   virtual void erase(Queue queue, std::int64_t id) = 0;
 
   virtual void add_waiting(Queue queue, std::int64_t id, std::int64_t deliveries) = 0;

@@ -60,7 +60,7 @@ class Queues final : public kit::Service {
       case PERDURE_OP_ENQUEUE:
         return enqueue(call);
       case PERDURE_OP_DEQUEUE:
-        return dequeue(queue);
+        return dequeue(call.context, queue);
       case PERDURE_OP_TAKE:
       case PERDURE_OP_TAKE_FOR:
         return take(call);
@@ -76,8 +76,7 @@ class Queues final : public kit::Service {
         return success({messages_->count_waiting(queue), messages_->count_taken(queue),
                         messages_->count_aside(queue), deliveries_max(queue)});
       case PERDURE_OP_PEEK:
-        if (auto body = messages_->body_of(queue, call.number(0))) return success({}, {*body});
-        return fail(ENOENT, "this queue has no message {}", call.number(0));
+        return peek(queue, call.number(0));
       case PERDURE_OP_REQUEUE:
         return requeue(call);
       case PERDURE_OP_DISCARD:
@@ -125,10 +124,16 @@ class Queues final : public kit::Service {
     return read.object.id != root.id && std::ranges::count(changed_, read.object.id) == 0;
   }
 
-  bool has_chores() const override { return may_have_terms_; }
+  bool has_chores() const override { return may_have_terms_ || !damaged_.empty(); }
 
   // The flag stays set for one more turn, in case this batch is undone.
   Result<> do_chores(Context& context) override {
+    for (const MessageStore::Queue queue : std::set(damaged_)) {
+      if (const auto sound = pop_sound(context, queue)) {
+        offer(context, queue, sound->id, sound->deliveries);
+      }
+    }
+    damaged_.clear();
     may_have_terms_ = false;
     for (const Taken& taken : messages_->taken_by({})) {
       may_have_terms_ = may_have_terms_ || taken.has_term;
@@ -181,11 +186,30 @@ class Queues final : public kit::Service {
     context.wake(queue);
   }
 
-  Result<Outcome> dequeue(MessageStore::Queue queue) {
-    const auto oldest = messages_->pop_waiting(queue);
+  Result<Outcome> peek(MessageStore::Queue queue, Number id) {
+    const Result<std::string> body = messages_->body_of(queue, id);
+    if (body) return success({}, {*body});
+    if (body.error().code == ENOENT) return fail(ENOENT, "this queue has no message {}", id);
+    return fail(EBADMSG, "message {} has been damaged on the server's disk", id);
+  }
+
+  /// Sets aside any damaged ones before it.
+  std::optional<MessageStore::Message> pop_sound(Context& context, MessageStore::Queue queue) {
+    for (;;) {
+      auto oldest = messages_->pop_waiting(queue);
+      if (!oldest || oldest->body) return oldest;
+      damaged_.insert(queue);
+      changed_.push_back(queue);
+      set_aside(context, {.queue = queue, .id = oldest->id, .deliveries = oldest->deliveries},
+                "it has been damaged on the server's disk");
+    }
+  }
+
+  Result<Outcome> dequeue(Context& context, MessageStore::Queue queue) {
+    const auto oldest = pop_sound(context, queue);
     if (!oldest) return fail(EAGAIN);
     messages_->erase(queue, oldest->id);
-    return success({oldest->id}, {oldest->body});
+    return success({oldest->id}, {*oldest->body});
   }
 
   Result<Outcome> take(const Call& call) {
@@ -195,12 +219,12 @@ class Queues final : public kit::Service {
       TRY(call.context.stand(call.holder.process, Duration(call.number(0))));
       may_have_terms_ = true;
     }
-    const auto oldest = messages_->pop_waiting(call.object.id);
+    const auto oldest = pop_sound(call.context, call.object.id);
     if (!oldest) return fail(EAGAIN);
     const Number deliveries = oldest->deliveries + 1;
     messages_->add_taken({call.holder, call.object.id, oldest->id, deliveries, call.sequence,
                           has_term, std::string(call.process_name)});
-    return success({oldest->id, deliveries}, {oldest->body});
+    return success({oldest->id, deliveries}, {*oldest->body});
   }
 
   static Result<Outcome> keep_taken(const Call& call) {
@@ -310,6 +334,8 @@ class Queues final : public kit::Service {
   std::unique_ptr<MessageStore> messages_;
   /// The queues that this batch may have changed.
   std::vector<MessageStore::Queue> changed_;
+  /// Those that may begin with a damaged message, since a call that finds no sound one is undone.
+  std::set<MessageStore::Queue> damaged_;
   bool may_have_terms_ = false;
   bool has_moved_aside_ = false;
   std::optional<Number> next_aside_count_;

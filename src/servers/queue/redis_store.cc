@@ -130,10 +130,10 @@ class RedisStore final : public MessageStore {
     body_bytes_ += body.size() + sizeof(Message);
     return last_id_;
   }
-  std::optional<std::string> body_of(Queue queue, Number id) override {
+  Result<std::string> body_of(Queue queue, Number id) override {
     const Line& line = line_of(queue);
     if (!line.waiting.contains(id) && !line.taken.contains(id) && !line.aside.contains(id)) {
-      return std::nullopt;
+      return fail(ENOENT);
     }
     if (!bodies_.contains(id)) read_bodies(queue, {id});
     return bodies_.at(id);

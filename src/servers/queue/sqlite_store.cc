@@ -4,13 +4,15 @@
 #include <map>
 #include <set>
 
+#include "kit/sqlite/checksum.h"
 #include "servers/queue/message_store.h"
 
 namespace perdure::servers {
 namespace {
 
-constexpr std::int64_t sqlite_format = 2;
+constexpr std::int64_t sqlite_format = 3;
 
+using kit::sqlite::checksum_of;
 using kit::sqlite::Ticket;
 using Number = std::int64_t;
 
@@ -49,6 +51,13 @@ constexpr const char* to_format_2 = R"(
   UPDATE queues SET waiting_count = (SELECT count(*) FROM waiting WHERE queue = queues.id);
 )";
 
+// Older messages may be too many to rewrite, and keep a checksum of 0.
+constexpr const char* to_format_3 = "ALTER TABLE messages ADD checksum INT DEFAULT 0;";
+
+bool is_sound(Number checksum, Number id, MessageStore::Queue queue, std::string_view body) {
+  return checksum == 0 || checksum == checksum_of(id, queue, body);
+}
+
 /// Every change is deferred, and memory answers the usual questions.
 class SqliteStore final : public MessageStore {
  public:
@@ -56,7 +65,9 @@ class SqliteStore final : public MessageStore {
     db_.on_undo([this] { memory_.reset(); });
   }
 
-  Result<> open() override { return db_.declare("queue", sqlite_format, schema, {to_format_2}); }
+  Result<> open() override {
+    return db_.declare("queue", sqlite_format, schema, {to_format_2, to_format_3});
+  }
 
   Queue find_or_add(std::string_view name) override {
     Memory& known = memory();
@@ -83,8 +94,8 @@ class SqliteStore final : public MessageStore {
   Number add(Queue queue, std::string_view body) override {
     Memory& known = memory();
     const Number id = ++known.last_message;
-    const Ticket row =
-        db_.defer("INSERT INTO messages VALUES (?, ?, ?)", id, queue, kit::sqlite::Blob{body});
+    const Ticket row = db_.defer("INSERT INTO messages VALUES (?, ?, ?, ?)", id, queue,
+                                 kit::sqlite::Blob{body}, checksum_of(id, queue, body));
     // That row may be skipped, and its ID must not be used again.
     db_.replace(
         known.last_message_row,
@@ -92,11 +103,16 @@ class SqliteStore final : public MessageStore {
     if (line_of(queue).takes_more()) remember(id, queue, body, row);
     return id;
   }
-  std::optional<std::string> body_of(Queue queue, Number id) override {
+  Result<std::string> body_of(Queue queue, Number id) override {
     const auto found = memory().bodies.find(id);
     if (found != memory_->bodies.end() && found->second.queue == queue) return found->second.bytes;
-    return db_.value<std::string>("SELECT body FROM messages WHERE id = ? AND queue = ?", id,
-                                  queue);
+    auto row = db_.row<Queue, std::string, Number>(
+        "SELECT queue, body, checksum FROM messages WHERE id = ?", id);
+    if (!row) return fail(ENOENT);
+    auto& [owner, body, checksum] = *row;
+    if (!is_sound(checksum, id, owner, body)) return fail(EBADMSG);
+    if (owner != queue) return fail(ENOENT);
+    return std::move(body);
   }
   void erase(Queue, Number id) override {
     Memory& known = memory();
@@ -123,7 +139,8 @@ class SqliteStore final : public MessageStore {
     if (line.head.empty() && line.waiting > 0) read_head(queue, line);
     if (line.head.empty()) return std::nullopt;
     const Waiting first = line.head.front();
-    Message message{first.id, first.deliveries, body_of(queue, first.id).value_or("")};
+    Message message{first.id, first.deliveries};
+    if (auto body = body_of(queue, first.id)) message.body = *std::move(body);
     db_.defer("DELETE FROM waiting WHERE queue = ? AND id = ?", queue, first.id);
     db_.supersede(first.row);
     line.head.pop_front();
@@ -299,13 +316,13 @@ class SqliteStore final : public MessageStore {
   }
 
   void read_head(Queue queue, Line& line) {
-    db_.each<Number, Number, bool, std::string_view>(
-        "SELECT waiting.id, deliveries, length(body) <= ?1, iif(length(body) <= ?1, body, '') "
-        "FROM waiting CROSS JOIN messages USING (id) "
+    db_.each<Number, Number, bool, std::string_view, Number>(
+        "SELECT waiting.id, deliveries, length(body) <= ?1, iif(length(body) <= ?1, body, ''), "
+        "iif(length(body) <= ?1, checksum, 0) FROM waiting LEFT JOIN messages USING (id) "
         "WHERE waiting.queue = ?2 ORDER BY waiting.id LIMIT ?3",
-        [&](Number id, Number deliveries, bool is_small, std::string_view body) {
+        [&](Number id, Number deliveries, bool is_small, std::string_view body, Number checksum) {
           line.head.push_back({id, deliveries});
-          if (is_small) remember(id, queue, body);
+          if (is_small && is_sound(checksum, id, queue, body)) remember(id, queue, body);
         },
         read_ahead_bytes_max, queue, head_read_max);
   }
