@@ -116,10 +116,12 @@ def test_floods_that_drop_their_old_output_leave_room_for_a_neighbour(empty_site
         eventually(lambda: site.run("logs", "neighbour").stdout.count("on") > 60, "its progress")
 
 
-def test_a_held_process_goes_on_once_its_old_output_is_dropped(empty_site):
+@pytest.mark.parametrize("options", [[], ["--parallel"]], ids=["logged", "parallel"])
+def test_a_held_process_goes_on_once_its_old_output_is_dropped(empty_site, options):
     site = empty_site
     with small_disks(site, 1):
-        site.run("run", "--detach", "--name", "hog", "--", "head", "-c", "100M", "/dev/urandom")
+        site.run("run", "--detach", "--name", "hog", *options, "--",
+                 "head", "-c", "100M", "/dev/urandom")
         eventually(lambda: "waits for disk space" in site.run("ps", "--stuck", check=False).stdout)
         assert "too little space" in site.run("events").stdout
         site.run("retain", "hog", "--keep-output", "1MiB")

@@ -27,7 +27,7 @@ void Allowance::on_recorded(std::uint64_t bytes) {
   log_.room().on_recorded(added);
 }
 
-void Allowance::on_streams(std::uint64_t bytes, std::uint64_t unlogged_bytes) {
+void Allowance::on_streams(std::uint64_t bytes, std::uint64_t logged_bytes) {
   settled_bytes_ = log_.room().reported().is_tight ? std::min(settled_bytes_, bytes) : bytes;
   grown_bytes_ = bytes - settled_bytes_;
   if (grown_bytes_ < ShardRoom::flood_bytes_min) {
@@ -35,7 +35,8 @@ void Allowance::on_streams(std::uint64_t bytes, std::uint64_t unlogged_bytes) {
   } else if (!flood_) {
     flood_ = log_.room().count_flood();
   }
-  unlogged_bytes_ = unlogged_bytes;
+  unlogged_bytes_ = bytes - std::min(bytes, logged_bytes);
+  unlogged_cut_bytes_ = logged_bytes - std::min(bytes, logged_bytes);
 }
 
 bool Allowance::admits_batch(std::uint64_t bytes) const {
@@ -62,8 +63,8 @@ Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, T
 
 bool Allowance::try_start(Put& put) {
   const ShardRoom& room = log_.room();
-  is_short_ =
-      !room.affords(held_bytes() + put.size, put.size) || unlogged_bytes_ > room.growth_bytes_max();
+  const std::uint64_t kept = held_bytes() - std::min(held_bytes(), unlogged_cut_bytes_);
+  is_short_ = !room.affords(kept + put.size, put.size) || unlogged_bytes_ > room.growth_bytes_max();
   if (is_short_) {
     put.turn.reset();
     return false;

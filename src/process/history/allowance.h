@@ -19,10 +19,10 @@ class Allowance {
   void on_base(std::span<const BlobId> blobs);
   /// Its life has recorded so much since its last checkpoint began, logged yet or not.
   void on_recorded(std::uint64_t bytes);
-  /// Its life's output and journals keep so much, of which `unlogged_bytes` is on no disk yet.
-  void on_streams(std::uint64_t bytes, std::uint64_t unlogged_bytes);
+  /// Its output and journals keep `bytes` as its life has them, and `logged_bytes` as its log does.
+  void on_streams(std::uint64_t bytes, std::uint64_t logged_bytes);
   void on_life_ended() {
-    unlogged_bytes_ = 0;
+    unlogged_bytes_ = unlogged_cut_bytes_ = 0;
     flood_ = {};
   }
   /// As the store's, once the process can afford it.
@@ -69,6 +69,8 @@ class Allowance {
   std::uint64_t grown_bytes_ = 0;
   Hold flood_;
   std::uint64_t unlogged_bytes_ = 0;
+  /// Cut off its streams, and freed by the checkpoint that logs this. So they do not hold that up.
+  std::uint64_t unlogged_cut_bytes_ = 0;
   std::size_t waiting_ = 0;
   /// The first that waits lacks room, and not just its turn.
   bool is_short_ = false;
