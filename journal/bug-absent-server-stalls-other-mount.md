@@ -3,6 +3,8 @@
 **How it showed.** A child logged to a mount of a server that was down. Its parent, which never heard from it, stood still
 on a mount of a healthy server.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** To keep the program's order, every operation on a path waited for all of the image's writes.
 
 **Fix.** A write to another server is waited for only by its own process, until that makes a system call from which others
@@ -12,3 +14,6 @@ limit on writes in flight is for each server.
 **Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`.
 
 **Cost.** Not measured. A writer that forks, reads, or has shared memory still holds up the whole image.
+
+**Second reader.** A child wrote to a dead server, and then slept, closed, synced, printed, opened a file or wrote on.
+Its parent went on working on another mount. The parent stood still if the child exited, or called `stat` and `getcwd`.

@@ -3,6 +3,8 @@
 **How it showed.** A journal was to be kept for 90 days. The wall clock was a year off for some seconds, and entries
 that were seconds old were dropped.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Appends were dated, and their age was judged, by the wall clock.
 
 **Fix.** Each shard has a `RetentionClock`, which only the owner's monotonic clock moves on. Appends are dated by it. It
@@ -18,4 +20,5 @@ about 7 bytes.
 **Failed attempts.** Counting an outage by the wall clock was rejected: after a start, nothing tells a long outage from
 a wrong clock.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Restarted a site six times, with the wall clock up to 700 days ahead or behind. Running and exited
+processes kept their journals of 90 days, and one of 2 s still expired. A log of release 0.1.0 was not tried.

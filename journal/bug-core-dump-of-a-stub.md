@@ -3,6 +3,8 @@
 **How it showed.** By reading. core(5) says that `RLIMIT_CORE` is not enforced when `core_pattern` is a pipe. It was not
 reproduced, since that means changing a setting of the whole machine.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The stub relied on a limit of 0.
 
 **Fix.** It sets the limit to 1, which Linux takes to forbid a piped dump and which is too small for a file. It also
@@ -14,4 +16,5 @@ would keep a node that is not root from reading the program's memory.
 **Cost.** Three more system calls at each start of a stub. Under a hard limit of 0, or a pattern that names a socket, a
 collector still gets the registers.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Started a site under a hard limit of 0, and its programs ran. The code was not read, and no dump was
+tried.

@@ -2,6 +2,8 @@
 
 **How it showed.** The command neither ended nor said anything.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** It ignored the node's refusal of the signal.
 
 **Fix.** It ends with the reason. A refused `SIGPIPE` is sent again at the next output.
@@ -10,4 +12,5 @@
 
 **Cost.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Pressed Ctrl-C for a paused process, and the command ended with the reason. With the node frozen,
+dead or down, three presses did not end the command within 12 s. The signal arrived once the site was back.

@@ -3,6 +3,8 @@
 **How it showed.** After a pause or a crash in the middle of an upload, the peer read a clean end. A peer that was busy
 for 40 s after the program's `close` got a clean end with 400 KB missing, and the program's status was 0.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The node closed a host socket in the same way whatever the reason, and so did Linux when the node died.
 
 **Fix.** A host socket has `SO_LINGER` of 0 from the start, so any close is a reset. Only a new call, `network_close`, or
@@ -12,3 +14,7 @@ that takes nothing for 60 s is reset, and the status becomes 74.
 **Test.** `test_a_stream_that_was_cut_is_reset` and `OutsideSockets.BytesThatAPeerNeverTookFailTheProcess`.
 
 **Cost.** One more logged call for each connection. A process whose peer has stopped reading ends after 60 s and not 30.
+
+**Second reader.** Sent 4.6 MB to a peer that was not reading. After a `close`, `shutdown`, `exec`, `abort` or exit it
+got every byte and a clean end. After a pause, crash, `down`, `kill` or `--replace` it got a reset. A program that was
+paused or crashed as it waited to end lost its last bytes, and still had status 0.

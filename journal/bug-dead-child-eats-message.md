@@ -3,6 +3,8 @@
 **How it showed.** A supervisor killed a worker that waited in `dequeue` or `take`, on a queue that both had open. The
 next message was removed, or lent, for nobody.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The calls of a process that has ended are forgotten, and only forgotten reads were cancelled. A wait for a
 message is a write.
 
@@ -17,4 +19,6 @@ having got the message.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Killed children in `take` and `dequeue` on an empty queue, shared or their own, while the server was
+frozen or dead. The next message stayed. One that was already queued was lost if the child alone had the queue open and
+the server was frozen, since the handle had closed before the answer came.

@@ -4,6 +4,8 @@
 a copy of the descriptor or another thread had been told first. `filter < data > new && mv new data` destroyed the only
 copy. A shell said "saved" after `echo > file` while the server was down, and a `kill` then left the file empty.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A write returns before its answer. Its error was kept for one handle and told once, to whoever asked first.
 Only `close` waited for answers: `dup2`, `close_range`, `exec` and a child's exit did not.
 
@@ -19,3 +21,7 @@ again after its disk had once been full.
 
 **Cost.** Each `echo >> file` of a shell now waits for its answer. That was not measured. After such a write has failed,
 the next command that removes another file is refused, even if it was meant to make room. The checkpoint has new fields.
+
+**Second reader.** Ran shell, awk and Python writers on a full disk. After a shell's lost write, a plain `rm`, `dd` and
+a subshell kept the original, and `cat`, awk and Python's `close` were told. It was still destroyed by `truncate`, by a
+second `rm`, after the spoiled copy had been read and removed, and while the copy was still open.

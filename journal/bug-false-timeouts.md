@@ -3,6 +3,8 @@
 **How it showed.** A call timed out after a second of its 6 s, when the whole site had been frozen for 8 s. Another did
 so after 5 s of its 12 s, having first waited 10 s for its node's disk.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A late timer earned only 100 ms. Once a server was down, all earlier delays of the runtime's were charged
 too. And by reading: only answers to this node showed that a server was getting through its queue.
 
@@ -19,4 +21,6 @@ measured.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Froze the ledger, and the rest of the site four times for 3 s, or twenty times for 0.6 s. No call
+with an allowance of 6 s timed out, and one still did once the ledger was dead. Slow commits and other nodes' calls were
+not tried.

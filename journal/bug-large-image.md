@@ -3,6 +3,8 @@
 **How it showed.** A program held 2,100 uncollected answers of 1 MiB. After a pause it began again from its start, and
 paid a second time.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Protobuf encodes a message of over 2 GiB as nothing. The checkpoint then had no image, which a restore took
 for a program that had yet to run.
 
@@ -18,4 +20,5 @@ test makes a kernel of 2 GiB.
 **Failed attempts.** Counting answers toward the limit on calls was rejected: it would refuse what the stated limits
 allow, and change how old logs replay.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Took a checkpoint of a program with 2,100 answers of 1 MiB, ran `core` on it, and killed the site. It
+carried on, and paid once. A kernel of 2 GiB was not tried.

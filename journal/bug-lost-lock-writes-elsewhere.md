@@ -3,6 +3,8 @@
 **How it showed.** Two processes added to a counter on one mount, under a lock on another server's. The first was paused
 past its term. Once resumed, it overwrote the second's update, and both reported success.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Only calls to the lock's own server carried the token.
 
 **Fix.** After a resume, a change on any other mount, a write through the client library and a TCP connection to the
@@ -17,4 +19,6 @@ from the lock's server.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Paused a holder just after its grant, and no update was lost. Paused while its `flock` was in flight,
+it took the old grant for a confirmation and lost an update on another server. The fence also refused Python's return of
+a dequeued message, which was then lost.

@@ -3,6 +3,8 @@
 **How it showed.** A read failed with `ENODATA` on a busy node with no fault, and on a node whose copy had rotted while
 three sound ones existed.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The read chose its blobs when it was queued. A checkpoint could merge them away before its turn, and any
 failure went straight to the program.
 
@@ -16,4 +18,5 @@ its own.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Ran three programs that appended to their journals and read them at random, with a checkpoint every
+0.2 s and one crash. The two whose output was checked made over 900 reads each, all right. Rot was not tried.

@@ -2,6 +2,8 @@
 
 **How it showed.** 700 threads opened one host file of 1,900 MiB, and the node died of a broken invariant.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A batch named the file's 475 blobs once for each open, which passed the store's limit for a record. Nothing
 held a batch to the limit on a record's size either.
 
@@ -14,4 +16,4 @@ as on a full disk.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Read only.

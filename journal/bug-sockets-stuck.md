@@ -6,4 +6,10 @@
 | Half of all blocking `connect`s gave `EISCONN` under a timer with `SA_RESTART` | Only the system call that had waited could report the success | The first call that finds it connected does, as on Linux | `OutsideSockets.TheFirstConnectToFindItConnectedSucceeds` |
 | After a resume every UDP send gave `ECONNRESET` | The new life opened no socket | The next send opens one | `test_datagrams_are_sent_after_a_resume` |
 
+**Found by.** The review of release 0.1.0.
+
 **Cost.** Each step looks at every open socket. That was not measured.
+
+**Second reader.** Four rounds of 60 sends to each of 200 connections, and 600 short connections, all arrived. After a
+crash and a pause, UDP worked through `sendto`, `sendmsg`, `write`, a second `connect` and a child. The restarted
+`connect` was read only.
