@@ -3,8 +3,9 @@
 import socket
 
 import pytest
-from conftest import BUILD
+from conftest import BUILD, eventually
 from payments import open_accounts
+from test_python_signals import frozen
 
 HOLDER = """
 import errno, fcntl, os, signal, socket, sys
@@ -64,3 +65,40 @@ def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, port, is_take
     _, holding, afterwards = site.run("logs", "holder").stdout.splitlines()
     assert holding.split() == ["EIO" if is_taken else "done"] * 6
     assert afterwards.split() == ["done"] * 6
+
+
+LATE_HOLDER = """
+import errno, fcntl, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+data = os.open("/data/count", os.O_WRONLY | os.O_CREAT)
+lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
+print("opened", flush=True)
+signal.sigwait([signal.SIGUSR1])
+try:
+    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.write(data, b"1")
+    print("done")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+
+
+def test_a_grant_that_is_read_after_a_resume_may_have_lapsed(empty_site):
+    site = empty_site.up(nodes=1, storage=2)
+    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
+    site.run("run", "--detach", "--name", "first", "--lock-term", 1, *mounts, "--",
+             "/usr/bin/python3", "-c", LATE_HOLDER)
+    site.wait_for_lines("first", 1)
+    with frozen(site, "storage-0"):
+        site.run("kill", "--signal", "USR1", "first")
+        eventually(lambda: site.json("inspect", "first")["threads"][0]["waits_in"] == "flock")
+        site.run("pause", "first")
+    site.run("run", "--detach", "--name", "second", *mounts, "--",
+             "flock", "/locks/lock", "sh", "-c", "echo locked; sleep infinity")
+    site.wait_for_lines("second", 1)
+
+    site.run("resume", "--detach", "first")
+
+    site.run("wait", "first")
+    # The second is the answer if the pause came before the request had left the node.
+    assert site.run("logs", "first").stdout.split()[-1] in ("EIO", "EAGAIN")

@@ -74,10 +74,14 @@ TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
 }
 
 TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
-  const std::vector<std::string> ways{"mv new old", "rm old", "cp new old"};
+  const std::vector<std::string> ways{
+      "echo lost > new && mv new old",          "echo lost > new && rm old",
+      "echo lost > new && cp new old",          "echo lost > new && truncate -s 1 old",
+      "echo lost > new && { rm old; rm old; }", "echo lost > new && cat new && rm new old",
+      "exec 3> new; echo lost >&3 && rm old",   "{ echo lost && rm old; } > new"};
   for (const auto& way : ways) {
     SCOPED_TRACE(way);
-    Process run(shell(fmt::format("echo lost > new && {} || echo refused; rm new; ls", way)));
+    Process run(shell(fmt::format("{} || echo refused; rm new; ls", way)));
     ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
     run.outside.storage.fail_writes_with(ENOSPC);
     run.crash_every = 29;
@@ -85,6 +89,15 @@ TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
     EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "refused\nold\n"}));
     EXPECT_EQ(read_file(run.folder.path() / "old").value(), "plan");
   }
+}
+
+TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
+  Process run(shell("echo lost > new; echo more >> new || rm old; ls"));
+  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.crash_every = 29;
+
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "new\n"}));
 }
 
 TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {

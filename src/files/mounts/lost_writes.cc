@@ -55,15 +55,30 @@ Result<> LostWrites::confirm_server(MountedInode file, Author asker) {
   });
 }
 
+Result<> LostWrites::warn_author(MountedInode file, Author asker) {
+  Result<> result;
+  for (Loss& loss : losses_) {
+    if (loss.is_known() || loss.file != file || loss.author.process != asker.process) continue;
+    loss.is_warned = true;
+    result = fail(loss.error);
+  }
+  return result;
+}
+
+Result<> LostWrites::allow_reading(MountedInode file, Author asker) {
+  TRY(warn_author(file, asker));
+  for (const Loss& loss : losses_) {
+    if (loss.file == file && !loss.is_known()) return fail(loss.error);
+  }
+  return {};
+}
+
 Result<> LostWrites::allow_destroying(MountedInode victim, Author asker) {
   Result<> result;
   for (Loss& loss : losses_) {
-    if (loss.is_told || loss.handle != HandleId{} || loss.file == victim) continue;
-    // A command such as `rm -r` is refused throughout. The author may live long, and only once.
-    const bool is_same_command =
-        loss.refused == asker.process && loss.refused != loss.author.process;
-    if (loss.refused != 0 && !is_same_command) continue;
-    loss.refused = asker.process;
+    if (loss.is_known() || loss.file == victim) continue;
+    const bool is_author = asker.process == loss.author.process;
+    if (is_author && std::exchange(loss.has_refused_author, true)) continue;
     result = fail(loss.error);
   }
   return result;
@@ -144,7 +159,8 @@ void LostWrites::save(SavedWrites& saved) const {
     entry.set_thread(loss.author.thread);
     entry.set_error(loss.error);
     entry.set_is_told(loss.is_told);
-    entry.set_refused(loss.refused);
+    entry.set_is_warned(loss.is_warned);
+    entry.set_has_refused_author(loss.has_refused_author);
   }
 }
 
@@ -156,7 +172,8 @@ void LostWrites::restore(const SavedWrites& saved) {
                        {entry.process(), entry.thread()},
                        entry.error(),
                        entry.is_told(),
-                       entry.refused()});
+                       entry.is_warned(),
+                       entry.has_refused_author()});
   }
 }
 

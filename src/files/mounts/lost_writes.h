@@ -39,8 +39,13 @@ class LostWrites {
   Result<> confirm(MountedInode file, Author asker);
   /// Also fails for the other files of its server whose authors have not been told.
   Result<> confirm_server(MountedInode file, Author asker);
-  /// Before a file that may be the only good copy is removed, replaced or emptied. A loss that no
-  /// call is left to tell of refuses that to the first process that tries.
+  /// Before a write. It fails once for each loss in this file of which the asker's process is the
+  /// author, and that *warns* it.
+  Result<> warn_author(MountedInode file, Author asker);
+  /// Before a read: the same, and it fails for anybody else until the author knows.
+  Result<> allow_reading(MountedInode file, Author asker);
+  /// Before a file that may be the only good copy is removed, replaced or shortened. A loss that
+  /// its author does not know of refuses that: to the author once, and to any other process always.
   Result<> allow_destroying(MountedInode victim, Author asker);
 
   void on_written(MountedInode file);
@@ -68,9 +73,11 @@ class LostWrites {
     Author author;
     int error = 0;
     bool is_told = false;
-    /// The process that `allow_destroying` has refused, or 0.
-    int refused = 0;
+    bool is_warned = false;
+    /// `allow_destroying` has refused the author's process.
+    bool has_refused_author = false;
 
+    [[nodiscard]] bool is_known() const { return is_told || is_warned; }
     [[nodiscard]] bool is_owed_to(Author asker) const;
   };
 

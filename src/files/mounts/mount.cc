@@ -185,11 +185,14 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
                                    outcome.strings(0));
 }
 
-Result<std::optional<Status>> Mount::stat_if_any_lost(Place& place) {
-  Memo& memo = place.caller.memo;
-  if (services_.is_old_emulation()) return std::nullopt;
+Result<bool> Mount::is_any_write_lost(Memo& memo) {
+  if (services_.is_old_emulation()) return false;
   TRY(writes_.wait_for_preceding(memo, device_));
-  if (memo.first(Key("any lost"), writes_.lost().empty() ? 0 : 1) == 0) return std::nullopt;
+  return memo.first(Key("any lost"), writes_.lost().empty() ? 0 : 1) != 0;
+}
+
+Result<std::optional<Status>> Mount::stat_if_any_lost(Place& place) {
+  if (!TRY(is_any_write_lost(place.caller.memo))) return std::nullopt;
   const Result<Status> status = stat(place);
   if (!status && status.error().code > 0) return std::nullopt;
   return TRY(status);
@@ -205,12 +208,17 @@ Result<> Mount::check_not_spoiled(Place& place) {
   return {};
 }
 
-Result<std::optional<Status>> Mount::allow_destroying(Place& place) {
-  const std::optional<Status> status = TRY(stat_if_any_lost(place));
+Result<> Mount::allow_shortening(Memo& memo, const Status& status, std::uint64_t size) {
   const Key passed("may destroy");
-  if (!status || status->size == 0 || place.caller.memo.note(passed) != nullptr) return status;
-  TRY(writes_.lost().allow_destroying(MountedInode::of(*status), writes_.author()));
-  place.caller.memo.set_note(passed, {});
+  if (status.size <= size || memo.note(passed) != nullptr) return {};
+  TRY(writes_.lost().allow_destroying(MountedInode::of(status), writes_.author()));
+  memo.set_note(passed, {});
+  return {};
+}
+
+Result<std::optional<Status>> Mount::allow_destroying(Place& place, std::uint64_t size) {
+  const std::optional<Status> status = TRY(stat_if_any_lost(place));
+  if (status) TRY(allow_shortening(place.caller.memo, *status, size));
   return status;
 }
 
@@ -305,6 +313,7 @@ std::vector<calls::Operation> Mount::operations_for(const Change& change, std::s
 }
 
 Result<> Mount::change(Place& place, const Change& change) {
+  if (change.size) TRY(allow_destroying(place, *change.size));
   const Route route = route_to(place);
   for (const calls::Operation& operation : operations_for(change, route.path, place.follow)) {
     TRY(ask({route}, operation));

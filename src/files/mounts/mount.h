@@ -62,6 +62,11 @@ class Mount final : public FileSystem {
   Result<> rename(Place& from, Place& to, unsigned flags) override;
   Result<> link(Place& from, Place& to) override;
 
+  /// Once the caller's earlier writes have been answered.
+  Result<bool> is_any_write_lost(Memo& memo);
+  /// Before a file is cut to `size`, as LostWrites::allow_destroying.
+  Result<> allow_shortening(Memo& memo, const Status& status, std::uint64_t size);
+
  private:
   /// A place as the server is told it.
   struct Route {
@@ -83,7 +88,7 @@ class Mount final : public FileSystem {
   Result<std::optional<Status>> stat_if_any_lost(Place& place);
   /// These two come before a call, as LostWrites::check and LostWrites::allow_destroying.
   Result<> check_not_spoiled(Place& place);
-  Result<std::optional<Status>> allow_destroying(Place& place);
+  Result<std::optional<Status>> allow_destroying(Place& place, std::uint64_t size = 0);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);

@@ -66,6 +66,9 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
   Owner& owner = owners_.at(id);
   const bool unlocks = lock.type == F_UNLCK;
   LockRanges held = TRY(with_lock(owner.held, lock));
+  // An answer that is read after a resume may be a grant from before it, which has since lapsed.
+  const std::uint64_t asked_in =
+      memo.first(Key("lock asked in"), services_.outside.resumes().count);
   const outside::Answer* answer = TRY(memo.ask(Key("lock", id.value(), lock.type), [&] {
     calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
     operation.add_numbers(outside::lock_term(services_.spec).count());
@@ -77,7 +80,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
   if (!unlocks) {
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
     if (outcome.numbers().empty()) return fail(EIO);
-    if (!holds_any()) confirmed_in_ = services_.outside.resumes().count;
+    if (!holds_any()) confirmed_in_ = asked_in;
     if (owner.held.empty()) owner.token = outcome.numbers(0);
   }
   owner.held = std::move(held);

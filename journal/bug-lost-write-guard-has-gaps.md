@@ -1,0 +1,19 @@
+# A shell's lost write still let `&&` destroy the only copy
+
+**How it showed.** On a full disk, `printf … > copy && …` went on to destroy the original by `truncate`, by a second `rm`,
+by `find -exec`, after `gzip` had read the short copy, or while the copy was still open.
+
+**Found by.** A tester who tried to break [the fix for failed writes](bug-failed-write-is-confirmed.md).
+
+**Cause.** The guard refused only the first process, only once the file was closed, and only a removal, a rename or
+`O_TRUNC`. A spoiled file could be read.
+
+**Fix.** Until the writer has been given the error, every other process is refused, a truncation counts, and the spoiled
+file cannot be read. The writer's next write or read of that file gives it the error, and lifts the guard.
+
+**Test.** `MountedWrites.TheOnlyCopyOutlastsAShellsLostWrite` and `AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt`.
+
+**Cost.** A script that has lost a write cannot remove other mounted files until it writes to, empties or removes the
+spoiled one. A lost write still returns success, as on NFS, so what a script then does outside its mounts is not held back.
+
+**Second reader.** Nobody has tried to break it.
