@@ -7,7 +7,7 @@ was then parked for good.
 
 **Cause.** Memory in use was what the host had resident, which leaves out the pages that a restore has yet to bring in.
 
-**Fix.** `AddressSpace::resident_bytes` counts those too.
+**Fix.** `AddressSpace::used_bytes` counts those too.
 
 **Test.** `test_the_memory_limit_holds_right_after_a_resume`.
 

@@ -107,19 +107,24 @@ int AddressSpace::host_pid() const { return host_->pid(); }
 Duration AddressSpace::host_cpu_time() const { return cpu_time_of(host_->pid()); }
 
 std::uint64_t AddressSpace::resident_bytes() const {
-  const PageKeeper& keeper = memory_.pages();
-  std::uint64_t absent = 0;
-  std::istringstream pages;
-  // A page that arrived meanwhile would count twice, or not at all.
-  for (int tries = 0; tries == 0 || (tries < 8 && absent != keeper.absent_bytes()); ++tries) {
-    absent = keeper.absent_bytes();
-    pages.str(read_file(fmt::format("/proc/{}/statm", host_->pid())).value_or(""));
-  }
+  std::istringstream pages(read_file(fmt::format("/proc/{}/statm", host_->pid())).value_or(""));
   std::uint64_t mapped = 0;
   std::uint64_t resident = 0;
   std::uint64_t shared = 0;
   pages >> mapped >> resident >> shared;
-  return (resident - std::min(resident, shared)) * page_bytes + keeper.absent_bytes();
+  return (resident - std::min(resident, shared)) * page_bytes;
+}
+
+std::uint64_t AddressSpace::used_bytes() const {
+  const PageKeeper& keeper = memory_.pages();
+  std::uint64_t absent = 0;
+  std::uint64_t resident = 0;
+  // A page that arrived meanwhile would count twice, or not at all.
+  for (int tries = 0; tries == 0 || (tries < 8 && absent != keeper.absent_bytes()); ++tries) {
+    absent = keeper.absent_bytes();
+    resident = resident_bytes();
+  }
+  return resident + keeper.absent_bytes();
 }
 
 Residence AddressSpace::residence() const {

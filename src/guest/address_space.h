@@ -82,8 +82,9 @@ class AddressSpace : public Processor {
   [[nodiscard]] int host_pid() const;
   [[nodiscard]] Duration host_cpu_time() const;
   /// Its own pages in the host's memory, without the files that it shares with other processes.
-  /// Those that a restore has yet to bring in count too.
   [[nodiscard]] std::uint64_t resident_bytes() const;
+  /// Those, and the ones that a restore has yet to bring in.
+  [[nodiscard]] std::uint64_t used_bytes() const;
   [[nodiscard]] Residence residence() const;
 
  private:

@@ -70,7 +70,7 @@ int HostedKernel::host_pid() const {
 
 std::uint64_t HostedKernel::resident_bytes() const {
   std::uint64_t bytes = system_.vfs().shared_pages().resident_bytes();
-  for (const Space* space : system_.spaces()) bytes += space->guest().resident_bytes();
+  for (const Space* space : system_.spaces()) bytes += space->guest().used_bytes();
   return bytes;
 }
 

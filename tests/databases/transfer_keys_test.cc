@@ -85,6 +85,9 @@ TEST_P(Books, DataInFormatOneIsKeptWholeAndGainsItsOpenings) {
     const auto database =
         must(Database::open(kit::sqlite::database_file(folder.path()), Database::Mode::read_write));
     database->script(to_format_1);
+    database->script(R"(
+      ALTER TABLE accounts DROP opening_checksum; ALTER TABLE accounts DROP checksum;
+      ALTER TABLE entries DROP checksum)");
     must(database->status());
   }
 

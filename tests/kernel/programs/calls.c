@@ -57,7 +57,8 @@ static void batches(void) {
   CHECK(readable(root, 0));
 
   CHECK(collect(2, -1) == -ERANGE && results[0].message.size == 3);
-  CHECK(perdure_finish(calls[0], 0, NULL, buffer, sizeof buffer) == -EFAULT);
+  CHECK(perdure_finish(calls[0], 0, (void*)8, buffer, sizeof buffer) == -EFAULT);
+  CHECK(perdure_finish(calls[0], 0, NULL, buffer, sizeof buffer) == 0);
   CHECK(collect(5, -1) == 1 && results[0].call == calls[0] && says(results, "one"));
   CHECK(collect(5, -1) == 1 && results[0].call == calls[2] && says(results, "two"));
   CHECK(!readable(root, 0));
