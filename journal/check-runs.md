@@ -9,6 +9,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 1 | `8836dc7` | 99817 | 600, all | 17 to 32 | 0 | 0 | 0 | 0 | 1, 0, 69 | 2: stopped in its set-up |
 | 2 | `8836dc7` | 99817 | 600, all | 19 to 204 | 752,407 | 86 | 1,450 | 286 | 61, 8, 1 | 1 |
 | 3 | `8836dc7` | 58986 | 45, `orphans` and `full_of_output` | about 90 to 130 | 86,975 | 3 | 120 | 42 | 32, 1, 37 | 1 |
+| 4 | `701dc41` | 50885 | 600, all | 45 to 199 | 891,000 | 109 | 1,753 | 371 | 65, 5, 0 | 1 |
 
 ## What broke
 
@@ -23,6 +24,11 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `slow-disk` | 2 | Three processes that dirty 16 MiB had checkpoints up to 37 s old, where 30 s is the limit. The others' median age was 1 to 3 s | Of 0.1.0: checkpoints starve. The ages fell within 2 s of the disks' recovery, at the same load, so we infer that the CPU was not the cause |
 | `let-go` | 2 | No heir got its holder's messages | The check's own fault: see below |
 | `let-go` | 3 | One of six killed holders' messages did not return | **New.** A taker that had changed nothing was killed with a file lock held and its servers down. Its exit outlasted the 2 s of grace, and its messages were set aside. A script showed that 3 times of 3 |
+| `let-go` | 4 | All three killed holders' messages did not return, on both queue servers | The bug of run 3. A script shows it if a worker holds a file lock while its storage and queue servers are down. Its unlock outlasts the grace |
+| `slow-disk` | 4 | In both turns, processes that dirty 16 MiB had checkpoints up to 39 s old. The others' reached 19 s | As in run 2 |
+| `queues` | 4 | No client reported one message, and it was not waiting at the end | Probably set aside, and not lost. The last that a client recorded before a power cut was a `take` on that queue, 30 ms after the enqueue. It was replaced during the outage. The queue had four more messages set aside than the record explains, but the check does not list them |
+| `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
+| `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 8 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
 
 ## How the check was adapted
 
@@ -33,3 +39,5 @@ It was written for 0.1.0. No limit or seed has changed.
 | 1 | A PostgreSQL beyond loopback now needs TLS unless its URL says otherwise | The URL has `sslmode=disable`. It has no password |
 | 2 | A message is now set aside if its taker has changed anything, and a holder's word to the recorder counts | A holder takes last. If it is killed, its messages must still return unaided. If it writes and exits, a plain `queue requeue` must return them, which frees none that is still lent |
 | 2 | A flood of output is now made to wait before the disks are full, so `full-node` was not exercised | The check then fills the rest of each disk |
+
+Beside the original, only `orphans` is less strict: it requeues what the holders that exit had taken, and no killed holder has changed anything since its take.
