@@ -152,6 +152,9 @@ void add_meeting_options(CLI::App& command, RunOptions& run, SeriesOptions& seri
   command.add_option("--key", series.key, "The site's key, as from `openssl rand -hex 32`")
       ->check(CLI::ExistingFile)
       ->required();
+  // It tests the machines' own loss of power, 0.4 to 0.8 s after the parts stop. It is off because
+  // the lab cannot make such cuts itself. Use it on hosts whose power you control. See
+  // journal/separate-hosts.md.
   command.add_flag("--real-cuts", series.real_cuts,
                    "You cut the hosts' own power. Otherwise the lab cuts that of disk images");
 }
@@ -181,6 +184,9 @@ CLI::App& add_judge_command(CLI::App& app, RunOptions& run, SeriesOptions& serie
   add_meeting_options(command, run, series);
   command.add_option("--out", options.out, "A new or empty folder, which gets one for each run")
       ->required();
+  // It saves the space of each passing run's record, which was not measured. It is off because such
+  // a run cannot be checked again. Use it for a long series. The records are described in
+  // journal/separate-hosts.md.
   command.add_flag("--tidy", options.tidy,
                    "Keep only the result, plot and logs of a run that passes");
   command.footer(
@@ -196,6 +202,9 @@ CLI::App& add_run_command(CLI::App& app, RunOptions& options) {
   add_plan_options(command, options);
   command.add_option("--next-perdure", options.next_perdure, "What a replace_binary step installs")
       ->check(CLI::ExistingFile);
+  // It puts the PostgreSQL and Redis back ends under the lab's faults, and is not for speed. It is
+  // off because it needs both installed, and 25 more servers at `small`. Use it after a change to
+  // either back end. See journal/external-databases.md.
   command.add_flag("--databases", options.databases,
                    "Keep each ledger in a PostgreSQL, and each server's queues in a Redis");
   command.add_option("--out", options.out, "A new or empty folder for the record, logs and plot")

@@ -53,7 +53,9 @@ struct ProcessPlan {
   /// Of the processes: those with a second thread, and those that run under Python.
   double threaded_share = 0;
   double python_share = 0;
-  /// They are run with `--parallel`.
+  /// They are run with `--parallel`, to put that under the lab's faults. It is off because the
+  /// reference load only loses by it, with a p50 of 32 ms for 3.7. Set it to test that mode. See
+  /// journal/parallel-runs.md.
   bool parallel = false;
   bool operator==(const ProcessPlan&) const = default;
 };

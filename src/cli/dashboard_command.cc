@@ -75,6 +75,9 @@ void add_dashboard_command(CLI::App& app) {
       ->type_name("PORT");
   command.add_option("--allow-host", options->names, "Another name by which browsers reach it")
       ->type_name("NAME");
+  // It lets a proxy pass requests on without the token, and gains nothing that was measured. It is
+  // off because any program that reaches the port could read its neighbours' output. Use it only
+  // behind a proxy that does the checking. See journal/monitoring.md.
   command.add_flag("--no-token", options->no_token,
                    "Show the site, and programs' output, to whoever can reach the port");
 }

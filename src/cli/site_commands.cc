@@ -265,8 +265,15 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);
   add_database_option(command, Kind::ledger, options->postgres, typed).group("For a new site");
   add_database_option(command, Kind::queue, options->redis, typed).group("For a new site");
+  // This is site.toml's `audit`. It gains a row for every effect on every server, against which a
+  // run can be checked. It is off because nothing trims the table. Turn it on for tests and trials.
+  // Its cost was not measured: the figures in journal/kit-commit-cost.md are without it. See
+  // journal/checker.md.
   command.add_flag("--audit", options->audit, "Servers keep a table of every effect")
       ->group("For a new site");
+  // It saves the wait for the parts, which was not measured. It is off because status 0 then says
+  // nothing of whether they run. Use it where something else watches them. See
+  // journal/bug-up-reports-too-soon.md.
   command.add_flag("--no-wait", options->no_wait, "Return as soon as the parts are launched");
   command.add_option("--timeout", options->timeout_s, "Give up waiting after this. Default: 60")
       ->type_name("SECONDS");

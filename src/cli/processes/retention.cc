@@ -34,6 +34,10 @@ struct Limit {
   }
 };
 
+// Each bounds the space that a process's streams take, at up to 1.5 times a limit on bytes. What
+// that saves on a site was not measured. They are off because they destroy confirmed data. Set them
+// for a process that lives long and keeps writing. See "Retention" in
+// journal/upgrading-programs.md.
 constexpr std::array limits{
     Limit{"--keep-output", "keep_output_bytes", "Drop all but this much of the newest output",
           false, &Retention::has_output_bytes, &Retention::output_bytes,

@@ -284,6 +284,10 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
       ->check(CLI::Range(1.0, 86400.0))
       ->capture_default_str();
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, outside::cores_max);
+  // With it, four threads of `xz` took 1.5 times their native time, and not 6.05. It is off because
+  // each output waits for a checkpoint: on the reference load a call's p50 rose from 3.7 to 32 ms,
+  // and its CPU from 671 to 1,715 µs. Turn it on for threads that compute much and output little.
+  // See journal/parallel-runs.md.
   command
       .add_flag(fmt::format("--parallel{{{}}}", cores), spec.cores,
                 "Run its threads on many cores, of which --parallel=N shows it N. Each output then "

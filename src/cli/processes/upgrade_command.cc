@@ -166,9 +166,15 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
   add_list("--grant", options->spec.grants, "SERVER", "Let it call this server too");
   add_list("--bundle", options->spec.bundles, "DIR",
            "Upload this tree, in place of all it had. Default: the same folders again");
+  // It saves packing the folders again, which was not measured. It is off because an edited bundle
+  // would be left stale. Use it where the folders are gone, or their changes are not meant for this
+  // upgrade. See journal/upgrading-programs.md.
   command
       .add_flag("--keep-bundles", options->keep_bundles, "Leave its bundles as they were uploaded")
       ->excludes("--bundle");
+  // It saves restarting processes that have been upgraded already, which was not measured. It is
+  // off because a script on a mount may have changed unseen. Use it to repeat an interrupted
+  // upgrade. See journal/upgrading-programs.md.
   command.add_flag("--skip-same", options->skip_same,
                    "Skip those whose executable, arguments, variables, grants and bundles would "
                    "stay the same, as when repeating an interrupted upgrade");
