@@ -3,6 +3,8 @@
 **Symptom.** A node was given its namesake's folder from another site, or a site started before its disks were mounted and got
 them back one by one. The foreign log had the higher ballot, so it replaced the real one on every replica.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A store had no identity. Two shards with the same members passed for the same shard.
 
 **Fix.** A site has a random ID, in the name of a file in each store and in each Hello. Stores with different IDs have no
@@ -19,3 +21,8 @@ second refuses data that has none. The plan in etcd makes coordinators agree on 
 
 **Cost.** One sync of the folder in a disk's life, or two. A backup from before the seal is refused where it used to be refilled. An empty
 node that meets the foreign disk first joins the wrong site, and must be emptied again.
+
+**Second reader.** Gave a four-node site one, two and three foreign node folders, and two foreign members of etcd. With its own
+folders back, it ran its processes each time, but three foreign nodes left their drain behind. Two holes showed. A foreign names
+replica bound the site's ledger to the other site's volume, which outlasted the return of the right folder. A one-node site ran a
+foreign node's program, which paid on its ledger.

@@ -3,6 +3,8 @@
 **How it showed.** A program searched a backup that was made of hard links. Its node then showed as stopped, `up`
 failed and `down` left it running.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Linux drops a process's lock on a file when the process closes any descriptor of that file.
 
 **Fix.** A part also holds a descriptor's lock (`F_OFD_SETLK`). That kind names no holder, so its length holds the PID
@@ -14,3 +16,5 @@ and the PID namespace. The process's lock stays, for release 0.1.0's commands an
 
 **Set aside.** A thread with its own table of descriptors could hold the old lock safely, but at a kill it would let
 go before the other threads' writes had ended.
+
+**Second reader.** Ran the original case again, which passed, and tried nothing new.

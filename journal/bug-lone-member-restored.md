@@ -3,6 +3,8 @@
 **Symptom.** A site grew from one node, and that node was later restored from an early backup. It owned its shards at once, without
 the records since. The folder of another, one-node site likewise ran that site's programs.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A lone member has nobody to ask for a proof, and did not wait to hear whether it still was one.
 
 **Fix.** It first dials the site's other nodes, and waits up to 2 s for their reports. If some are members, it copies their log and is proven
@@ -16,3 +18,5 @@ by them. It goes on waiting while one is of another site. A fixed wait was tried
 but would stop a site at each restart after `accept-loss`, or while nodes that were just added are not yet running.
 
 Nor can a shard go on by itself from one sound log and three damaged ones: a commit needs only three of the four, so the sound one may lack it.
+
+**Second reader.** Read only.

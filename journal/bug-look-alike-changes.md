@@ -3,6 +3,8 @@
 **How it showed.** The storage server died between a commit and its change. Another program then made a like one. Two `mkdir lock`
 succeeded, as did two exclusive creates, and an append of `parcel` vanished into another's `damaged parcel`.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A redo took any folder, link or empty file of that name for its own, and searched for an append as a substring.
 
 **Fix.** The file `traces`. A new entry is made under a hidden name, its identity is synced there, and only then is it renamed. A redo
@@ -15,3 +17,7 @@ where a displaced one landed. Without that evidence, only whole lines or long re
 
 **Still open.** An equal append, removal, rename or hard link, when the crash falls after the server has begun its own, or cuts the power.
 The file system keeps no author for these, and to call each unknown would fail every such call that a plain crash catches.
+
+**Second reader.** Killed the server after a `mkdir`, a `symlink`, an exclusive create and a hard link, and let a program of the
+host move the new entry away. The redo made each a second time, and the caller got 0. The 177 power cuts of another trial, under
+such creates with no other program, gave no error and left no hidden name.

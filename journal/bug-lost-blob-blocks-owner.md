@@ -4,6 +4,8 @@
 `perdure up` gave up with "shard 0 has no owner (node-0: fetching lost blobs)". It passed only when the election came
 before the node noticed the rot.
 
+**Found by.** A test that failed now and then, and the review of release 0.1.0.
+
 **Cause.** `Tenure::adopt` held the shard back until every blob that its log names was on the node. If no replica had a
 sound copy, each candidate waited, resigned as stuck, and left the same wait to the next. One process's damage stopped
 all the processes of its shard.
@@ -14,3 +16,6 @@ only a process that reads it waits.
 **Test.** `Members.ACommittedBlobThatHasRottedEverywhereLeavesItsShardAnOwner`, seen to fail without the fix.
 
 **Cost.** Such a shard is owned 4 s late. No format changes.
+
+**Second reader.** With a journal's blob rotten on all four replicas, killed the whole site three times and then the owner. The
+shard had an owner each time, and a neighbour went on. A rotten image was not tried on several nodes.

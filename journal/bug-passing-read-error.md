@@ -3,6 +3,8 @@
 **Symptom.** Reads failed for half a second while a site started. After another restart, on sound disks, a lone node had lost its blobs, and four nodes their logs.
 And a sector that Linux reported as `ENODATA` was never repaired.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The index was written back with zeros for the pages that had not been read, and their blobs' space was reused. A log that was
 set aside was never read again. Only `EIO` counted as damage.
 
@@ -16,3 +18,7 @@ Refusing to start would have been simpler, but a node with one bad sector would 
 `ABlobThatCouldNotBeReadForAWhileCountsAgain`, `UnreadableBytesAreAnInputOutputError`.
 
 **Cost.** A start also reads any log that lies aside. With an unread page the data file only grows, and erasures wait. If a quorum could not read its logs, the shards wait for a restart.
+
+**Second reader.** Failed reads for 4 s at two or three starts in a row: of the logs, `last-log`, the blobs, or the whole store.
+Also failed them for over 30 s on running sites of one node and of four. Every journal was whole afterwards, and the processes
+ran.
