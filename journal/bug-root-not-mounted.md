@@ -12,4 +12,3 @@ another path in `[roots]` and a rebind still pass. For a folder of 0.1.0, the ob
 **Tests.** `Root.*`. `ARootElsewhereCanBeMovedButABareMountPointIsNotTakenForIt` now demands the refusal, where it took `ESTALE`.
 
 **Cost.** A root that was emptied on purpose, such as a tmpfs after a reboot, needs a rebind. One more table.
-A disk that is mounted *below* the root is not covered.

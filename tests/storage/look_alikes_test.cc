@@ -82,6 +82,28 @@ TEST_F(LookAlike, AnothersRemovalOrRenameIsNotTakenForOneThatWasNeverTried) {
   EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
 }
 
+TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
+  const auto undo_after = [&](std::uint32_t code, Numbers numbers, Strings strings,
+                              std::string_view undo) {
+    const auto before = describe_tree(files());
+    commit_call(root_, code, numbers, strings);
+    apply();
+    kill();
+    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", undo)));
+    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO)) << undo;
+    EXPECT_EQ(describe_tree(files()), before) << undo;
+  };
+  put("data", "");
+  fs::create_hard_link(files() / "data", files() / "twin");
+
+  undo_after(PERDURE_OP_MAKE_FOLDER, {0755}, {"folder"}, "rmdir folder");
+  undo_after(PERDURE_OP_SYMLINK, {}, {"link", "data"}, "rm link");
+  undo_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"claim"}, "rm claim");
+  undo_after(PERDURE_OP_LINK, {}, {"data", "name"}, "rm name");
+  undo_after(PERDURE_OP_RENAME, {0}, {"data", "moved"}, "mv moved data");
+  undo_after(PERDURE_OP_REMOVE, {0}, {"data"}, "ln twin data");
+}
+
 TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
   commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
   other_appends("parcel\n");

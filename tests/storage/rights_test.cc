@@ -75,6 +75,15 @@ TEST_F(Rights, ASetIdBitIsShownToCallersButNeverGivenToTheRealFile) {
   EXPECT_EQ(fs::status(files() / "shut").permissions(), fs::perms{07777});
 }
 
+TEST_F(Rights, ASetGroupIdBitThatAWriteLeavesIsOnlyShown) {
+  put("tool", "");
+  fs::permissions(files() / "tool", fs::perms{02745});
+  append(open("tool"), "new code");
+  EXPECT_EQ(shown_mode("tool"), 02745);
+  set_mode("tool", 02755);
+  EXPECT_EQ(fs::status(files() / "tool").permissions() & fs::perms::set_gid, fs::perms::none);
+}
+
 TEST_F(Rights, AWriteTakesAFilesSetIdBits) {
   put("tool", "");
   fs::permissions(files() / "tool", fs::perms{06755});

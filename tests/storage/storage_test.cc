@@ -172,6 +172,14 @@ TEST_F(Storage, AHandleFollowsAFileThatAnotherProgramMoves) {
   EXPECT_EQ(get("new/log.1"), "abc");
 }
 
+TEST_F(Storage, TheLinkThatKeepsAnOpenFileIsNotCountedUnderItsOtherNames) {
+  open("first");
+  fs::create_hard_link(files() / "first", files() / "second");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"first"}), 0);
+
+  EXPECT_EQ(call(root_, PERDURE_OP_STAT, {1}, {"second"}).numbers(2), 1);
+}
+
 TEST_F(Storage, AnUnlinkedFileOnAnotherFileSystemLastsUntilItsLastHandleCloses) {
   const Path elsewhere = "/dev/shm" / scratch_.path().filename();
   ASSERT_TRUE(fs::create_directory(elsewhere));

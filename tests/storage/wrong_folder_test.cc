@@ -72,6 +72,71 @@ TEST_F(Root, UnderAMountPointIsRefusedWhateverItHolds) {
   expect_refusal();
 }
 
+TEST_F(Root, ThatHasAPastOfItsOwnIsRefused) {
+  ASSERT_TRUE(shell("mkdir -p other/deep && echo theirs > other/deep/plan"));
+  wait_for_file_clock();
+  append(plan_, "!");
+  take_away(disk_);
+  fs::rename(scratch_.path() / "other", disk_);
+  expect_refusal();
+
+  // A copy may be made while starts are being refused, and need not keep times.
+  ASSERT_TRUE(shell("rm -r disk && mkdir disk"));
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cp -r away copy"));
+  expect_refusal();
+  fs::rename(scratch_.path() / "copy", disk_);
+  restart();
+}
+
+class DiskBelowTheRoot : public StorageTest {
+ protected:
+  void SetUp() override {
+    fs::create_directory(scratch_.path() / "root");
+    if (!enter_new_mount_namespace() || !disk_.make()) GTEST_SKIP() << "mounting needs root";
+    serve(scratch_.path() / "root");
+    plan_ = open("disk/plan");
+    append(plan_, "confirmed");
+    settle();
+  }
+  void TearDown() override { kill(); }
+  void restart_without_it() {
+    kill();
+    ASSERT_EQ(::umount(disk_.folder().c_str()), 0);
+    restart();
+  }
+  bool would_wait_to_create(std::string_view path) {
+    return would_wait(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {path});
+  }
+
+  LoopDisk disk_{scratch_.path() / "root/disk"};
+  Handle plan_;
+};
+
+TEST_F(DiskBelowTheRoot, ThatIsLateHoldsUpOnlyItsOwnCalls) {
+  restart_without_it();
+  restart();
+  EXPECT_TRUE(would_wait_to_create("disk/new"));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"disk/a/b"}));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_ATTACH, {}, {"/disk"}));
+  EXPECT_TRUE(would_wait(plan_, PERDURE_OP_APPEND, {}, {"!"}));
+  EXPECT_EQ(append(open("elsewhere"), "!"), 0);
+
+  ASSERT_TRUE(shell("mount -o loop root/disk.img root/disk"));
+  ASSERT_FALSE(would_wait_to_create("disk/new"));
+  EXPECT_EQ(read(plan_), "confirmed");
+}
+
+TEST_F(DiskBelowTheRoot, ThatIsGoneForGoodIsGivenUpOnceItsFolderIsUsed) {
+  restart_without_it();
+  put("disk/new", "");
+  EXPECT_FALSE(would_wait_to_create("disk/new"));
+  run_chores();
+  fs::remove(files() / "disk/new");
+  restart();
+  EXPECT_FALSE(would_wait_to_create("disk/new"));
+}
+
 class OldCopy : public Root {
  protected:
   /// Copies the server's folder just after this call has committed. The server then goes on.
@@ -95,6 +160,27 @@ TEST_F(OldCopy, ChangesNoFileBeforeItIsAdmitted) {
   put_copy_back();
   ASSERT_TRUE(start_unadmitted(false));
   EXPECT_EQ(get("plan"), "this week");
+}
+
+TEST_F(OldCopy, NorOneOnADiskThatIsMountedWithinItsFolder) {
+  serve();
+  LoopDisk disk(files() / "disk");
+  if (!enter_new_mount_namespace() || !disk.make()) GTEST_SKIP() << "mounting needs root";
+  restart();
+  const Handle plan = open("disk/plan");
+  settle();
+  ASSERT_EQ(perform(plan, PERDURE_OP_WRITE, {0}, {"last week"}).error(), 0);
+  commit();
+  ASSERT_TRUE(shell("mkdir copy && find server -maxdepth 1 -type f -exec cp -a {} copy ';'"));
+  apply();
+  call(plan, PERDURE_OP_WRITE, {0}, {"this week"});
+  stop();
+  ASSERT_TRUE(shell("find server -maxdepth 1 -type f -delete && cp -a copy/* server"));
+
+  ASSERT_TRUE(start_unadmitted(false));
+
+  EXPECT_EQ(get("disk/plan"), "this week");
+  kill();
 }
 
 TEST_F(OldCopy, ChangesNoNewerFileAfterARebind) {

@@ -145,6 +145,13 @@ Result<> make(const NameChange& change, const Place& place, const std::optional<
   }
 }
 
+Result<> make_and_note(const NameChange& change, const Place& place,
+                       const std::optional<Inode>& draft) {
+  TRY(make(change, place, draft));
+  change.traces.note_made(change.number, place.folder);
+  return {};
+}
+
 /// For a change that has left no trace.
 bool looks_made(const Intent& intent, const Place& place) {
   switch (intent.kind()) {
@@ -256,7 +263,7 @@ Result<std::vector<Inode>> apply_name_change(const NameChange& change,
                                              const std::optional<Inode>& draft) {
   const auto& [number, intent, tree, traces] = change;
   const Place place = TRY(tree.find(intent.path()));
-  TRY(make(change, place, draft));
+  TRY(make_and_note(change, place, draft));
   return finish_change(intent, place, tree);
 }
 
@@ -266,7 +273,11 @@ Result<std::vector<Inode>> redo_name_change(const NameChange& change) {
   // Under a file system that is not mounted yet lies another folder.
   if (place.folder.identity() != intent.folder()) return fail(ENOENT);
   remove_draft(intent, place);
-  if (!was_made(change, place)) TRY(make(change, place, std::nullopt));
+  if (!was_made(change, place)) {
+    // Another program has undone it.
+    if (traces.was_made(number, place.folder)) return fail(place.entry ? EEXIST : ENOENT);
+    TRY(make_and_note(change, place, std::nullopt));
+  }
   return finish_change(intent, place, tree);
 }
 

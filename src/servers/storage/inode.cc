@@ -110,7 +110,7 @@ Result<Status> Inode::status() const { return status_of(anchor()); }
 const std::string& Inode::identity() const {
   if (state_->identity.empty()) {
     // An overlay gives a file a new birth time when it is first changed.
-    struct statfs system{};
+    struct statfs system {};
     const bool overlay =
         ::fstatfs(anchor(), &system) == 0 && system.f_type == OVERLAYFS_SUPER_MAGIC;
     const statx_timestamp birth = overlay ? statx_timestamp{} : state_->first.stx_btime;
@@ -175,6 +175,11 @@ Result<std::vector<FolderEntry>> Inode::entries(std::size_t count_max) const {
   return found;
 }
 
+bool was_modified_since_birth(const Inode& inode) {
+  const Status& status = inode.first_status();
+  return status.stx_btime.tv_sec != 0 && to_ns(status.stx_mtime) >= to_ns(status.stx_btime);
+}
+
 // The last close of a file with no name frees its blocks and its cache, which takes long. Where
 // room is short, the next call may need it.
 Inode::State::~State() {
@@ -182,7 +187,7 @@ Inode::State::~State() {
   constexpr std::uint64_t ample_bytes = 1 << 30;
   if (!S_ISREG(first.stx_mode) || (!reader && !writer && first.stx_size <= quick_bytes_max)) return;
   const Status status = status_of(anchor.get()).value_or(Status{});
-  struct statfs system{};
+  struct statfs system {};
   if (status.stx_nlink > 0 || status.stx_blocks * S_BLKSIZE <= quick_bytes_max ||
       ::fstatfs(anchor.get(), &system) != 0 || system.f_bavail * system.f_bsize < ample_bytes) {
     return;

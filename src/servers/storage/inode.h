@@ -110,6 +110,9 @@ class Inode {
   std::shared_ptr<State> state_;
 };
 
+/// False for a copy that has kept its original's time, and where the birth is not recorded.
+[[nodiscard]] bool was_modified_since_birth(const Inode& inode);
+
 /// It is given a DT_ value, and says whether to go on.
 using EntryVisitor =
     std::function<bool(std::string_view name, std::uint64_t inode, unsigned char type)>;

@@ -41,11 +41,6 @@ std::int64_t born_ns(const std::string& identity) {
   return std::strtoll(identity.c_str() + identity.find(':') + 1, nullptr, 10) * second_ns;
 }
 
-bool was_modified_since_birth(const Inode& inode) {
-  const Status& status = inode.first_status();
-  return status.stx_btime.tv_sec != 0 && to_ns(status.stx_mtime) >= to_ns(status.stx_btime);
-}
-
 /// Whether a crash can have left these bytes where the edits added theirs.
 bool can_have_left(Edits edits, const Inode& file) {
   return std::ranges::all_of(surviving_pieces(edits), [&](const Piece& piece) {
@@ -64,6 +59,8 @@ Relocation::Found Relocation::look_at(const Path& folder) {
   for (const char* name : {"applied", "server.db", "server.db-wal", "server.db-redo"}) {
     found.last_active_ns = std::max(found.last_active_ns, modified_ns(Inode::at(folder / name)));
   }
+  found.last_served_ns = std::max(modified_ns(Inode::at(folder / "applied")),
+                                  modified_ns(Inode::at(folder / "traces")));
   const auto database = Inode::at(kit::sqlite::database_file(folder));
   found.have_old_times = database && !was_modified_since_birth(*database);
   return found;

@@ -17,6 +17,8 @@ class Relocation {
     Path folder;
     /// When a server last wrote to them.
     std::int64_t last_active_ns = 0;
+    /// When one last wrote to those that a refused start leaves alone.
+    std::int64_t last_served_ns = 0;
     /// They are copies that have kept the originals' times.
     bool have_old_times = false;
   };
@@ -36,6 +38,8 @@ class Relocation {
   Result<> start();
   /// When a server last wrote to its own files. Empty in a copy, whose times may be the copier's.
   [[nodiscard]] std::optional<std::int64_t> down_since() const;
+  /// When a server last started or changed a file. In a copy without times, when that was made.
+  [[nodiscard]] std::int64_t last_served_ns() const { return found_.last_served_ns; }
   /// Records every object as it is now. Only if nothing changes after this.
   void note_clean_stop();
 

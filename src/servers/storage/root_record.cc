@@ -1,6 +1,7 @@
 #include "servers/storage/root_record.h"
 
 #include <algorithm>
+#include <deque>
 
 namespace perdure::servers::storage {
 namespace {
@@ -23,17 +24,39 @@ std::int64_t depth_in_mount(const Inode& folder) {
   return depth;
 }
 
+/// Whether a file was written in this folder while the server still served another. A copy's files
+/// have times from before their birth, or were made later.
+bool has_own_past(const Inode& root, std::int64_t last_served_ns) {
+  constexpr std::size_t entries_max = 10'000;
+  constexpr std::size_t open_folders_max = 256;
+  std::size_t left = entries_max;
+  for (std::deque folders{root}; !folders.empty() && left > 0; folders.pop_front()) {
+    const Inode folder = folders.front();
+    for (const FolderEntry& one : folder.entries(left).value_or(std::vector<FolderEntry>{})) {
+      --left;
+      const Result<Inode> entry = folder.child(one.name);
+      if (!entry || !entry->shares_mount_with(root)) continue;
+      if (entry->is_folder() && folders.size() < open_folders_max) folders.push_back(*entry);
+      if (entry->is_file() && was_modified_since_birth(*entry) &&
+          entry->stamp().modified_ns < last_served_ns) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
-Result<> RootRecord::check(Objects& objects) const {
-  if (!is_missing(objects)) return database_.status();
+Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns) const {
+  if (!is_missing(objects, last_served_ns)) return database_.status();
   return fail(ENODEV,
               "{} is not the folder that this server has served. Mount its disk, or put its files "
               "back. If they are gone for good, accept that with `perdure server rebind`",
               root_.real_path().value_or(configured_));
 }
 
-bool RootRecord::is_missing(Objects& objects) const {
+bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns) const {
   const auto last = database_.row<std::string, std::string, std::string, std::int64_t>(
       "SELECT home, identity, path, depth FROM root");
   if (!last) {
@@ -49,7 +72,9 @@ bool RootRecord::is_missing(Objects& objects) const {
   // In a copy of the server's folder, files/ is new too, and the disks may be laid out otherwise.
   const bool has_moved = home != home_.identity();
   if (configured_.empty() && has_moved) return depth == 0 && is_bare(root_);
-  return is_bare(root_) || (!has_moved && depth_in_mount(root_) > depth);
+  if (is_bare(root_) || (!has_moved && depth_in_mount(root_) > depth)) return true;
+  const bool knows_times = !has_moved || !was_modified_since_birth(home_);
+  return knows_times && has_own_past(root_, last_served_ns);
 }
 
 void RootRecord::save() const {

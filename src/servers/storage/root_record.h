@@ -5,7 +5,7 @@
 namespace perdure::servers::storage {
 
 /// The table `root`: which folder was served last. It keeps a start from serving an empty folder in
-/// its place, or what lies under its disk's mount point.
+/// its place, another disk, or what lies under its disk's mount point.
 class RootRecord {
  public:
   /// `configured` is the root as site.toml names it, or empty for the server's own files/.
@@ -16,11 +16,11 @@ class RootRecord {
         configured_(std::move(configured)) {}
 
   /// A root that has been given another path passes, as does a copy with files in it.
-  [[nodiscard]] Result<> check(Objects& objects) const;
+  [[nodiscard]] Result<> check(Objects& objects, std::int64_t last_served_ns) const;
   void save() const;
 
  private:
-  [[nodiscard]] bool is_missing(Objects& objects) const;
+  [[nodiscard]] bool is_missing(Objects& objects, std::int64_t last_served_ns) const;
 
   kit::sqlite::Database& database_;
   /// The server's database, which is a new file in any copy of its folder.

@@ -56,9 +56,13 @@ Result<> set_shown_mode(const Inode& inode, mode_t mode) {
 Result<> drop_set_ids(const Inode& file, mode_t real_mode) {
   const mode_t mode = shown_mode(file, real_mode);
   const mode_t bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  const mode_t left = mode & ALLPERMS & ~bits;
+  const bool has_real = (real_mode & set_ids) != 0;
   // Linux does it for a server that does not own the file.
-  if (bits == 0 || !set_shown_mode(file, mode & ALLPERMS & ~bits)) return {};
-  return (real_mode & bits) != 0 ? file.sync() : Result<>();
+  if ((bits == 0 && !has_real) || !set_shown_mode(file, left & ~set_ids)) return {};
+  // A bit that Linux leaves is only shown from now on, since a later chmod could give it force.
+  if ((left & set_ids) != 0) std::ignore = set_shown_mode(file, left);
+  return has_real ? file.sync() : Result<>();
 }
 
 }  // namespace perdure::servers::storage

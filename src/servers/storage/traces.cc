@@ -45,6 +45,15 @@ std::optional<std::int64_t> Traces::landing_of(std::int64_t number) const {
   return static_cast<std::int64_t>(record.value);
 }
 
+void Traces::note_made(std::int64_t number, const Inode& folder) {
+  std::ignore = write(found_.made[number % slots], {number, folder.cache_epoch()});
+}
+
+bool Traces::was_made(std::int64_t number, const Inode& folder) const {
+  const Record& record = found_.made[number % slots];
+  return record.number == number && record.value == folder.cache_epoch();
+}
+
 Result<> Traces::note_entry(std::int64_t number, std::string_view identity) {
   TRY(write(found_.entries[number % slots], {number, hash64(identity)}));
   return checked(::fdatasync(file_.get()));

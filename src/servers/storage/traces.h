@@ -25,6 +25,9 @@ class Traces {
   /// For an append that has missed its logged offset.
   void note_landing(std::int64_t number, std::int64_t offset);
   [[nodiscard]] std::optional<std::int64_t> landing_of(std::int64_t number) const;
+  /// For a change of names in this folder. It counts only while the folder's cache has lasted.
+  void note_made(std::int64_t number, const Inode& folder);
+  [[nodiscard]] bool was_made(std::int64_t number, const Inode& folder) const;
 
   /// Call it before this file gets the name that the intent makes. It syncs.
   Result<> note_entry(std::int64_t number, std::string_view identity);
@@ -45,6 +48,7 @@ class Traces {
     Record begun;
     std::array<Record, slots> landings;
     std::array<Record, slots> entries;
+    std::array<Record, slots> made;
   };
 
   /// `place` is in `found_`, and says where in the file.

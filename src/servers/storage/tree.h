@@ -38,6 +38,10 @@ class Tree {
   static Result<Tree> open(const Path& root, const std::vector<Path>& hidden,
                            ListHidden list_hidden = nullptr);
 
+  /// `watch` sees each step of a walk, and may refuse it.
+  using Watch = std::function<Result<>(const Inode& folder, const Inode& entry)>;
+  void watch_steps(Watch watch) { watch_ = std::move(watch); }
+
   [[nodiscard]] const Inode& root() const { return root_; }
   /// Walks down from `start` with a caller's rights, and stops at the first link.
   [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path) const;
@@ -84,6 +88,7 @@ class Tree {
 
   Inode root_;
   std::string root_path_;
+  Watch watch_;
   std::shared_ptr<Hidden> hidden_ = std::make_shared<Hidden>();
 };
 

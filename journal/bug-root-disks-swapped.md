@@ -1,0 +1,20 @@
+# A storage server served another's disk
+
+**How it showed.** Two `[roots]` disks came up at each other's mount points. Each server answered with the other's files, a `storage put`
+overwrote a confirmed one, and an open file gave `ESTALE`.
+
+**Found by.** A tester of the store and the servers, who tried to break [the fix for an unmounted root](bug-root-not-mounted.md).
+
+**Cause.** Any folder with files in it passed for a copy of the root.
+
+**Fix.** Another folder is refused if it has a file that was written there before this server last started or changed a file. A copy's
+files are later than that, or have times from before their birth.
+
+**Test.** `Root.ThatHasAPastOfItsOwnIsRefused`, which failed without the fix.
+
+**Cost.** A start on a new root looks at up to 10,000 entries. A copy that was made without times, or updated in place, while the server
+still ran needs another path in `[roots]`. A foreign disk still passes if all those entries are copies or later, or if its file system records no births.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.
