@@ -15,6 +15,7 @@ files are later than that, or have times from before their birth.
 **Cost.** A start on a new root looks at up to 10,000 entries. A copy that was made without times, or updated in place, while the server
 still ran needs another path in `[roots]`. A foreign disk still passes if all those entries are copies or later, or if its file system records no births.
 
-**Failed attempts.** None.
+**Failed attempts.** That rule alone missed two ext4 disks that were made in the same second, whose tops have one identity. The record now
+has the file system's ID too, which `Root.ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo` shows.
 
 **Second reader.** Nobody has tried to break it yet.

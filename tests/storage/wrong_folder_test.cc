@@ -89,6 +89,22 @@ TEST_F(Root, ThatHasAPastOfItsOwnIsRefused) {
   restart();
 }
 
+TEST_F(Root, ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo) {
+  if (!enter_new_mount_namespace() ||
+      !shell("export PATH=$PATH:/sbin E2FSPROGS_FAKE_TIME=1000000000; mkdir m && for d in a b; do "
+             "mkfs.ext4 -q -I 256 $d 8M >/dev/null; done && mount -o loop b m")) {
+    GTEST_SKIP() << "mounting needs root";
+  }
+  const Path root = scratch_.path() / "m";
+  const Hold unmount([&] { ::umount2(root.c_str(), MNT_DETACH); });
+  ASSERT_TRUE(shell("echo theirs > m/plan && umount m && mount -o loop a m"));
+  wait_for_file_clock();
+  serve(root);
+  stop();
+  ASSERT_TRUE(shell("umount m && mount -o loop b m"));
+  expect_refusal();
+}
+
 class DiskBelowTheRoot : public StorageTest {
  protected:
   void SetUp() override {

@@ -110,7 +110,7 @@ Result<Status> Inode::status() const { return status_of(anchor()); }
 const std::string& Inode::identity() const {
   if (state_->identity.empty()) {
     // An overlay gives a file a new birth time when it is first changed.
-    struct statfs system {};
+    struct statfs system{};
     const bool overlay =
         ::fstatfs(anchor(), &system) == 0 && system.f_type == OVERLAYFS_SUPER_MAGIC;
     const statx_timestamp birth = overlay ? statx_timestamp{} : state_->first.stx_btime;
@@ -187,7 +187,7 @@ Inode::State::~State() {
   constexpr std::uint64_t ample_bytes = 1 << 30;
   if (!S_ISREG(first.stx_mode) || (!reader && !writer && first.stx_size <= quick_bytes_max)) return;
   const Status status = status_of(anchor.get()).value_or(Status{});
-  struct statfs system {};
+  struct statfs system{};
   if (status.stx_nlink > 0 || status.stx_blocks * S_BLKSIZE <= quick_bytes_max ||
       ::fstatfs(anchor.get(), &system) != 0 || system.f_bavail * system.f_bsize < ample_bytes) {
     return;

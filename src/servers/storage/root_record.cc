@@ -1,10 +1,24 @@
 #include "servers/storage/root_record.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <algorithm>
+#include <bit>
 #include <deque>
 
 namespace perdure::servers::storage {
 namespace {
+
+/// The tops of two ext4 file systems that were made in the same second have one identity, so this
+/// adds the ID that ext4 derives from its UUID.
+std::string mark_of(const Inode& root) {
+  struct statfs system{};
+  if (::fstatfs(root.anchor(), &system) != 0 || system.f_type != EXT4_SUPER_MAGIC) {
+    return root.identity();
+  }
+  return fmt::format("{} {:x}", root.identity(), std::bit_cast<std::uint64_t>(system.f_fsid));
+}
 
 bool is_bare(const Inode& folder) {
   const auto entries = folder.entries(2);
@@ -68,7 +82,8 @@ bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns) const
            });
   }
   const auto& [home, identity, path, depth] = *last;
-  if (identity == root_.identity() || path != configured_.native()) return false;
+  if (identity == mark_of(root_) || identity == root_.identity() || path != configured_.native())
+    return false;
   // In a copy of the server's folder, files/ is new too, and the disks may be laid out otherwise.
   const bool has_moved = home != home_.identity();
   if (configured_.empty() && has_moved) return depth == 0 && is_bare(root_);
@@ -79,7 +94,7 @@ bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns) const
 
 void RootRecord::save() const {
   database_.run("INSERT OR REPLACE INTO root VALUES (1, ?, ?, ?, ?)", home_.identity(),
-                root_.identity(), configured_.native(), depth_in_mount(root_));
+                mark_of(root_), configured_.native(), depth_in_mount(root_));
 }
 
 }  // namespace perdure::servers::storage

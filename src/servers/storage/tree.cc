@@ -17,7 +17,7 @@ bool belongs_to_kernel(const Inode& inode) {
   constexpr std::array<long, 8> kinds{PROC_SUPER_MAGIC,   SYSFS_MAGIC,        DEBUGFS_MAGIC,
                                       TRACEFS_MAGIC,      SECURITYFS_MAGIC,   DEVPTS_SUPER_MAGIC,
                                       CGROUP_SUPER_MAGIC, CGROUP2_SUPER_MAGIC};
-  struct statfs system {};
+  struct statfs system{};
   return ::fstatfs(inode.anchor(), &system) != 0 ||
          std::ranges::find(kinds, system.f_type) != kinds.end();
 }
