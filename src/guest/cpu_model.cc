@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/cpu.h"
 #include "guest/saved.pb.h"
 
 namespace perdure::guest {
@@ -73,12 +74,6 @@ constexpr auto hints = std::to_array<Feature>({
     {"fsrm", more_features_leaf, edx, 4},
 });
 
-CpuModel::Answer ask_host(std::uint32_t leaf, std::uint32_t subleaf = 0) {
-  CpuModel::Answer answer{};
-  __get_cpuid_count(leaf, subleaf, &answer[eax], &answer[ebx], &answer[ecx], &answer[edx]);
-  return answer;
-}
-
 /// The host's answer, with only the listed features and the bits of `mask`.
 CpuModel::Answer ask_host_features(std::uint32_t leaf, CpuModel::Answer mask) {
   const auto admit = [&](const Feature& feature) {
@@ -86,17 +81,9 @@ CpuModel::Answer ask_host_features(std::uint32_t leaf, CpuModel::Answer mask) {
   };
   std::ranges::for_each(features, admit);
   std::ranges::for_each(hints, admit);
-  CpuModel::Answer answer = ask_host(leaf);
+  CpuModel::Answer answer = host_cpuid(leaf);
   std::ranges::transform(answer, mask, answer.begin(), std::bit_and());
   return answer;
-}
-
-std::uint64_t host_xsave_features() {
-  if ((ask_host(feature_leaf)[ecx] & bit_OSXSAVE) == 0) return 0;
-  std::uint32_t low = 0;
-  std::uint32_t high = 0;
-  asm volatile("xgetbv" : "=a"(low), "=d"(high) : "c"(0));
-  return std::uint64_t{high} << 32 | low;
 }
 
 bool has(const CpuModel& cpu, const Feature& feature) {
@@ -138,7 +125,7 @@ const CpuModel& CpuModel::of_this_machine() {
 
 void CpuModel::add_identity() {
   // glibc trusts the features only of a vendor that it knows.
-  Answer vendor = ask_host(vendor_leaf);
+  Answer vendor = host_cpuid(vendor_leaf);
   vendor[eax] = xsave_leaf;
   entries_.push_back({vendor_leaf, 0, vendor});
 
@@ -150,15 +137,15 @@ void CpuModel::add_identity() {
   entries_.push_back({feature_leaf, 0, basic});
   entries_.push_back({more_features_leaf, 0, ask_host_features(more_features_leaf, {})});
 
-  Answer extended = ask_host(extended_leaf);
+  Answer extended = host_cpuid(extended_leaf);
   extended[eax] = address_size_leaf;
   entries_.push_back({extended_leaf, 0, extended});
   entries_.push_back(
       {extended_feature_leaf, 0, ask_host_features(extended_feature_leaf, {signature, 0, 0, 0})});
   for (std::uint32_t leaf = first_description_leaf; leaf <= last_description_leaf; ++leaf) {
-    entries_.push_back({leaf, 0, ask_host(leaf)});
+    entries_.push_back({leaf, 0, host_cpuid(leaf)});
   }
-  entries_.push_back({address_size_leaf, 0, {ask_host(address_size_leaf)[eax], 0, 0, 0}});
+  entries_.push_back({address_size_leaf, 0, {host_cpuid(address_size_leaf)[eax], 0, 0, 0}});
 }
 
 /// Intel's description of its caches. AMD's answers here are zeros.
@@ -167,7 +154,7 @@ void CpuModel::add_caches() {
   constexpr std::uint32_t all_but_core_counts = 0x3fff;
   constexpr std::uint32_t caches_max = 8;
   for (std::uint32_t subleaf = 0; subleaf < caches_max; ++subleaf) {
-    Answer cache = ask_host(cache_leaf, subleaf);
+    Answer cache = host_cpuid(cache_leaf, subleaf);
     if ((cache[eax] & cache_type) == 0) break;
     cache[eax] &= all_but_core_counts;
     entries_.push_back({cache_leaf, subleaf, cache});
@@ -179,14 +166,14 @@ void CpuModel::add_caches() {
 /// The true layout, hidden register sets included: XSAVE writes them whatever cpuid has said.
 void CpuModel::add_xsave_layout() {
   xsave_features_ = host_xsave_features();
-  const std::uint32_t size = ask_host(xsave_leaf)[ebx];
+  const std::uint32_t size = host_cpuid(xsave_leaf)[ebx];
   entries_.push_back({xsave_leaf,
                       0,
                       {static_cast<std::uint32_t>(xsave_features_), size, size,
                        static_cast<std::uint32_t>(xsave_features_ >> 32)}});
   for (std::uint32_t bit = 2; bit < 63; ++bit) {
     if ((xsave_features_ >> bit & 1) == 0) continue;
-    entries_.push_back({xsave_leaf, bit, ask_host(xsave_leaf, bit)});
+    entries_.push_back({xsave_leaf, bit, host_cpuid(xsave_leaf, bit)});
   }
 }
 

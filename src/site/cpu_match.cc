@@ -2,17 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "guest/cpu_model.h"
+#include "base/cpu.h"
 
 namespace perdure::site {
 
 std::string register_layout() {
   constexpr std::uint32_t xsave_leaf = 0xd;
-  const guest::CpuModel& cpu = guest::CpuModel::of_this_machine();
+  static const std::uint64_t sets = host_xsave_features();
   std::string layout;
   for (std::uint32_t set = 2; set < 63; ++set) {
-    if ((cpu.xsave_features() >> set & 1) == 0) continue;
-    layout += fmt::format("{}:{} ", set, fmt::join(cpu.cpuid(xsave_leaf, set), ","));
+    if ((sets >> set & 1) == 0) continue;
+    layout += fmt::format("{}:{} ", set, fmt::join(host_cpuid(xsave_leaf, set), ","));
   }
   return layout;
 }

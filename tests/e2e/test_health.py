@@ -78,13 +78,14 @@ def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expec
     expect()
 
 
-def test_a_server_that_answers_while_its_disk_hangs_is_a_problem(lone, image):  # noqa: F811
+def test_a_server_that_answers_while_its_disk_hangs_is_a_problem(empty_site, image):  # noqa: F811
+    lone = empty_site
     folder = lone.dir / "storage-0/files"
-    lone.run("down", "--only", "storage-0")
+    folder.mkdir(parents=True)
     if subprocess.run(["mount", *image, folder], capture_output=True).returncode != 0:
         pytest.skip("cannot mount a file system")
     try:
-        lone.run("up")
+        lone.up(nodes=1)
         # Small batches would run on the loop, and stop that too.
         with lone.start("run", "--mount", "/m=storage-0", "sh", "-c",
                         "exec 3>/m/file; echo open; read go; dd if=/dev/zero bs=1M count=1 >&3",

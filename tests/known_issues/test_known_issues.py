@@ -15,8 +15,10 @@ HERE = Path(__file__).resolve().parent
 BUILD = Path(os.environ.get("PERDURE_BUILD", HERE.parents[1] / "build"))
 SCRIPTS = sorted(path for path in HERE.glob("*-*") if path.suffix in (".py", ".sh"))
 LIMIT_S = 240
-# Whatever a script starts or mounts ends with it, even if it hangs. This needs root.
-APART = ["unshare", "--pid", "--kill-child", "--mount-proc", "--", "timeout", str(LIMIT_S)]
+# Whatever a script starts or mounts ends with it, even if it hangs. This needs root. The shell
+# stays, to reap orphans.
+APART = ["unshare", "--pid", "--kill-child", "--mount-proc", "--",
+         "bash", "-c", f'timeout {LIMIT_S} "$0"; exit']
 
 
 @pytest.fixture(scope="module")
