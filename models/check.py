@@ -110,6 +110,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], metavar="GLOB",
                         help="of the searches to run; all by default")
+    # They search with wider bounds, and are off for their time and memory. Run them after a change
+    # to a model or its protocol. journal/models.md says what the searches have found.
     parser.add_argument("--deep", action="store_true",
                         help=f"run the deep searches, with up to {DEEP_MEMORY_MIB} MiB each")
     parser.add_argument("--jobs", type=int, help="searches at a time")

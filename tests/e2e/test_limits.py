@@ -55,6 +55,8 @@ def test_one_huge_write_to_the_output_arrives_whole_across_a_crash(lone):
     assert lone.run("logs", "loud").stdout == "0123456\n" * (size // 8)
 
 
+# It shows that a large program causes no failover, where there were once 79. It is off because a
+# busy machine fails it. Set the variable on an idle one with 32 GiB. See journal/long-turns.md.
 @pytest.mark.skipif("PERDURE_QUIET_MACHINE" not in os.environ,
                     reason="a busy machine causes failovers of its own")
 @pytest.mark.parametrize("work", [
