@@ -20,7 +20,7 @@ class EventFiles : public ::testing::Test {
       event.set_subject(subject);
       event.set_text(std::string(100, 'x'));
     }
-    ASSERT_TRUE(append_events(folder_.path(), events));
+    ASSERT_TRUE(writer_.append(events));
   }
 
   std::vector<std::string> subjects(const remote::EventQuery& query = {}) {
@@ -36,6 +36,7 @@ class EventFiles : public ::testing::Test {
   }
 
   testing::ScratchFolder folder_;
+  EventWriter writer_{folder_.path()};
   std::int64_t now_ = 0;
 };
 
@@ -68,6 +69,26 @@ TEST_F(EventFiles, TheNewestMatchesComeFromAllFilesAndACursorPassesTheRest) {
   EXPECT_EQ(query.after_ns(), 4);
   add("exited", "plan-4");
   EXPECT_THAT(subjects(query), ElementsAre("plan-4"));
+}
+
+TEST_F(EventFiles, ACursorMissesNothingAfterTheClockStepsBackAcrossARestart) {
+  now_ = 1000;
+  add("parked", "before");
+  remote::EventQuery query;
+  query.set_after_ns(read_events(folder_.path(), query).through_ns());
+
+  writer_ = EventWriter(folder_.path());
+  now_ = 10;
+  add("started", "first");
+  add("parked", "second");
+
+  EXPECT_THAT(subjects(), ElementsAre("before", "first", "second"));
+  EXPECT_THAT(subjects(query), ElementsAre("first", "second"));
+  const remote::EventPage page = read_events(folder_.path(), query);
+  ASSERT_FALSE(page.events().empty());
+  EXPECT_EQ(page.events(0).time_ns(), 11);
+  query.set_after_ns(page.through_ns());
+  EXPECT_THAT(subjects(query), ElementsAre());
 }
 
 TEST_F(EventFiles, ATornOrForeignLineCostsOnlyItself) {

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "node/watching/event_files.h"
 
 namespace perdure::cli {
@@ -33,6 +35,13 @@ Result<remote::Chronicle> EventReader::next() {
     }
     remote::EventPage page = reply ? std::move(*reply->mutable_events())
                                    : node::read_events(part.dir(), query_for(node));
+    // After a clock has stepped back, `after_ns` lets earlier times through.
+    if (!through_ns_.contains(node)) {
+      auto& events = *page.mutable_events();
+      const auto early = std::ranges::remove_if(
+          events, [&](const remote::Event& event) { return event.time_ns() <= query_.after_ns(); });
+      events.erase(early.begin(), early.end());
+    }
     through_ns_[node] = page.through_ns();
     chronicle.add(std::move(page));
   }

@@ -9,7 +9,6 @@
 #include <array>
 #include <charconv>
 #include <map>
-#include <optional>
 
 namespace perdure::node {
 namespace {
@@ -64,6 +63,7 @@ Result<> append_lines(const Path& path, std::string_view lines) {
 
 struct Line {
   std::int64_t time_ns = 0;
+  std::int64_t place = 0;
   std::uint64_t node = 0;
   std::string_view kind, subject, key, text;
 };
@@ -82,9 +82,11 @@ std::optional<Line> parse(std::string_view line) {
   const auto is_ascii = [](std::string_view field) {
     return std::ranges::all_of(field, [](unsigned char letter) { return letter < 0x80; });
   };
+  const std::string_view place = fields[1].substr(fields[1].find('/') + 1);
   const bool is_sound = fields[0] == std::to_string(format_version) &&
-                        read(fields[1], parsed.time_ns) && read(fields[2], parsed.node) &&
-                        is_ascii(parsed.kind) && is_ascii(parsed.subject) && is_ascii(parsed.key);
+                        read(fields[1], parsed.time_ns) && read(place, parsed.place) &&
+                        read(fields[2], parsed.node) && is_ascii(parsed.kind) &&
+                        is_ascii(parsed.subject) && is_ascii(parsed.key);
   return is_sound ? std::optional(parsed) : std::nullopt;
 }
 
@@ -94,6 +96,11 @@ bool matches(const google::protobuf::RepeatedPtrField<std::string>& patterns,
            return ::fnmatch(pattern.c_str(), std::string(text).c_str(), 0) == 0;
          });
 }
+
+struct Placed {
+  std::int64_t place;
+  Event event;
+};
 
 Event event_of(const Line& line) {
   Event event;
@@ -107,8 +114,8 @@ Event event_of(const Line& line) {
 }
 
 /// Reads a pair of files from the newest line back, for as far as the query reaches.
-void search(const Path& file, const remote::EventQuery& query, std::vector<Event>& found,
-            std::int64_t& latest_ns) {
+void search(const Path& file, const remote::EventQuery& query, std::vector<Placed>& found,
+            std::int64_t& last_place) {
   std::uint32_t count = 0;
   for (const Path& path : {file, older(file)}) {
     const std::string bytes = read_file(path).value_or("");
@@ -119,11 +126,11 @@ void search(const Path& file, const remote::EventQuery& query, std::vector<Event
       const std::optional<Line> line = parse(rest.substr(start));
       rest = rest.substr(0, start);
       if (!line) continue;
-      if (line->time_ns <= query.after_ns()) return;
-      latest_ns = std::max(latest_ns, line->time_ns);
+      if (line->place <= query.after_ns()) return;
+      last_place = std::max(last_place, line->place);
       if (!matches(query.kinds(), line->kind) || !matches(query.subjects(), line->subject))
         continue;
-      found.push_back(event_of(*line));
+      found.emplace_back(line->place, event_of(*line));
       if (++count == query.count()) return;
     }
   }
@@ -133,14 +140,22 @@ void search(const Path& file, const remote::EventQuery& query, std::vector<Event
 
 std::span<const EventKind> event_kinds() { return kinds; }
 
-Result<> append_events(const Path& node_folder, std::span<const Event> events) {
+Result<> EventWriter::append(std::span<const Event> events) {
+  if (!last_place_) {
+    remote::EventQuery newest;
+    newest.set_count(1);
+    last_place_ = read_events(node_folder_, newest).through_ns();
+  }
   std::map<std::string_view, std::string> lines;
   for (const Event& event : events) {
+    const std::int64_t place = std::max(*last_place_ + 1, event.time_ns());
+    last_place_ = place;
     lines[file_for(event)] +=
-        fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\n", format_version, event.time_ns(), event.node(),
+        fmt::format("{}\t{}{}\t{}\t{}\t{}\t{}\t{}\n", format_version, event.time_ns(),
+                    place == event.time_ns() ? "" : fmt::format("/{}", place), event.node(),
                     event.kind(), event.subject(), event.key(), event.text());
   }
-  const Path folder = node_folder / "events";
+  const Path folder = node_folder_ / "events";
   if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) {
     return fail_errno("cannot make {}", folder.string());
   }
@@ -149,21 +164,21 @@ Result<> append_events(const Path& node_folder, std::span<const Event> events) {
 }
 
 remote::EventPage read_events(const Path& node_folder, const remote::EventQuery& query) {
-  std::vector<Event> found;
-  std::int64_t latest_ns = query.after_ns();
+  std::vector<Placed> found;
+  std::int64_t last_place = query.after_ns();
   for (const std::string_view name : {processes, servers, notable}) {
     const auto is_wanted = [&](const EventKind& kind) {
       return kind.file == name && matches(query.kinds(), kind.name);
     };
     if (!std::ranges::any_of(kinds, is_wanted)) continue;
-    search(node_folder / "events" / name, query, found, latest_ns);
+    search(node_folder / "events" / name, query, found, last_place);
   }
-  std::ranges::sort(found, {}, &Event::time_ns);
+  std::ranges::sort(found, {}, &Placed::place);
   const std::size_t kept =
       query.count() == 0 ? found.size() : std::min<std::size_t>(query.count(), found.size());
   remote::EventPage page;
-  page.set_through_ns(latest_ns);
-  for (Event& event : std::span(found).last(kept)) *page.add_events() = std::move(event);
+  page.set_through_ns(last_place);
+  for (Placed& one : std::span(found).last(kept)) *page.add_events() = std::move(one.event);
   return page;
 }
 

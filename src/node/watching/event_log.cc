@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/watching/event_files.h"
 #include "remote/words.h"
 
 namespace perdure::node {
@@ -22,16 +21,15 @@ EventLog::EventLog(io::Loop& loop, NodeId self, Path folder)
 
 EventLog::~EventLog() {
   worker_.reset();
-  std::ignore = append_events(folder_, unwritten_);
+  std::ignore = writer_.append(unwritten_);
 }
 
 void EventLog::note(std::string_view kind, std::string_view subject, std::string_view text,
                     std::string_view key) {
   if (backlog_ == backlog_max) return;
   ++backlog_;
-  latest_ns_ = std::max(latest_ns_ + 1, loop_.wall_time().count());
   remote::Event& event = unwritten_.emplace_back();
-  event.set_time_ns(latest_ns_);
+  event.set_time_ns(loop_.wall_time().count());
   event.set_node(self_.value());
   event.set_kind(std::string(kind));
   event.set_subject(remote::as_one_line(subject));
@@ -45,7 +43,7 @@ void EventLog::flush() {
   if (unwritten_.empty()) return;
   const std::size_t count = unwritten_.size();
   worker_->compute(
-      [this, events = std::exchange(unwritten_, {})] { return append_events(folder_, events); },
+      [this, events = std::exchange(unwritten_, {})] { return writer_.append(events); },
       [this, count](const Result<>& written) {
         backlog_ -= count;
         if (!written && !has_warned_) spdlog::warn("events are lost: {}", written.error().message);

@@ -8,6 +8,7 @@
 #include "base/id.h"
 #include "io/loop.h"
 #include "node/responder.h"
+#include "node/watching/event_files.h"
 
 namespace perdure::node {
 
@@ -30,7 +31,8 @@ class EventLog {
   io::Loop& loop_;
   NodeId self_;
   Path folder_;
-  std::int64_t latest_ns_ = 0;
+  /// Only for the worker, while that exists.
+  EventWriter writer_{folder_};
   std::vector<remote::Event> unwritten_;
   /// Those too that the worker has yet to finish.
   std::size_t backlog_ = 0;
