@@ -97,7 +97,7 @@ class Steward::Round {
 
   [[nodiscard]] bool is_well(NodeId node) const {
     const auto unwell = steward_.unwell_at_.find(node);
-    return survey_.answered.contains(node) && !survey_.drained.contains(node) &&
+    return survey_.can_write(node) && !survey_.drained.contains(node) &&
            (unwell == steward_.unwell_at_.end() ||
             now_ - unwell->second >= steward_.patience_.calm);
   }
@@ -121,7 +121,7 @@ class Steward::Round {
                                         int arriving_max) {
     Nodes spares = terrain_.spares(others);
     std::erase_if(spares, [&](NodeId node) {
-      return !survey_.answered.contains(node) || store::takes_part(shard.config(), node);
+      return !survey_.can_write(node) || store::takes_part(shard.config(), node);
     });
     const auto best = std::ranges::min_element(spares, {}, [&](NodeId node) {
       return std::tuple(terrain_.count_in_rack_of(node, others), survey_.drained.contains(node),
@@ -189,8 +189,7 @@ class Steward::Round {
       propose(shard, others);
       return true;
     }
-    if (std::ranges::none_of(spares,
-                             [&](NodeId node) { return survey_.answered.contains(node); })) {
+    if (std::ranges::none_of(spares, [&](NodeId node) { return survey_.can_write(node); })) {
       advice_.obstacle = fmt::format(
           "the replicas of node-{} wait for it: no running node is in a {} that their shards lack",
           leaver.value(), terrain_.domain_name());
@@ -361,11 +360,11 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
 
 void Steward::observe(const Survey& survey, Instant now) {
   if (std::exchange(answered_, survey.answered) != survey.answered) disturbed_at_ = now;
-  std::erase_if(away_since_, [&](const auto& entry) { return answered_.contains(entry.first); });
+  std::erase_if(away_since_, [&](const auto& entry) { return survey.can_write(entry.first); });
   for (const NodeId node : survey.drained) unwell_at_[node] = now;
   for (const ShardView& shard : survey.shards) {
     for (const NodeId node : store::participants(shard.config())) {
-      if (!answered_.contains(node)) {
+      if (!survey.can_write(node)) {
         away_since_.emplace(node, now);
         unwell_at_[node] = now;
       }

@@ -35,6 +35,7 @@ class Steward {
   std::vector<NodePlace> places_;
   Census census_;
   Misfits misfits_;
+  /// A node that cannot write counts as away.
   std::map<NodeId, Instant> away_since_;
   /// When each node was last away, drained, or ailing in some shard.
   std::map<NodeId, Instant> unwell_at_;

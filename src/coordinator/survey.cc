@@ -73,6 +73,9 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     recovering = recovering || reply->recovering();
     sizes[node] = reply->size();
     for (const store::ShardStatus& status : reply->shards()) {
+      if (status.disk_fails() && reply->disk().state() != store::DiskStatus::FULL) {
+        failing.insert(node);
+      }
       const store::ShardConfig& config = status.config();
       if (config.shard_count() != shard_count) recorded_count = config.shard_count();
       if (config.shard() < shard_count) add_replica(shards[config.shard()], node, status);

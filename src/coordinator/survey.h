@@ -32,6 +32,10 @@ struct ShardView {
 struct Survey {
   Survey(const NodeAdmin::Replies& replies, std::size_t shard_count);
 
+  [[nodiscard]] bool can_write(NodeId node) const {
+    return answered.contains(node) && !failing.contains(node);
+  }
+
   /// Adds to `requests` what tells each node these exclusions, unless it knows.
   void announce_exclusions(const store::Exclusions& wanted, NodeAdmin::Requests& requests) const;
   /// Whether every node that answered goes by it, and most have it on their disks.
@@ -49,6 +53,8 @@ struct Survey {
   std::vector<ShardView> shards;
   std::set<NodeId> answered;
   std::set<NodeId> silent;
+  /// Those that answered, but cannot write to a disk that is not full.
+  std::set<NodeId> failing;
   std::map<NodeId, store::Resources> sizes;
   /// By their own word or, if they are silent, by any other node's.
   std::set<NodeId> drained;

@@ -94,6 +94,29 @@ TEST_F(Repair, ALostMachineIsReplacedAfterAMinuteAndGetsItsShareWhenItReturns) {
   EXPECT_GE(owned()[2], 3);
 }
 
+TEST_F(Repair, ANodeThatCannotWriteIsReplacedAndGetsItsShareOnceItCan) {
+  make_site(5, 5);
+  site->machine(2).disk().fail_syncs(UINT64_MAX);
+  for (std::size_t number = 0; number < 20; ++number) {
+    const ShardId shard{number};
+    site->node(site->owner_of(shard).value()).append_blob(shard, {100 + number, 500});
+  }
+
+  site->run_for(55s);
+  EXPECT_EQ(replicas()[2], 16);
+  site->run_for(35s);
+  EXPECT_EQ(replicas()[2], 0);
+  site->run_for(1min);
+  for (const auto& shard : site->survey().shards) {
+    EXPECT_FALSE(takes_part(shard.config(), NodeId{2}));
+  }
+
+  site->machine(2).disk().fail_syncs(0);
+  site->run_for(90s);
+  EXPECT_TRUE(site->is_in_order());
+  EXPECT_GE(replicas()[2], 14);
+}
+
 TEST_F(Repair, ASiteThatGainsAThirdRackOutlivesTheLossOfAny) {
   make_site(6, 2);
 

@@ -1,0 +1,17 @@
+# A node that could not write was never replaced
+
+**How it showed.** One of five nodes had a read-only disk. Its shards stayed a replica short, with a spare rack at hand.
+
+**Found by.** The review of 0.1.0.
+
+**Cause.** The coordinator replaced only members that did not answer.
+
+**Fix.** A node that reports a failing disk counts as away. It is replaced after `repair_after_s`, and is no newcomer.
+
+**Test.** `Repair.ANodeThatCannotWriteIsReplacedAndGetsItsShareOnceItCan`.
+
+**Cost.** None in a sound site. A full disk is left out, since its replicas could fill the others.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it.
