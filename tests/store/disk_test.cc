@@ -275,6 +275,19 @@ TEST_F(Disks, AnotherNodesDiskIsRefused) {
   EXPECT_THAT(site.node(1).refusal()->message, HasSubstr("store of node-2, not node-1"));
 }
 
+TEST_F(Disks, TheFirstReleaseRefusesALogWhoseEntriesItCannotRead) {
+  constexpr std::uint32_t first_releases_format = 2;
+  std::uint32_t newest = 0;
+  for (const auto& [name, bytes] : disk(1).image()) {
+    const auto frame = WalFileName::parse(name) ? read_frame(bytes, 0, 0) : std::nullopt;
+    disk::FileHeader header;
+    if (frame && header.ParseFromString(std::string(*frame))) {
+      newest = std::max(newest, header.format());
+    }
+  }
+  EXPECT_GT(newest, first_releases_format);
+}
+
 TEST_F(Disks, ANewerFormatIsRefused) {
   disk::FileHeader header;
   header.set_format(wal_format + 1);

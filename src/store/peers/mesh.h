@@ -57,6 +57,8 @@ class Mesh {
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
   [[nodiscard]] bool connected(NodeId node) const;
+  /// As in its wire::Hello.
+  [[nodiscard]] bool takes_entries(NodeId node) const;
   /// Meets every node of the site. Returns whether each has spoken, or else has had time to, in
   /// which none has turned out to be of another site.
   [[nodiscard]] bool listen_to_all();
@@ -133,6 +135,7 @@ class Mesh {
     std::string refusal;
     /// As in wire::Hello.
     std::uint64_t session = 0;
+    bool takes_entries = false;
     Moment link_opened = 0;
     Ticks next_dial = 0;
   };

@@ -12,7 +12,7 @@
 
 namespace perdure::store {
 
-inline constexpr std::uint32_t wal_format = 2;
+inline constexpr std::uint32_t wal_format = 3;
 
 /// "log-SERIES-NUMBER". Only the highest series is in use; earlier ones were found damaged.
 struct WalFileName {

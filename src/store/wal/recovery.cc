@@ -4,15 +4,18 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <ranges>
 #include <set>
 
 #include "base/formats.h"
+#include "store/log/entry_columns.h"
 #include "store/wal/frame.h"
 
 namespace perdure::store {
 namespace {
+
+/// That of release 0.1.0, which is still read.
+constexpr std::uint32_t old_wal_format = 2;
 
 auto damage(const WalFile& file, std::string_view what) {
   return fail(EIO, "the store's file {} {}", file.name.text(), what);
@@ -43,7 +46,9 @@ Result<> read_header(io::Disk& disk, WalFile& file, NodeId self) {
   if (!payload || !file.header.ParseFromArray(payload->data(), std::ssize(*payload))) {
     return damage(file, "has a damaged header");
   }
-  TRY(check_format("the store's file " + file.name.text(), file.header.format(), wal_format));
+  if (file.header.format() != old_wal_format) {
+    TRY(check_format("the store's file " + file.name.text(), file.header.format(), wal_format));
+  }
   if (file.header.node() != self.value()) {
     return fail(EINVAL, "this folder holds the store of node-{}, not node-{}; use that node's own",
                 file.header.node(), self.value());
@@ -85,32 +90,8 @@ Result<> parse(const WalFile& file, const Frames& frames, std::size_t at, disk::
   return {};
 }
 
-Result<std::vector<Entry>> entries_in(const disk::EntryColumns& columns) {
-  const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0UZ); };
-  const int count = columns.ballots_size();
-  std::string_view payloads = columns.payloads();
-  std::string_view ids = columns.blob_ids();
-  if (columns.payload_sizes_size() != count || columns.blob_counts_size() != count ||
-      sum(columns.payload_sizes()) != payloads.size() ||
-      sum(columns.blob_counts()) * sizeof(BlobId) != ids.size() ||
-      std::ranges::any_of(columns.configs(), [&](std::int64_t at) { return at >= count; })) {
-    return fail(EIO, "the sizes of some log entries do not add up");
-  }
-  const auto take = [](std::string_view& from, std::size_t bytes) {
-    return std::exchange(from, from.substr(bytes)).substr(0, bytes);
-  };
-  std::vector<Entry> entries;
-  for (int at = 0; at < count; ++at) {
-    const bool is_config = std::ranges::count(columns.configs(), at) > 0;
-    entries.push_back(TRY(Entry::from_fields(Ballot{columns.ballots(at)}, is_config,
-                                             take(payloads, columns.payload_sizes(at)),
-                                             take(ids, columns.blob_counts(at) * sizeof(BlobId)))));
-  }
-  return entries;
-}
-
 Result<std::vector<Entry>> entries_in(const disk::Change& change) {
-  if (change.has_columns()) return entries_in(change.columns());
+  if (change.has_columns()) return store::entries_in(change.columns());
   std::vector<Entry> entries;
   entries.reserve(change.entries_size());
   for (const wire::Entry& entry : change.entries()) {
