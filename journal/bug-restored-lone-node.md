@@ -12,7 +12,7 @@ stale. Standing above the fences instead would let the restored processes repeat
 
 **Test.** `test_an_only_node_is_refused_as_an_old_copy_until_the_loss_is_accepted`, which failed without the fix.
 
-**Cost.** Two syncs of a folder at each start of a lone node. An emptied folder is refused too. A copy that was made
+**Cost.** Two syncs of a folder at each start of a lone node. A copy that was made
 since the last start is not noticed, nor is one that is restored together with `control/`.
 
 **Second reader.** Nobody has tried to break it yet.

@@ -47,9 +47,8 @@ Result<int> run_node(const site::PartContext& context) {
   const auto node =
       TRY(node::Node::open(*context.loop, *context.network, *context.port, options_of(context)));
   // A node must start on a full disk.
-  if (const Result<> counted = site::count_start(context.site, context.part); !counted) {
-    spdlog::warn("{}", counted.error().message);
-  }
+  const Result<> counted = site::count_start(context.site, context.part, node->has_replicas());
+  if (!counted) spdlog::warn("{}", counted.error().message);
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   // A store believes only the machine that it finds at a node's address.

@@ -51,6 +51,7 @@ class Node final : public store::Owner {
   [[nodiscard]] bool is_recovering() const override;
   void weigh(store::AdminReply& reply) const override;
 
+  [[nodiscard]] bool has_replicas() const { return !store_->status().empty(); }
   void report(metrics::Page& page) const;
 
  private:

@@ -118,3 +118,24 @@ def test_processes_are_not_moved_to_a_cpu_that_cannot_run_them(site):
     wipe(site, "node-2")
     refusal = site.run("up", "--only", "node-2", env=other_cpu, check=False).stderr
     assert "give the site a machine like its others" in refusal
+
+
+def test_a_site_moves_from_its_only_node_to_another(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 2, "--only", "names-0")
+    site.run("down")
+    both = (site.dir / "site.toml").read_text()
+    describe(site, "site.toml", without("node-1"))
+    site.run("up")
+    site.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    describe(site, "site.toml", lambda _: both)
+    site.run("up")
+    eventually(lambda: all(len(shard["members"]) == 2 and shard["state"] == "ok"
+                           for shard in shards(site)))
+    site.run("node", "retire", "node-0", "--yes")
+    site.run("down")
+
+    describe(site, "site.toml", without("node-0"))
+    site.run("up")
+
+    assert site.run("journal", "job", "notes").stdout == "kept\n"

@@ -106,3 +106,47 @@ def test_an_only_node_is_refused_as_an_old_copy_until_the_loss_is_accepted(lone)
     lone.run("up")
     write("restored")
     assert lone.run("storage", "cat", "result").stdout == "restored\n"
+
+
+def test_an_only_node_that_is_empty_waits_for_its_disk_or_an_accepted_loss(lone):
+    def start_empty():
+        lone.run("up", "--no-wait")
+        eventually(lambda: "are lost" in lone.run("shard", "accept-loss", check=False).stdout)
+        assert lone.json("status")["shards"]["owned"] == 0
+
+    node, disk = lone.dir / "node-0", lone.work / "disk"
+    lone.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    lone.run("down")
+    node.rename(disk)
+    for _ in range(2):
+        start_empty()
+        lone.run("down")
+    shutil.rmtree(node)
+    disk.rename(node)
+    lone.run("up")
+    assert lone.run("journal", "job", "notes").stdout == "kept\n"
+
+    lone.run("down")
+    shutil.rmtree(node)
+    start_empty()
+    lone.run("shard", "accept-loss", "--yes")
+    lone.run("down")
+    lone.run("up")
+    assert lone.json("ps")["processes"] == []
+
+
+def test_an_only_node_is_refused_with_another_sites_folder(lone, make_site):
+    other = make_site()
+    for _ in range(2):
+        other.up(nodes=1).run("down")
+    lone.run("down")
+    node, disk = lone.dir / "node-0", lone.work / "disk"
+    node.rename(disk)
+    shutil.copytree(other.dir / "node-0", node)
+
+    assert "another site's" in lone.refusal("up")
+
+    lone.run("down")
+    shutil.rmtree(node)
+    disk.rename(node)
+    lone.run("up")
