@@ -78,7 +78,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   add_commands(app, typed);
   try {
-    app.parse(argc, argv);
+    app.parse(perdure::cli::words_to_parse(typed));
   } catch (const CLI::RuntimeError& ending) {
     return ending.get_exit_code();
   } catch (const CLI::ParseError& error) {

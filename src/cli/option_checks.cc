@@ -11,6 +11,8 @@ namespace {
 
 /// So that any fits in nanoseconds.
 constexpr double seconds_max = 1e8;
+/// Hides a word's last bracket from the parser. No word that is typed can hold it.
+constexpr char bracket_guard = '\0';
 
 // Each gives its complaint, or nothing.
 
@@ -73,6 +75,10 @@ void add_checks(const CLI::App& command, CLI::Option& option, std::span<char*> t
                ? ""
                : "nothing follows its =";
   });
+  add([](std::string& text) {
+    std::erase(text, bracket_guard);
+    return "";
+  });
 }
 
 }  // namespace
@@ -83,6 +89,15 @@ CLI::Validator at_least(std::uint64_t bytes, const std::string& in_words) {
                                                              : "it must be at least " + in_words;
   };
   return {check, ""};
+}
+
+std::vector<std::string> words_to_parse(std::span<char*> typed) {
+  std::vector<std::string> words(typed.rbegin(), typed.rend());
+  if (!words.empty()) words.pop_back();
+  for (std::string& word : words) {
+    if (word.ends_with(']')) word += bracket_guard;
+  }
+  return words;
 }
 
 void add_option_checks(CLI::App& command, std::span<char*> typed) {

@@ -90,3 +90,14 @@ def test_a_repeated_run_cannot_change_a_variable(lone):
 def test_a_number_with_a_leading_zero_is_decimal(lone):
     started = lone.run("run", "--detach", "--name", "p", "--count", "010", "--", "true")
     assert started.stdout == "p-0 to p-9\n"
+
+
+def test_a_pattern_in_brackets_is_no_list(lone):
+    for name in ("1", "2", "12"):
+        lone.run("run", "--name", name, "--", "true")
+
+    lone.run("rm", "--purge", "--yes", "[12]")
+
+    assert [one["name"] for one in lone.json("ps")["processes"]] == ["12"]
+    for words in (["--only", "[q]ueue-[0]"], ["--only=[l]edger-[0]"]):
+        assert "Stopped 1 of" in lone.run("down", *words).stdout
