@@ -28,7 +28,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `slow-disk` | 4 | In both turns, processes that dirty 16 MiB had checkpoints up to 39 s old. The others' reached 19 s | As in run 2 |
 | `queues` | 4 | No client reported one message, and it was not waiting at the end | Probably set aside, and not lost. The last that a client recorded before a power cut was a `take` on that queue, 30 ms after the enqueue. It was replaced during the outage. The queue had four more messages set aside than the record explains, but the check does not list them |
 | `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
-| `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 8 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
+| `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
 
 ## How the check was adapted
 
