@@ -92,7 +92,8 @@ def collect():
             left = [
                 json.loads(insist("queue", "dequeue", "--json", "--server", server, queue))
                 for _ in range(length["waiting"])]
-            note("queue", srv=server, q=queue, length=length, left=left)
+            aside = json.loads(insist("queue", "list", "--json", "--server", server, queue))
+            note("queue", srv=server, q=queue, length=length, left=left, aside=aside["messages"])
     insist("storage", "ls", "--server", "storage-0")
     root = world.machines["files"].disk.folder / "storage-0/files"
     note(

@@ -366,9 +366,9 @@ class Faults:
             self.wait(2, 4)
             off(scratch)
         scratch.power_on(start=False)
-        for part in scratch.parts:
+        for part in scratch.parts:  # It is refused while the server is still listed as running.
             self.world.note("rebind", part=part,
-                            said=self.world.command("server", "rebind", part, on=scratch))
+                            said=self.world.insist("server", "rebind", part, on=scratch))
         on(scratch)
         self.cycle(self.pick(self.nodes), 1)
 

@@ -249,20 +249,38 @@ class Judge:
             self.need(event["promise"], event["want"] == event["got"],
                       f"{who}: {event['what']}: wanted {event['want']!r}, got {event['got']!r}")
 
+    def met_full_disk(self, call):
+        return any(kind.startswith("full") for kind in self.faults_during(call.t, call.end, 30))
+
+    def may_tell_of_full_disk(self):
+        """A `write` that was accepted may yet fail. However late, one more `write` to that file
+        may say so, and so may the next `fsync`."""
+        tags = set()
+        for calls in grouped(self.r.of("append") + self.r.of("fsync"),
+                             lambda call: (call.who, call.file)).values():
+            owed = set()
+            for call in sorted(calls, key=lambda call: call.n):
+                if call.op in owed:
+                    tags.add(call.tag)
+                if call.op == "fsync":
+                    owed = set()
+                elif not call.ok:
+                    owed.discard("append")
+                elif self.met_full_disk(call):
+                    owed = {"append", "fsync"}
+        return tags
+
     def outcomes(self):
         excused = {"victim"} | {note["name"] for note in self.r.notes["ended"]}
         for name in {name_of(who)
                      for who in self.r.events} - excused if self.r.notes["collected"] else ():
             self.need("progress", self.r.events[self.r.lives(name)[-1]][-1]["k"] == "done", name,
                       "did not finish")
+        late = self.may_tell_of_full_disk()
         for call in self.r.calls:
             if call.err == "ENOSPC" and call.op != "overwrite":
-                self.need(
-                    "refusals",
-                    any(
-                        kind.startswith("full")
-                        for kind in self.faults_during(call.t, call.end, 30)),
-                    "no disk was full for", call)
+                self.need("refusals", self.met_full_disk(call) or call.tag in late,
+                          "no disk was full for", call)
             elif call.err:
                 self.need("refusals", call.err in REFUSALS.get(call.op, "").split(),
                           "an unexplained refusal:", call)
@@ -612,16 +630,16 @@ class Judge:
             self.in_order(where, [sent[number].tag for number in sorted(sent)])
             self.need("let-go", note["length"]["taken"] == 0, where,
                       "has messages on loan to nobody:", note["length"])
-            # A release may keep a failed taker's message for an operator, if `queue length` counts
-            # it.
-            aside = sum(count for key, count in note["length"].items()
-                        if key not in ("waiting", "taken") and type(count) is int)
+            aside = {message["id"]: message for message in note["aside"]}
+            self.need("queues", len(aside) == note["length"].get("set_aside", 0), where, "lists",
+                      len(aside), "messages as set aside, but counts", note["length"])
             takes = grouped(self.r.of("take", "dequeue", ok=True, **where),
                             lambda call: call.val[0])
             left = {message["id"]: message["body"] for message in note["left"]}
             for number, body in [call.val[:2]
                                  for calls in takes.values()
-                                 for call in calls] + list(left.items()):
+                                 for call in calls] + list(left.items()) + [
+                                     (number, kept["body"]) for number, kept in aside.items()]:
                 self.need("history", number in sent and sent[number].tag == body, where, "gave",
                           number, body, "which was not enqueued so")
             for number in sent:
@@ -641,9 +659,10 @@ class Judge:
                 for first, second in pairs(sorted(loans)):
                     self.need("queues", first[1] <= second[0], where, number,
                               "was with two at once:", first, second)
-                removed += number in left
-                if removed == 0 and not perhaps and loans and aside:
-                    removed, aside = 1, aside - 1
+                removed += (number in left) + (number in aside)
+                if number in aside:  # Only a victim can be ended before it tells what it took.
+                    self.need("queues", loans or aside[number]["taker"] == "victim", where, number,
+                              "was set aside, but nobody had taken it")
                 self.need("queues", removed == 1 or removed == 0 and perhaps, where, number,
                           "was removed", removed, "times")
             if note["q"] == "fifo":
