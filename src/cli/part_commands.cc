@@ -20,7 +20,8 @@ using site::Kind;
 Result<int> run_names(const site::PartContext& context) {
   std::vector<io::Address> peers = context.site.addresses_of(Kind::names);
   std::erase(peers, context.part.address);
-  const names::Cached cached = TRY(names::open_cache(context.part.dir() / "cache"));
+  const names::Cached cached =
+      TRY(names::open_cache(context.part.dir() / names::replica_cache_name));
   const auto control = context.control_store();
   auto replica = std::make_unique<names::Replica>(
       *context.loop, *context.network, *context.port, *control,

@@ -13,6 +13,10 @@
 
 namespace perdure::names {
 
+/// The files' names, in those parts' folders.
+inline constexpr const char* node_cache_name = "names";
+inline constexpr const char* replica_cache_name = "cache";
+
 struct Cached {
   using Save = std::function<Result<>(std::vector<Entry>)>;
 

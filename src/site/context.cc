@@ -11,6 +11,7 @@
 #include "io/priority.h"
 #include "net/network.h"
 #include "site/cpu_match.h"
+#include "site/foreign_names.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
 
@@ -76,6 +77,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
 
   const Part& self = context.part;
   if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
+  TRY(drop_foreign_names(context, self));
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {
     auto port = listen_patiently(context, self.address);

@@ -107,3 +107,18 @@ def test_a_folder_of_another_site_serves_only_after_a_rebind(make_site):
     with Caller(second, "opener", "--grant", "ledger-0") as opener:
         opener.must(opener.ask("attach", "ledger-0"), "open_account", 1, "two")
     assert read(second, "ledger-0", "one") == "1"
+
+
+def test_another_sites_table_of_names_is_not_believed(make_site):
+    first, second = make_site().up(nodes=1), make_site().up(nodes=1)
+    write(second, "ledger-0", "one")
+    second.run("down")
+    first.run("server", "retire", "ledger-0", "--yes")
+    eventually(lambda: (first.dir / "names-0/cache").exists(), "the saving of the table")
+    first.run("down")
+    shutil.rmtree(second.dir / "names-0")
+    shutil.copytree(first.dir / "names-0", second.dir / "names-0")
+
+    second.run("up")
+
+    assert read(second, "ledger-0", "one") == "1"

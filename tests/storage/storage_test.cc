@@ -200,6 +200,21 @@ TEST_F(Storage, AnUnlinkedFileOnAnotherFileSystemLastsUntilItsLastHandleCloses) 
   EXPECT_THAT(describe_tree(folder() / "kept"), IsEmpty());
 }
 
+TEST_F(Storage, AnUnlinkedFileOnAnotherFileSystemIsFoundUnderANameThatNoCallerHasUsed) {
+  const Path elsewhere = "/dev/shm" / scratch_.path().filename();
+  ASSERT_TRUE(fs::create_directories(elsewhere / "backup/monday"));
+  const Hold clean_up([&] { fs::remove_all(elsewhere); });
+  serve(elsewhere);
+  const Handle plan = open("plan");
+  fs::create_hard_link(elsewhere / "plan", elsewhere / "backup/monday/plan");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"plan"}), 0);
+  stop();
+  restart();
+
+  EXPECT_EQ(append(plan, "still one file"), 0);
+  EXPECT_EQ(get("backup/monday/plan"), "still one file");
+}
+
 TEST_F(Storage, AFileOnAnotherFileSystemHasOneNumberWhetherListedOrUnlinked) {
   const Path elsewhere = "/dev/shm" / scratch_.path().filename();
   ASSERT_TRUE(fs::create_directory(elsewhere));

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "servers/storage/rules.h"
+#include "servers/storage/search.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -226,9 +227,28 @@ void Objects::before_removal(const Inode& inode, const std::string& path,
   remember(*id, inode);
   doubtful_.push_back(*id);
   if (const auto kept = keep(*id, inode, copy); !kept) {
+    if (kept.error().code == EXDEV && is_held(*id)) {
+      if (const auto other = find_other_path(inode, path)) return add_path(*id, *other);
+    }
     spdlog::warn("cannot keep {} for the handles that have it open ({}); they fail after a restart",
                  path, std::generic_category().message(kept.error().code));
   }
+}
+
+std::optional<std::string> Objects::find_other_path(const Inode& file,
+                                                    const std::string& path) const {
+  Inode top = tree_.root();
+  for (const Path& name : Path(path).parent_path()) {
+    if (top.shares_mount_with(file)) break;
+    top = top.child(name).value_or(top);
+  }
+  const auto is_other_name = [&](const Inode& found) {
+    return found.is(file) && tree_.path_of(found).value_or(path) != path;
+  };
+  const auto found = find_file_below(
+      top, {.entries_max = 100'000, .number = file.number(), .matches = is_other_name});
+  if (!found) return std::nullopt;
+  return tree_.path_of(*found).value_or(path);
 }
 
 std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {

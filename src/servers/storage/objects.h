@@ -125,6 +125,9 @@ class Objects {
   /// Whether this file, which has the object's identity, lacks what was synced to it.
   [[nodiscard]] bool is_rolled_back(ObjectId id, const Inode& inode);
   Result<> keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy);
+  /// For a file that can be neither linked into kept/ nor copied there.
+  [[nodiscard]] std::optional<std::string> find_other_path(const Inode& file,
+                                                           const std::string& path) const;
   void remember(ObjectId id, const Inode& inode);
 
   ObjectTable table_;

@@ -5,7 +5,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <deque>
+
+#include "servers/storage/search.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -41,23 +42,10 @@ std::int64_t depth_in_mount(const Inode& folder) {
 /// Whether a file was written in this folder while the server still served another. A copy's files
 /// have times from before their birth, or were made later.
 bool has_own_past(const Inode& root, std::int64_t last_served_ns) {
-  constexpr std::size_t entries_max = 10'000;
-  constexpr std::size_t open_folders_max = 256;
-  std::size_t left = entries_max;
-  for (std::deque folders{root}; !folders.empty() && left > 0; folders.pop_front()) {
-    const Inode folder = folders.front();
-    for (const FolderEntry& one : folder.entries(left).value_or(std::vector<FolderEntry>{})) {
-      --left;
-      const Result<Inode> entry = folder.child(one.name);
-      if (!entry || !entry->shares_mount_with(root)) continue;
-      if (entry->is_folder() && folders.size() < open_folders_max) folders.push_back(*entry);
-      if (entry->is_file() && was_modified_since_birth(*entry) &&
-          entry->stamp().modified_ns < last_served_ns) {
-        return true;
-      }
-    }
-  }
-  return false;
+  const auto is_own = [&](const Inode& file) {
+    return was_modified_since_birth(file) && file.stamp().modified_ns < last_served_ns;
+  };
+  return find_file_below(root, {.entries_max = 10'000, .matches = is_own}).has_value();
 }
 
 }  // namespace

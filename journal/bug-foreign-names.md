@@ -1,0 +1,20 @@
+# Another site's disk rebound this site's servers
+
+**How it showed.** One machine started with another site's folders. Its table of names spread to every replica, and with every right folder back the
+site's own ledger was still refused.
+
+**Found by.** A tester of the store and the servers, who tried to break [the fix for a foreign store](bug-foreign-store.md).
+
+**Cause.** Tables carry no site, and merge by the higher binding and incarnation.
+
+**Fix.** A folder records the key that it last ran under. If the site does not hold that key, the part compares its table with the control store's
+bindings before it listens, and deletes one that shares no volume with them.
+
+**Test.** `test_another_sites_table_of_names_is_not_believed`, which failed without the fix.
+
+**Cost.** One more file. The first start after a rotation waits up to 15 s for the control store. A foreign table is still believed if that stays
+away or is empty, if the other site has the same key, or if the folder last ran under release 0.1.0.
+
+**Failed attempts.** None was tried. To drop every table from under another key would make a whole site forget its names when it is rotated while stopped.
+
+**Second reader.** Nobody has tried to break it yet.
