@@ -3,12 +3,9 @@
 tests/kernel restores each of them at every step, but fakes what lies outside the kernel.
 """
 
-import os
 import shutil
 import subprocess
-import tempfile
 import time
-from pathlib import Path
 
 import pytest
 from conftest import BUILD, PROGRAMS, SANITIZED, eventually, kill_and_wait
@@ -39,16 +36,6 @@ def test_no_small_program_diverges_in_replay(empty_site, checkpoint_every, gap_s
 
     survive_ten_crashes(site, ["bash", "-c", script], check, native_s=10 * gap_s,
                         kinds=("site",) * 10, checkpoint_every=checkpoint_every, options=options)
-
-
-@pytest.fixture
-def host_folder():
-    """Anyone may read it, and it is not under /tmp, which a durable process has to itself."""
-    # Root's processes run as nobody, who may not be able to reach root's home.
-    parent = "/var/lib" if os.geteuid() == 0 else Path.home()
-    with tempfile.TemporaryDirectory(dir=parent) as name:
-        Path(name).chmod(0o755)
-        yield Path(name)
 
 
 def build_library(folder, word):

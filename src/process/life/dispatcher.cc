@@ -27,7 +27,7 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
       deliver_(facilities.loop, [this] { deliver(); }),
       wait_check_(facilities.loop, [this] { check_waits(); }),
       reader_(facilities, uploads, view.history, view.files,
-              std::bind_front(&Dispatcher::answer, this)),
+              {std::bind_front(&Dispatcher::answer, this), events_.checkpoint, events_.report}),
       sockets_(facilities,
                {.answer = [this](CallId id, const calls::Outcome& outcome) { answer(id, outcome); },
                 .after_commit = std::bind_front(&Dispatcher::after_commit, this)}) {

@@ -23,6 +23,9 @@ class Dispatcher final : private calls::Sender {
     std::function<void(Entry&&)> on_event;
     std::function<void(std::string_view how)> on_divergence;
     std::function<void()> on_fenced;
+    /// These two are as for LocalReader.
+    std::function<void(Task)> checkpoint;
+    std::function<void(std::string)> report;
   };
 
   /// What it uses of the process. Of a call it changes only what the image does not have.

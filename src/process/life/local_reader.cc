@@ -1,5 +1,7 @@
 #include "process/life/local_reader.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/invariant.h"
@@ -14,15 +16,22 @@ constexpr Duration read_again_after = 250ms;
 
 struct HostAnswer {
   calls::Outcome outcome;
+  /// Set if there is a file to pin.
+  std::optional<std::uint64_t> size;
+  /// Null if that was too large.
   std::shared_ptr<const Pin> pin;
 };
 
-HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewer, Pins& pins) {
+HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewer, Pins& pins,
+                        std::uint64_t bytes_max) {
   host::Reply reply = host::answer(query, viewer);
   if (!reply.to_pin) return {std::move(reply.outcome)};
-  auto pin = pins.pin(reply.to_pin.get());
+  auto pin = pins.pin(reply.to_pin.get(), bytes_max);
   if (!pin) return {outcome_of(pin.error())};
-  return {std::move(reply.outcome), std::move(*pin)};
+  if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
+  struct stat status{};
+  if (::fstat(reply.to_pin.get(), &status) != 0) return {outcome_of(Error{errno})};
+  return {{}, status.st_size};
 }
 
 bool names_all(const Stream& stream, const std::vector<std::string>& blobs) {
@@ -46,25 +55,38 @@ calls::Outcome outcome_of(std::string bytes) {
   return outcome;
 }
 
-void LocalReader::ask_host(CallId id, calls::Request request) {
+void LocalReader::look(CallId id, const std::shared_ptr<const calls::Request>& request,
+                       bool has_shed) {
   facilities_.reader.compute(
-      [request = std::move(request), &pins = facilities_.pins,
+      [request, &pins = facilities_.pins, bytes_max = quota_.bytes_left(),
        viewer = host::Viewer{spec_.uid(), spec_.gid(), facilities_.hidden}] {
-        return look_at_host(request.operation(), viewer, pins);
+        return look_at_host(request->operation(), viewer, pins, bytes_max);
       },
-      lifetime_.guard([this, id](HostAnswer found) {
-        if (found.pin && !files_.contains(found.pin->id)) {
+      lifetime_.guard([this, id, request, has_shed](HostAnswer found) {
+        if (!found.size || (found.pin && files_.contains(found.pin->id))) {
+          return events_.answer(id, found.outcome, found.pin);
+        }
+        if ((found.pin && quota_.covers(found.pin->id)) || quota_.check(*found.size)) {
+          if (!found.pin) return look(id, request, has_shed);
           return answer_when_stored(id, std::move(found.outcome), found.pin);
         }
-        answer_(id, found.outcome, found.pin);
+        const Result<> fits = has_shed ? quota_.check_beside_checkpoint(*found.size) : Result<>{};
+        if (!fits) return refuse(id, fits.error());
+        events_.checkpoint(lifetime_.guard([this, id, request] { look(id, request, true); }));
       }));
+}
+
+void LocalReader::refuse(CallId id, const Error& error) {
+  if (reported_.insert(error.code).second) events_.report(error.message);
+  events_.answer(id, outcome_of(error), nullptr);
 }
 
 void LocalReader::answer_when_stored(CallId id, calls::Outcome outcome,
                                      const std::shared_ptr<const Pin>& pin) {
+  quota_.on_uploading(*pin);
   claims_[id] = uploads_.upload(pin, lifetime_.guard([this, id, pin, outcome = std::move(outcome)] {
-    files_[pin->id] = {pin, std::move(claims_.extract(id).mapped())};
-    answer_(id, outcome, pin);
+    quota_.on_stored({pin, std::move(claims_.extract(id).mapped())});
+    events_.answer(id, outcome, pin);
   }));
 }
 
@@ -75,7 +97,7 @@ bool LocalReader::read_input(CallId id, std::uint64_t offset) {
                               offset] { return read_at(pin->fd.get(), offset, input_piece_bytes); },
                              lifetime_.guard([this, id](Result<std::string> bytes) {
                                INVARIANT(bytes.has_value());  // It is in memory.
-                               answer_(id, outcome_of(std::move(*bytes)), nullptr);
+                               events_.answer(id, outcome_of(std::move(*bytes)), nullptr);
                              }));
   return true;
 }
@@ -85,16 +107,16 @@ void LocalReader::read_stream(CallId id, const calls::Operation& operation,
   const Stream* stream = streams.find(operation.strings(0));
   const auto offset = static_cast<std::uint64_t>(operation.numbers(0));
   if (stream == nullptr || offset < stream->start()) {
-    return answer_(id, outcome_of(Error{stream == nullptr ? ENOENT : ERANGE}), nullptr);
+    return events_.answer(id, outcome_of(Error{stream == nullptr ? ENOENT : ERANGE}), nullptr);
   }
   Excerpt excerpt(*stream, offset, operation.numbers(1));
   auto on_read = [this, id, operation, &streams,
                   blobs = excerpt.blobs()](Result<std::string> bytes) {
-    if (bytes) return answer_(id, outcome_of(std::move(*bytes)), nullptr);
+    if (bytes) return events_.answer(id, outcome_of(std::move(*bytes)), nullptr);
     // A checkpoint may have merged them into others meanwhile.
     const bool have_moved = !names_all(*streams.find(operation.strings(0)), blobs);
     if (bytes.error().code == ENOTSUP || (!have_moved && !log_.has_other_replicas())) {
-      return answer_(id, outcome_of(bytes.error()), nullptr);
+      return events_.answer(id, outcome_of(bytes.error()), nullptr);
     }
     retries_[id] = facilities_.loop.after(read_again_after, [this, id, operation, &streams] {
       read_stream(id, operation, streams);

@@ -2,10 +2,11 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "process/history/history.h"
 #include "process/life/facilities.h"
-#include "process/life/pinned_files.h"
+#include "process/life/pin_quota.h"
 
 namespace perdure::process {
 
@@ -13,25 +14,36 @@ namespace perdure::process {
 /// input.
 class LocalReader {
  public:
-  using Answer = std::function<void(CallId, const calls::Outcome&, std::shared_ptr<const Pin>)>;
+  struct Events {
+    std::function<void(CallId, const calls::Outcome&, std::shared_ptr<const Pin>)> answer;
+    /// Runs the task once a checkpoint of this moment or a later one has been appended.
+    std::function<void(Task)> checkpoint;
+    std::function<void(std::string)> report;
+  };
 
   LocalReader(Facilities& facilities, Uploads& uploads, const History& history, PinnedFiles& files,
-              Answer answer)
+              Events events)
       : facilities_(facilities),
         uploads_(uploads),
         log_(history.log()),
         spec_(history.spec()),
         files_(files),
-        answer_(std::move(answer)) {}
+        quota_(facilities.pins, history, files),
+        events_(std::move(events)) {}
 
-  /// A file that it pins is answered only once the shard holds it.
-  void ask_host(CallId id, calls::Request request);
+  /// A file that it pins is answered only once the shard holds it. Before one is refused for the
+  /// quota, a checkpoint drops those that the program has closed.
+  void ask_host(CallId id, calls::Request request) {
+    look(id, std::make_shared<const calls::Request>(std::move(request)), false);
+  }
   /// It waits for the repair of a damaged blob, if another replica could supply that.
   void read_stream(CallId id, const calls::Operation& operation, const Streams& streams);
   /// False unless the process's standard input is stored.
   bool read_input(CallId id, std::uint64_t offset);
 
  private:
+  void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
+  void refuse(CallId id, const Error& error);
   void answer_when_stored(CallId id, calls::Outcome outcome, const std::shared_ptr<const Pin>& pin);
 
   Facilities& facilities_;
@@ -39,7 +51,10 @@ class LocalReader {
   const ShardLog& log_;
   const outside::Spec& spec_;
   PinnedFiles& files_;
-  Answer answer_;
+  PinQuota quota_;
+  Events events_;
+  /// The kinds of refusal that the operator has been told of.
+  std::set<int> reported_;
   std::map<CallId, Uploads::Claim> claims_;
   /// The reads that will be tried again.
   std::map<CallId, Hold> retries_;

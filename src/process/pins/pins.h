@@ -20,6 +20,8 @@ struct Pin {
   FileId id;
   std::uint64_t size = 0;
   Fd fd;
+  /// Shared by all the pins of a node, which counts them by it.
+  std::shared_ptr<const void> tally;
 
   [[nodiscard]] image::PinnedFile file() const { return {fd.get(), size}; }
   [[nodiscard]] FileRef ref() const;
@@ -31,13 +33,16 @@ Result<FileId> identify(int fd);
 /// A node's pinned files: those in use, and a few that lately were. Safe on any thread.
 class Pins {
  public:
-  explicit Pins(store::Store& store) : store_(store) {}
+  explicit Pins(store::Store& store);
 
   [[nodiscard]] std::shared_ptr<const Pin> find(FileId id);
   /// Copies a regular file, unless it holds what it held when it was last pinned. Blocks.
-  Result<std::shared_ptr<const Pin>> pin(int fd);
+  /// Null if that would take a copy of more than `bytes_max`.
+  Result<std::shared_ptr<const Pin>> pin(int fd, std::uint64_t bytes_max = UINT64_MAX);
   /// Reads back a file that a record names. Blocks.
   Result<std::shared_ptr<const Pin>> load(const FileRef& file);
+  /// What is unused of the pins' share of the node's descriptors.
+  [[nodiscard]] std::size_t files_left() const;
 
  private:
   /// Device, inode, size and the times of the last changes.
@@ -53,6 +58,8 @@ class Pins {
   Result<std::shared_ptr<const Pin>> keep(Pin pin);
 
   store::Store& store_;
+  std::size_t files_max_;
+  std::shared_ptr<const void> tally_ = std::make_shared<char>();
   /// Held throughout a load, as a restart asks for the same libraries on every thread.
   std::mutex loading_;
   std::mutex mutex_;

@@ -1,0 +1,63 @@
+"""The host files that a program holds cost its node descriptors and memory, so they are bounded."""
+
+import pytest
+from payments import neighbours
+
+# It opens files 0, 1, 2... and prints how many, and the error that stopped it.
+OPENER = """
+import errno, itertools, os, sys
+for count in itertools.count():
+    try:
+        fd = os.open(f"{sys.argv[1]}/{count}", os.O_RDONLY)
+    except OSError as error:
+        sys.exit(print(count, errno.errorcode[error.errno]))
+    assert os.read(fd, 8) == b"%8d" % count
+    if sys.argv[2] == "closes":
+        os.close(fd)
+"""
+
+
+def make_files(folder, count, size):
+    for number in range(count):
+        with open(folder / str(number), "wb") as file:
+            file.write(b"%8d" % number)
+            file.truncate(size)
+
+
+def open_all(site, folder, habit, *options):
+    done = site.run("run", "--checkpoint-every", 3600, *options, "--", "python3", "-Sc", OPENER,
+                    folder, habit)
+    count, error = done.stdout.split()
+    return int(count), error, done.stderr
+
+
+@pytest.fixture
+def cramped(empty_site):
+    """Its node may have 512 descriptors."""
+    empty_site.command = ["prlimit", "--nofile=512", *empty_site.command]
+    return empty_site.up(nodes=1)
+
+
+def test_a_program_cannot_use_up_its_nodes_descriptors(cramped, host_folder):
+    make_files(host_folder, 600, 8)
+
+    with neighbours(cramped):
+        count, error, told = open_all(cramped, host_folder, "keeps")
+
+    assert 32 < count <= 128 and error == "ENFILE" and "limit on open files" in told
+
+
+def test_a_program_that_closes_them_may_read_more_than_its_node_has_descriptors(cramped,
+                                                                                host_folder):
+    make_files(host_folder, 600, 8)
+
+    assert open_all(cramped, host_folder, "closes")[:2] == (600, "ENOENT")
+
+
+def test_only_those_that_are_open_must_fit_in_memory(lone, host_folder):
+    make_files(host_folder, 3, 100 << 20)
+
+    count, error, told = open_all(lone, host_folder, "keeps", "--memory", "32MiB")
+
+    assert (count, error) == (2, "ENOMEM") and "--memory" in told
+    assert open_all(lone, host_folder, "closes", "--memory", "32MiB")[:2] == (3, "ENOENT")
