@@ -9,11 +9,14 @@ on a mount of a healthy server.
 
 **Fix.** A write to another server is waited for only by its own process, until that makes a system call from which others
 could learn how far it has got. `kernel/hearing.cc` lists the calls that are silent, so any other errs toward waiting. The
-limit on writes in flight is for each server.
+limit on writes in flight is for each server. An exit tells much, as by closing pipes and freeing locks. So it ends the
+process's other threads, and then waits for the writes that nobody knows of before it closes anything.
 
-**Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`.
+**Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`,
+`AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse` and `AnExitClosesNoPipeBeforeItsWritesAreAnswered`.
 
-**Cost.** Not measured. A writer that forks, reads, or has shared memory still holds up the whole image.
+**Cost.** Not measured. A writer that forks, reads, has shared memory or dies of a signal still holds up the whole image.
 
 **Second reader.** A child wrote to a dead server, and then slept, closed, synced, printed, opened a file or wrote on.
 Its parent went on working on another mount. The parent stood still if the child exited, or called `stat` and `getcwd`.
+The wait at an exit, and more silent calls, came of that.

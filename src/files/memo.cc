@@ -1,5 +1,6 @@
 #include "files/memo.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/invariant.h"
@@ -58,6 +59,13 @@ std::shared_ptr<File> Memo::held(Key key) const {
 }
 
 void Memo::hold(Key key, std::shared_ptr<File> file) { files_[key.value()] = std::move(file); }
+
+bool Memo::is_last_holder() const {
+  return std::ranges::any_of(files_, [&](const auto& held) {
+    const auto is_same = [&](const auto& other) { return other.second == held.second; };
+    return held.second.use_count() == std::ranges::count_if(files_, is_same);
+  });
+}
 
 void Memo::drop(Key key) {
   notes_.erase(key.value());

@@ -86,6 +86,8 @@ class Memo {
   /// Null if no file is held under this key.
   [[nodiscard]] std::shared_ptr<File> held(Key key) const;
   void hold(Key key, std::shared_ptr<File> file);
+  /// To clear it would close a file.
+  [[nodiscard]] bool is_last_holder() const;
   /// Forgets the note and the file under this key.
   void drop(Key key);
 

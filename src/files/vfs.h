@@ -83,6 +83,8 @@ class Vfs {
   void set_author(Author author);
   /// The process has done something from which others may learn that its writes have returned.
   void on_heard(int process);
+  /// Blocks until the caller's writes that nobody may have heard of are answered.
+  Result<> wait_for_unheard(Memo& memo);
   void on_thread_ended(int thread);
   /// As of the last `tidy`.
   [[nodiscard]] bool has_writes_in_flight(int process) const;

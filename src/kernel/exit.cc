@@ -29,6 +29,7 @@ void release(System& system, Process& process, int wait_status) {
     if (!shares_memory) thread->robust_list = thread->clear_id_at = 0;
     end_thread(system, *thread);
   }
+  system.vfs().on_heard(process.id);
   system.requests().abandon(process.id);
   prepare_handles_for_exit(system, process);
   process.descriptors = {};
@@ -168,11 +169,25 @@ void end_thread(System& system, Thread& thread) {
   thread.progress.reset();
   thread.ended = true;
   if (thread.id == thread.process.id) thread.process.last_name = thread.name;
+  if (thread.memo.is_last_holder()) system.vfs().on_heard(thread.process.id);
   thread.memo.clear();
-  system.vfs().on_heard(thread.process.id);
   system.vfs().on_thread_ended(thread.id);
   thread.process.space->forget(thread);
   release_futexes(system, thread);
+}
+
+Result<> prepare_to_exit(System& system, Thread& thread) {
+  Process& process = thread.process;
+  if (!system.vfs().has_writes_in_flight(process.id) || is_last(system, process)) return {};
+  const Result<> answered = system.vfs().wait_for_unheard(thread.memo);
+  if (answered) return {};
+  for (Thread* other : system.threads_of(process)) {
+    if (other == &thread) continue;
+    // Its memory is not shared, or the writes would count as heard.
+    other->robust_list = other->clear_id_at = 0;
+    end_thread(system, *other);
+  }
+  return answered;
 }
 
 void end_process(System& system, Process& process, int wait_status, std::string reason) {

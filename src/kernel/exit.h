@@ -14,6 +14,10 @@ void end_thread(System& system, Thread& thread);
 /// The image ends with its last process, and has the status of its first.
 void end_process(System& system, Process& process, int wait_status, std::string reason = {});
 
+/// Blocks an exit while the process has writes in flight that nobody knows of. The exit would tell
+/// of them, and so hold up the whole image. Its other threads end at once.
+Result<> prepare_to_exit(System& system, Thread& thread);
+
 /// Tells the parents of the processes that had ended with writes in flight, and now have none.
 void announce_exits(System& system);
 

@@ -13,17 +13,19 @@ namespace perdure::kernel {
 namespace {
 
 /// A futex is among them, since it reaches others only through shared memory.
-constexpr std::array silent_calls{SYS_brk,          SYS_clock_gettime,  SYS_clock_nanosleep,
-                                  SYS_epoll_pwait,  SYS_epoll_wait,     SYS_fstat,
-                                  SYS_futex,        SYS_getpid,         SYS_getppid,
-                                  SYS_getrandom,    SYS_getrusage,      SYS_gettid,
-                                  SYS_gettimeofday, SYS_lseek,          SYS_madvise,
-                                  SYS_mmap,         SYS_mprotect,       SYS_munmap,
-                                  SYS_nanosleep,    SYS_newfstatat,     SYS_pause,
-                                  SYS_poll,         SYS_ppoll,          SYS_pselect6,
-                                  SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn,
-                                  SYS_sched_yield,  SYS_select,         SYS_time,
-                                  SYS_wait4};
+constexpr std::array silent_calls{
+    SYS_access,         SYS_brk,          SYS_clock_gettime, SYS_clock_nanosleep,
+    SYS_epoll_pwait,    SYS_epoll_wait,   SYS_faccessat,     SYS_faccessat2,
+    SYS_fstat,          SYS_futex,        SYS_getcwd,        SYS_getegid,
+    SYS_geteuid,        SYS_getgid,       SYS_getpid,        SYS_getppid,
+    SYS_getrandom,      SYS_getrusage,    SYS_gettid,        SYS_gettimeofday,
+    SYS_getuid,         SYS_lseek,        SYS_lstat,         SYS_madvise,
+    SYS_mmap,           SYS_mprotect,     SYS_munmap,        SYS_nanosleep,
+    SYS_newfstatat,     SYS_pause,        SYS_poll,          SYS_ppoll,
+    SYS_pselect6,       SYS_readlink,     SYS_readlinkat,    SYS_rt_sigaction,
+    SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sched_yield,   SYS_select,
+    SYS_stat,           SYS_statx,        SYS_time,          SYS_uname,
+    SYS_wait4};
 constexpr std::array writing_calls{SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
 
 bool leaves_the_image(const Syscall& call, int descriptor) {

@@ -122,16 +122,17 @@ TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {
 }
 
 /// A child writes to one server, which never answers. Its parent then makes a folder on another.
-std::string what_the_parent_does_after(const std::string& childs_next_step) {
+std::string what_the_parent_does_after(const std::string& childs_next_step,
+                                       const std::string& childs_first_step = "pass") {
   Process run({"/usr/bin/python3", "-Suc",
                fmt::format(R"(
-import os, time
+import os, time, _thread
 log, (_, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
 if os.fork() == 0:
-    os.write(log, b"beat"); {}; time.sleep(100)
+    {}; os.write(log, b"beat"); {}; time.sleep(100)
 time.sleep(1); os.mkdir("/other/step"); print("goes on", end="")
 )",
-                           childs_next_step)});
+                           childs_first_step, childs_next_step)});
   outside::Mount& mount = *run.spec.add_mounts();
   mount.set_path("/other");
   mount.set_server("storage-1");
@@ -143,7 +144,33 @@ time.sleep(1); os.mkdir("/other/step"); print("goes on", end="")
 
 TEST(MountedWrites, AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite) {
   EXPECT_EQ(what_the_parent_does_after("pass"), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("os.stat('/tmp'); os.getuid(); os.uname()"), "goes on");
   EXPECT_EQ(what_the_parent_does_after("os.write(pipe, b'written')"), "");
+}
+
+TEST(MountedWrites, AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
+  const std::string start_thread = "_thread.start_new_thread(time.sleep, (100,)); time.sleep(0.1)";
+  EXPECT_EQ(what_the_parent_does_after("os._exit(0)"), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("os._exit(0)", start_thread), "goes on");
+}
+
+TEST(MountedWrites, AnExitClosesNoPipeBeforeItsWritesAreAnswered) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os, time, _thread
+log, (end, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
+if os.fork() == 0:
+    _thread.start_new_thread(lambda: (time.sleep(0.1), os.write(log, b"beat"), os._exit(3)), ())
+    time.sleep(1); print("outlived the exit")
+os.close(pipe); os.read(end, 1); print("closed"); print(os.wait()[1] >> 8)
+)"});
+  run.outside.stalls_writes = true;
+  ASSERT_EQ(run.advance(), State::blocked);
+  EXPECT_EQ(run.stream(outside::standard_output), "");
+
+  run.crash();
+  run.outside.stalls_writes = false;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "closed\n3\n"}));
 }
 
 TEST(MountedWrites, NothingComesBetweenThePiecesOfOneWrite) {

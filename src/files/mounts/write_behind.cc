@@ -105,6 +105,12 @@ Result<> WriteBehind::wait_for_preceding(Memo& memo, std::uint64_t device) {
   return {};
 }
 
+Result<> WriteBehind::wait_for_unheard(Memo& memo) {
+  return wait_for_earlier(memo, Key("unheard writes"), [&](const Write& write) {
+    return write.is_unheard && write.author.process == author_.process;
+  });
+}
+
 Result<> WriteBehind::wait_for_others(Memo& memo, Target target) {
   // The old emulation did not tell servers apart.
   const auto is_same = [&](const Write& write) {

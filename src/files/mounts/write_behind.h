@@ -56,6 +56,8 @@ class WriteBehind {
   Result<> wait_for_all(Memo& memo);
   /// For the earlier writes that precede a call to this server.
   Result<> wait_for_preceding(Memo& memo, std::uint64_t device);
+  /// For the calling process's earlier writes that no other may know of.
+  Result<> wait_for_unheard(Memo& memo);
   /// For the earlier writes on this handle.
   Result<> wait_for_own(Memo& memo, HandleId handle);
   /// For those of them that the calling process made.
