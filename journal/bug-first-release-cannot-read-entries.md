@@ -16,6 +16,7 @@ of the project runs 0.1.0 itself.
 
 **Cost.** A copy of each entry, and more packets, towards a node of 0.1.0. A node can go back to 0.1.0 only with an empty folder.
 
-**Failed attempts.** None.
+**Failed attempts.** Raising the format alone made this release refuse the logs of 0.1.0. The test of stored sites showed it.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** A tester upgraded a loaded site from the real 0.1.0, and the nodes replicated. The new command, though,
+[misled about old nodes](bug-new-command-on-old-nodes.md).

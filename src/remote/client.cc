@@ -23,6 +23,18 @@ bool is_readable(const Request& request) {
   return Request().ParseFromString(request.SerializeAsString());
 }
 
+/// What release 0.1.0 would leave out of the request, and not say so. Empty if nothing.
+std::string_view lost_on_first_release(const Request& request) {
+  if (request.has_upgrade()) return "upgrade a program";
+  if (request.spawn().replace()) return "replace a process";
+  const outside::Spec& spec = request.spawn().spec();
+  if (spec.has_stored_input()) return "store standard input";
+  if (std::ranges::any_of(spec.mounts(), &outside::Mount::has_private_temporaries)) {
+    return "mount /tmp";
+  }
+  return "";
+}
+
 }  // namespace
 
 void Census::sort_by_name() {
@@ -35,6 +47,7 @@ struct Client::Round {
   struct Claim {
     NodeId node;
     Reply::OwnedShard shard;
+    bool is_first_release = false;
   };
 
   std::function<void(Census)> done;
@@ -61,7 +74,8 @@ struct Client::Round {
       trouble = fmt::format("node-{}: {}", node.value(), reply->troubles(0));
     for (Reply::OwnedShard& shard : *reply->mutable_shards()) {
       Claim& claim = claims[ShardId{shard.shard()}];
-      if (shard.ballot() >= claim.shard.ballot()) claim = {node, std::move(shard)};
+      if (shard.ballot() < claim.shard.ballot()) continue;
+      claim = {node, std::move(shard), reply->members().empty()};
     }
   }
 };
@@ -101,6 +115,15 @@ void Client::route(Pending pending) {
 }
 
 void Client::send(Pending pending, const Owner& owner) {
+  if (const auto lost = lost_on_first_release(pending.request);
+      owner.is_first_release && !lost.empty()) {
+    return loop_.post([done = std::move(pending.done), lost, node = owner.node] {
+      done(fail(ENOTSUP,
+                "node-{} still runs release 0.1.0, which cannot {} as this one does; finish "
+                "upgrading the site first",
+                node.value(), lost));
+    });
+  }
   if (changes_a_process(pending.request)) *pending.request.mutable_view() = owner.view;
   const auto shared = std::make_shared<Pending>(std::move(pending));
   peers_.at(owner.node).ask(shared->request, [this, shared](Result<Reply> reply) {
@@ -234,6 +257,7 @@ void Client::finish(Round& round) {
   for (auto& [shard, claim] : round.claims) {
     Owner& owner = owners_[shard];
     owner.node = claim.node;
+    owner.is_first_release = claim.is_first_release;
     owner.view.set_ballot(claim.shard.ballot());
     owner.view.set_changes(claim.shard.changes());
     census.running += claim.shard.tally().running();

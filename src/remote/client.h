@@ -67,6 +67,7 @@ class Client {
   struct Owner {
     NodeId node;
     View view;
+    bool is_first_release = false;
   };
   struct Round;
 

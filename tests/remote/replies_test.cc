@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "remote/client.h"
 #include "remote/names.h"
 #include "remote/peer.h"
 #include "sim/machine.h"
@@ -65,6 +66,32 @@ TEST_F(LongReply, ArrivesWholeAndSoDoesTheNext) {
 TEST_F(LongReply, IsAnErrorForACallerThatTakesNoParts) {
   pair.takes_parts = false;
   EXPECT_EQ(ask().value().error(), EMSGSIZE);
+}
+
+TEST(FirstRelease, IsNotAskedWhatItWouldOnlySeemToDo) {
+  sim::World world{1};
+  sim::Machine machine{world, "a"};
+  Pair& pair = machine.start<Pair>();
+  pair.answer.add_shards()->set_ballot(1);
+  const auto error_of = [&](const Request& request) {
+    Client client(machine.loop(), machine.network(), {{NodeId{0}, pair.port->address()}}, 1,
+                  [](const Census&, Duration) -> Result<> { return fail(EIO); });
+    int error = -1;
+    client.ask(request, [&](const Result<Reply>& got) { error = got ? 0 : got.error().code; });
+    world.clock.run_for(1s);
+    return error;
+  };
+  Request plain;
+  plain.mutable_spawn();
+  std::vector<Request> newer(3);
+  newer[0].mutable_upgrade();
+  newer[1].mutable_spawn()->set_replace(true);
+  newer[2].mutable_spawn()->mutable_spec()->mutable_stored_input()->set_size(1);
+
+  EXPECT_EQ(error_of(plain), 0);
+  for (const Request& request : newer) EXPECT_EQ(error_of(request), ENOTSUP);
+  pair.answer.add_members(0);
+  for (const Request& request : newer) EXPECT_EQ(error_of(request), 0);
 }
 
 }  // namespace
