@@ -3,6 +3,8 @@
 **How it showed.** The folder of a site's only node was restored from a backup. `up` said that the site was ready, and
 every program that called a server was lost, again and again.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The node's ballots had gone back, so the servers' fences kept it out. Nothing told it that its folder was
 old.
 
@@ -15,4 +17,5 @@ stale. Standing above the fences instead would let the restored processes repeat
 **Cost.** Two syncs of a folder at each start of a lone node. A copy that was made
 since the last start is not noticed, nor is one that is restored together with `control/`.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Found that it refused a site which had moved to a new node, and accepted another site's folder with more
+starts. See [the marks](bug-lone-node-marks.md).

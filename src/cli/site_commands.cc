@@ -198,6 +198,10 @@ bool is_drained(const site::Part& part, const site::Status& status) {
   return part.kind == Kind::node && status.shards.drained.contains(NodeId{part.number});
 }
 
+bool is_retired(const site::Part& part, const site::Status& status) {
+  return part.kind == Kind::node && status.shards.retired.contains(NodeId{part.number});
+}
+
 nlohmann::ordered_json to_json(const site::Status& status, const health::Problems& problems) {
   using Json = nlohmann::ordered_json;
   Json parts = Json::array();
@@ -211,7 +215,8 @@ nlohmann::ordered_json to_json(const site::Status& status, const health::Problem
                      {"address", address.empty() ? Json() : Json(address)},
                      {"state", state},
                      {"version", version.empty() ? Json() : Json(version)},
-                     {"drained", is_drained(part, status)}});
+                     {"drained", is_drained(part, status)},
+                     {"retired", is_retired(part, status)}});
   }
   const site::ShardHealth& shards = status.shards;
   return {{"parts", parts},
@@ -236,6 +241,11 @@ void print_status(const site::Status& status, const health::Problems& problems) 
   const site::ShardHealth& shards = status.shards;
   fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
   if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);
+  for (const site::PartStatus& one : status.parts) {
+    if (!is_retired(one.part, status)) continue;
+    fmt::print("{0} is retired, and holds no replicas until `perdure node retire --undo {0}`.\n",
+               one.part.name);
+  }
   if (std::ranges::count(status.parts, "locked-out", &site::PartStatus::state) > 0) {
     fmt::print(
         "Some parts and this machine do not accept each other's keys. A machine that was off while "

@@ -107,7 +107,8 @@ std::string why_waiting(const ShardView& shard, const Survey& survey) {
 ShardHealth judge_shards(const Survey& survey, const Site& site) {
   ShardHealth health{.count = site.shard_count,
                      .recorded_count = survey.recorded_count,
-                     .drained = survey.drained};
+                     .drained = survey.drained,
+                     .retired = survey.exclusions.retired};
   if (health.recorded_count != health.count) {
     health.trouble = coordinator::wrong_shard_count(health.recorded_count, health.count).message;
   }

@@ -25,6 +25,7 @@ struct ShardHealth {
   /// How many replicas each running node has that do not keep up with their owners.
   std::map<NodeId, std::size_t> behind;
   std::set<NodeId> drained;
+  std::set<NodeId> retired;
 };
 
 ShardHealth judge_shards(const coordinator::Survey& survey, const Site& site);

@@ -139,3 +139,14 @@ def test_a_site_moves_from_its_only_node_to_another(empty_site):
     site.run("up")
 
     assert site.run("journal", "job", "notes").stdout == "kept\n"
+
+
+def test_a_new_node_with_a_retired_number_is_shown_as_retired(empty_site):
+    site = empty_site.up(nodes=2)
+    site.run("node", "retire", "node-1", "--yes")
+    wipe(site, "node-1")
+
+    site.run("up")
+
+    assert site.parts()["node-1"]["retired"] and not site.parts()["node-0"]["retired"]
+    assert "node-1 is retired" in site.run("status").stdout
