@@ -110,7 +110,8 @@ void StorageTest::roll_back() {
 
 kit::Outcome StorageTest::perform(const Handle& handle, std::uint32_t code, Numbers numbers,
                                   Strings strings) {
-  const calls::Operation operation = calls::make_operation(code, numbers, strings);
+  calls::Operation operation = calls::make_operation(code, numbers, strings);
+  operation.set_lease_token(token_);
   const kit::Call call{*this, holder_, "test", 1, handle, operation};
   if (in_batch_ && (batch_has_ended_ || program_->service->must_follow_commit(call))) {
     commit();

@@ -74,9 +74,13 @@ class StorageTest : public ::testing::Test, private kit::Context {
   std::vector<kit::Outcome> overruled_;
   std::vector<ProcessId> revoked_;
   std::any progress_;
+  /// Each call carries it, as a lock holder's do.
+  std::uint64_t token_ = 0;
 
  private:
-  [[nodiscard]] Duration wall_time() const override { return {}; }
+  [[nodiscard]] Duration wall_time() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
   calls::Capability grant(const kit::Object& object) override;
   void wake(std::uint64_t /*object*/) override {}
   void wake_all(std::uint64_t /*object*/) override {}

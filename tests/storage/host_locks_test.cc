@@ -125,6 +125,95 @@ TEST_F(HostsLocks, AHolderCannotReplaceWhatWasChangedWhileNoServerHeldItsLock) {
       << "this lock is later than their change";
 }
 
+TEST_F(HostsLocks, NorWhatItHasOnlyReadOnToTheEndOf) {
+  put("counter", "5\n");
+  const Handle counter = open("counter");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  kill();
+  wait_for_file_clock();
+  put("counter", "16\n");
+  wait_for_file_clock();
+  restart();
+
+  ASSERT_EQ(call(counter, PERDURE_OP_READ, {2, 4096}, {}).error(), 0);
+
+  EXPECT_EQ(call(counter, PERDURE_OP_WRITE, {0}, {"6\n"}).error(), EIO);
+}
+
+/// The server dies with a holder's change committed and not made.
+class HoldersChange : public HostsLocks {
+ protected:
+  void die_in(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings) {
+    ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+    token_ = 1;
+    ASSERT_EQ(perform(handle, code, numbers, strings).error(), 0);
+    commit();
+    kill();
+    wait_for_file_clock();
+  }
+  void expect_it_given_up() {
+    restart();
+    EXPECT_THAT(std::exchange(overruled_, {}),
+                ElementsAre(::testing::Property(&kit::Outcome::error, EIO)));
+    restart();
+  }
+};
+
+TEST_F(HoldersChange, IsMadeIfNobodyHasComeBetween) {
+  die_in(file_, PERDURE_OP_WRITE, {8}, {"ours"});
+  restart();
+  put("draft", "next");
+  EXPECT_EQ(get("db"), "01234567ours");
+  die_in(root_, PERDURE_OP_RENAME, {0}, {"draft", "db"});
+  restart();
+  EXPECT_EQ(get("db"), "next");
+  EXPECT_THAT(overruled_, IsEmpty());
+  EXPECT_THAT(revoked_, IsEmpty());
+}
+
+TEST_F(HoldersChange, IsNotMadeInALockedFileThatAnotherHasWrittenElsewhere) {
+  die_in(file_, PERDURE_OP_WRITE, {0}, {"ours"});
+  put("db", "0123theirs");
+  expect_it_given_up();
+  EXPECT_EQ(get("db"), "0123theirs");
+  EXPECT_THAT(revoked_, SizeIs(1));
+}
+
+TEST_F(HoldersChange, NorInAnyOtherThatTheLockMayGuard) {
+  put("count", "5");
+  die_in(open("count"), PERDURE_OP_WRITE, {0}, {"6"});
+  put("count", "7");
+  expect_it_given_up();
+  EXPECT_EQ(get("count"), "7");
+}
+
+TEST_F(HoldersChange, ReplacesAndRemovesNothingNewer) {
+  put("list", "old");
+  put("draft", "ours");
+  die_in(root_, PERDURE_OP_RENAME, {0}, {"draft", "list"});
+  ASSERT_TRUE(shell("cd server/files && printf theirs > own && mv own list"));
+  expect_it_given_up();
+  EXPECT_EQ(get("list"), "theirs");
+
+  token_ = 0;
+  ASSERT_EQ(lock(1, F_UNLCK, 0, 2), 0);
+  die_in(root_, PERDURE_OP_REMOVE, {0}, {"list"});
+  ASSERT_TRUE(shell("printf ' and more' >> server/files/list"));
+  expect_it_given_up();
+  EXPECT_EQ(get("list"), "theirs and more");
+}
+
+TEST_F(HoldersChange, ThatAnotherHasMadeTooAfterAPowerCutCostsTheLock) {
+  die_in(file_, PERDURE_OP_WRITE, {0}, {"next"});
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  put("db", "nexttheirs");
+  std::filesystem::last_write_time(files() / "db", std::chrono::file_clock::now() + 1min);
+
+  restart_forgetting_what_was_applied();
+
+  EXPECT_THAT(revoked_, SizeIs(1));
+}
+
 TEST_F(HostsLocks, AStartTakesThemAgain) {
   ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
   ASSERT_EQ(lock_whole(2, F_WRLCK), 0);

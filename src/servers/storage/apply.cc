@@ -179,6 +179,17 @@ bool was_made(const NameChange& change, const Place& place) {
          (place.entry && change.traces.has_entry(change.number, place.entry->identity()));
 }
 
+/// Whether it would destroy what another program has made while no server held its caller's lock.
+bool is_overtaken(const Intent& intent, const Place& place) {
+  const bool destroys = intent.kind() == Intent::REMOVE || intent.kind() == Intent::RENAME;
+  if (!destroys || !is_under_lock(intent) || intent.is_in_copy() || !place.entry) return false;
+  const Intent::Victim& victim = intent.victim();
+  // A power cut may have taken its size and time.
+  return !place.holds(victim.identity()) ||
+         (place.entry->is_file() && place.entry->cache_epoch() == victim.cache_epoch() &&
+          place.entry->stamp() != Stamp{victim.size(), victim.modified_ns()});
+}
+
 /// Gives it its mode.
 Result<Inode> finish_new_entry(const Intent& intent, const Place& place) {
   Inode made = TRY(place.folder.child(place.name));
@@ -276,6 +287,7 @@ Result<std::vector<Inode>> redo_name_change(const NameChange& change) {
   if (!was_made(change, place)) {
     // Another program has undone it.
     if (traces.was_made(number, place.folder)) return fail(place.entry ? EEXIST : ENOENT);
+    if (is_overtaken(intent, place)) return fail(ENOLCK);
     TRY(make_and_note(change, place, std::nullopt));
   }
   return finish_change(intent, place, tree);

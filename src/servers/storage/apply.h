@@ -14,6 +14,7 @@ inline bool is_write(const Intent& intent) {
 inline bool changes_bytes(const Intent& intent) {
   return is_write(intent) || intent.kind() == Intent::TRUNCATE;
 }
+inline bool is_under_lock(const Intent& intent) { return intent.caller().has_locked_at_ns(); }
 /// Whether it may make its file shorter.
 inline bool cuts(const Intent& intent) {
   return intent.kind() == Intent::TRUNCATE &&

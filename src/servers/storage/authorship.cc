@@ -10,6 +10,8 @@ namespace {
 
 /// Longer than a batch takes, or than an edit usually stays in the log.
 constexpr std::int64_t moment_ns = Duration(10s).count();
+/// Longer than a commit takes, and shorter than a reboot.
+constexpr std::int64_t commit_ns = Duration(2s).count();
 
 /// The times of change that the file was seen to have.
 std::vector<std::int64_t> known_times(Edits edits) {
@@ -77,6 +79,12 @@ Author last_author(Edits edits, const Status& status, const Progress::Found& pro
     return (may_be_cut && is_swept) || is_redone ? Author::unknown : Author::restorer;
   }
   if (has_known_time) return Author::server;
+  // A lock must not outlast another's write, so here a wrong clock had better cost it.
+  const Intent& last = edits.back().intent;
+  if (may_be_cut && !is_redone && is_under_lock(last) &&
+      modified - commit_ns > last.caller().locked_at_ns()) {
+    return Author::other;
+  }
 
   // A power cut can keep the time that reserving room gave the file, for a write that never
   // committed.

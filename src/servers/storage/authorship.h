@@ -30,9 +30,9 @@ enum class Author : std::uint8_t {
   restorer,
 };
 
-/// Compares the file's times with those that it had before and after each edit. It reads no clock,
-/// and no other file's times, so neither a skew nor a step can make the server's own write look
-/// like another program's.
+/// Compares the file's times with those that it had before and after each edit. Only for a lock
+/// holder's does it use a clock, so neither a skew nor a step can make any other write of the
+/// server's look like another program's.
 Author last_author(Edits edits, const Status& status, const Progress::Found& progress,
                    const Circumstances& circumstances);
 

@@ -182,7 +182,7 @@ Result<Outcome> read(Request& request) {
   const std::int64_t size = request.editor.size_of(request.id, end);
   const std::int64_t count =
       std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
-  request.lock_gaps.note_read(request.call.holder.process, request.inode);
+  request.lock_gaps.note_read(request.call.holder.process, request.inode, offset, count);
   Outcome outcome = kit::success({size});
   outcome.add_strings(TRY(request.editor.read(request.id, request.inode, offset, count)));
   return outcome;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "kit/sqlite/database.h"
@@ -23,7 +22,7 @@ class LockGaps {
   /// Call it after a release. A process's gaps end with its last lock.
   void forget_if_unlocked(ProcessId process);
 
-  void note_read(ProcessId process, const Inode& file);
+  void note_read(ProcessId process, const Inode& file, std::int64_t offset, std::int64_t count);
   /// EIO if that may undo what another holder of the lock did.
   Result<> may_overwrite(ProcessId process, const Inode& file, const Status& status);
 
@@ -31,9 +30,11 @@ class LockGaps {
   struct Holder {
     /// Each from its beginning to its end, since 1970.
     std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
-    /// The devices and numbers of the files from those gaps that it has read since this start.
-    std::set<std::pair<std::uint64_t, std::uint64_t>> read;
+    /// By device and number, how far it has read each file from those gaps, from its beginning and
+    /// since this start.
+    std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> read;
 
+    [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
     [[nodiscard]] bool has_missed(const Stamp& file) const;
   };
 

@@ -74,6 +74,7 @@ Result<> NameChanges::redo(const std::vector<Edit>& changes) {
 bool NameChanges::fails_as_new(const Change& change) const {
   const Intent& intent = change.intent;
   if (lacks_room(change.made.error())) return true;
+  if (change.made.error().code == ENOLCK) return false;
   if (intent.kind() == Intent::REMOVE) return traces_.was_never_begun(change.number);
   if (change.made.error().code != EEXIST || intent.draft().empty() || intent.is_in_copy()) {
     return false;

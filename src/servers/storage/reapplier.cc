@@ -59,11 +59,44 @@ Result<Reapplier::Report> Reapplier::redo(Edits edits) {
   if (rest.front().intent.cache_epoch() != file_.cache_epoch()) {
     TRY(recover(rest));
   } else {
-    // They were never answered, so they come after whatever another program has done.
-    report_.is_rewritten |= !TRY(find_foreign(rest, file_, Doubt::counts_as_lost)).empty();
-    TRY(make_all(rest));
+    TRY(finish(rest));
   }
   return report_;
+}
+
+// They come after whatever another program has done, unless a lock was to keep that out.
+Result<> Reapplier::finish(Edits edits) {
+  report_.is_rewritten |= !TRY(find_foreign(edits, file_, Doubt::counts_as_lost)).empty();
+  const auto needs_lock = [&](const Edit& edit) {
+    return is_under_lock(edit.intent) && changes_bytes(edit.intent) &&
+           (circumstances_.is_locked || edit.intent.kind() != Intent::APPEND);
+  };
+  if (std::ranges::none_of(edits, needs_lock) || !TRY(is_overtaken(edits))) return make_all(edits);
+  report_.is_rewritten = true;
+  for (auto next = edits.begin(); next != edits.end(); ++next) {
+    if (needs_lock(*next)) {
+      report_.doubtful.push_back(&*next);
+    } else {
+      TRY(make_all(Edits(next, 1)));
+    }
+  }
+  return {};
+}
+
+Result<bool> Reapplier::is_overtaken(Edits edits) const {
+  const Intent::Found& before = edits.front().intent.found();
+  const auto found_that_time = [&](const Edit& edit) {
+    return edit.intent.found().changed_ns() == to_ns(status_.stx_ctime);
+  };
+  if (Stamp::of(status_) == Stamp{before.size(), before.modified_ns()} ||
+      std::ranges::any_of(edits, found_that_time)) {
+    return false;
+  }
+  if (traces_.was_never_begun(edits.back().number)) return true;
+  // The server's own work would have left some of their bytes, and no others.
+  const std::vector<Part> parts = TRY(survey(edits, Doubt::counts_as_lost));
+  return std::ranges::count(parts, Part::State::foreign, &Part::state) > 0 ||
+         (!parts.empty() && std::ranges::count(parts, Part::State::intact, &Part::state) == 0);
 }
 
 Author Reapplier::author_of(Edits edits) const {

@@ -22,7 +22,8 @@ class Reapplier {
     std::int64_t finished = 0;
     /// The appends that are not at their logged offsets, and where they are.
     std::vector<std::pair<const Edit*, std::int64_t>> moved;
-    /// The unanswered appends whose bytes are in the file, but may be another program's.
+    /// The unanswered appends whose bytes are in the file, but may be another program's, and the
+    /// unanswered edits that a lock no longer covers.
     std::vector<const Edit*> doubtful;
   };
 
@@ -51,6 +52,10 @@ class Reapplier {
   Result<> refresh(Edits edits);
   /// For edits that may have been answered, and lost.
   Result<> recover(Edits edits);
+  /// For edits that were never answered, and whose file still has its cache.
+  Result<> finish(Edits edits);
+  /// Whether another program has written to the file since those were committed.
+  [[nodiscard]] Result<bool> is_overtaken(Edits edits) const;
   Result<> merge(Edits edits, Author author);
   /// Leaves the file as it is.
   Result<> set_aside(Edits edits);

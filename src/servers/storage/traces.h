@@ -19,7 +19,8 @@ class Traces {
 
   // What these note is not synced, so a start may know less.
 
-  /// Call it before the appends or changes of names up to this number are tried.
+  /// Call it before the appends, lock holders' edits or changes of names up to this number are
+  /// tried.
   void note_begun(std::int64_t number);
   [[nodiscard]] bool was_never_begun(std::int64_t number) const { return number > begun_; }
   /// For an append that has missed its logged offset.

@@ -1,0 +1,18 @@
+# An empty read let a holder overwrite the host's update
+
+**How it showed.** A holder had read a count when the server was killed, and the host added one under the same lock. The holder's buffered read then met
+the end of the file, and its overwrite was allowed. Two additions were confirmed, and the count rose by one.
+
+**Found by.** A tester of the clients, who shared files between durable programs and the host under kills and power cuts.
+
+**Cause.** Any read since the start counted as having seen the change.
+
+**Fix.** Only reading the whole file, from its beginning, counts.
+
+**Test.** `HostsLocks.NorWhatItHasOnlyReadOnToTheEndOf`, which failed without the fix.
+
+**Cost.** A holder that has read only a part of such a file gets `EIO` until it releases its locks.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.

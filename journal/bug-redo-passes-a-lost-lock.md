@@ -1,0 +1,22 @@
+# A redo undid what the host had done under the same lock
+
+**How it showed.** The storage server was killed, and the host took a lock and committed. After the restart its SQLite row was gone, or its file had been
+replaced by the holder's older draft. After a power cut, a holder kept its lock although the host had written to the file.
+
+**Found by.** A tester of the clients, who shared files between durable programs and the host under kills and power cuts.
+
+**Cause.** A start redid every unanswered change as if it came last, and judged the locks only afterwards. After a power cut, a write by another program that
+left no foreign bytes passed for the server's own.
+
+**Fix.** An intent says whether its caller held a lock, and when it called. A holder's overwrite, truncation, removal or rename is given up, with `EIO`,
+if the file has changed since its commit. After a power cut, a time that is over 2 s later than the holder's last call is another program's.
+
+**Test.** `HoldersChange`, of which the four that bring in another program failed without the fix.
+
+**Cost.** One unsynced write for each batch with a holder's edits; not measured. A power cut can cost a holder its lock if its last commit took over 2 s, or if
+the files' clock is that far ahead. Another's write that leaves the holder's own bytes is still missed if the kill falls while those are being applied. So is one
+in place to the target of a rename, after a power cut.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.
