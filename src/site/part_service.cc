@@ -53,9 +53,10 @@ void PartService::on_request(const std::shared_ptr<io::Link>& link, std::string_
         return wanted;
       },
       [this, link](Result<net::KeySet> saved) {
+        const bool is_news = saved && saved->ids() != options_.fixed_keys;
         if (saved) options_.keys.replace(std::move(*saved));
         reply(*link, saved ? "" : saved.error().message);
-        if (saved && options_.on_keys_taken) options_.on_keys_taken();
+        if (is_news && options_.on_keys_taken) options_.on_keys_taken();
       });
 }
 

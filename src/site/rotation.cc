@@ -197,7 +197,9 @@ void Rotation::spread(const KeyIds& wanted, Course course) {
   request.set_previous_key(wanted.previous);
   request.set_goes_back(course == Course::back);
   const auto is_behind = [&](const Attendee& one) {
-    return one.reply && one.keys() != wanted && net::may_change(one.keys(), wanted, course);
+    // Its machine's file may have been given a key that the part has not taken up.
+    return one.reply && (one.keys() != wanted || course == Course::back) &&
+           net::may_change(one.keys(), wanted, course);
   };
   const auto is_etcd = [](const Attendee& one) { return one.part.kind == Kind::etcd; };
   const auto rest = std::ranges::stable_partition(

@@ -230,3 +230,15 @@ def test_a_machine_that_missed_two_steps_is_caught_up_by_the_last(machines):
     assert site.parts()["node-2"]["state"] == "locked-out"
     site.run("key", "retire")
     assert len(held(site)) == 1
+
+
+def test_a_key_that_is_dropped_leaves_the_files_that_it_was_copied_to(machines):
+    site = machines[0]
+    before = (site.dir / "key").read_text().strip()
+    site.run("key", "add")
+    for other in machines[1:]:
+        (other.dir / "key").write_text((site.dir / "key").read_text())
+
+    site.run("key", "add", "--undo")
+
+    assert {(one.dir / "key").read_text().strip() for one in machines} == {before}
