@@ -45,6 +45,27 @@ TEST_F(Bounds, ASuccessorTakesUpALongLogOverManyTurns) {
   EXPECT_GE(owner().most_bytes_in_a_turn, record_bytes);
 }
 
+TEST_F(Bounds, ALongLogThatIsTrimmedLosesItsFilesAFewAtEachBatch) {
+  constexpr std::uint64_t file_bytes = 1 << 20;
+  while (disk(0).used_bytes() < 48 * file_bytes) {
+    owner().append(shard, file_bytes / 4);
+    ASSERT_TRUE(all_commits());
+  }
+  owner().trim(shard, 1);
+  owner().append(shard);
+  ASSERT_TRUE(all_commits());
+  site.run_for(2s);
+  owner().append(shard);
+
+  std::uint64_t used = disk(0).used_bytes();
+  const auto has_shrunk = [&] {
+    const std::uint64_t before = std::exchange(used, disk(0).used_bytes());
+    EXPECT_LE(before, used + 9 * file_bytes);
+    return used < 16 * file_bytes;
+  };
+  EXPECT_TRUE(site.world.clock.run_until(has_shrunk, 2s));
+}
+
 TEST(WalBatches, ALargeChangeIsLeftForAWorkerAndComesOutTheSame) {
   const std::string payload(1 << 20, 'x');
   const std::deque<SavedEntry> entries(3, {Entry(Ballot{1}, payload)});

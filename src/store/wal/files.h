@@ -89,6 +89,8 @@ class WalWriter {
   void leave_condemned();
   [[nodiscard]] bool has_condemned_files() const;
   [[nodiscard]] bool has_spare() const;
+  /// Each batch retires only a few, so further ones must be written even if they are empty.
+  [[nodiscard]] bool has_dead_files() const { return can_retire_a_file(oldest_needed_); }
 
  private:
   [[nodiscard]] std::string_view payload_of(WalBatch& batch) const;
@@ -100,7 +102,7 @@ class WalWriter {
   Result<> append(std::string_view payload);
   Result<> record_last_file();
   void remove(const WalFile& file);
-  void retire_files(std::uint64_t oldest_needed);
+  void retire_files(std::size_t count);
 
   io::Disk& disk_;
   NodeId node_;
@@ -110,6 +112,9 @@ class WalWriter {
   std::optional<OpenFile> open_;
   /// The last live file holds the present batch, and has yet to be recorded.
   bool owes_record_ = false;
+  /// As of the last `write` that succeeded.
+  std::uint64_t oldest_needed_ = 0;
+  bool has_failed_ = false;
   /// Once its name is durable.
   std::shared_ptr<io::File> record_;
 };
