@@ -3,6 +3,8 @@
 **How it showed.** After a restart without etcd, old nodes could not reach the added ones, and no shard had an owner.
 A rotation of the key from such a machine locked the new one out.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A node kept the addresses that a coordinator told it only in memory. Commands took their own site.toml for
 the whole site.
 

@@ -3,6 +3,8 @@
 **How it showed.** The part was another user's, in another PID namespace or on another machine. `status` called the
 first kind stopped. A plain `down` on one machine of several also had the other machines' nodes stop their processes.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A lock that could not be read counted as free, and a part that was not found as stopped. Every selected
 node was quiesced, wherever it ran.
 
@@ -14,3 +16,5 @@ nodes that it is about to end.
 
 **Cost.** Up to 4 s more when a selected part is already stopped and others do not answer. Stopping a site machine by
 machine now moves shards to those that still run.
+
+**Second reader.** Read the locks. On one host, `down` stopped a frozen ledger. Other hosts and users were not tried.

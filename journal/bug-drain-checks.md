@@ -3,6 +3,8 @@
 **How it showed.** A repeated `drain` gave status 0 though another node had died since, and stopping the rack left no
 quorum. In a site of three racks, one restart of another node stopped its shards until the drained rack was back.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Only nodes that were not yet drained were checked. And a restarted replica needs the word of two others,
 which a shard of three members with one dark cannot give.
 
@@ -14,3 +16,6 @@ unless `--yes` is given. The proof against old disks is unchanged.
 
 **Cost.** Scripts that drain one of three racks need `--yes`. The same standstill follows if one of three racks is
 lost and another node restarts.
+
+**Second reader.** Read the change. With five racks, a drain of a second one was refused, before and after etcd was
+wiped. Three racks were not tried.

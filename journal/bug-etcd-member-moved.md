@@ -2,6 +2,8 @@
 
 **How it showed.** The new member waited for ever, so no other rack with a member could be drained.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A member with no data looked for itself in etcd's list by its address. The old address stayed listed, and
 etcd admits nobody while a member is missing.
 
@@ -10,3 +12,5 @@ etcd admits nobody while a member is missing.
 **Test.** `test_a_member_of_etcd_is_replaced_at_another_address`, which failed before.
 
 **Cost.** None.
+
+**Second reader.** Read only, and found no fault.

@@ -3,6 +3,8 @@
 **How it showed.** A link stalled under `rm --purge`, `kill` or `run`. The command asked again on a new connection and gave 0. When the first
 copy arrived, it purged or killed the next process of that name, or started a removed job again, which paid twice and could abort the node.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Requests went by name, and nothing ordered the copies of one request.
 
 **Fix.** Each request that changes a process carries the ballot and the count of changes that its sender last saw. The owner refuses one
@@ -16,4 +18,6 @@ The IDs are kept in memory. So a `run` still starts twice if its reply is lost, 
 
 **Failed attempt.** At first a signal also voided earlier requests. A command on a slow link then starved behind a stream of signals.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
+and the ledger were killed or frozen 15 times. No job paid twice, leaving out 35 whose command was killed after it had
+printed the name. No late copy of a request was forced.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 9,000 processes of a program with a long path, `ps` killed the node.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A reply was one message, and a link asserts that none is over 32 MiB.
 
 **Fix.** Every reply goes through `remote/replies.cc`, which cuts a long one into parts. Past 256 MiB from one node, or 32 MiB for a command of release 0.1.0, it is an error for that caller.

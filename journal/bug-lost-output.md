@@ -3,6 +3,8 @@
 **How it showed.** A listing to a full disk gave 0 if it fitted the buffer, and aborted if not. With standard output
 closed, the first file that the command opened took its place.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Nothing looked at the last flush, nothing caught the exception of a failed print, and only descriptor 0 was
 filled.
 
@@ -14,3 +16,6 @@ repeats a transfer.
 `test_a_closed_output_is_never_one_of_the_commands_own_files`, which both failed before.
 
 **Cost.** None.
+
+**Second reader.** Seven commands gave 1 on a full output, and `dequeue` kept its message, also with a closed one. Found
+that `queue enqueue --lines` stopped part-way without saying how many lines it had added.

@@ -2,6 +2,8 @@
 
 **How it showed.** `kill`, `logs` and `wait` retried for ever, and `ps` blamed the site.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A node cannot parse a `string` field that is not UTF-8, and dropped the connection.
 
 **Fix.** Names and patterns travel as bytes. A `run` or `upgrade` that a node could not parse is refused before it is sent.
@@ -10,4 +12,4 @@
 
 **Cost.** None. The encoding is the same.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Gave a Latin-1 name to over a dozen commands, and none hung. JSON shows such a byte as U+FFFD.

@@ -3,6 +3,8 @@
 **How it showed.** After `shard accept-loss` with most of etcd lost, no shard gained a replica, all were `ok`, and the
 loss of one more disk took a confirmed journal.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The state ignored the count of members, and nothing said that adding them needs etcd.
 
 **Fix.** A shard is `ok` only with as many members as the site allows, none sharing a rack. `shard list` and `status`

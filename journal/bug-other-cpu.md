@@ -2,6 +2,8 @@
 
 **How it showed.** A drain in a site with two kinds of CPU gave status 0, and parked every process that it moved.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** An image fits only a CPU with the same layout of vector registers, and nothing compared the nodes' layouts.
 
 **Fix.** Each part tells its layout. A node with no data refuses to join running nodes that have another. `drain` and

@@ -2,6 +2,8 @@
 
 **How it showed.** One name was taken. The command started the others, and only advised another `--name`.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** It returned at the first refusal, also of an upload.
 
 **Fix.** It says for how many names it failed, and that the others are started. They are not undone, so that a repeat can complete an interrupted command.
@@ -10,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** With the middle one of three names taken, it started the other two and said so.

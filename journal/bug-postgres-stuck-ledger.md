@@ -4,6 +4,8 @@
 `CREATE PUBLICATION ... FOR ALL TABLES` failed every commit. A ledger that met an empty database made its tables there,
 and the dump could then not be restored.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A start ended only those earlier sessions that were in a transaction, and PostgreSQL probes an idle one after
 two hours. `kit_owner` had no replica identity. The server took over before it asked whether the data was there.
 
@@ -18,4 +20,6 @@ own.
 **Cost.** A server's first start makes its tables only once the name service answers. The first start on older data
 takes a brief exclusive lock on `kit_owner`.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Three ledgers shared a role, under a publication that was made first. They served, also after their
+sessions were ended. An emptied database was left empty, and took its dump. A rebind on a dropped schema worked. The
+probes were not tried.

@@ -3,6 +3,8 @@
 **How it showed.** With `~/.local` a link to another disk, a program renamed the link and read the node's folder by its
 real path.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Each look at the host found the hidden files by the paths that the site was started with, and skipped those
 that led nowhere.
 
@@ -13,4 +15,5 @@ which is known by its device, inode and time of birth.
 
 **Cost.** A site behind a link has twice as many paths to examine at each look; not measured.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A program tried hard links, symbolic links, and moving the link and each folder above the site. It
+read neither the key nor the node's log.

@@ -4,6 +4,8 @@
 name from the running ledger, whose transfers were then gone. With the name service frozen, `server retire` said that
 the handles were stale while the ledger went on paying. Both also failed if etcd was still starting.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The commands checked only their own folder's lock. They gave the name service one second, took its silence
 for an unknown name, and asked etcd once.
 
@@ -18,4 +20,5 @@ without the fix.
 **Cost.** Each command takes 1.5 s longer. After a machine dies, a rebind of its server is refused for up to 30 s. On
 several hosts both need a names replica.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** On one host, a rebind of a frozen ledger was refused. After a retirement of a frozen ledger, which
+then woke, a transfer was refused. Several hosts were not tried.

@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in a test: after `appendonly no`, `appendonly yes` and `CONFIG RESETSTAT`, an
 enqueue was confirmed during the first rewrite, when Redis keeps no write.
 
+**Found by.** A reading of the check of Redis's log.
+
 **Cause.** Such a rewrite is told from an ordinary one by Redis's count of `CONFIG SET`, which the reset wipes.
 
 **Fix.** A reset counts as a change of settings, and so does a fall in the count of all commands.
@@ -12,4 +14,5 @@ enqueue was confirmed during the first rewrite, when Redis keeps no write.
 **Cost.** Each commit reads one more section of `INFO`; not measured. A server that starts during a rewrite waits for it
 if the statistics were ever reset.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Switched the log off and on twice, with resets before and after. Both times an enqueue waited during
+the rewrite. One succeeded afterwards.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a replacement, `retain` showed no limits and the default `--disk`.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The new process got the journals, but only its own command's limits.
 
 **Fix.** It keeps each limit that the command does not set.
@@ -10,4 +12,5 @@
 
 **Cost.** To drop a limit, the command must now give `all`.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Limits from `run` and from `retain` passed through an upgrade and a replacement, and `all` dropped
+one.

@@ -4,6 +4,8 @@
 folder as an old copy, and never started again. The same happened when `shard accept-loss` took a process back to before
 it had closed a ledger.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** The node refuses the runtime's operations by their exact codes, and the server dropped the wait bit first. So
 it ran the operation outside the handle's order, and the next write looked like a gap. It took every gap for lost
 writes, also on a handle whose mark it had freed.
@@ -18,4 +20,4 @@ parks only that process.
 **Cost.** An old copy that lacks a whole handle is caught only by the positions that processes, shards and the name
 service keep. A gap after a mark still condemns it.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Read only, and found no fault.

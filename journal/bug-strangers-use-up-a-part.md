@@ -3,6 +3,8 @@
 **How it showed.** A chunked request to `/metrics` whose first line never ended grew a node by all that was sent. 4,300
 idle connections took a storage server's descriptors, and programs' calls failed with `EMFILE`.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Neither the unparsed bytes of an HTTP request nor the number of unfinished handshakes had a limit.
 
 **Fix.** The HTTP server hangs up at 32 KiB of unparsed input. A port keeps unproven callers up to an eighth of its

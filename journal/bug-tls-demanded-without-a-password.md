@@ -2,6 +2,8 @@
 
 **How it showed.** The outside check's ledger, whose PostgreSQL is on another address and asks for no password, never started.
 
+**Found by.** The outside check.
+
 **Cause.** To keep passwords off the wire, `sslmode` defaulted to `verify-full` beyond loopback, even with no password to keep.
 
 **Fix.** That is the default only where there is a password, a password file, a service entry or an authority's file.
@@ -10,3 +12,5 @@ Otherwise it is libpq's own `prefer`, and no password file is read. Redis has th
 **Test.** `PostgresTls.IsNotDemandedWhereNoPasswordIsAtStake`.
 
 **Cost.** Such a connection is as open as it was in 0.1.0, unless its URL says `sslmode=verify-full`.
+
+**Second reader.** Read only, and found no fault.

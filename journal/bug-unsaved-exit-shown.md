@@ -2,6 +2,8 @@
 
 **How it showed.** A program exited while its node's disk was stalled. `ps` showed its status. After a power cut it ran again, and had another.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** `ps` and `inspect` wait for no quorum, and showed what was only appended. So did the `exited` event.
 
 **Fix.** They show an end, a pause or a parking only once it is committed.

@@ -3,6 +3,8 @@
 **How it showed.** On a machine with no names replica, `up --only ledger-0` succeeded on an empty folder, and the
 ledger exited just after. A plain `up` on one machine of several launched the others' parts.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** `up` waited for a registration only if a names replica ran on the same machine, and never with `--machine`.
 A part counted as started once it listened, which is before it reads its folder.
 
@@ -16,3 +18,6 @@ this host's parts.
 **Cost.** One request to each launched part, and one survey of the nodes, which takes 0.5 s if one is silent. While
 shards lack owners, `up --machine` still cannot wait for a server's verdict, since that may need machines that are
 started later.
+
+**Second reader.** On one host, `up --only` and `up --machine` each gave 1 for a ledger whose folder had been moved
+away. Several hosts were not tried.
