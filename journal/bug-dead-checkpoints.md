@@ -9,7 +9,7 @@ restarted every few seconds the folder grew without end.
 and never the last record of the log.
 
 **Fix.** A new owner copies each process forward at its first reclaim, or once it has resumed, unless it has over 256
-KiB of log. Those have a checkpoint soon.
+KiB of log. It asks those for a checkpoint.
 
 **Test.** `tests/e2e/test_dead_checkpoints.py`.
 
@@ -21,4 +21,4 @@ replica, that stopped the shard's log.
 
 **Second reader.** Crashed a site 20 times beside exited or idle processes with much output, and its folder stopped
 growing. It grew by about 10 MiB a crash beside idle processes with 400 KB of log and `--checkpoint-every 3600`, for
-which nothing asks for a checkpoint.
+which nothing asks for a checkpoint. A new owner now does.

@@ -13,12 +13,10 @@ message again. A log of release 0.1.0 replays without either.
 
 **Test.** `tests/e2e/test_dead_children.py`.
 
-**Cost.** A message that goes back after a `dequeue` has a new ID, at the end of its queue. It goes back in its handle's
-order, so a wait that the parent has begun meanwhile delays it. A child that dies after its answer has arrived counts as
-having got the message.
+**Cost.** A message that goes back after a `dequeue` has a new ID, at the end of its queue.
 
 **Failed attempts.** None.
 
 **Second reader.** Killed children in `take` and `dequeue` on an empty queue, shared or their own, while the server was
 frozen or dead. The next message stayed. One that was already queued was lost if the child alone had the queue open and
-the server was frozen, since the handle had closed before the answer came.
+the server was frozen, since the handle had closed before the answer came. [That is mended](bug-message-for-nobody.md).

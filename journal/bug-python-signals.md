@@ -24,4 +24,4 @@ with it. Keeping the message for the next `dequeue` was rejected: a handler that
 
 **Second reader.** Ran 400 takes and 400 dequeues under a handler that raised every 11 or 50 ms, through two crashes,
 and none was lost or repeated. A dequeued message was lost if its queue closed before its call, or if a lost file lock
-refused the enqueue. With two waits on one queue, closing the first hung behind the second, also at exit.
+refused the enqueue. With two waits on one queue, closing the first hung behind the second, also at exit. [Those are mended](bug-message-for-nobody.md).

@@ -76,9 +76,11 @@ class Handle {
     return detail::failure(-descriptor, "cannot attach to " + server + ": " + cause);
   }
 
-  /// `decode` turns a successful reply into the call's value.
+  /// `decode` turns a successful reply into the call's value. `give_back` gets that reply instead
+  /// if the call is destroyed before `wait` has given it.
   template <typename T>
-  Call<T> start(const Request& request, std::function<T(Reply)> decode) const;
+  Call<T> start(const Request& request, std::function<T(Reply)> decode,
+                std::function<void(const Reply&)> give_back = {}) const;
   Call<Reply> start(const Request& request) const;
   /// The same two, but they wait for the outcome.
   template <typename T>
@@ -171,26 +173,33 @@ Expected<T> decoded(Expected<Reply> reply, const std::function<T(Reply)>& decode
 /// A call in flight, for one thread at a time. If it was refused at the start, `wait` says why.
 ///
 /// The runtime keeps a result until it is read, so the destructor waits for it. It first cancels a
-/// call that could wait for ever, such as a take.
+/// call that could wait for ever, such as a take. A message that it had got goes back to its queue.
 template <typename T>
 class [[nodiscard]] Call {
  public:
   /// `number` is from the C library: a call's number, or a negated errno value.
-  Call(std::int64_t number, std::function<T(Reply)> decode, bool may_wait_for_ever = false)
-      : number_(number), decode_(std::move(decode)), may_wait_for_ever_(may_wait_for_ever) {}
+  Call(std::int64_t number, std::function<T(Reply)> decode, bool may_wait_for_ever = false,
+       std::function<void(const Reply&)> give_back = {})
+      : number_(number),
+        decode_(std::move(decode)),
+        give_back_(std::move(give_back)),
+        may_wait_for_ever_(may_wait_for_ever) {}
   Call(Call&& other) noexcept
       : number_(std::exchange(other.number_, finished)),
         decode_(std::move(other.decode_)),
+        give_back_(std::move(other.give_back_)),
         may_wait_for_ever_(other.may_wait_for_ever_) {}
   Call& operator=(Call other) noexcept {
     std::swap(number_, other.number_);
     std::swap(decode_, other.decode_);
+    std::swap(give_back_, other.give_back_);
     std::swap(may_wait_for_ever_, other.may_wait_for_ever_);
     return *this;
   }
   ~Call() {
     if (may_wait_for_ever_) cancel();
-    if (in_flight()) std::ignore = finish({});
+    if (!in_flight()) return;
+    if (const Expected<Reply> reply = finish({}); reply && give_back_) give_back_(*reply);
   }
 
   /// The outcome, which is given once. A timeout gives up the wait, not the call: the error is
@@ -230,17 +239,19 @@ class [[nodiscard]] Call {
 
   std::int64_t number_;
   std::function<T(Reply)> decode_;
+  std::function<void(const Reply&)> give_back_;
   bool may_wait_for_ever_;
 };
 
 template <typename T>
-Call<T> Handle::start(const Request& request, std::function<T(Reply)> decode) const {
+Call<T> Handle::start(const Request& request, std::function<T(Reply)> decode,
+                      std::function<void(const Reply&)> give_back) const {
   // The call holds a copy of the handle, so that the descriptor outlives it.
   return {send(request),
           [handle = *this, decode = std::move(decode)](Reply reply) {
             return decode(std::move(reply));
           },
-          (request.code & PERDURE_OP_WAIT_BIT) != 0};
+          (request.code & PERDURE_OP_WAIT_BIT) != 0, std::move(give_back)};
 }
 
 inline Call<Reply> Handle::start(const Request& request) const {

@@ -116,7 +116,8 @@ enum {
 enum {
   /* On the root. (; name) -> (), and opens the queue, making it if it is new. */
   PERDURE_OP_OPEN_QUEUE = 0x200,
-  /* (; body) -> (message ID) */
+  /* (; body) -> (message ID). With the number 1 it gives back what a dequeue has removed, which the
+   * loss of a file lock does not prevent. */
   PERDURE_OP_ENQUEUE = 0x201,
   /* () -> (message ID; body). EAGAIN if the queue is empty. */
   PERDURE_OP_DEQUEUE = 0x202,

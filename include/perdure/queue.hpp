@@ -77,7 +77,9 @@ class Queue {
   static Expected<Queue> open(const std::string& server, std::string_view name) {
     const Expected<Handle> root = Handle::attach(server);
     if (!root) return std::unexpected(root.error());
-    const auto decode = [](Reply reply) { return Queue(std::move(reply.opened).value()); };
+    const auto decode = [&](Reply reply) {
+      return Queue(std::move(reply.opened).value(), server, std::string(name));
+    };
     return root->call<Queue>({PERDURE_OP_OPEN_QUEUE, {}, {name}}, decode);
   }
 
@@ -139,22 +141,37 @@ class Queue {
   }
 
   [[nodiscard]] Queue under(const Lease& lease) const {
-    return Queue(handle_.under(lease.token()));
+    return {handle_.under(lease.token()), server_, name_};
   }
   [[nodiscard]] const Handle& handle() const { return handle_; }
 
  private:
-  explicit Queue(Handle handle) : handle_(std::move(handle)) {}
+  Queue(Handle handle, std::string server, std::string name)
+      : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
   Call<Message> dequeue_by(std::uint32_t code) const {
-    return handle_.start<Message>({code}, [](Reply reply) { return Message(std::move(reply)); });
+    return handle_.start<Message>(
+        {code}, [](Reply reply) { return Message(std::move(reply)); },
+        [queue = *this](const Reply& reply) {
+          queue.call_apart({PERDURE_OP_ENQUEUE, {1}, {reply.strings.at(0)}});
+        });
   }
   Call<Job> take_by(std::uint32_t code) const {
     return handle_.start<Job>(
-        {code}, [queue = handle_](Reply reply) { return Job(std::move(reply), queue); });
+        {code}, [queue = handle_](Reply reply) { return Job(std::move(reply), queue); },
+        [queue = *this](const Reply& reply) {
+          queue.call_apart({PERDURE_OP_RELEASE, {reply.numbers.at(0)}});
+        });
+  }
+  /// This queue's own handle may be under an ended lease, or held up by a wait.
+  void call_apart(const Request& request) const {
+    const Expected<Queue> again = open(server_, name_);
+    std::ignore = (again ? again->handle_ : handle_.under(0)).call(request);
   }
 
   Handle handle_;
+  std::string server_;
+  std::string name_;
 };
 
 }  // namespace v1

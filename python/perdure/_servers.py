@@ -1,7 +1,9 @@
 """Queues and ledgers."""
 
+import contextlib
 import errno
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 from ._calls import Call, CallError, Data, Handle, Reply, first_number
@@ -78,7 +80,7 @@ class _Client:
 
     def under(self, lease: Lease) -> Self:
         """The same, but the server refuses its calls with ENOLCK once the lease has ended."""
-        return type(self)(self.handle.under(lease.token))
+        return replace(self, handle=self.handle.under(lease.token))
 
     def __enter__(self) -> Self:
         return self
@@ -87,6 +89,7 @@ class _Client:
         self.handle.close()
 
 
+@dataclass(frozen=True)
 class Queue(_Client):
     """One named queue.
 
@@ -94,12 +97,14 @@ class Queue(_Client):
     waits should open the queue for itself.
     """
 
+    _server_and_name: tuple[str, str] | None = field(default=None, repr=False, compare=False)
+
     @classmethod
     def open(cls, server: str, name: str) -> Self:
         """Makes the queue if it is new."""
         opened = Handle.attach(server).call(Op.OPEN_QUEUE, [], [name]).opened
         assert opened is not None
-        return cls(opened)
+        return cls(opened, (server, name))
 
     def enqueue(self, body: Data) -> int:
         """Gives the message's ID."""
@@ -169,14 +174,24 @@ class Queue(_Client):
     def _start_take(self, code: Op) -> Call[Job]:
         return self.handle.start(code, decode=self._job, give_back=self._release)
 
-    # These two must work after a lease has ended, too.
     def _put_back(self, message: Message) -> None:
-        self.handle.under(0).call(Op.ENQUEUE, [], [message.body])
+        self._call_apart(Op.ENQUEUE, [1], [message.body])
 
     def _release(self, job: Job) -> None:
         # A queue that has been closed has let go of it already.
         if self.handle.fileno() >= 0:
-            self.handle.under(0).call(Op.RELEASE, [job.id])
+            self._call_apart(Op.RELEASE, [job.id], [])
+
+    def _call_apart(self, code: Op, numbers: Sequence[int], strings: Sequence[Data]) -> None:
+        """This queue's own handle may be closed, under an ended lease, or held up by a wait."""
+        handle = self.handle.under(0)
+        try:
+            with contextlib.suppress(CallError):
+                if self._server_and_name is not None:
+                    handle = Queue.open(*self._server_and_name).handle
+        finally:
+            # Also if a signal's handler has raised meanwhile.
+            handle.call(code, numbers, strings)
 
     def _message(self, reply: Reply) -> Message:
         return Message(reply.numbers[0], reply.strings[0])

@@ -49,7 +49,7 @@ void Requests::abandon(int owner) {
     }
     const outside::Answer* answer = outside_.answer(call);
     if (answer != nullptr && answer->opened) outside_.close(*answer->opened);
-    outside_.forget(call);
+    outside_.abandon(call);
     ready_.erase(call);
   }
 }

@@ -294,6 +294,8 @@ bool Shard::carry_forward(LogIndex too_old, LogIndex sweep_before) {
   for (const Process* process : awake_) {
     const LogIndex oldest = process->history().oldest();
     const bool is_due = oldest < too_old || is_cheap_to_inherit(*process);
+    // Its own interval may be longer than any owner lasts.
+    if (!is_due && oldest <= inherited_ && process->live()) process->live()->checkpoint_early();
     if (oldest >= sweep_before && (!is_due || awaits_turn(*process))) continue;
     bytes += old.emplace_back(&process->history())->logged_bytes();
   }

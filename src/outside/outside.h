@@ -154,6 +154,8 @@ class Outside {
   virtual void cancel(CallId call) = 0;
   /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
   virtual void forget(CallId call) = 0;
+  /// The same, for an answer that the program was never given. A message goes back to its queue.
+  virtual void abandon(CallId call) { forget(call); }
   /// Closes the handle behind its calls, without waiting.
   virtual void close(HandleId handle) = 0;
   /// The handle is about to close while the program may hold writes in buffers of its own. So the

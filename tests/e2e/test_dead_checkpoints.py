@@ -29,3 +29,15 @@ def test_a_job_that_exited_just_before_a_restart_frees_its_checkpoint(lone):
     lone.run("up")
 
     eventually(lambda: stored_mib() < before - 32, "the room")
+
+
+def test_a_long_log_of_an_earlier_owner_is_replaced_by_a_checkpoint(lone):
+    lone.run("run", "--detach", "--name", "idle", "--checkpoint-every", 86400, "--", "sh", "-c",
+             "head -c 400000 /dev/urandom | base64 -w 0; echo; sleep 1000000")
+    lone.wait_for_lines("idle", 1)
+    before = lone.processes()["idle"]["checkpoints"]
+    lone.kill()
+
+    lone.run("up")
+
+    lone.wait_for("idle", lambda process: process["checkpoints"] > before)

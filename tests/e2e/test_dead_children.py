@@ -1,7 +1,8 @@
-"""A child that ends while it waits for a message, on a queue that its parent keeps open."""
+"""A process that ends while it waits for a message, or before it has collected one."""
 
 import pytest
-from test_python_signals import frozen, last_words, start
+from conftest import eventually
+from test_python_signals import frozen, last_words, start, waiting
 
 SUPERVISOR = """
 import os
@@ -39,3 +40,47 @@ def test_a_message_that_was_on_its_way_goes_back(lone, way):
         lone.run("kill", "--signal", "USR1", "program")
         lone.wait_for_lines("program", 2)
     assert last_words(lone) == "b'tour'"
+
+
+@pytest.mark.parametrize("way", ["take", "dequeue"])
+def test_it_goes_back_though_the_parent_waits_for_it(lone, way):
+    start(lone, SUPERVISOR.format(way=way, before="jobs.enqueue('tour')",
+                                  after=f"mine = jobs.start_{way}(); print('waiting', flush=True); "
+                                  "print(mine.wait().body); exit()"))
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 3)
+    assert last_words(lone) == "b'tour'"
+
+
+@pytest.mark.parametrize("way", ["take", "dequeue"])
+def test_a_message_that_it_had_yet_to_collect_goes_back(lone, way):
+    start(lone, f"""
+import os
+jobs.enqueue("tour")
+if os.fork() == 0:
+    call = jobs.start_{way}()
+    jobs.length()
+    os._exit(0)
+os.wait()
+hold()
+""")
+    eventually(lambda: waiting(lone) == 1, "the message to return")
+
+
+def test_a_message_goes_back_though_the_whole_program_has_ended(lone):
+    start(lone, """
+import os
+jobs.enqueue("tour")
+hold()
+call = jobs.start_dequeue()
+hold()
+print("leaving", flush=True)
+os._exit(0)
+""")
+    with frozen(lone, "queue-0"):
+        for lines in (2, 3):
+            lone.run("kill", "--signal", "USR1", "program")
+            lone.wait_for_lines("program", lines)
+    lone.run("wait", "program")
+    assert waiting(lone) == 1

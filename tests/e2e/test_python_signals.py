@@ -24,10 +24,10 @@ jobs.limit_deliveries(5)  # Once this is answered, no earlier call waits for the
 """
 
 
-def start(site, text):
+def start(site, text, *options):
     script = site.work / "program.py"
     script.write_text(HEAD + text)
-    start_python(site, "program", script)
+    start_python(site, "program", script, *options)
     site.wait_for_lines("program", 1)
 
 
@@ -45,6 +45,10 @@ def frozen(site, server):
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def waiting(site):
+    return site.json("queue", "length", "jobs")["waiting"]
 
 
 def last_words(site):
@@ -70,6 +74,51 @@ except Rang: print(tuple(jobs.length()), jobs.try_dequeue().body)
     with frozen(lone, "queue-0"):
         interrupt_its_call_to(lone, "queue-0")
     assert last_words(lone) == "(1, 0) b'invoice'"
+
+
+def test_a_message_goes_back_after_its_queue_has_closed(lone):
+    start(lone, """
+jobs.enqueue("invoice")
+with jobs:
+    following = jobs.start_dequeue()
+    jobs.length()
+following.close()
+print("closed")
+""")
+    assert (last_words(lone), waiting(lone)) == ("closed", 1)
+
+
+@pytest.mark.parametrize("way", ["take", "dequeue"])
+def test_a_message_goes_back_after_a_file_lock_is_lost(lone, way):
+    start(lone, f"""
+import fcntl
+jobs.enqueue("invoice")
+lock = open("/app/lock", "w")
+fcntl.flock(lock, fcntl.LOCK_EX)
+with jobs.start_{way}():
+    jobs.length()
+    hold()
+print(tuple(jobs.length()))
+""", "--lock-term", 1)
+    lone.run("pause", "program")
+    lone.run("run", "--mount", "/app=storage-0", "--", "flock", "/app/lock", "true")
+    lone.run("resume", "--detach", "program")
+    lone.wait_for_state("program", "running")
+    lone.run("kill", "--signal", "USR1", "program")
+    assert last_words(lone) == "(1, 0)"
+
+
+@pytest.mark.parametrize("way", ["take", "dequeue"])
+def test_a_message_goes_back_past_a_later_wait_for_it(lone, way):
+    start(lone, f"""
+jobs.enqueue("invoice")
+first = jobs.start_{way}()
+jobs.length()
+second = jobs.start_{way}()
+first.close()
+print(second.wait().body)
+""")
+    assert last_words(lone) == "b'invoice'"
 
 
 def test_a_second_wait_gives_the_outcome_that_the_handler_came_before(lone):

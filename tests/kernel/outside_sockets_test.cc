@@ -58,6 +58,38 @@ TEST(OutsideSockets, BytesThatAPeerNeverTookFailTheProcess) {
   EXPECT_THAT(run.outside.reports, Contains(HasSubstr("bytes unsent")));
 }
 
+TEST(OutsideSockets, BytesThatAResumeCutsOffAfterTheirCloseFailTheProcess) {
+  for (const bool resumes : {false, true}) {
+    Process run(python("line = connect(); line.send(b'tour'); line.close()"));
+    run.outside.network = [&](const calls::Operation& operation) {
+      calls::Outcome outcome = take_all(operation);
+      if (operation.code() == outside::network_close) {
+        run.outside.resumes_so_far.count += resumes ? 1 : 0;
+        outcome.set_error(ECONNRESET);
+      }
+      return outcome;
+    };
+
+    EXPECT_EQ(run.finish().status, resumes ? EX_IOERR : 0);
+  }
+}
+
+TEST(OutsideSockets, AConnectionThatTimedOutUnderASendDoesNotLookEnded) {
+  Process run(python(R"(
+import time
+line = connect(); line.send(b'tour'); time.sleep(1)
+try: line.recv(1)
+except OSError as error: print(error.errno))"));
+  run.outside.network = [](const calls::Operation& operation) {
+    calls::Outcome outcome = take_all(operation);
+    if (operation.code() == outside::network_receive) outcome.mutable_strings(0)->clear();
+    if (operation.code() == outside::network_send) outcome.set_error(ETIMEDOUT);
+    return outcome;
+  };
+
+  EXPECT_EQ(run.finish().output, fmt::format("{}\n", ETIMEDOUT));
+}
+
 TEST(OutsideSockets, TheFirstConnectToFindItConnectedSucceeds) {
   Process run(python(R"(
 import select

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "perdure/ops.h"
+#include "process/life/upgrade_point.h"
 
 namespace perdure::process {
 namespace {
@@ -55,6 +56,21 @@ TEST_F(Calls, ARestoredTableKeepsItsRequestsAndIssuesTheSameNextOnes) {
   const Call& again = restored.add(restored.prepare(handle, operation(PERDURE_OP_TRANSFER)));
   EXPECT_EQ(again.fingerprint, next.fingerprint);
   EXPECT_EQ(again.id, next.id);
+}
+
+TEST_F(Calls, ARestoredDequeueStillHasItsMessageAndSoHoldsOffAnUpgrade) {
+  Call& call = table.add(table.prepare(attach(), operation(PERDURE_OP_DEQUEUE_WAIT)));
+  answer(call, calls::success({7}, {"tour"}));
+  UpgradePoint point({}, [] {});
+  point.on_arrival();
+
+  CallTable restored(process, servers, table.save());
+
+  const HandleId spare = restored.add_handle_like(*restored.find(call.id));
+  EXPECT_EQ(restored.handles().at(spare).object(), 1);
+  EXPECT_FALSE(point.is_reached(restored, false));
+  restored.erase(call.id);
+  EXPECT_TRUE(point.is_reached(restored, false));
 }
 
 TEST_F(Calls, AStaleHandleRefusesLaterCallsWithAKnownOutcome) {

@@ -88,6 +88,20 @@ TEST(Queue, ATakeThatTimedOutOrWasDroppedTakesNothingLater) {
   EXPECT_EQ(queue.length().value().waiting, 1);
 }
 
+TEST(Queue, ADroppedCallGivesItsMessageBackEvenToALaterOne) {
+  const Queue queue = open_queue("dropped");
+  queue.enqueue("job").value();
+  std::optional take(queue.start_take());
+  EXPECT_EQ(queue.length().value().taken, 1);
+  std::optional dequeue(queue.start_dequeue());
+
+  take.reset();
+  EXPECT_EQ(queue.length().value().taken, 0);
+  dequeue.reset();
+
+  EXPECT_EQ(queue.try_dequeue().value().body(), "job");
+}
+
 TEST(Call, ATimeoutGivesUpTheWaitButNotTheCall) {
   const Queue queue = open_queue("slow");
   auto call = queue.start_dequeue();

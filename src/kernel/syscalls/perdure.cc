@@ -4,6 +4,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "kernel/objects/handle.h"
@@ -47,15 +48,13 @@ bool is_writable(const Syscall& call, Address address, std::size_t size) {
   return call.process().space->memory().accessible(address, size, PROT_WRITE) == size;
 }
 
-/// A lock on a mount may guard anything, so a holder that has lost it starts no write.
-Result<> confirm_locks_for(const Syscall& call, const perdure_request& request) {
-  if ((request.code & PERDURE_OP_READ_BIT) != 0) return {};
-  return call.vfs().confirm_locks(call.thread().memo);
-}
-
-Result<CallId> start_confirmed(const Syscall& call, const perdure_request& request) {
-  TRY(confirm_locks_for(call, request));
-  return start_request(call, request);
+/// A lock on a mount may guard anything, so a holder that has lost it starts no write, but for those
+/// that give a message back.
+bool needs_locks(const perdure_request& request) {
+  const bool gives_back =
+      request.code == PERDURE_OP_OPEN_QUEUE || request.code == PERDURE_OP_RELEASE ||
+      (request.code == PERDURE_OP_ENQUEUE && request.number_count == 1 && request.numbers[0] == 1);
+  return (request.code & PERDURE_OP_READ_BIT) == 0 && !gives_back;
 }
 
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
@@ -63,15 +62,19 @@ Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address c
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
   // It cannot wait once it has started any.
-  for (const perdure_request& request : requests) {
-    const Result<> confirmed = confirm_locks_for(call, request);
-    if (!confirmed && confirmed.error().code == files::blocked_code) return files::blocked();
-  }
+  const Result<> confirmed = std::ranges::any_of(requests, needs_locks)
+                                 ? call.vfs().confirm_locks(call.thread().memo)
+                                 : Result<>{};
+  if (!confirmed && confirmed.error().code == files::blocked_code) return files::blocked();
+  const auto start = [&](const perdure_request& request) -> Result<CallId> {
+    if (needs_locks(request)) TRY(confirmed);
+    return start_request(call, request);
+  };
   std::vector<std::int64_t> calls;
   bool overloaded = false;
   for (const perdure_request& request : requests) {
     // A smaller request must not overtake one that the program will try again.
-    const Result<CallId> id = overloaded ? fail(EAGAIN) : start_confirmed(call, request);
+    const Result<CallId> id = overloaded ? fail(EAGAIN) : start(request);
     if (!id && call.system().lost()) return std::unexpected(id.error());
     overloaded = !id && id.error().code == EAGAIN;
     calls.push_back(id ? static_cast<std::int64_t>(id->value()) : -id.error().code);
@@ -110,7 +113,8 @@ Result<std::uint64_t> start_once(const Syscall& call, Address request_at, Addres
   std::uint64_t number = TRY(call.read<std::uint64_t>(number_at));
   if (number == 0) {
     const auto request = TRY(call.read<perdure_request>(request_at));
-    number = TRY(start_confirmed(call, request)).value();
+    if (needs_locks(request)) TRY(call.vfs().confirm_locks(memo));
+    number = TRY(start_request(call, request)).value();
     TRY(call.write(number_at, number));
   }
   return memo.first(key, number);

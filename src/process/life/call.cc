@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/invariant.h"
+#include "perdure/ops.h"
 
 namespace perdure::process {
 namespace {
@@ -16,11 +17,19 @@ thread_local std::vector<std::unique_ptr<Call>> spares;
 
 }  // namespace
 
+bool Call::is_take() const { return (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE; }
+
+bool Call::has_message() const {
+  const calls::Outcome& got = answer.outcome;
+  return is_answered && server != nullptr && !request.empty() &&
+         (is_take() || (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE) && got.error() == 0 &&
+         !got.numbers().empty() && !got.strings().empty();
+}
+
 void Call::mark_answered() {
   is_answered = true;
-  for (std::string* buffer : {&request, &reply}) {
-    if (buffer->capacity() > spare_bytes_max) std::string().swap(*buffer);
-  }
+  if (reply.capacity() > spare_bytes_max) std::string().swap(reply);
+  if (request.capacity() > spare_bytes_max && !has_message()) std::string().swap(request);
 }
 
 CallPtr answered_call(calls::Outcome outcome) {

@@ -70,7 +70,11 @@ struct Call : calls::Rpc, CallState, CallProgress {
     return (target == SavedCall::SERVER || target == SavedCall::NETWORK) && !is_read();
   }
   [[nodiscard]] bool may_wait() const { return target == SavedCall::SERVER && is_waiter(); }
-  /// Also frees a large request or reply, since the program may be slow to take the answer.
+  [[nodiscard]] bool is_take() const;
+  /// It is a take or a dequeue, and has been answered with one.
+  [[nodiscard]] bool has_message() const;
+  /// Also frees a large request or reply, since the program may be slow to take the answer. One
+  /// that has a message keeps its request, which says where that came from.
   void mark_answered();
 
   /// Once it is answered.

@@ -60,6 +60,7 @@ void save_call(const Call& call, SavedCall& saved) {
   saved.set_forgotten(call.forgotten);
   if (call.gathered) saved.set_gathered(*call.gathered);
   if (!call.is_answered) return saved.set_request(call.request);
+  if (call.has_message()) saved.set_message_request(call.request);
   *saved.mutable_outcome() = call.answer.outcome;
   saved.set_opened(call.answer.opened.value_or(HandleId{}).value());
   if (call.answer.pinned) saved.set_pinned(call.answer.pinned->bytes());
@@ -113,6 +114,8 @@ CallPtr CallTable::restore(const SavedCall& saved) const {
   if (call->is_answered) {
     call->answer = {.outcome = saved.outcome(), .pinned = FileId::parse(saved.pinned())};
     if (saved.opened() != 0) call->answer.opened = HandleId{saved.opened()};
+    call->request = saved.message_request();
+    call->index_request();
     return call;
   }
   call->request = saved.request();
@@ -219,6 +222,17 @@ CallPtr CallTable::prepare_close(HandleId id, const calls::Parting& parting) {
   return call;
 }
 
+HandleId CallTable::add_handle_like(const Call& call) {
+  return add_handle(
+      {.server = call.server, .capability = calls::encode(call.decode_request().capability())});
+}
+
+HandleId CallTable::add_handle(Handle handle) {
+  last_handle_ = last_handle_.next();
+  handles_.emplace_hint(handles_.end(), last_handle_, std::move(handle));
+  return last_handle_;
+}
+
 Call& CallTable::add(CallPtr call) {
   call->id = last_call_ = last_call_.next();
   unanswered_bytes_ += call->payload_bytes;
@@ -269,11 +283,9 @@ void CallTable::answer(Call& call, const Entry::Answered& answered) {
   calls::decode_outcome(answered.outcome(), outcome);
   if (answered.has_pinned()) call.answer.pinned = FileId::parse(answered.pinned().id());
   if (outcome.has_opened()) {
-    call.answer.opened = last_handle_ = last_handle_.next();
-    handles_.emplace_hint(handles_.end(), last_handle_,
-                          Handle{.server = call.server,
-                                 .capability = calls::encode(outcome.opened()),
-                                 .is_root = call.code == PERDURE_OP_ATTACH});
+    call.answer.opened = add_handle({.server = call.server,
+                                     .capability = calls::encode(outcome.opened()),
+                                     .is_root = call.code == PERDURE_OP_ATTACH});
   }
   if (outcome.error() == ESTALE) {
     const auto handle = handles_.find(call.handle);

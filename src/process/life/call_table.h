@@ -63,6 +63,8 @@ class CallTable {
   [[nodiscard]] CallPtr prepare(HandleId handle, const calls::Operation& operation);
   /// Drops the handle, and returns the call that tells its server. Null if that needs no telling.
   [[nodiscard]] CallPtr prepare_close(HandleId handle, const calls::Parting& parting = {});
+  /// Another handle to the object of a call that still has its request.
+  [[nodiscard]] HandleId add_handle_like(const Call& call);
   /// Gives it its ID.
   Call& add(CallPtr call);
 
@@ -84,6 +86,7 @@ class CallTable {
                                std::uint64_t sequence, const std::string* capability,
                                const calls::Operation& operation) const;
   [[nodiscard]] CallPtr restore(const SavedCall& saved) const;
+  HandleId add_handle(Handle handle);
 
   ProcessId process_;
   CallId last_call_;

@@ -66,6 +66,7 @@ class LockedOutside final : public outside::Outside {
   [[nodiscard]] std::span<const CallId> take_news() override { return locked()->take_news(); }
   void cancel(CallId call) override { return locked()->cancel(call); }
   void forget(CallId call) override { return locked()->forget(call); }
+  void abandon(CallId call) override { return locked()->abandon(call); }
   void close(HandleId handle) override { return locked()->close(handle); }
   void expect_late_writes(HandleId handle) override { return locked()->expect_late_writes(handle); }
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override {

@@ -166,33 +166,30 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   }
   table_->answer(call, answered);
   const calls::Outcome& outcome = call.answer.outcome;
-  if ((call.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE && outcome.error() == 0) {
-    upgrade_point_.on_message_taken();
-  }
+  if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();
   if (call.server != nullptr) call.server->note(answered.seen());
   takes_.on_answered(call, outcome);
   release_held(call.handle);
   if (!call.forgotten) return announce(call.id);
-  if (!is_old_emulation_) give_back(call);
+  give_back(call);
   const std::optional<HandleId> unwanted = call.answer.opened;
   table_->erase(call.id);
   if (unwanted) close(*unwanted);
 }
 
 void LoggedCalls::give_back(const Call& call) {
+  if (is_old_emulation_ || !call.has_message()) return;
   const calls::Outcome& got = call.answer.outcome;
-  const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
-  const bool is_message = call.target == SavedCall::SERVER &&
-                          (code == PERDURE_OP_TAKE || code == PERDURE_OP_DEQUEUE) &&
-                          got.error() == 0 && !got.numbers().empty() && !got.strings().empty();
-  const auto handle = table_->handles().find(call.handle);
-  if (!is_message || handle == table_->handles().end() || handle->second.is_stale) return;
+  // A close lets go of what was taken.
+  if (call.is_take() && !table_->handles().contains(call.handle)) return;
+  // The call's own handle may be closed, or held up by a wait for this very message.
+  const HandleId spare = table_->add_handle_like(call);
   CallPtr back = table_->prepare(
-      call.handle, code == PERDURE_OP_TAKE
-                       ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0)})
-                       : calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)}));
+      spare, call.is_take() ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0)})
+                            : calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)}));
   back->forgotten = true;
   start(std::move(back));
+  close(spare);
 }
 
 void LoggedCalls::announce(CallId id) {
@@ -237,6 +234,11 @@ void LoggedCalls::forget(CallId id) {
   if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
 }
 
+void LoggedCalls::abandon(CallId id) {
+  if (const Call* call = table_->find(id)) give_back(*call);
+  forget(id);
+}
+
 void LoggedCalls::close(HandleId handle) {
   release_held(handle);
   if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle))) {
@@ -260,7 +262,8 @@ bool LoggedCalls::awaits_host() const {
 
 bool LoggedCalls::has_writes_outstanding() const {
   return table_->has_unanswered([](const Call& call) {
-    return call.has_effect() && !call.may_wait() && call.code != PERDURE_OP_CLOSE;
+    // The process's end undoes a take, and does what a close would.
+    return call.has_effect() && call.code != PERDURE_OP_TAKE_WAIT && call.code != PERDURE_OP_CLOSE;
   });
 }
 

@@ -42,6 +42,7 @@ class LoggedCalls {
   void set_timeout(CallId id, Duration allowance);
   void cancel(CallId id);
   void forget(CallId id);
+  void abandon(CallId id);
   void close(HandleId handle);
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();
@@ -80,7 +81,7 @@ class LoggedCalls {
     return tape_.divergence() ? nullptr : dispatcher_.get();
   }
   void on_answered(Call& call, const Entry::Answered& answered);
-  /// Returns to its queue any message that a forgotten call has got, if the handle is still open.
+  /// Returns to its queue any message that the call has got.
   void give_back(const Call& call);
   void announce(CallId id);
 

@@ -123,6 +123,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] std::span<const CallId> take_news() override { return calls_.take_news(); }
   void cancel(CallId id) override { calls_.cancel(id); }
   void forget(CallId id) override { calls_.forget(id); }
+  void abandon(CallId id) override { calls_.abandon(id); }
   void close(HandleId handle) override { calls_.close(handle); }
   void expect_late_writes(HandleId handle) override { takes_.on_change_for(handle); }
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override {

@@ -14,6 +14,8 @@ bool is_waiting_change(const Call& call) {
   return call.may_wait() && call.is_write() && !is_waiting_take(call);
 }
 
+bool is_uncollected_dequeue(const Call& call) { return call.has_message() && !call.is_take(); }
+
 }  // namespace
 
 void UpgradePoint::restore(const Image& image) {
@@ -31,10 +33,6 @@ void UpgradePoint::on_change() {
   end_trial();
 }
 
-bool UpgradePoint::is_take(const Call& call) {
-  return (call.code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE;
-}
-
 void UpgradePoint::end_trial() {
   if (std::exchange(is_on_trial_, false)) on_first_change_();
 }
@@ -48,7 +46,8 @@ bool UpgradePoint::begin_saving(Mark mark) {
 bool UpgradePoint::is_reached(const CallTable& table, bool is_waiting) const {
   const bool is_idle = is_waiting && is_idle_since_point_ && table.has_unanswered(is_waiting_take);
   return (stands_at_point_ || is_idle) && !has_untaken_signal_ &&
-         !table.has_unanswered(is_waiting_change);
+         !table.has_unanswered(is_waiting_change) &&
+         std::ranges::none_of(table.calls(), is_uncollected_dequeue);
 }
 
 }  // namespace perdure::process

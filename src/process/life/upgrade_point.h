@@ -30,7 +30,7 @@ class UpgradePoint {
   /// Before a call with an effect is recorded.
   void on_call(const Call& call) {
     if ((is_idle_since_point_ || is_on_trial_) && !call.leaves_no_trace) on_change();
-    if (is_on_trial_ && is_take_a_change_ && is_take(call)) end_trial();
+    if (is_on_trial_ && is_take_a_change_ && call.is_take()) end_trial();
   }
   /// Before any other change is.
   void on_change();
@@ -60,7 +60,6 @@ class UpgradePoint {
   }
 
  private:
-  [[nodiscard]] static bool is_take(const Call& call);
   void end_trial();
 
   bool is_held_ = false;

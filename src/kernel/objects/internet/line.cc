@@ -52,7 +52,10 @@ void Line::release() {
   const CallId opening{state_.opening()};
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
-    lines_.close_in_order(opening);
+    const std::uint64_t resumes = vfs_.outside().resumes().count;
+    const bool is_sending = state_.resumes() == resumes &&
+                            std::ranges::any_of(state_.sends(), &SavedLine::Send::size);
+    lines_.close_in_order(opening, is_sending ? std::optional(resumes) : std::nullopt);
   } else {
     vfs_.release(opening);
   }
@@ -184,8 +187,10 @@ Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
   if (state_.input().empty()) {
     if (state_.input_error() != 0) return fail(take_error());
     if (!state_.input_ended()) return files::waiting();
-    // The host tells of a reset only once, and may have told a send.
-    if (state_.output_error() == ECONNRESET) return fail(ECONNRESET);
+    // The host tells of an error only once, and may have told a send. EPIPE follows a clean end.
+    const int error = state_.output_error();
+    const bool was_cut = state_.is_stream() && error != 0 && error != EPIPE;
+    if (error == ECONNRESET || (was_cut && !vfs_.is_old_emulation())) return fail(error);
     return Socket::Message{};
   }
   SavedLine::Piece& first = *state_.mutable_input(0);

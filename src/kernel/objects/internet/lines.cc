@@ -23,8 +23,13 @@ bool Lines::advance(Closing& closing) {
   }
   const outside::Answer* answer = outside_.answer(closing.call);
   if (answer == nullptr) return false;
-  if (answer->outcome.error() == ETIMEDOUT && !std::exchange(has_dropped_bytes_, true)) {
-    outside_.report("a peer stopped reading from a closed socket, and was reset with bytes unsent");
+  const int error = answer->outcome.error();
+  const bool was_cut =
+      error != 0 && closing.sending_in && *closing.sending_in != outside_.resumes().count;
+  if ((error == ETIMEDOUT || was_cut) && !std::exchange(has_dropped_bytes_, true)) {
+    outside_.report(
+        was_cut ? "a resume reset a closed socket, which may have had bytes unsent"
+                : "a peer stopped reading from a closed socket, and was reset with bytes unsent");
   }
   outside_.forget(closing.call);
   return true;
@@ -41,6 +46,7 @@ SavedLines Lines::save() const {
     SavedLines::Closing& entry = *saved.add_closing();
     entry.set_opening(closing.opening.value());
     entry.set_call(closing.call.value());
+    if (closing.sending_in) entry.set_sending_in(*closing.sending_in);
   }
   saved.set_has_dropped_bytes(has_dropped_bytes_);
   return saved;
@@ -48,7 +54,8 @@ SavedLines Lines::save() const {
 
 void Lines::restore(const SavedLines& saved) {
   for (const SavedLines::Closing& entry : saved.closing()) {
-    closing_.push_back({CallId{entry.opening()}, CallId{entry.call()}});
+    closing_.push_back({CallId{entry.opening()}, CallId{entry.call()},
+                        entry.has_sending_in() ? std::optional(entry.sending_in()) : std::nullopt});
   }
   has_dropped_bytes_ = saved.has_dropped_bytes();
 }

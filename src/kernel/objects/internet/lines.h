@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -22,13 +23,16 @@ class Lines {
   void add(CallId opening, Line& line) { open_.emplace(opening, &line); }
   void remove(CallId opening) { open_.erase(opening); }
   /// Ends the stream behind its last byte, and then forgets that call. Any other end is a reset.
-  void close_in_order(CallId opening) { closing_.push_back({opening}); }
+  /// `sending_in` is the count of resumes, if the host has yet to take some of its bytes.
+  void close_in_order(CallId opening, std::optional<std::uint64_t> sending_in) {
+    closing_.push_back({opening, {}, sending_in});
+  }
 
   /// Call at the start and end of each step and wake. It acts on answered sends, which would
   /// otherwise fill the table of calls, and moves the closes on.
   void tidy();
   /// For an image that ends. It blocks until the host has taken all that was sent, and fails if a
-  /// peer was ever given up on.
+  /// peer was ever given up on, or cut off by a resume after the close.
   [[nodiscard]] Result<> check_drained() const;
 
   [[nodiscard]] SavedLines save() const;
@@ -39,6 +43,7 @@ class Lines {
     CallId opening;
     /// 0 until it has been started.
     CallId call;
+    std::optional<std::uint64_t> sending_in;
   };
 
   /// True once it is over.
