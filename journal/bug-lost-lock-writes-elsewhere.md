@@ -9,13 +9,13 @@ past its term. Once resumed, it overwrote the second's update, and both reported
 
 **Fix.** After a resume, a change on any other mount, a write through the client library and a TCP connection to the
 outside first ask each lock's server whether the lock still stands. If not, they fail with `EIO` until the lock is
-closed or unlocked. The stub starts no calls by itself meanwhile.
+closed or unlocked. A holder that runs on, cut off from the lock's server, asks too: a renewal now names the lease's token, and such a change
+goes ahead unasked only within three quarters of a term from when that renewal was sent. The stub starts no calls by itself while a lock is held.
 
 **Test.** `tests/e2e/test_lost_locks.py`.
 
-**Cost.** One more round trip for each server with locks, after each resume, and such changes wait while that server is
-down. A call that had started before the loss is not fenced, nor is one from a holder that runs on while it is cut off
-from the lock's server.
+**Cost.** A log entry for each such change under a lock, and a round trip after a resume or before the first renewal. Neither was measured. Such
+changes wait once the lock's server has been away for most of a term, since that looks the same as being cut off. A call that had started before the loss is not fenced.
 
 **Failed attempts.** None.
 

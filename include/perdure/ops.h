@@ -36,7 +36,8 @@ enum {
   PERDURE_OP_LEASE_RENEW = 0x06,
   /* (token) -> (). ENOLCK if the lease has ended. */
   PERDURE_OP_LEASE_RELEASE = 0x07,
-  /* Sent by the runtime, with no handle. Starts a new term of the process's standing lease. */
+  /* Sent by the runtime, with no handle. Starts a new term of the process's standing lease.
+   * () -> (its token, or 0 if it has none) */
   PERDURE_OP_STAND_BY = 0x08 | PERDURE_OP_READ_BIT,
   /* Sent by an operator's command, with no handle, and refused to programs: who holds which leases
    * and locks. (; a HoldingsQuery) -> (; Holdings), both of src/calls/holdings.proto. */

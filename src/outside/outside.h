@@ -92,6 +92,11 @@ class Outside {
   virtual std::string read_random(std::size_t count) = 0;
   /// So does this. It gives what `look` finds out about the host, or found in an earlier life.
   virtual std::string observe(const std::function<std::string()>& look) { return look(); }
+  /// And this. True if the process's standing lease on that server has this token, and is known to
+  /// last a while longer.
+  virtual bool read_lease_is_fresh(const std::string& /*server*/, std::uint64_t /*token*/) {
+    return true;
+  }
 
   /// Before and after each run of a program. The readings of a whole run cost one log entry.
   /// `has_cpu_time` says that some may be of a CPU clock, which must then never go back behind

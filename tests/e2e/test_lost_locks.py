@@ -1,5 +1,6 @@
 """A process that has lost a lock on one server, and would change something on another."""
 
+import fcntl
 import socket
 
 import pytest
@@ -102,3 +103,36 @@ def test_a_grant_that_is_read_after_a_resume_may_have_lapsed(empty_site):
     site.run("wait", "first")
     # The second is the answer if the pause came before the request had left the node.
     assert site.run("logs", "first").stdout.split()[-1] in ("EIO", "EAGAIN")
+
+
+BUSY_HOLDER = """
+import errno, fcntl, os
+lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+data = os.open("/data/count", os.O_WRONLY | os.O_CREAT)
+print("locked", flush=True)
+try:
+    while True:
+        os.write(data, b"1")
+        os.fstat(data)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+
+
+def test_a_holder_that_runs_on_without_its_locks_server_stops_changing_others(empty_site):
+    site = empty_site.up(nodes=1, storage=2)
+    site.run("run", "--detach", "--name", "holder", "--lock-term", 1, "--mount", "/locks=storage-0",
+             "--mount", "/data=storage-1", "--", "/usr/bin/python3", "-c", BUSY_HOLDER)
+    site.wait_for_lines("holder", 1)
+    site.kill("storage-0")
+    site.wait_for("holder", lambda process: "storage-0" in (process.get("waiting_for") or ""))
+
+    with open(site.dir / "storage-0" / "files" / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        before = site.run("storage", "cat", "--server", "storage-1", "count").stdout
+        site.run("up")
+        site.run("wait", "holder")
+
+    assert site.run("logs", "holder").stdout.split() == ["locked", "EIO"]
+    assert site.run("storage", "cat", "--server", "storage-1", "count").stdout == before

@@ -96,6 +96,22 @@ TEST(Mount, AStaleFileStaysStaleButCanBeOpenedAgain) {
   EXPECT_EQ(error_of(process.read(old, 4)), ESTALE);
 }
 
+TEST(Mount, AnotherFolderOfItsNameDoesNotBecomeTheMount) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.enter("/data"));
+  const Path archive = process.shared().parent_path() / "archive";
+  std::filesystem::rename(process.shared(), archive);
+  std::filesystem::create_directory(process.shared());
+
+  process.outside.storage.make_handles_stale();
+
+  EXPECT_EQ(error_of(process.write_whole("result", "first")), ESTALE);
+  EXPECT_EQ(error_of(process.write_whole("/data/result", "first")), ESTALE);
+  EXPECT_TRUE(std::filesystem::is_empty(process.shared()));
+  std::filesystem::rename(archive, process.shared());
+  EXPECT_TRUE(process.write_whole("result", "first"));
+}
+
 TEST(Mount, NothingIsLeftOpenOrRememberedOnceFilesAreClosed) {
   Process process({"/data"});
   ASSERT_TRUE(process.write_whole("/data/f", "text"));

@@ -55,11 +55,24 @@ Result<HandleId> Mount::attached_root() {
   const outside::Answer* answer = outside.answer(*attaching_);
   if (answer == nullptr) return blocked();
 
-  root_ = answer->opened;
+  const std::optional<HandleId> opened = answer->opened;
   const int error = answer->outcome.error();
+  const calls::Capability folder = answer->outcome.opened();
   outside.forget(*std::exchange(attaching_, std::nullopt));
-  if (!root_) return fail(error != 0 ? error : EIO);
-  return *root_;
+  if (!opened) return fail(error != 0 ? error : EIO);
+  if (is_another(folder)) {
+    services_.released_handles.push_back(*opened);
+    return fail(ESTALE);
+  }
+  volume_ = folder.volume();
+  object_ = folder.object();
+  return root_.emplace(*opened);
+}
+
+/// Another volume is one that an operator has bound, and a server checks its own root.
+bool Mount::is_another(const calls::Capability& folder) const {
+  return !services_.is_old_emulation() && object_ != 0 && folder.object() != object_ &&
+         folder.volume() == volume_ && spec().folder().find_first_not_of('/') != std::string::npos;
 }
 
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
@@ -359,12 +372,16 @@ Result<> Mount::link(Place& from, Place& to) {
 SavedVfs::Mount Mount::save() const {
   SavedVfs::Mount saved;
   saved.set_root(root_.value_or(HandleId{}).value());
+  saved.set_volume(volume_);
+  saved.set_object(object_);
   saved.set_attaching(attaching_.value_or(CallId{}).value());
   return saved;
 }
 
 void Mount::restore(const SavedVfs::Mount& saved) {
   if (saved.root() != 0) root_ = HandleId{saved.root()};
+  volume_ = saved.volume();
+  object_ = saved.object();
   if (saved.attaching() != 0) attaching_ = CallId{saved.attaching()};
 }
 

@@ -92,7 +92,9 @@ class Mount final : public FileSystem {
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
+  /// ESTALE while another folder has taken the place of the one that was attached before.
   Result<HandleId> attached_root();
+  [[nodiscard]] bool is_another(const calls::Capability& folder) const;
   Result<FileRef> file_from(Memo& memo, const Reply& reply, int flags, std::string path);
 
   Services& services_;
@@ -101,6 +103,9 @@ class Mount final : public FileSystem {
   int index_;
   std::uint64_t device_;
   std::optional<HandleId> root_;
+  /// Of the folder that was last attached. The object is 0 if that is not known.
+  std::string volume_;
+  std::uint64_t object_ = 0;
   /// Shared by all the threads that wait for the root.
   std::optional<CallId> attaching_;
 };

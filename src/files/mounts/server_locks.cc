@@ -134,8 +134,11 @@ const ServerLocks::Owner* ServerLocks::any_holder() const {
 }
 
 bool ServerLocks::needs_confirming() const {
-  return !services_.is_old_emulation() && any_holder() != nullptr &&
-         confirmed_in_ != services_.outside.resumes().count;
+  return !services_.is_old_emulation() && any_holder() != nullptr;
+}
+
+const std::string& ServerLocks::server() const {
+  return std::ranges::find(all_, this, [](const auto& one) { return &one.second; })->first;
 }
 
 Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
@@ -143,6 +146,10 @@ Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
   const Owner& holder = *any_holder();
   const std::uint64_t resumes = services_.outside.resumes().count;
   const Key key("confirm for elsewhere", holder.handle.value(), resumes);
+  if (!memo.started(key) && confirmed_in_ == resumes &&
+      services_.outside.read_lease_is_fresh(server(), holder.token)) {
+    return {};
+  }
   const outside::Answer* answer = TRY(memo.ask(key, [&] {
     calls::Operation probe = make_operation(PERDURE_OP_PROBE);
     probe.set_lease_token(holder.token);

@@ -51,7 +51,7 @@ class ServerLocks {
   /// asks the server only after a resume or a refusal.
   Result<> confirm(Memo& memo, HandleId handle);
   /// Before a change on another server, which cannot check the token: the same, for the locks that
-  /// are still open.
+  /// are still open. It also asks if the node has not renewed their lease lately.
   Result<> confirm_for_elsewhere(Memo& memo);
   [[nodiscard]] bool needs_confirming() const;
   /// Before a change on this server: does that for each of the others.
@@ -85,6 +85,7 @@ class ServerLocks {
   [[nodiscard]] std::uint64_t token() const;
   /// One that holds something and has not left, or null.
   [[nodiscard]] const Owner* any_holder() const;
+  [[nodiscard]] const std::string& server() const;
   Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
   /// True once it holds nothing on the server.
   bool release(LockOwner id, Owner& owner);

@@ -48,8 +48,8 @@ bool is_writable(const Syscall& call, Address address, std::size_t size) {
   return call.process().space->memory().accessible(address, size, PROT_WRITE) == size;
 }
 
-/// A lock on a mount may guard anything, so a holder that has lost it starts no write, but for those
-/// that give a message back.
+/// A lock on a mount may guard anything, so a holder that has lost it starts no write, but for
+/// those that give a message back.
 bool needs_locks(const perdure_request& request) {
   const bool gives_back =
       request.code == PERDURE_OP_OPEN_QUEUE || request.code == PERDURE_OP_RELEASE ||

@@ -284,8 +284,8 @@ Result<Outcome> Executor::perform(const Call& call) {
     case PERDURE_OP_LEASE_RELEASE:
       return volume_.leases.release(call);
     case PERDURE_OP_STAND_BY:
-      volume_.leases.renew_standing(call.holder.process);
-      return success();
+      return success(
+          {static_cast<std::int64_t>(volume_.leases.renew_standing(call.holder.process))});
     case PERDURE_OP_HOLDINGS:
       return list_holdings(call);
     default:

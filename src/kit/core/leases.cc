@@ -56,8 +56,10 @@ Result<std::uint64_t> Leases::stand(ProcessId process, Duration term) {
   return *token;
 }
 
-void Leases::renew_standing(ProcessId process) {
-  if (const auto token = standing_token(process)) start_term(*token);
+std::uint64_t Leases::renew_standing(ProcessId process) {
+  const std::optional<Token> token = standing_token(process);
+  if (token) start_term(*token);
+  return token.value_or(0);
 }
 
 bool Leases::is_standing(ProcessId process) const {

@@ -30,7 +30,8 @@ class Leases {
 
   /// Standing leases, as Context describes them. Each belongs to its process's handle 0.
   Result<std::uint64_t> stand(ProcessId process, Duration term);
-  void renew_standing(ProcessId process);
+  /// Gives its token, or 0 if the process has none.
+  std::uint64_t renew_standing(ProcessId process);
   [[nodiscard]] bool is_standing(ProcessId process) const;
   void revoke(ProcessId process);
 

@@ -6,7 +6,6 @@
 
 #include "io/strand_loop.h"
 #include "process/life/checkpointer.h"
-#include "process/life/lock_keeper.h"
 #include "process/life/locked_outside.h"
 #include "process/life/output_pace.h"
 #include "process/life/restorer.h"
@@ -192,7 +191,7 @@ class Life {
   LockedOutside kernels_outside_{outside_};
   UpgradePoint& point_ = outside_.upgrade_point();
   Checkpointer checkpointer_;
-  LockKeeper lock_keeper_{facilities_, history_};
+  LockKeeper& lock_keeper_ = outside_.lock_keeper();
   OutputPace pace_{facilities_.loop, [this] { checkpointer_.request(); }};
   Weight weight_;
   /// Operators' commands that wait for the life to settle.

@@ -18,6 +18,9 @@ class LockedOutside final : public outside::Outside {
   std::string observe(const std::function<std::string()>& look) override {
     return locked()->observe(look);
   }
+  bool read_lease_is_fresh(const std::string& server, std::uint64_t token) override {
+    return locked()->read_lease_is_fresh(server, token);
+  }
   outside::LoanTerms lend() override { return locked()->lend(); }
   void take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
                      std::string_view output) override {

@@ -109,6 +109,13 @@ std::string LoggedOutside::observe(const std::function<std::string()>& look) {
   return entry == nullptr ? std::string() : entry->observed();
 }
 
+bool LoggedOutside::read_lease_is_fresh(const std::string& server, std::uint64_t token) {
+  const Entry* entry = tape_.observe(Entry::kObserved, token, [&](Entry& fresh) {
+    fresh.set_observed(lock_keeper_.is_fresh(server, token) ? "y" : "");
+  });
+  return entry != nullptr && !entry->observed().empty();
+}
+
 outside::LoanTerms LoggedOutside::lend() {
   streams_.on_loan();
   outside::LoanTerms terms = clocks_.lend();

@@ -5,6 +5,7 @@
 
 #include "outside/outside.h"
 #include "process/history/checkpoint_writer.h"
+#include "process/life/lock_keeper.h"
 #include "process/life/logged_calls.h"
 #include "process/life/logged_clocks.h"
 #include "process/life/logged_streams.h"
@@ -69,6 +70,7 @@ class LoggedOutside final : public outside::Outside {
     return streams_.retention_events(history_.log().clock().at(facilities_.loop.now()));
   }
 
+  [[nodiscard]] LockKeeper& lock_keeper() { return lock_keeper_; }
   [[nodiscard]] UpgradePoint& upgrade_point() { return upgrade_point_; }
   /// An upgrade has been asked for or withdrawn.
   void on_upgrade_changed() { has_changed_ = has_changed_ || is_parallel(); }
@@ -80,6 +82,7 @@ class LoggedOutside final : public outside::Outside {
   std::uint64_t read_resident_bytes() override;
   std::string read_random(std::size_t count) override;
   std::string observe(const std::function<std::string()>& look) override;
+  bool read_lease_is_fresh(const std::string& server, std::uint64_t token) override;
   outside::LoanTerms lend() override;
   void take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
                      std::string_view output) override;
@@ -167,6 +170,7 @@ class LoggedOutside final : public outside::Outside {
   LoggedClocks clocks_;
   LoggedStreams streams_;
   LoggedCalls calls_;
+  LockKeeper lock_keeper_{facilities_, history_};
 };
 
 }  // namespace perdure::process
