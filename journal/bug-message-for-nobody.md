@@ -28,4 +28,4 @@ success, but a message that was removed by then is gone. A checkpoint has one mo
 
 **Failed attempts.** None. Leaving it all to the node was rejected: a Python handler can raise after the result has been collected.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** A tester closed three takes unread, and the job was set aside at its limit. Such a delivery is no longer counted.

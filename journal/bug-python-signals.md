@@ -16,8 +16,8 @@ can end.
 
 **Test.** `tests/e2e/test_python_signals.py`.
 
-**Cost.** A message that is given back after a `dequeue` has a new ID, at the end of its queue. A job that is given back
-has had one more delivery. `try_take` and `try_dequeue` make two system calls and not one, which was not measured.
+**Cost.** A message that is given back after a `dequeue` has a new ID, at the end of its queue.
+`try_take` and `try_dequeue` make two system calls and not one, which was not measured.
 
 **Failed attempts.** The first version kept an error in a variable. That cycle kept a dropped call alive, and its wait
 with it. Keeping the message for the next `dequeue` was rejected: a handler that exits would still lose it.

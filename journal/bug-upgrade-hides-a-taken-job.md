@@ -4,11 +4,11 @@
 
 **Cause.** A take was no change, so the old process stayed dormant, and kept its message.
 
-**Fix.** A checkpoint counts the messages that its process holds. If the old program may hold any, the new one's first take is a change, and waits until they are back.
+**Fix.** A checkpoint counts the messages that its process holds. If the old program may hold any, the new one's first take or count of a queue is a change, and waits until they are back.
 
-**Test.** `test_a_taken_job_is_back_in_its_place`, and `test_a_take_is_no_change_if` for the other side.
+**Test.** `test_a_taken_job_is_back_in_its_place`, `test_a_taken_job_is_back_before`, and `test_a_take_is_no_change_if` for the other side.
 
 **Cost.** After such a take the old program cannot carry on. A process from release 0.1.0 is assumed to hold messages. A message that a queue hands to a waiting `take`
 at the very moment of the upgrade is not counted, and returns at the new program's first change or at the end of its watch.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.

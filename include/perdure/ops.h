@@ -138,7 +138,8 @@ enum {
   /* (term in ns) -> (). Starts a new term. ENOLCK if the last has run out. */
   PERDURE_OP_KEEP_TAKEN = 0x207,
   /* (message ID) -> (). As an ack, but the message returns, whatever the process has changed. The
-   * limit of deliveries still holds. */
+   * limit of deliveries still holds. With a second number of 1 the program was never given the
+   * message, and that delivery is not counted. */
   PERDURE_OP_RELEASE = 0x208,
   /* (message ID; reason) -> (). As an ack, but the message is set aside. */
   PERDURE_OP_SET_ASIDE = 0x209,

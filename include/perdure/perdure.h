@@ -99,7 +99,8 @@ int perdure_call(const struct perdure_request* request, struct perdure_result* r
 int perdure_collect(struct perdure_result* results, size_t capacity, void* buffer,
                     size_t buffer_size, int64_t deadline_ns, struct perdure_status* status);
 
-/* The call's result becomes ECANCELED, unless the server has already run it. */
+/* The call's result becomes ECANCELED, unless the server has already run it. That of a take which
+ * waits does so after a second without an answer, and any message that it has got goes back. */
 int perdure_cancel(int64_t call);
 
 /* Appends to one of this process's journals, whole or not at all. Returns a call whose result,

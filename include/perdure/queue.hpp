@@ -160,7 +160,7 @@ class Queue {
     return handle_.start<Job>(
         {code}, [queue = handle_](Reply reply) { return Job(std::move(reply), queue); },
         [queue = *this](const Reply& reply) {
-          queue.call_apart({PERDURE_OP_RELEASE, {reply.numbers.at(0)}});
+          queue.call_apart({PERDURE_OP_RELEASE, {reply.numbers.at(0), 1}});
         });
   }
   /// This queue's own handle may be under an ended lease, or held up by a wait.

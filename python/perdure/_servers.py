@@ -180,7 +180,7 @@ class Queue(_Client):
     def _release(self, job: Job) -> None:
         # A queue that has been closed has let go of it already.
         if self.handle.fileno() >= 0:
-            self._call_apart(Op.RELEASE, [job.id], [])
+            self._call_apart(Op.RELEASE, [job.id, 1], [])
 
     def _call_apart(self, code: Op, numbers: Sequence[int], strings: Sequence[Data]) -> None:
         """This queue's own handle may be closed, under an ended lease, or held up by a wait."""

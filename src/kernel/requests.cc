@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace perdure::kernel {
+namespace {
+
+constexpr Duration cancel_wait_max = 1s;
+
+}  // namespace
 
 void Requests::add(CallId call, Request request) {
   request.timing = request.timeout > 0ns;
@@ -20,6 +25,7 @@ void Requests::await(CallId call, Duration timeout) {
   Request& request = requests_.at(call);
   // A wait that a signal handler cut short carries on with what is left of its timeout.
   if (std::exchange(request.awaited, true) || outside_.answer(call) != nullptr) return;
+  if (request.is_giving_up) return;
   if (timeout == 0ns) {
     if (request.timing) return;
     timeout = request.timeout;
@@ -29,9 +35,19 @@ void Requests::await(CallId call, Duration timeout) {
   reindex(call);
 }
 
+void Requests::cancel(CallId call) {
+  Request& request = requests_.at(call);
+  if (request.journal_end || outside_.answer(call) != nullptr) return;
+  outside_.cancel(call);
+  if (!request.is_waiting_take || request.is_giving_up || !outside_.has_room_to_abandon()) return;
+  request.is_giving_up = request.timing = true;
+  outside_.set_timeout(call, cancel_wait_max);
+  reindex(call);
+}
+
 void Requests::on_reported(CallId call) {
   ready_.erase(call);
-  if (outside_.answer(call) != nullptr) {
+  if (outside_.answer(call) != nullptr || requests_.at(call).is_giving_up) {
     requests_.erase(call);
     outside_.forget(call);
   } else {
@@ -106,6 +122,8 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_timing(request.timing);
     entry.set_awaited(request.awaited);
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
+    entry.set_is_waiting_take(request.is_waiting_take);
+    entry.set_is_giving_up(request.is_giving_up);
   }
 }
 
@@ -115,6 +133,8 @@ void Requests::restore(const SavedKernel& saved) {
     request = {entry.owner(), HandleId{entry.handle()}, Duration{entry.timeout_ns()},
                entry.timing(), entry.awaited()};
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
+    request.is_waiting_take = entry.is_waiting_take();
+    request.is_giving_up = entry.is_giving_up();
   }
   indexed_ = false;
 }

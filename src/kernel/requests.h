@@ -27,6 +27,9 @@ struct Request {
   bool awaited = false;
   /// A journal write's result.
   std::optional<std::uint64_t> journal_end;
+  bool is_waiting_take = false;
+  /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
+  bool is_giving_up = false;
 };
 
 /// One image's Requests. It keeps an index of those with a result, so that none is ever scanned.
@@ -43,6 +46,8 @@ class Requests {
   /// Reserves the result for one waiter, whose `timeout` is as perdure_finish takes it.
   void await(CallId call, Duration timeout);
   void stop_awaiting(CallId call) { requests_.at(call).awaited = false; }
+  /// A take that its server does not then answer soon is abandoned, since it can be undone.
+  void cancel(CallId call);
   /// The program has been given the call's result. An outcome ends the request; a timeout does not.
   void on_reported(CallId call);
   /// Nobody will take these results. The calls themselves still run.

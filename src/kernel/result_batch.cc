@@ -31,13 +31,19 @@ bool ResultBatch::add(CallId id) {
   if (answer != nullptr && bytes_of(answer->outcome) > buffer_size_ - bytes_.size()) return false;
 
   perdure_result& result = results_.emplace_back(blank_result(id));
+  const Request& request = *call_.system().requests().find(id, call_.process().id);
+  if (answer == nullptr && request.is_giving_up) {
+    result.error = ECANCELED;
+    result.message = place("");
+    return true;
+  }
   if (answer == nullptr) {
     result.error = ETIMEDOUT;
     result.flags = PERDURE_TIMED_OUT;
     return true;
   }
   describe(result, *answer);
-  if (const auto end = call_.system().requests().find(id, call_.process().id)->journal_end) {
+  if (const auto end = request.journal_end) {
     result.number_count = 1;
     result.numbers[0] = static_cast<std::int64_t>(*end);
   }

@@ -48,7 +48,11 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   Requests& requests = call.system().requests();
   if (requests.full()) return fail(EAGAIN);
   const CallId id = TRY(call.outside().call(handle->id(), operation));
-  requests.add(id, {call.process().id, handle->id(), std::max(Duration{request.timeout_ns}, 0ns)});
+  requests.add(
+      id, {.owner = call.process().id,
+           .handle = handle->id(),
+           .timeout = std::max(Duration{request.timeout_ns}, 0ns),
+           .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT && !call.is_old_emulation()});
   return id;
 }
 

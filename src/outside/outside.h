@@ -161,6 +161,8 @@ class Outside {
   virtual void forget(CallId call) = 0;
   /// The same, for an answer that the program was never given. A message goes back to its queue.
   virtual void abandon(CallId call) { forget(call); }
+  /// A call that nobody waits for keeps its place among `calls_max` until it is answered.
+  [[nodiscard]] virtual bool has_room_to_abandon() const { return true; }
   /// Closes the handle behind its calls, without waiting.
   virtual void close(HandleId handle) = 0;
   /// The handle is about to close while the program may hold writes in buffers of its own. So the

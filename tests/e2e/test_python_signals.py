@@ -116,9 +116,10 @@ first = jobs.start_{way}()
 jobs.length()
 second = jobs.start_{way}()
 first.close()
-print(second.wait().body)
+message = second.wait()
+print(message.body, getattr(message, "deliveries", 1))
 """)
-    assert last_words(lone) == "b'invoice'"
+    assert last_words(lone) == "b'invoice' 1"
 
 
 def test_a_second_wait_gives_the_outcome_that_the_handler_came_before(lone):

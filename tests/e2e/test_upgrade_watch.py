@@ -92,6 +92,14 @@ def test_a_taken_job_is_back_in_its_place_before_the_new_program_takes_one(lone)
     assert lone.run("logs", "p").stdout.split() == ["v1", "v2", "a", "b", "c"]
 
 
+def test_a_taken_job_is_back_before_the_new_program_counts_its_queue(lone):
+    lone.run("queue", "enqueue", "jobs", "a")
+    start(lone, f"job = perdure.Queue.open('queue-0', 'jobs').take()\n{IDLE}")
+    lone.run("upgrade", "p", "--watch", 3600,
+             *python("v2", "print(*perdure.Queue.open('queue-0', 'jobs').length())"))
+    assert lone.run("logs", "p").stdout.split() == ["v1", "v2", "1", "0"]
+
+
 def test_a_take_is_no_change_if_the_old_program_holds_no_job(lone):
     for body in "ab":
         lone.run("queue", "enqueue", "jobs", body)

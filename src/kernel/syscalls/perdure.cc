@@ -175,9 +175,9 @@ Reply sys_collect(Syscall& call, Address results, std::size_t capacity, Address 
 
 Reply sys_cancel(Syscall& call, std::uint64_t number) {
   const CallId id{number};
-  const Request* request = call.system().requests().find(id, call.process().id);
-  if (request == nullptr) return fail(ENOENT);
-  if (!request->journal_end && call.outside().answer(id) == nullptr) call.outside().cancel(id);
+  Requests& requests = call.system().requests();
+  if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
+  requests.cancel(id);
   return 0;
 }
 

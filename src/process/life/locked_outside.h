@@ -70,6 +70,9 @@ class LockedOutside final : public outside::Outside {
   void cancel(CallId call) override { return locked()->cancel(call); }
   void forget(CallId call) override { return locked()->forget(call); }
   void abandon(CallId call) override { return locked()->abandon(call); }
+  [[nodiscard]] bool has_room_to_abandon() const override {
+    return locked()->has_room_to_abandon();
+  }
   void close(HandleId handle) override { return locked()->close(handle); }
   void expect_late_writes(HandleId handle) override { return locked()->expect_late_writes(handle); }
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override {

@@ -13,6 +13,7 @@ namespace perdure::process {
 namespace {
 
 constexpr std::size_t stream_read_bytes_max = 1 << 20;
+constexpr std::ptrdiff_t abandoned_calls_max = outside::calls_max / 4;
 
 bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
   const auto grants = [&](const std::string& pattern) {
@@ -129,6 +130,8 @@ CallId LoggedCalls::start(CallPtr prepared) {
   if (!prepared->is_answered && prepared->has_effect()) {
     takes_.on_call(*prepared);
     log_sending(*prepared, prepared->fingerprint);
+  } else if (!prepared->is_answered && prepared->target == SavedCall::SERVER) {
+    upgrade_point_.on_read(*prepared);
   }
   Call& call = table_->add(std::move(prepared));
   if (call.is_answered) {
@@ -185,7 +188,7 @@ void LoggedCalls::give_back(const Call& call) {
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
   CallPtr back = table_->prepare(
-      spare, call.is_take() ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0)})
+      spare, call.is_take() ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1})
                             : calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)}));
   back->forgotten = true;
   start(std::move(back));
@@ -237,6 +240,10 @@ void LoggedCalls::forget(CallId id) {
 void LoggedCalls::abandon(CallId id) {
   if (const Call* call = table_->find(id)) give_back(*call);
   forget(id);
+}
+
+bool LoggedCalls::has_room_to_abandon() const {
+  return std::ranges::count_if(table_->unanswered(), &Call::forgotten) < abandoned_calls_max;
 }
 
 void LoggedCalls::close(HandleId handle) {

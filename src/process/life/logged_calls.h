@@ -43,6 +43,7 @@ class LoggedCalls {
   void cancel(CallId id);
   void forget(CallId id);
   void abandon(CallId id);
+  [[nodiscard]] bool has_room_to_abandon() const;
   void close(HandleId handle);
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();

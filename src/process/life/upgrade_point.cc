@@ -33,6 +33,10 @@ void UpgradePoint::on_change() {
   end_trial();
 }
 
+bool UpgradePoint::counts_messages(const Call& call) {
+  return call.code == PERDURE_OP_QUEUE_LENGTH || call.code == PERDURE_OP_QUEUE_STATUS;
+}
+
 void UpgradePoint::end_trial() {
   if (std::exchange(is_on_trial_, false)) on_first_change_();
 }

@@ -32,7 +32,12 @@ class UpgradePoint {
     if ((is_idle_since_point_ || is_on_trial_) && !call.leaves_no_trace) on_change();
     if (is_on_trial_ && is_take_a_change_ && call.is_take()) end_trial();
   }
-  /// Before any other change is.
+  /// Before a read starts. A count of a queue would miss the old program's messages, as a take
+  /// would.
+  void on_read(const Call& call) {
+    if (is_on_trial_ && is_take_a_change_ && counts_messages(call)) end_trial();
+  }
+  /// Before any other change is recorded.
   void on_change();
   void on_message_taken() { is_idle_since_point_ = false; }
 
@@ -60,6 +65,7 @@ class UpgradePoint {
   }
 
  private:
+  [[nodiscard]] static bool counts_messages(const Call& call);
   void end_trial();
 
   bool is_held_ = false;

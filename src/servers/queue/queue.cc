@@ -239,10 +239,13 @@ class Queues final : public kit::Service {
       return fail(EMSGSIZE, "a reason holds at most {} bytes", reason_bytes_max);
     }
     const Number id = call.number(0);
-    const auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
+    auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
     if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
     if (call.code() == PERDURE_OP_ACK) {
       messages_->erase(taken->queue, id);
+    } else if (call.code() == PERDURE_OP_RELEASE && call.number(1) == 1) {
+      --taken->deliveries;
+      put_back(call.context, *taken);
     } else if (call.code() == PERDURE_OP_RELEASE) {
       try_again(call.context, *taken);
     } else {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`take(timeout=1)` is waiting when its server goes down. It must end soon after its timeout, and
+"""`dequeue(timeout=1)` is waiting when its server goes down. It must end soon after its timeout, and
 not only once the server is back. CONTROL=1 leaves the server up."""
 import os
 
@@ -11,7 +11,7 @@ jobs = perdure.Queue.open("queue-0", "jobs")
 print("ready", flush=True)
 while True:
     try:
-        jobs.take(timeout=1)
+        jobs.dequeue(timeout=1)
     except perdure.CallError:
         pass
     print("ended", flush=True)
@@ -25,4 +25,4 @@ if "CONTROL" not in os.environ:
 before = logs("taker").count("ended")
 until(lambda: logs("taker").count("ended") > before + 2, 15)
 ended = logs("taker").count("ended") - before
-verdict(ended > 2, f"{ended} takes of 1 s ended")
+verdict(ended > 2, f"{ended} dequeues of 1 s ended")

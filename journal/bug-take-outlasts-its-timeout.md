@@ -1,0 +1,20 @@
+# A take outlasted its timeout while its server was down
+
+**How it showed.** `take(timeout=1)` did not end until the queue's server was back.
+
+**Found by.** The review of release 0.1.0.
+
+**Cause.** At its timeout a take is cancelled, and only the server can say whether the cancel came in time.
+
+**Fix.** The program gets `ECANCELED` if the cancel has no answer for a second. The node keeps the call. If it turns out to have got a
+message, the node releases that, and the delivery is not counted. Programs that were built earlier get this too.
+
+**Test.** `tests/e2e/test_take_timeouts.py`.
+
+**Cost.** Such a take ends a second late. Each keeps a place in the table of calls until the server is back, so after 1,024 the next one waits as before.
+
+**Still open.** A `dequeue` still waits for its server. Giving its message back would change that message's place and ID, and a `kill` meanwhile would lose it.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it.

@@ -1,0 +1,27 @@
+"""A take with a timeout, whose server has stopped answering."""
+
+import pytest
+from test_python_signals import frozen, last_words, start
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_it_ends_and_the_message_that_it_had_got_goes_back_uncounted(lone, crashes):
+    start(lone, """
+import errno
+jobs.enqueue("tour")
+hold()
+for _ in range(2):
+    try: jobs.take(0.1)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)
+job = jobs.take()
+print(job.body, job.deliveries)
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 3)
+        if crashes:
+            lone.kill("node-0")
+    lone.run("up")
+
+    assert last_words(lone) == "b'tour' 1"
+    assert lone.run("logs", "program").stdout.split()[1:3] == ["ETIMEDOUT"] * 2
