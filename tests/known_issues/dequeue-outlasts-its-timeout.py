@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""`dequeue(timeout=1)` is waiting when its server goes down. It must end soon after its timeout, and
-not only once the server is back. CONTROL=1 leaves the server up."""
+"""`dequeue(timeout=1)` is waiting when its server goes down. It must end soon after its timeout,
+and not only once the server is back. CONTROL=1 leaves the server up."""
 import os
 
 from case import LIBRARY, PYTHON, kill, logs, perdure, ready, start, until, verdict

@@ -52,10 +52,8 @@ void Line::release() {
   const CallId opening{state_.opening()};
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
-    const std::uint64_t resumes = vfs_.outside().resumes().count;
-    const bool is_sending =
-        state_.resumes() == resumes && std::ranges::any_of(state_.sends(), &SavedLine::Send::size);
-    lines_.close_in_order(opening, is_sending ? std::optional(resumes) : std::nullopt);
+    const bool is_sending = std::ranges::any_of(state_.sends(), &SavedLine::Send::size);
+    lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt);
   } else {
     vfs_.release(opening);
   }

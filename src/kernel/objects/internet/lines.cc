@@ -19,6 +19,8 @@ bool Lines::advance(Closing& closing) {
     const auto call = outside_.ask_network(files::make_operation(outside::network_close, {socket}));
     if (!call) return false;
     closing.call = *call;
+    // One that was cut before its close could still have told the program.
+    if (closing.sending_in != outside_.resumes().count) closing.sending_in.reset();
     outside_.forget(closing.opening);
   }
   const outside::Answer* answer = outside_.answer(closing.call);

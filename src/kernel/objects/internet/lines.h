@@ -23,7 +23,8 @@ class Lines {
   void add(CallId opening, Line& line) { open_.emplace(opening, &line); }
   void remove(CallId opening) { open_.erase(opening); }
   /// Ends the stream behind its last byte, and then forgets that call. Any other end is a reset.
-  /// `sending_in` is the count of resumes, if the host has yet to take some of its bytes.
+  /// `sending_in` is the count of resumes at its opening, if the host has yet to take some of its
+  /// bytes.
   void close_in_order(CallId opening, std::optional<std::uint64_t> sending_in) {
     closing_.push_back({opening, {}, sending_in});
   }
