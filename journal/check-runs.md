@@ -11,6 +11,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 3 | `8836dc7` | 58986 | 45, `orphans` and `full_of_output` | about 90 to 130 | 86,975 | 3 | 120 | 42 | 32, 1, 37 | 1 |
 | 4 | `701dc41` | 50885 | 600, all | 45 to 199 | 891,000 | 109 | 1,753 | 371 | 65, 5, 0 | 1 |
 | 5 | `701dc41` | 31455 | 75, `rebind`, `full` and `power_all`, on one site, to try the changes below | not noted | 55,233 | 6 | 109 | 40 | 33, 0, 37 | not noted |
+| 6 | `e4d56ba` | 25167 | 420, 20 kinds, on one site | 40 at the start, 76 at the end | 276,933 | 31 | 769 | 177 | 35, 1, 34 | 1 |
 
 ## What broke
 
@@ -30,6 +31,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `queues` | 4 | No client reported one message, and it was not waiting at the end | Probably set aside, and not lost. The last that a client recorded before a power cut was a `take` on that queue, 30 ms after the enqueue. It was replaced during the outage. The queue had four more messages set aside than the record explains, but the check does not list them |
 | `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
 | `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
+| `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
 
 ## How the check was adapted
 
