@@ -9,14 +9,15 @@ replaced by the holder's older draft. After a power cut, a holder kept its lock 
 left no foreign bytes passed for the server's own.
 
 **Fix.** An intent says whether its caller held a lock, and when it called. A holder's overwrite, truncation, removal or rename is given up, with `EIO`,
-if the file has changed since its commit. After a power cut, a time that is over 2 s later than the holder's last call is another program's.
+if the file has changed since its commit. After a power cut, a time is another program's if it is over 2 s later than the holder's last call, or later than
+that of `applied` on the same disk.
 
-**Test.** `HoldersChange`, of which the four that bring in another program failed without the fix.
+**Test.** `HoldersChange`, of which the five that bring in another program failed without the fix.
 
 **Cost.** One unsynced write for each batch with a holder's edits; not measured. A power cut can cost a holder its lock if its last commit took over 2 s, or if
 the files' clock is that far ahead. Another's write that leaves the holder's own bytes is still missed if the kill falls while those are being applied. So is one
 in place to the target of a rename, after a power cut.
 
-**Failed attempts.** None.
+**Failed attempts.** With the rule of 2 s alone, a run of 105 power cuts with instant remounts still failed. With both, two runs of 146 passed.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** The same tester ran about 850 kills and power cuts on the first version, and saw no loss.

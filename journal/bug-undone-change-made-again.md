@@ -7,14 +7,14 @@ the next start made it again.
 
 **Cause.** A redo asked only whether the entry was there now.
 
-**Fix.** Each change of names is noted in `traces` as soon as it is made. If the folder's cache has lasted since, a redo does not make it again, and the
-caller gets `EIO` with an unknown effect.
+**Fix.** Each change of names is noted in `traces` as soon as it is made. If the folder's cache has lasted since, a redo does not make it again. A new entry
+is also noted just before, with its folder's time of change. If the server died between the two notes and that time has changed, the caller gets `EIO`
+with an unknown effect.
 
-**Test.** `LookAlike.AChangeThatAnotherProgramHasUndoneIsNotMadeAgain`, which failed without the fix.
+**Test.** `LookAlike.AChangeThatAnotherProgramHasUndoneIsNotMadeAgain` and `NorOneThatTheServerDiedInMaking`, which failed without the fix.
 
-**Cost.** One unsynced write for each change of names; not measured. It does not cover a kill between the change and its note, nor a power cut, after
-which a change that was undone looks like one that was lost.
+**Cost.** Up to two unsynced writes for each change of names; not measured. After a power cut, a change that was undone still looks like one that was lost.
 
-**Failed attempts.** None.
+**Failed attempts.** The note afterwards was not enough: a kill takes effect as the system call returns.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the clients ran a spool's consumer through 1,355 kills, and found that: 16 entries came twice.

@@ -1,5 +1,6 @@
 // One bit of a stopped ledger's database flips. It must give the true answer, or none.
 
+#include "kit/sqlite/database.h"
 #include "tests/kit/support/world.h"
 
 namespace perdure::testing {
@@ -65,6 +66,24 @@ TEST_F(LedgerRot, InTheNameOfAnAccount) { expect_no_wrong_answer("customer", bal
 
 TEST_F(LedgerRot, InAnEntry) {
   expect_no_wrong_answer("for the tour", make_operation(PERDURE_OP_ENTRIES, {0, 10}));
+}
+
+TEST_F(LedgerRot, InThePagesCountOfRows) {
+  using kit::sqlite::Database;
+  const Path file = ledger.folder / "server.db";
+  const auto start = Database::open(file, Database::Mode::read_only)
+                         .value()
+                         ->value<std::size_t>(
+                             "SELECT (rootpage - 1) * page_size FROM sqlite_master, "
+                             "pragma_page_size WHERE name = 'entries_by_key'");
+  std::string bytes = read_file(file).value();
+  ASSERT_EQ(std::exchange(bytes.at(start.value() + 4), 0), 1);
+  ASSERT_TRUE(replace_file(file, bytes));
+
+  const auto started = ledger.try_start();
+
+  ASSERT_FALSE(started);
+  EXPECT_THAT(started.error().message, HasSubstr("is damaged"));
 }
 
 TEST_F(LedgerRot, InAKey) { expect_no_wrong_answer("invoice-9", payment); }

@@ -140,6 +140,33 @@ TEST_F(HostsLocks, NorWhatItHasOnlyReadOnToTheEndOf) {
   EXPECT_EQ(call(counter, PERDURE_OP_WRITE, {0}, {"6\n"}).error(), EIO);
 }
 
+TEST_F(HostsLocks, NorWhatWasPutThereWithAnOlderTime) {
+  const auto expect_refusal_after = [&](bool is_clean, std::string_view command) {
+    ASSERT_TRUE(
+        shell("cd server/files && echo 5 >count && echo 6 >next && touch -d 2020-01-01 next"));
+    ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+    is_clean ? stop() : kill();
+    wait_for_file_clock();
+    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
+    wait_for_file_clock();
+    restart();
+    EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO) << command;
+    ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
+  };
+  expect_refusal_after(true, "cp -p next count");
+  expect_refusal_after(false, "cp -p next draft && mv draft count");
+}
+
+TEST_F(HostsLocks, NorWhatWasChangedBeforeTheMachineWasRebooted) {
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  ASSERT_TRUE(shell("touch -d 2020-01-02 server/files/count"));
+  kill();
+  ASSERT_TRUE(shell("find server -maxdepth 1 -type f -exec touch -d 2020-01-01 {} +"));
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO);
+}
+
 /// The server dies with a holder's change committed and not made.
 class HoldersChange : public HostsLocks {
  protected:
@@ -201,6 +228,16 @@ TEST_F(HoldersChange, ReplacesAndRemovesNothingNewer) {
   ASSERT_TRUE(shell("printf ' and more' >> server/files/list"));
   expect_it_given_up();
   EXPECT_EQ(get("list"), "theirs and more");
+}
+
+TEST_F(HoldersChange, ThatAnotherHasMadeTooAtOnceAfterAPowerCutCostsTheLock) {
+  die_in(file_, PERDURE_OP_WRITE, {0}, {"next"});
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  put("db", "nexttheirs");
+
+  restart();
+
+  EXPECT_THAT(revoked_, SizeIs(1));
 }
 
 TEST_F(HoldersChange, ThatAnotherHasMadeTooAfterAPowerCutCostsTheLock) {

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 #include "tests/storage/loop_disk.h"
 
@@ -90,7 +91,8 @@ TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
     apply();
     kill();
     ASSERT_TRUE(shell(fmt::format("cd server/files && {}", undo)));
-    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO)) << undo;
+    EXPECT_EQ(errors_after_restart(), std::vector<int>(code == PERDURE_OP_REMOVE ? 1 : 0, EIO))
+        << undo;
     EXPECT_EQ(describe_tree(files()), before) << undo;
   };
   put("data", "");
@@ -102,6 +104,24 @@ TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
   undo_after(PERDURE_OP_LINK, {}, {"data", "name"}, "rm name");
   undo_after(PERDURE_OP_RENAME, {0}, {"data", "moved"}, "mv moved data");
   undo_after(PERDURE_OP_REMOVE, {0}, {"data"}, "ln twin data");
+}
+
+TEST_F(LookAlike, NorOneThatTheServerDiedInMaking) {
+  put("data", "");
+  const auto take_after = [&](std::uint32_t code, Numbers numbers, Strings strings) {
+    commit_call(root_, code, numbers, strings);
+    lose_what_follows({"linkat", "renameat2"}, folder() / "traces", [&] { apply(); });
+    kill();
+    wait_for_file_clock();
+    ASSERT_TRUE(fs::remove(files() / "entry"));
+    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+    EXPECT_THAT(describe_tree(files()), ElementsAre(Key("data")));
+  };
+
+  take_after(PERDURE_OP_MAKE_FOLDER, {0755}, {"entry"});
+  take_after(PERDURE_OP_SYMLINK, {}, {"entry", "data"});
+  take_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"entry"});
+  take_after(PERDURE_OP_LINK, {}, {"data", "entry"});
 }
 
 TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {

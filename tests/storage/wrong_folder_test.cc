@@ -220,6 +220,17 @@ TEST_F(OldCopy, ChangesNoNameAfterARebind) {
   EXPECT_FALSE(fs::exists(disk_ / "lock"));
 }
 
+TEST_F(OldCopy, ARebindSavesALastWriteWhoseTimesWereNotRecorded) {
+  wait_for_file_clock();
+  kill();
+  lose_bytes("plan", "");
+  fs::remove(folder() / "applied");
+  fs::remove(folder() / "traces");
+  ASSERT_TRUE(start_unadmitted(true));
+  EXPECT_THAT(describe_tree(folder() / "superseded"),
+              ElementsAre(::testing::Pair(::testing::_, HasSubstr("confirmed"))));
+}
+
 TEST_F(OldCopy, ARebindStillRedoesWhatNobodyHasOverwritten) {
   // This batch records the times that the append left.
   open("other");

@@ -60,6 +60,11 @@ class Damage : public Scenario {
         {"zeros behind the head",
          [](auto& files, auto& name, auto) { overwrite(files[name], sector_bytes, SIZE_MAX, 0); }},
         {"missing", [](auto& files, auto& name, auto) { files.erase(name); }},
+        {"missing and no record",
+         [](auto& files, auto& name, auto) {
+           files.erase(name);
+           files.erase("last-log-0");
+         }},
         {"all missing",
          [](auto& files, auto&, auto) {
            std::erase_if(files, [](auto& file) { return file.first.starts_with("log-"); });
@@ -68,6 +73,11 @@ class Damage : public Scenario {
         {"cut short", [](auto& files, auto& name, auto at) { files[name].resize(at); }},
         {"zeroed end",
          [](auto& files, auto& name, auto at) { overwrite(files[name], at, SIZE_MAX, 0); }},
+        {"zeroed end and no record",
+         [](auto& files, auto& name, auto at) {
+           overwrite(files[name], at, SIZE_MAX, 0);
+           files.erase("last-log-0");
+         }},
         {"noise from within a frame",
          [](auto& files, auto& name, auto at) { overwrite(files[name], at + 40, SIZE_MAX, 'x'); }},
     };

@@ -119,6 +119,9 @@ class Database {
   Result<> status() const;
   /// Fails as a statement would, because a stored value makes no sense.
   void report_damage();
+  /// Does that if SQLite finds a page unsound, as one is that has lost a whole row. It reads every
+  /// page, so it leaves a large database alone.
+  void check_pages();
 
   /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
   /// `schema` makes the oldest version that is read, and each migration the next from the last.

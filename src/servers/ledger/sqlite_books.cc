@@ -77,6 +77,7 @@ class SqliteBooks final : public Books {
   }
 
   Result<> open() override {
+    db_.check_pages();
     const bool is_old =
         db_.value<Number>("SELECT version FROM versions WHERE owner = 'ledger'") == 1;
     TRY(db_.declare("ledger", sqlite_format, schema, {to_format_2}));

@@ -66,6 +66,7 @@ class SqliteStore final : public MessageStore {
   }
 
   Result<> open() override {
+    db_.check_pages();
     return db_.declare("queue", sqlite_format, schema, {to_format_2, to_format_3});
   }
 

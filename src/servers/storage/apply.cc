@@ -83,6 +83,7 @@ Result<> make_through_draft(const NameChange& change, const Place& place) {
   TRY(make_entry(change.intent, place.folder, draft));
   const auto name_it = [&]() -> Result<> {
     TRY(change.traces.note_entry(change.number, TRY(place.folder.child(draft)).identity()));
+    change.traces.note_trying(change.number, place.folder);
     const int folder = place.folder.anchor();
     return checked(
         ::renameat2(folder, draft.c_str(), folder, place.name.c_str(), RENAME_NOREPLACE));
@@ -98,6 +99,7 @@ Result<> make_traced_entry(const NameChange& change, const Place& place) {
   if (made || made.error().code != EINVAL) return made;
   // After a crash between these two notes, the effect is unknown.
   TRY(change.traces.note_entry(change.number, ""));
+  change.traces.note_trying(change.number, place.folder);
   TRY(make_entry(change.intent, place.folder, place.name));
   if (const auto entry = place.folder.child(place.name)) {
     std::ignore = change.traces.note_entry(change.number, entry->identity());
@@ -130,11 +132,14 @@ Result<> make(const NameChange& change, const Place& place, const std::optional<
   switch (intent.kind()) {
     case Intent::CREATE:
       // A crash may have taken the draft.
-      return draft ? name_draft(intent, place, *draft) : make_traced_entry(change, place);
+      if (!draft) return make_traced_entry(change, place);
+      traces.note_trying(number, place.folder);
+      return name_draft(intent, place, *draft);
     case Intent::MAKE_FOLDER:
     case Intent::SYMLINK:
       return make_traced_entry(change, place);
     case Intent::LINK:
+      traces.note_trying(number, place.folder);
       return make_link(intent, place, tree);
     case Intent::REMOVE:
       return remove(intent, place);
@@ -283,10 +288,14 @@ Result<std::vector<Inode>> redo_name_change(const NameChange& change) {
   const Place place = TRY(tree.find(intent.path()));
   // Under a file system that is not mounted yet lies another folder.
   if (place.folder.identity() != intent.folder()) return fail(ENOENT);
+  const bool may_be_made =
+      traces.may_have_made(number, place.folder) && !place.folder.child(intent.draft());
   remove_draft(intent, place);
   if (!was_made(change, place)) {
-    // Another program has undone it.
-    if (traces.was_made(number, place.folder)) return fail(place.entry ? EEXIST : ENOENT);
+    // Another program has undone it, or may have.
+    const bool is_noted = traces.was_made(number, place.folder);
+    if (is_noted && !place.entry) return finish_change(intent, place, tree);
+    if (is_noted || may_be_made) return fail(place.entry ? EEXIST : ENOENT);
     if (is_overtaken(intent, place)) return fail(ENOLCK);
     TRY(make_and_note(change, place, std::nullopt));
   }

@@ -43,6 +43,22 @@ bool looks_as_before(Edits edits, const Status& status) {
   return false;
 }
 
+bool is_on_own_disk(const Status& status, const Progress::Found& progress) {
+  return progress.status.stx_dev_major == status.stx_dev_major &&
+         progress.status.stx_dev_minor == status.stx_dev_minor;
+}
+
+/// Whether the file's time is too late for this edit of a lock's holder. A lock must not outlast
+/// another program's write, so a doubt costs it. On one disk, a power cut that spares the time of
+/// the server's write nearly always spares that of the mark which followed it.
+bool follows_holder(const Intent& last, const Status& status, const Progress::Found& progress) {
+  if (!is_under_lock(last)) return false;
+  const std::int64_t modified = to_ns(status.stx_mtime);
+  const std::int64_t called = last.caller().locked_at_ns();
+  return modified - commit_ns > called ||
+         (is_on_own_disk(status, progress) && modified > to_ns(progress.status.stx_mtime));
+}
+
 }  // namespace
 
 Author last_author(Edits edits, const Status& status, const Progress::Found& progress,
@@ -79,10 +95,7 @@ Author last_author(Edits edits, const Status& status, const Progress::Found& pro
     return (may_be_cut && is_swept) || is_redone ? Author::unknown : Author::restorer;
   }
   if (has_known_time) return Author::server;
-  // A lock must not outlast another's write, so here a wrong clock had better cost it.
-  const Intent& last = edits.back().intent;
-  if (may_be_cut && !is_redone && is_under_lock(last) &&
-      modified - commit_ns > last.caller().locked_at_ns()) {
+  if (may_be_cut && !is_redone && follows_holder(edits.back().intent, status, progress)) {
     return Author::other;
   }
 
@@ -96,9 +109,7 @@ Author last_author(Edits edits, const Status& status, const Progress::Found& pro
 
 bool seems_flushed(Edits edits, const Status& status, const Progress::Found& progress) {
   return edits.back().number <= progress.applied && edits.back().intent.cache_epoch() != 0 &&
-         edits.front().number > progress.redoing &&
-         progress.status.stx_dev_major == status.stx_dev_major &&
-         progress.status.stx_dev_minor == status.stx_dev_minor;
+         edits.front().number > progress.redoing && is_on_own_disk(status, progress);
 }
 
 }  // namespace perdure::servers::storage

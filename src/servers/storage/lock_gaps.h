@@ -18,7 +18,8 @@ class LockGaps {
   /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
   /// That time is of a file in the server's `folder`. The files under `root` may have another
   /// clock.
-  void start(std::optional<std::int64_t> began_ns, const Inode& folder, const Inode& root);
+  void start(std::optional<std::int64_t> began_ns, bool follows_stop, const Inode& folder,
+             const Inode& root);
   /// Call it after a release. A process's gaps end with its last lock.
   void forget_if_unlocked(ProcessId process);
 
@@ -27,15 +28,21 @@ class LockGaps {
   Result<> may_overwrite(ProcessId process, const Inode& file, const Status& status);
 
  private:
+  struct Gap {
+    /// Since 1970.
+    std::int64_t began_ns = 0;
+    std::int64_t ended_ns = 0;
+    /// It began with a clean stop, so no time of change within it is the server's own.
+    bool follows_stop = false;
+  };
   struct Holder {
-    /// Each from its beginning to its end, since 1970.
-    std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
+    std::vector<Gap> gaps;
     /// By device and number, how far it has read each file from those gaps, from its beginning and
     /// since this start.
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> read;
 
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
-    [[nodiscard]] bool has_missed(const Stamp& file) const;
+    [[nodiscard]] bool has_missed(const Status& file) const;
   };
 
   kit::sqlite::Database& database_;

@@ -38,6 +38,7 @@ class Relocation {
   Result<> start();
   /// When a server last wrote to its own files. Empty in a copy, whose times may be the copier's.
   [[nodiscard]] std::optional<std::int64_t> down_since() const;
+  [[nodiscard]] bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
   /// When a server last started or changed a file. In a copy without times, when that was made.
   [[nodiscard]] std::int64_t last_served_ns() const { return found_.last_served_ns; }
   /// Records every object as it is now. Only if nothing changes after this.

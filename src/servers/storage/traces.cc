@@ -5,8 +5,23 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/time.h"
 
 namespace perdure::servers::storage {
+namespace {
+
+std::int64_t changed_ns(const Inode& inode) {
+  return to_ns(inode.status().value_or(Status{}).stx_ctime);
+}
+
+}  // namespace
+
+template <typename Part>
+Result<> Traces::write(const Part& place, const Part& record) {
+  const auto offset =
+      reinterpret_cast<const char*>(&place) - reinterpret_cast<const char*>(&found_);
+  return write_at(file_.get(), offset, {reinterpret_cast<const char*>(&record), sizeof record});
+}
 
 Result<> Traces::start(std::int64_t last_issued) {
   file_ = TRY(open_file(path_, O_RDWR | O_CREAT));
@@ -45,6 +60,32 @@ std::optional<std::int64_t> Traces::landing_of(std::int64_t number) const {
   return static_cast<std::int64_t>(record.value);
 }
 
+void Traces::note_reserving(const Reservation& reservation) {
+  std::ignore = write(found_.reserving, reservation);
+}
+
+void Traces::undo_reserving(Objects& objects) {
+  constexpr std::int64_t delay_ns_max = Duration(5ms).count();
+  const Reservation& last = found_.reserving;
+  if (last.object == 0) return;
+  const Result<Inode> file = objects.open(ObjectId{last.object});
+  if (file && file->cache_epoch() == last.cache_epoch && file->stamp().size == last.found.size &&
+      file->stamp().modified_ns <= last.began_ns + delay_ns_max) {
+    std::ignore = file->set_times(INT64_MIN, last.found.modified_ns);
+  }
+  note_reserving({});
+}
+
+void Traces::note_trying(std::int64_t number, const Inode& folder) {
+  std::ignore = write(found_.trying, {number, folder.cache_epoch(), changed_ns(folder)});
+}
+
+bool Traces::may_have_made(std::int64_t number, const Inode& folder) const {
+  const Attempt& last = found_.trying;
+  return last.number == number && last.cache_epoch == folder.cache_epoch() &&
+         last.changed_ns != changed_ns(folder);
+}
+
 void Traces::note_made(std::int64_t number, const Inode& folder) {
   std::ignore = write(found_.made[number % slots], {number, folder.cache_epoch()});
 }
@@ -65,12 +106,6 @@ bool Traces::has_entry(std::int64_t number) const {
 
 bool Traces::has_entry(std::int64_t number, std::string_view identity) const {
   return has_entry(number) && found_.entries[number % slots].value == hash64(identity);
-}
-
-Result<> Traces::write(const Record& place, const Record& record) {
-  const auto offset =
-      reinterpret_cast<const char*>(&place) - reinterpret_cast<const char*>(&found_);
-  return write_at(file_.get(), offset, {reinterpret_cast<const char*>(&record), sizeof record});
 }
 
 }  // namespace perdure::servers::storage

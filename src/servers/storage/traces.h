@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "servers/storage/inode.h"
+#include "servers/storage/objects.h"
 
 namespace perdure::servers::storage {
 
@@ -26,7 +26,25 @@ class Traces {
   /// For an append that has missed its logged offset.
   void note_landing(std::int64_t number, std::int64_t offset);
   [[nodiscard]] std::optional<std::int64_t> landing_of(std::int64_t number) const;
-  /// For a change of names in this folder. It counts only while the folder's cache has lasted.
+  /// Reserving room gives a file a new time, until the old one is set again.
+  struct Reservation {
+    /// 0 for none.
+    std::uint64_t object = 0;
+    Stamp found;
+    /// By the host's clock.
+    std::int64_t began_ns = 0;
+    std::uint64_t cache_epoch = 0;
+  };
+  void note_reserving(const Reservation& reservation);
+  /// Sets that time again if the last incarnation died before it could.
+  void undo_reserving(Objects& objects);
+
+  // These four are about a change of names in this folder, and count only while its cache lasts.
+
+  /// Call it just before a new entry is made. A kill takes effect only as that call returns.
+  void note_trying(std::int64_t number, const Inode& folder);
+  /// Whether the server died at that point, and the folder has changed since.
+  [[nodiscard]] bool may_have_made(std::int64_t number, const Inode& folder) const;
   void note_made(std::int64_t number, const Inode& folder);
   [[nodiscard]] bool was_made(std::int64_t number, const Inode& folder) const;
 
@@ -43,6 +61,12 @@ class Traces {
     std::int64_t number = 0;
     std::uint64_t value = 0;
   };
+  struct Attempt {
+    std::int64_t number = 0;
+    /// The folder's.
+    std::uint64_t cache_epoch = 0;
+    std::int64_t changed_ns = 0;
+  };
   /// The file's format. Each record is at its number modulo `slots`.
   struct Contents {
     /// Its value is `cache_`.
@@ -50,10 +74,13 @@ class Traces {
     std::array<Record, slots> landings;
     std::array<Record, slots> entries;
     std::array<Record, slots> made;
+    Reservation reserving;
+    Attempt trying;
   };
 
   /// `place` is in `found_`, and says where in the file.
-  Result<> write(const Record& place, const Record& record);
+  template <typename Part>
+  Result<> write(const Part& place, const Part& record);
 
   Path path_;
   Fd file_;

@@ -72,7 +72,10 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
   }
-  if (!end && file.is_recorded &&
+  // A second batch is written only after the record, so it shows the same if that has been lost.
+  const bool has_blanks =
+      file.is_recorded || (file.header.format() != old_wal_format && frames.size() > 1);
+  if (!end && has_blanks &&
       (frames.empty() || !is_end_of_frames(bytes, file.header.salt(), offset))) {
     return damage(file, "is damaged");
   }
@@ -276,6 +279,12 @@ Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
   std::ranges::sort(files, std::greater{},
                     [](const auto& file) { return file.header.generation(); });
   const std::uint64_t newest = TRY(read_logs(disk, files, recovered));
+  // Whatever took the record may have taken later files too.
+  const disk::FileHeader& last = files.front().header;
+  if (last.format() == wal_format && recovered.last_batch.number() > last.first_batch() &&
+      std::ranges::count(names, last_file_record(series)) == 0) {
+    return fail(EIO, "the store's file {} is missing", last_file_record(series));
+  }
   WalLayout& layout = recovered.layout;
   layout.last_generation = files.front().header.generation();
   for (WalFile& file : files) {

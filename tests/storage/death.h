@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string_view>
+
+#include "base/file.h"
+
+namespace perdure::testing {
+
+/// Runs `work`, and then puts `file` back as it was when the first of `calls` returned. That is
+/// when a SIGKILL that comes during the call takes effect. It knows fallocate, linkat and
+/// renameat2.
+void lose_what_follows(const std::set<std::string_view>& calls, const Path& file,
+                       const std::function<void()>& work);
+
+}  // namespace perdure::testing

@@ -1,0 +1,45 @@
+// The server dies as it reserves room for a write, which has changed the file's time.
+
+#include "tests/storage/death.h"
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+struct Reservation : StorageTest {
+  /// The holder of a lock on `locked` writes to `file`, which has that name.
+  void die_in_write(const Handle& locked, const Handle& file) {
+    ASSERT_EQ(call(locked, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+    token_ = 1;
+    wait_for_file_clock();
+    const auto began = std::chrono::file_clock::now();
+    lose_what_follows({"fallocate"}, folder() / "traces",
+                      [&] { perform(file, PERDURE_OP_WRITE, {0}, {"ours"}); });
+    kill();
+    // The time that the reservation gave it, and that was not set back.
+    std::filesystem::last_write_time(files() / "file", began);
+    wait_for_file_clock();
+  }
+};
+
+TEST_F(Reservation, IsNotTakenForAnotherProgramsWrite) {
+  const Handle file = open("file");
+  die_in_write(file, file);
+  restart();
+
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {"ours"}).error(), 0);
+}
+
+TEST_F(Reservation, HidesNoLaterWrite) {
+  const Handle file = open("file");
+  die_in_write(open("lock"), file);
+  put("file", "theirs");
+  wait_for_file_clock();
+  restart();
+
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {"ours"}).error(), EIO);
+}
+
+}  // namespace
+}  // namespace perdure::testing
