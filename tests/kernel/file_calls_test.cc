@@ -80,6 +80,32 @@ TEST_P(FileCalls, OfShellToolsGiveWhatLinuxGivesThroughCrashes) {
   expect_as_on_linux({"/bin/sh", "-c", tools}, 97);
 }
 
+TEST_P(FileCalls, APlaceInAFolderOutlastsTheRemovalOfEarlierEntries) {
+  expect_as_on_linux({"/usr/bin/python3", "-Sc", R"(
+import ctypes, os
+libc = ctypes.CDLL(None)
+libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+libc.telldir.restype = ctypes.c_long
+os.mkdir("spool")
+for number in range(12): open(f"spool/{number}", "w").close()
+folder = ctypes.c_void_p(libc.opendir(b"spool"))
+def read(): return (entry := libc.readdir(folder)) and ctypes.string_at(entry + 19)
+def read_at(place): libc.seekdir(folder, ctypes.c_long(place)); return read()
+places = {}
+while (place := libc.telldir(folder), name := read())[1]: places[name] = place
+print(all(read_at(place) == name for name, place in reversed(places.items())))
+files = [name for name in places if name[:1] != b"."]
+for name in files[:3] + files[5:7]: os.unlink(b"spool/" + name)
+for name in files[8], files[3], files[10], files[4], files[7]:
+    print(read_at(places[name]) == name)
+    later = [read(), libc.telldir(folder), read()]
+    print(read_at(later[1]) == later[2])
+libc.rewinddir(folder)
+print(len(list(iter(read, None))), read_at(places[files[9]]) == files[9])
+)"},
+                     13);
+}
+
 TEST(RecordLocks, OnPrivateFilesHoldBetweenProcessesThroughCrashes) {
   const std::vector<std::string> command{"/usr/bin/python3", "-c", locks};
   const Outcome native = run_natively(command);

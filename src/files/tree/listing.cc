@@ -8,6 +8,8 @@ namespace perdure::files {
 
 using host::Entry;
 
+constexpr std::size_t places_max = 16 << 10;
+
 Result<Page> parse_page(const calls::Outcome& outcome) {
   if (outcome.numbers().empty() || outcome.strings().empty()) {
     return fail(EIO, "a folder's listing is cut short");
@@ -43,9 +45,32 @@ void Listing::take(Page page, std::vector<Entry> extra) {
   after_ = last;
 }
 
-void Listing::rewind(std::uint64_t count) {
-  *this = Listing{};
-  to_skip_ = count;
+std::uint64_t Listing::advance(std::uint64_t place) {
+  std::string name = std::move(entries_.front().name);
+  entries_.pop_front();
+  if (place < forgotten_ || place - forgotten_ > passed_.size()) {
+    passed_.clear();
+    forgotten_ = place;
+  }
+  if (place - forgotten_ < passed_.size() && passed_[place - forgotten_] == name) return place + 1;
+  passed_.push_back(std::move(name));
+  if (passed_.size() > places_max) {
+    passed_.pop_front();
+    ++forgotten_;
+  }
+  return forgotten_ + passed_.size();
+}
+
+void Listing::seek(std::uint64_t place) {
+  const bool is_known = place > forgotten_ && place - forgotten_ <= passed_.size();
+  const std::string name = is_known ? passed_[place - forgotten_ - 1] : "";
+  // These two come first, whatever the order of names.
+  const std::uint64_t dots = name == "." || name == ".." ? name.size() : 0;
+  entries_.clear();
+  finished_ = false;
+  started_ = is_known && dots == 0;
+  after_ = started_ ? name : "";
+  to_skip_ = is_known ? dots : place;
 }
 
 SavedListing Listing::save() const {
@@ -55,6 +80,8 @@ SavedListing Listing::save() const {
   saved.set_started(started_);
   saved.set_finished(finished_);
   saved.set_to_skip(to_skip_);
+  saved.mutable_passed()->Assign(passed_.begin(), passed_.end());
+  saved.set_forgotten(forgotten_);
   return saved;
 }
 
@@ -65,6 +92,8 @@ Result<> Listing::restore(const SavedListing& saved) {
   started_ = saved.started();
   finished_ = saved.finished();
   to_skip_ = saved.to_skip();
+  passed_.assign(saved.passed().begin(), saved.passed().end());
+  forgotten_ = saved.forgotten();
   return {};
 }
 

@@ -36,10 +36,11 @@ class Listing {
   [[nodiscard]] const host::Entry* at_hand() const {
     return entries_.empty() ? nullptr : &entries_.front();
   }
-  /// After a `peek` that gave an entry.
-  void advance() { entries_.pop_front(); }
-  /// Starts afresh, and leaves out the first `count` entries.
-  void rewind(std::uint64_t count);
+  /// After a `peek` that gave an entry: moves on from `place`, and gives the place behind that
+  /// entry. Places count the entries for as long as the folder does not change.
+  std::uint64_t advance(std::uint64_t place);
+  /// Goes on behind the name that the place stands for. One that is not known is taken as a count.
+  void seek(std::uint64_t place);
 
   [[nodiscard]] SavedListing save() const;
   Result<> restore(const SavedListing& saved);
@@ -52,6 +53,9 @@ class Listing {
   bool started_ = false;
   bool finished_ = false;
   std::uint64_t to_skip_ = 0;
+  /// The names that the latest places stand for, and how many places come before them.
+  std::deque<std::string> passed_;
+  std::uint64_t forgotten_ = 0;
 };
 
 }  // namespace perdure::files

@@ -52,10 +52,7 @@ Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
                         [&] { return services_.mounts.entries_in(path_.text()); });
 }
 
-std::uint64_t NamedFile::skip_entry() {
-  listing_->advance();
-  return ++cursor_;
-}
+std::uint64_t NamedFile::skip_entry() { return cursor_ = listing_->advance(cursor_); }
 
 Result<FileRef> NamedFile::reopen(int) { return fail(ENOENT); }
 
@@ -88,8 +85,8 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
   }
 
   if (is_folder() && (static_cast<std::uint64_t>(target) != cursor_ || target == 0)) {
-    listing_ = std::make_unique<Listing>();
-    listing_->rewind(target);
+    if (!listing_ || services_.is_old_emulation()) listing_ = std::make_unique<Listing>();
+    listing_->seek(target);
   }
   cursor_ = target;
   return cursor_;

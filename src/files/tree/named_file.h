@@ -103,7 +103,7 @@ class NamedFile : public File {
   Services& services_;
   TrackedPath path_;
   Status status_;
-  /// In a folder, it counts entries.
+  /// In a folder, it is a place of `listing_`.
   std::uint64_t cursor_ = 0;
   /// Null until a folder is read or sought in.
   std::unique_ptr<Listing> listing_;
