@@ -17,9 +17,10 @@ that takes nothing for 60 s is reset, and the status becomes 74.
 
 **Second reader.** Sent 4.6 MB to a peer that was not reading. After a `close`, `shutdown`, `exec`, `abort` or exit it
 got every byte and a clean end. After a pause, crash, `down`, `kill` or `--replace` it got a reset. A program that was
-paused or crashed as it waited to end lost its last bytes, and still had status 0. That and one more way are mended.
+paused or crashed as it waited to end lost its last bytes, and still had status 0. That and two more ways are mended.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | TCP gave up with 4 MB unsent, and `recv` gave a clean end | The host told a send of the error, and only `ECONNRESET` was passed on to a receive | Every error but `EPIPE` is | `OutsideSockets.AConnectionThatTimedOutUnderASendDoesNotLookEnded` |
 | A pause cut off the tail of a closed socket, and the status was 0 | Only a stalled peer counted as dropped bytes | A resume counts too, if sends were unanswered at the close. The status is then 74, even if the host had just taken them | `OutsideSockets.BytesThatAResumeCutsOffAfterTheirCloseFailTheProcess` |
+| A program closed with 996 bytes unread, and its peer took the clean end for a receipt | The node had read ahead, so the host's socket was empty | `network_close` says that input was left, and the host then resets. As on Linux, what it had yet to send is lost | `test_a_stream_that_is_closed_with_input_unread_is_reset` |

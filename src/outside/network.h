@@ -29,7 +29,8 @@ enum NetworkCode : std::uint32_t {
   network_set_options = 6,
   /// As `network_send`, with MSG_MORE.
   network_send_more = 7,
-  /// (socket) -> (), once the host has taken all that was sent. The stream will then end in order.
+  /// (socket, 1 if input was left unread) -> (), once the host has taken all that was sent. The
+  /// stream will then end in order, or with a reset if input was left.
   /// One that goes without this, or `network_finish`, is reset, so that its peer sees it was cut.
   /// ETIMEDOUT if the socket has been forgotten, and the peer has stopped reading.
   network_close = 8,

@@ -70,6 +70,19 @@ def test_a_program_may_abort_a_stream(lone, listener):
         line.recv(1)
 
 
+@pytest.mark.parametrize("end", ["os._exit(0)", "line.close(); time.sleep(999)"])
+def test_a_stream_that_is_closed_with_input_unread_is_reset(lone, listener, end):
+    start(lone, listener.getsockname()[1],
+          "line = socket.create_connection(peer)\n"
+          f"line.recv(1); line.recv(1, socket.MSG_PEEK); line.send(b'h'); {end}")
+    with accept(listener) as line:
+        line.sendall(b"request")
+
+        assert line.recv(1) == b"h"
+        with pytest.raises(ConnectionResetError):
+            line.recv(1)
+
+
 @pytest.mark.parametrize("send", ["line.sendto(word, peer)", "line.send(word)"])
 def test_datagrams_are_sent_after_a_resume(lone, send):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sink:

@@ -123,7 +123,7 @@ Result<calls::Outcome> HostSocket::finish_connecting() {
 Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
   if (operation.code() == outside::network_finish || operation.code() == outside::network_close) {
     if (operation.code() == outside::network_finish) ::shutdown(fd_.get(), SHUT_WR);
-    reset_at_close(fd_.get(), false);
+    reset_at_close(fd_.get(), operation.numbers_size() > 1 && operation.numbers(1) != 0);
     return calls::success();
   }
   if (operation.code() == outside::network_set_options) {

@@ -53,7 +53,8 @@ void Line::release() {
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
     const bool is_sending = std::ranges::any_of(state_.sends(), &SavedLine::Send::size);
-    lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt);
+    lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt,
+                          has_unreaped_input_ || !state_.input().empty());
   } else {
     vfs_.release(opening);
   }
@@ -102,6 +103,13 @@ void Line::refresh() {
   ask_for_input();
 }
 
+void Line::tidy() {
+  reap_sends();
+  const calls::Outcome* received = outcome_of(state_.receiving());
+  has_unreaped_input_ =
+      received != nullptr && received->error() == 0 && !received->strings(0).empty();
+}
+
 void Line::reap_sends() {
   auto& sends = *state_.mutable_sends();
   for (; !sends.empty(); sends.erase(sends.begin())) {
@@ -129,6 +137,7 @@ void Line::reap_input() {
   }
   vfs_.outside().forget(CallId{state_.receiving()});
   state_.clear_receiving();
+  has_unreaped_input_ = false;
   note_change();
 }
 

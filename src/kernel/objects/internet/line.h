@@ -35,7 +35,8 @@ class Line {
   Result<> reopen_if_resumed(int family, std::string_view options);
   /// The peer will get a reset when this goes.
   void abort_at_close() { aborts_ = true; }
-  void reap_sends();
+  /// For Lines::tidy.
+  void tidy();
 
   Result<std::size_t> send(std::string_view bytes, std::string_view to, bool has_more = false);
   Result<Socket::Message> receive(std::size_t size, bool peek);
@@ -55,6 +56,7 @@ class Line {
   void refresh();
   /// Gives up its calls, and so its socket.
   void release();
+  void reap_sends();
   void reap_input();
   void ask_for_input();
   Result<CallId> start(std::uint32_t code, std::initializer_list<std::string_view> strings = {});
@@ -67,6 +69,8 @@ class Line {
   Lines& lines_;
   SavedLine state_;
   bool aborts_ = false;
+  /// As of the last `tidy`, bytes had come that `reap_input` has yet to take.
+  bool has_unreaped_input_ = false;
 };
 
 }  // namespace perdure::kernel

@@ -7,7 +7,7 @@
 namespace perdure::kernel {
 
 void Lines::tidy() {
-  for (const auto& [opening, line] : open_) line->reap_sends();
+  for (const auto& [opening, line] : open_) line->tidy();
   for (auto next = closing_.begin(); next != closing_.end();) {
     next = advance(*next) ? closing_.erase(next) : std::next(next);
   }
@@ -16,7 +16,8 @@ void Lines::tidy() {
 bool Lines::advance(Closing& closing) {
   if (closing.call == CallId{}) {
     const auto socket = static_cast<std::int64_t>(closing.opening.value());
-    const auto call = outside_.ask_network(files::make_operation(outside::network_close, {socket}));
+    const auto call = outside_.ask_network(
+        files::make_operation(outside::network_close, {socket, closing.left_input ? 1 : 0}));
     if (!call) return false;
     closing.call = *call;
     // One that was cut before its close could still have told the program.
@@ -49,6 +50,7 @@ SavedLines Lines::save() const {
     entry.set_opening(closing.opening.value());
     entry.set_call(closing.call.value());
     if (closing.sending_in) entry.set_sending_in(*closing.sending_in);
+    entry.set_left_input(closing.left_input);
   }
   saved.set_has_dropped_bytes(has_dropped_bytes_);
   return saved;
@@ -57,7 +59,8 @@ SavedLines Lines::save() const {
 void Lines::restore(const SavedLines& saved) {
   for (const SavedLines::Closing& entry : saved.closing()) {
     closing_.push_back({CallId{entry.opening()}, CallId{entry.call()},
-                        entry.has_sending_in() ? std::optional(entry.sending_in()) : std::nullopt});
+                        entry.has_sending_in() ? std::optional(entry.sending_in()) : std::nullopt,
+                        entry.left_input()});
   }
   has_dropped_bytes_ = saved.has_dropped_bytes();
 }

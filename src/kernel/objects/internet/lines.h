@@ -24,9 +24,9 @@ class Lines {
   void remove(CallId opening) { open_.erase(opening); }
   /// Ends the stream behind its last byte, and then forgets that call. Any other end is a reset.
   /// `sending_in` is the count of resumes at its opening, if the host has yet to take some of its
-  /// bytes.
-  void close_in_order(CallId opening, std::optional<std::uint64_t> sending_in) {
-    closing_.push_back({opening, {}, sending_in});
+  /// bytes. If the program has `left_input` unread, a reset follows them, as on Linux.
+  void close_in_order(CallId opening, std::optional<std::uint64_t> sending_in, bool left_input) {
+    closing_.push_back({opening, {}, sending_in, left_input});
   }
 
   /// Call at the start and end of each step and wake. It acts on answered sends, which would
@@ -45,6 +45,7 @@ class Lines {
     /// 0 until it has been started.
     CallId call;
     std::optional<std::uint64_t> sending_in;
+    bool left_input = false;
   };
 
   /// True once it is over.
