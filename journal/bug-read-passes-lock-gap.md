@@ -7,12 +7,14 @@ the end of the file, and its overwrite was allowed. Two additions were confirmed
 
 **Cause.** Any read since the start counted as having seen the change.
 
-**Fix.** Only reading the whole file, from its beginning, counts.
+**Fix.** Only reading the whole file, from its beginning, counts. A file that the holder has locked itself needs no reading, nor does its journal.
+A removal is now checked as an overwrite is.
 
-**Test.** `HostsLocks.NorWhatItHasOnlyReadOnToTheEndOf`, which failed without the fix.
+**Test.** `HostsLocks.NorWhatItHasOnlyReadOnToTheEndOf` and `ButALockThatItTakesAfterwardsCoversThatFileAndItsJournal`, and a removal in
+`AHolderCannotReplaceWhatWasChangedWhileNoServerHeldItsLock`. Each failed without the fix.
 
 **Cost.** A holder that has read only a part of such a file gets `EIO` until it releases its locks.
 
-**Failed attempts.** None.
+**Failed attempts.** Without the exception for locked files, a daemon with a lock on its pid file could never write its SQLite file again.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** The same tester found that, and that a holder could still remove an inbox which the host had added to.

@@ -114,6 +114,7 @@ TEST_F(HostsLocks, AHolderCannotReplaceWhatWasChangedWhileNoServerHeldItsLock) {
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_WRONLY | O_TRUNC}, {"counter"}), EIO);
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"counter"}), EIO);
   EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"own", "counter"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"counter"}), EIO);
   EXPECT_EQ(get("counter"), "theirs");
 
   EXPECT_EQ(call(own, PERDURE_OP_WRITE, {0}, {"more"}).error(), 0);
@@ -165,6 +166,21 @@ TEST_F(HostsLocks, NorWhatWasChangedBeforeTheMachineWasRebooted) {
   restart();
 
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO);
+}
+
+TEST_F(HostsLocks, ButALockThatItTakesAfterwardsCoversThatFileAndItsJournal) {
+  ASSERT_EQ(call(open("pid"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  kill();
+  wait_for_file_clock();
+  for (const char* name : {"db", "db-journal", "db2"}) put(name, "theirs");
+  wait_for_file_clock();
+  restart();
+
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+
+  EXPECT_EQ(call(file_, PERDURE_OP_WRITE, {0}, {"ours"}).error(), 0);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"db-journal"}), 0);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"db2"}), EIO);
 }
 
 /// The server dies with a holder's change committed and not made.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "kit/sqlite/database.h"
-#include "servers/storage/inode.h"
+#include "servers/storage/objects.h"
 
 namespace perdure::servers::storage {
 
@@ -13,7 +13,8 @@ namespace perdure::servers::storage {
 /// bytes from such a gap that it has not read.
 class LockGaps {
  public:
-  explicit LockGaps(kit::sqlite::Database& database) : database_(database) {}
+  LockGaps(kit::sqlite::Database& database, Objects& objects)
+      : database_(database), objects_(objects) {}
 
   /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
   /// That time is of a file in the server's `folder`. The files under `root` may have another
@@ -45,7 +46,12 @@ class LockGaps {
     [[nodiscard]] bool has_missed(const Status& file) const;
   };
 
+  /// Whether it has a lock on this file, or on one whose name this continues, as a database's
+  /// journal does. That lock is later than the gap, or a start has found its file unchanged.
+  [[nodiscard]] bool has_own_lock(ProcessId process, const Inode& file);
+
   kit::sqlite::Database& database_;
+  Objects& objects_;
   std::map<ProcessId, Holder> holders_;
 };
 

@@ -61,6 +61,7 @@ Result<Outcome> make_folder(Request& request) {
 Result<Outcome> remove(Request& request) {
   const Place place = TRY(request.place(0, LastLink::keep));
   TRY(may_remove(place, request.call.number(0) != 0));
+  TRY(request.may_overwrite(*place.entry, place.entry->first_status()));
   Intent intent = TRY(intent_for(Intent::REMOVE, request, place));
   intent.set_identity(place.entry->identity());
   displace(request, *place.entry, intent);
