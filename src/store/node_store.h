@@ -62,6 +62,9 @@ class NodeStore final : public Store {
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;
+  [[nodiscard]] bool has_peer_of_first_release() const override {
+    return mesh_.has_peer_of_first_release();
+  }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
 
  private:

@@ -59,6 +59,7 @@ class Mesh {
   [[nodiscard]] bool connected(NodeId node) const;
   /// As in its wire::Hello.
   [[nodiscard]] bool takes_entries(NodeId node) const;
+  [[nodiscard]] bool has_peer_of_first_release() const;
   /// Meets every node of the site. Returns whether each has spoken, or else has had time to, in
   /// which none has turned out to be of another site.
   [[nodiscard]] bool listen_to_all();
