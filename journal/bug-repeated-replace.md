@@ -2,16 +2,21 @@
 
 **How it showed.** An interrupted `run --replace` was repeated. It killed the new process, and the job paid again.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** Nothing told a repeat from a second replacement.
 
-**Fix.** The process's base notes that its command has not finished. A detached command acknowledges once it has printed the names. One in the foreground is unfinished
-for as long as its process runs. Until then the same command is a repeat, and says so. A parked or killed process is always replaced.
+**Fix.** The process's base notes that its command has not finished. A detached command acknowledges once it has printed the names. One in the foreground does so
+once it has shown the process's end. Until then the same command is a repeat, and says so. A detached one never repeats one in the foreground. A parked or killed process is always replaced.
 A `run` that leaves out a variable which the first one gave is no repeat either.
 
-**Test.** `test_an_interrupted_replace_can_be_repeated`, `test_a_repeat_joins_a_replace`, `test_a_run_that_leaves_out_a_variable`.
+**Test.** `test_an_interrupted_replace_can_be_repeated`, `test_a_repeat_joins_a_replace`, `test_a_run_that_leaves_out_a_variable`,
+`test_a_detached_replace_is_no_repeat`, `test_a_replace_whose_end_nobody_saw`.
 
-**Cost.** One more request and base for each detached replacement. Not measured. A new field that older releases ignore.
+**Cost.** One more request and base for each replacement. Not measured. A new field that older releases ignore.
 
 **Rejected.** To take every equal `--replace` for a repeat would leave an edited script undeployed, and skip a nightly job.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Under kills and freezes, 11 repeats of a detached command were recognised, and none paid twice.
+Found two holes in the first fix, where a command in the foreground counted as unfinished while its process ran.
+No later replacement of a service took effect, and the repeat of a job that had exited paid again. Both are mended.

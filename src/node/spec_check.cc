@@ -84,7 +84,7 @@ process::Base first_base_for(const remote::Request::Spawn& spawn, const process:
   process::Launch& launch = *base.mutable_launch();
   launch.set_given_variables(hash_of_given(spawn));
   if (!spawn.replace()) return base;
-  launch.set_is_unacknowledged(spawn.telling() == remote::Request::Spawn::ACKNOWLEDGES);
+  launch.set_is_unacknowledged(spawn.telling() != remote::Request::Spawn::UNSAID);
   launch.set_is_followed(spawn.telling() == remote::Request::Spawn::FOLLOWS);
   if (earlier == nullptr) return base;
   outside::Retention retention = earlier->retention();
@@ -107,9 +107,9 @@ bool is_repeat(const remote::Request::Spawn& spawn, const process::History& earl
   // To replace one of these is the way to mend it.
   if (standing.state() == Standing::PARKED || standing.exit_status() == 128 + SIGKILL) return false;
   const process::Launch& launch = earlier.launch();
-  return spawn.telling() != remote::Request::Spawn::UNSAID &&
-         (launch.is_unacknowledged() || (launch.is_followed() && !has_ended)) &&
-         is_same_run(earlier, spawn);
+  const bool may_repeat = launch.is_followed() ? spawn.telling() == remote::Request::Spawn::FOLLOWS
+                                               : spawn.telling() != remote::Request::Spawn::UNSAID;
+  return may_repeat && launch.is_unacknowledged() && is_same_run(earlier, spawn);
 }
 
 }  // namespace perdure::node

@@ -43,6 +43,31 @@ def test_a_repeat_joins_a_replace_that_was_cut_off_in_the_foreground(lone):
     assert lone.run("journal", "job", "notes").stdout == "paid\n"
 
 
+def test_a_detached_replace_is_no_repeat_of_one_in_the_foreground(lone):
+    with lone.start("run", "--replace", "--name", "job", "--", *NOTE) as command:
+        assert command.stdout.readline() == "noted\n"
+        command.kill()
+
+    lone.run("run", "--replace", "--detach", "--name", "job", "--", *NOTE)
+
+    lone.wait_for_lines("job", 1)
+    assert lone.run("journal", "job", "notes").stdout == "paid\npaid\n"
+
+
+def test_a_replace_whose_end_nobody_saw_can_be_repeated(lone):
+    run = ["run", "--replace", "--name", "job", "--mount", "/m=storage-0", "--", "sh", "-c",
+           "echo paid >> /perdure/journal/notes; echo noted; until [ -e /m/go ]; do sleep .1; done"]
+    with lone.start(*run) as command:
+        assert command.stdout.readline() == "noted\n"
+        command.kill()
+    (lone.dir / "storage-0/files/go").touch()
+    lone.run("wait", "job")
+
+    for notes in ("paid\n", "paid\npaid\n"):
+        assert lone.run(*run).stdout == "noted\n"
+        assert lone.run("journal", "job", "notes").stdout == notes
+
+
 def test_a_replacement_keeps_the_limits_that_it_does_not_set(lone):
     def limits():
         shown = lone.json("retain", "job")["processes"][0]

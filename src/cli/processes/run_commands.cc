@@ -160,12 +160,12 @@ Result<int> run(const RunOptions& options) {
     acknowledge(fleet, replies);
     return 0;
   }
-  acknowledge(fleet, replies);
   if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
     fmt::print(stderr, "perdure: running as {}\n", name);
   }
   const ProcessInfo last = TRY(stay_with(fleet, started, is_starter ? Role::starter : Role::whole));
   if (program.input && is_starter) consume_input(last.input_bytes());
+  acknowledge(fleet, replies);
   return exit_status_of(last);
 }
 
