@@ -141,6 +141,17 @@ std::optional<pid_t> holder_of(const Part& part) {
 
 bool is_frozen(pid_t pid) { return status_of(pid).contains("\nState:\tT"); }
 
+bool is_dying(pid_t pid) {
+  constexpr std::string_view label = "\nShdPnd:\t";
+  const std::string status = status_of(pid);
+  std::uint64_t pending = 0;
+  if (const std::size_t at = status.find(label); at != std::string::npos) {
+    std::from_chars(&status[at + label.size()], status.data() + status.size(), pending, 16);
+  }
+  return (pending & (1U << (SIGKILL - 1))) != 0 || status.contains("\nState:\tZ") ||
+         status.contains("\nCoreDumping:\t1");
+}
+
 Result<> publish(const Part& part, const std::string& address) {
   const nlohmann::json record = {{"version", record_format},
                                  {"pid", ::getpid()},

@@ -24,6 +24,9 @@ std::optional<pid_t> holder_of(const Part& part);
 
 /// Whether a signal has stopped that process.
 bool is_frozen(pid_t pid);
+/// Whether it has been killed, or has begun to exit. It holds its folder until its last thread has
+/// ended, which a sync can delay.
+bool is_dying(pid_t pid);
 
 /// Writes part.json, which says that this process has started, where it listens, and which release
 /// of Perdure it is.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/back_off.h"
 #include "coordinator/node_admin.h"
@@ -228,6 +229,21 @@ class Vigil {
   Instant began_ = context_.loop->now();
 };
 
+/// Such a part would pass for one that runs.
+Result<> await_dying(const std::vector<Part>& parts, Duration patience) {
+  const Instant deadline = Instant::clock::now() + patience;
+  for (const Part& part : parts) {
+    for (auto pid = holder_of(part); pid && is_dying(*pid); pid = holder_of(part)) {
+      if (Instant::clock::now() > deadline) {
+        return fail(ETIMEDOUT, "{} is still ending, as process {}; its disk may hang", part.name,
+                    *pid);
+      }
+      std::this_thread::sleep_for(2ms);
+    }
+  }
+  return {};
+}
+
 /// Whether the others have rotated the key while these parts' machine was off.
 Result<> check_key_is_current(const Context& context, const Starter& starter) {
   constexpr std::size_t witnesses_max = 5;
@@ -256,6 +272,7 @@ Result<> check_key_is_current(const Context& context, const Starter& starter) {
 Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options) {
   TRY(net::make_key_file(site.key_file));
+  TRY(await_dying(parts, options.patience));
   Starter starter(site, std::move(parts));
   TRY(starter.look());
   if (options.await != Await::nothing) {

@@ -3,6 +3,8 @@
 import fcntl
 import os
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,18 @@ from conftest import PERDURE, eventually
 from hosts import Hosts
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+# Holds a part's folder as one whose last thread is still in a sync, until its input ends.
+DYING_PART = """
+import ctypes, fcntl, json, os, sys, threading
+lock = open(sys.argv[1] + "/lock", "r+")
+fcntl.lockf(lock, fcntl.LOCK_EX)
+with open(sys.argv[1] + "/part.json", "w") as record:
+    json.dump({"version": 1, "pid": os.getpid(), "address": "127.0.0.1:1"}, record)
+threading.Thread(target=lambda: (os.read(0, 1), os._exit(0))).start()
+SYS_exit = 60
+ctypes.CDLL(None).syscall(SYS_exit, 0)
+"""
 
 
 class Machines:
@@ -145,3 +159,15 @@ def test_a_part_that_has_read_its_own_lock_still_holds_its_folder(lone):
     assert "already running" in lone.refusal("serve", "storage")
     assert "Stopped 1 of" in lone.run("down", "--only", "storage-0").stdout
     assert not [*Path(f"/proc/{pid}").glob("fd/*")]
+
+
+def test_a_part_that_is_dying_is_not_taken_for_running(lone):
+    up = ["up", "--only", "coordinator-0"]
+    lone.run("down", "--only", "coordinator-0")
+    with subprocess.Popen([sys.executable, "-c", DYING_PART, lone.dir / "coordinator-0"],
+                          stdin=subprocess.PIPE) as part:
+        eventually(lambda: "State:\tZ" in Path(f"/proc/{part.pid}/status").read_text())
+
+        assert "still ending" in lone.refusal(*up, "--timeout", 1)
+
+    assert "Started 1 of" in lone.run(*up).stdout
