@@ -18,4 +18,5 @@ repeats a transfer.
 **Cost.** None.
 
 **Second reader.** Seven commands gave 1 on a full output, and `dequeue` kept its message, also with a closed one. Found
-that `queue enqueue --lines` stopped part-way without saying how many lines it had added.
+that `queue enqueue --lines` stopped part-way without saying how many lines it had added. It now does, as
+`test_an_enqueue_that_stops_part_way_says_how_far_it_came` shows.

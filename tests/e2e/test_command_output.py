@@ -25,6 +25,17 @@ def test_a_command_whose_output_is_lost_fails(lone):
         assert lone.run("ledger", "balance", "nobody", check=False, stderr=full).returncode == 1
 
 
+def test_an_enqueue_that_stops_part_way_says_how_far_it_came(lone):
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as closed_pipe, open("/dev/full", "w") as full:
+        for queue, output in (("piped", closed_pipe), ("full", full)):
+            done = lone.run("queue", "enqueue", queue, "--lines", "a\nb\nc", check=False,
+                            stdout=output)
+            assert done.returncode == 1 and "added 1 of the 3" in done.stderr
+            assert lone.json("queue", "length", queue)["waiting"] == 1
+
+
 def test_a_closed_output_is_never_one_of_the_commands_own_files(lone):
     lone.run("queue", "enqueue", "jobs", "job-1")
     with open(lone.work / "said", "w") as said:

@@ -34,9 +34,20 @@ struct Options {
 Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
   const std::string text = options.body == "-" ? TRY(read_all(STDIN_FILENO)) : options.body;
   const auto bodies = options.lines ? TRY(typed_lines(text, "the list")) : std::vector{text};
-  for (const std::string& body : bodies) {
+  std::size_t added = 0;
+  const auto add = [&](const std::string& body) -> Result<> {
     const std::int64_t id = TRY(server.call(queue, PERDURE_OP_ENQUEUE, {}, {body})).numbers(0);
-    TRY(write_all(STDOUT_FILENO, fmt::format("{}\n", id)));
+    ++added;
+    return write_all(STDOUT_FILENO, fmt::format("{}\n", id));
+  };
+  for (const std::string& body : bodies) {
+    Result<> done = add(body);
+    if (done) continue;
+    if (added == 0) return done;
+    // Not EPIPE, which would end the command without a word.
+    return fail(EIO,
+                "{}\nBefore that it added {} of the {} messages, and a repeat adds those again.",
+                done.error().message, added, bodies.size());
   }
   return {};
 }
