@@ -19,4 +19,5 @@ at the first start with one, nor is a foreign folder at the first start after re
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Unpacked a backup over a folder that had started empty, and it was believed, since the highest of its two
+counts was taken. Now the lowest is: `test_an_old_copy_is_refused_though_it_is_unpacked_over_a_folder_that_has_started`.

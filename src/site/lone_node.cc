@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <set>
 
 #include "base/hash.h"
 #include "base/random.h"
@@ -26,39 +27,45 @@ Path mark_of(const Path& folder, std::string_view prefix, std::uint64_t number) 
   return folder / fmt::format("{}{}", prefix, number);
 }
 
-Result<Marks> marks_in(const Path& folder) {
-  Marks marks;
+/// There are several if a copy was unpacked over the folder.
+Result<std::set<std::uint64_t>> numbers_in(const Path& folder, std::string_view prefix) {
+  std::set<std::uint64_t> numbers;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    const auto read = [&](std::string_view prefix, std::uint64_t& most) {
-      if (!name.starts_with(prefix)) return;
-      std::uint64_t number = 0;
-      std::from_chars(&name[prefix.size()], name.data() + name.size(), number);
-      most = std::max(most, number);
-    };
-    read(home_prefix, marks.home);
-    read(starts_prefix, marks.starts);
+    if (!name.starts_with(prefix)) continue;
+    std::uint64_t number = 0;
+    std::from_chars(&name[prefix.size()], name.data() + name.size(), number);
+    if (number != 0) numbers.insert(number);
   }
-  if (!error || error.value() == ENOENT) return marks;
+  if (!error || error.value() == ENOENT) return numbers;
   return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
 }
 
-Result<> set_marks(const Path& folder, const Marks& marks) {
-  const Marks before = TRY(marks_in(folder));
-  const auto change = [&](std::string_view prefix, std::uint64_t from,
-                          std::uint64_t to) -> Result<> {
-    if (from == to || to == 0) return {};
-    TRY(make_folders(folder));
-    const Path mark = mark_of(folder, prefix, to);
-    if (::rename(mark_of(folder, prefix, from).c_str(), mark.c_str()) != 0) {
-      TRY(open_file(mark, O_WRONLY | O_CREAT));
+Result<Marks> marks_in(const Path& folder) {
+  const auto highest = [](const auto& numbers) { return numbers.empty() ? 0 : *numbers.rbegin(); };
+  return Marks{.home = highest(TRY(numbers_in(folder, home_prefix))),
+               .starts = highest(TRY(numbers_in(folder, starts_prefix)))};
+}
+
+Result<> set_mark(const Path& folder, std::string_view prefix, std::uint64_t number) {
+  const std::set<std::uint64_t> before = TRY(numbers_in(folder, prefix));
+  if (number == 0 || before == std::set{number}) return {};
+  TRY(make_folders(folder));
+  const Path mark = mark_of(folder, prefix, number);
+  if (before.empty()) TRY(open_file(mark, O_WRONLY | O_CREAT));
+  for (const std::uint64_t other : before) {
+    if (::rename(mark_of(folder, prefix, other).c_str(), mark.c_str()) != 0) {
+      return fail_errno("cannot make {}", mark.string());
     }
-    return sync_folder(folder);
-  };
-  TRY(change(home_prefix, before.home, marks.home));
-  return change(starts_prefix, before.starts, marks.starts);
+  }
+  return sync_folder(folder);
+}
+
+Result<> set_marks(const Path& folder, const Marks& marks) {
+  TRY(set_mark(folder, home_prefix, marks.home));
+  return set_mark(folder, starts_prefix, marks.starts);
 }
 
 }  // namespace
@@ -70,17 +77,19 @@ Result<> check_starts(const Site& site, const Part& node) {
   if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
     return set_marks(node.dir(), known);
   }
-  const Marks own = TRY(marks_in(node.dir()));
-  if (own.home != 0 && known.home != 0 && own.home != known.home) {
+  const std::set<std::uint64_t> homes = TRY(numbers_in(node.dir(), home_prefix));
+  if (known.home != 0 && homes.size() > homes.count(known.home)) {
     return fail(ESTALE, "the folder of {} is another site's; give it its own, or an empty one",
                 node.name);
   }
-  if (own.starts >= known.starts) return {};
+  const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
+  const std::uint64_t seen = counts.empty() ? 0 : *counts.begin();
+  if (seen >= known.starts) return {};
   return fail(ESTALE,
               "the folder of {} is an old copy: it has seen {} of the node's {} starts. "
               "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
               "rebind` for each server, so that no process repeats a call, and remove {}",
-              node.name, own.starts, known.starts,
+              node.name, seen, known.starts,
               mark_of(control, starts_prefix, known.starts).string());
 }
 

@@ -150,3 +150,19 @@ def test_an_only_node_is_refused_with_another_sites_folder(lone, make_site):
     shutil.rmtree(node)
     disk.rename(node)
     lone.run("up")
+
+
+def test_an_old_copy_is_refused_though_it_is_unpacked_over_a_folder_that_has_started(lone):
+    node, backup = lone.dir / "node-0", lone.work / "backup"
+    lone.run("down")
+    shutil.copytree(node, backup)
+    lone.run("up")
+    lone.run("down")
+    shutil.rmtree(node)
+    lone.run("up", "--no-wait", "--only", "node-0")
+    eventually((node / "store").exists)
+    lone.run("down")
+
+    shutil.copytree(backup, node, dirs_exist_ok=True)
+
+    assert "old copy: it has seen 1 of the node's 2 starts" in lone.refusal("up")
