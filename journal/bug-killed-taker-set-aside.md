@@ -16,4 +16,5 @@ Any write in that log, even the take itself, made what the taker had done unknow
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Ran the outside check, which still broke `let-go`: the close of a dying taker's idle TCP connection counted as a change.
+It no longer does (`test_the_close_of_an_idle_connection_is_no_change`).

@@ -2,6 +2,8 @@
 
 **How it showed.** A worker was upgraded in the middle of a job. The new program found the queue empty and exited with 0, or did the jobs out of order.
 
+**Found by.** The review of release 0.1.0.
+
 **Cause.** A take was no change, so the old process stayed dormant, and kept its message.
 
 **Fix.** A checkpoint counts the messages that its process holds. If the old program may hold any, the new one's first take or count of a queue is a change, and waits until they are back.
@@ -11,4 +13,5 @@
 **Cost.** After such a take the old program cannot carry on. A process from release 0.1.0 is assumed to hold messages. A message that a queue hands to a waiting `take`
 at the very moment of the upgrade is not counted, and returns at the new program's first change or at the end of its watch.
 
-**Second reader.** A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.
+**Second reader.** The order of jobs held through crashes before and in the watch, and when the new program took a job and failed.
+A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.

@@ -14,3 +14,6 @@
 
 **Second reader.** Paused a process in its watch, and interrupted a command in another's. Each repeat with `--skip-same`
 gave 1, for the pause or for the later failure.
+
+A tester then had `sh -c 'sleep 15 & exit 3'` rolled out to a whole fleet, since a job lasts until its children end. A first process
+that fails now fails the watch (`test_a_program_fails_its_watch_though_a_helper_outlives_it`).

@@ -113,6 +113,8 @@ class Kernel {
 
   /// While `ended` or `lost`.
   [[nodiscard]] virtual Ending ending() const = 0;
+  /// That of the first process, if it has ended and others run on. Otherwise 0.
+  [[nodiscard]] virtual int early_status() const { return 0; }
   /// The servers on which the program holds file locks.
   [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
   /// A write on a mount has failed, and the program has not been told.

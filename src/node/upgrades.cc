@@ -13,8 +13,22 @@ using process::Upgrade;
 /// For a program to act on an answer that came after the end of its watch.
 constexpr Duration extension_min = 500ms;
 
-std::string failure_of(const Standing& standing) {
+int early_status_of(const Process& process) {
+  return process.live() != nullptr ? process.live()->early_status() : 0;
+}
+
+/// Of one that has yet to end.
+std::string reason_for_failure(const Process& process) {
+  const int status = early_status_of(process);
+  return status == 0 ? process.history().standing().reason()
+                     : fmt::format("its first process had ended with status {}", status);
+}
+
+std::string failure_of(const Process& process) {
+  const Standing& standing = process.history().standing();
   const std::string& reason = standing.reason();
+  if (early_status_of(process) != 0)
+    return "the new program failed: " + reason_for_failure(process);
   if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
   return fmt::format("the new program exited with status {}{}", standing.exit_status(),
                      reason.empty() ? "" : fmt::format(" ({})", reason));
@@ -33,7 +47,8 @@ void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
 
 UpgradeInput Upgrades::news_of(const Process& process) {
   if (!process.history().is_at(Upgrade::WATCHED)) return UpgradeInput::no_news;
-  if (process.state() == Standing::PARKED || process.history().standing().exit_status() != 0) {
+  if (process.state() == Standing::PARKED || process.history().standing().exit_status() != 0 ||
+      early_status_of(process) != 0) {
     return UpgradeInput::failure;
   }
   return process.has_ended() || has_passed_watch(process) ? UpgradeInput::success
@@ -130,7 +145,7 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       return go_back(process);
     case UpgradeStep::give_up:
       return record(history, Upgrade::FAILED,
-                    failure_of(history.standing()) + ", too late to go back to the old one");
+                    failure_of(process) + ", too late to go back to the old one");
   }
 }
 
@@ -147,13 +162,13 @@ void Upgrades::commit(Process& successor) {
 }
 
 void Upgrades::go_back(Process& successor) {
-  const Standing& standing = successor.history().standing();
-  // A parked one is ended first, and the review that follows comes here again.
+  // One that is parked, or whose children run on, is ended first, and the review that follows comes
+  // here again.
   if (!successor.has_ended()) {
-    if (!successor.remains().is_ending()) successor.end_without_life(standing.reason());
+    if (!successor.remains().is_ending()) successor.end_without_life(reason_for_failure(successor));
     return;
   }
-  const std::string failure = failure_of(standing) + ", so the old one carries on";
+  const std::string failure = failure_of(successor) + ", so the old one carries on";
   Process& predecessor = *predecessor_of(successor);
   predecessor.history().take_back(successor.history(), failure);
   predecessor.report(failure);

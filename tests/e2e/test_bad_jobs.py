@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import struct
 import termios
 import urllib.request
@@ -96,6 +97,17 @@ def test_what_a_taker_has_done_is_known_though_its_exit_waits_for_a_server(site,
         site.run("up")
 
     assert at_rest(site) == expected
+
+
+def test_the_close_of_an_idle_connection_is_no_change(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        work(site, f"import socket; line = socket.create_connection({listener.getsockname()}); "
+             "job.ack(); job = jobs.take(); line.close(); linger()")
+        site.wait_for_lines("w", 1)
+        site.run("kill", "w")
+
+    assert at_rest(site) == (1, 0, 0)
 
 
 def test_a_write_that_python_flushes_as_it_ends_counts(site):

@@ -109,6 +109,23 @@ def test_a_take_is_no_change_if_the_old_program_holds_no_job(lone):
         "upgrade", "p", "--watch", 3600, *python("v2", f"{taking}\nsys.exit(3)"))
 
 
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_program_fails_its_watch_though_a_helper_outlives_it(lone, options):
+    start(lone, IDLE, *options)
+    refusal = lone.refusal("upgrade", "p", "--watch", 3600, "--", "sh", "-c", "sleep 1d & exit 3")
+    assert "status 3" in refusal and "so the old one carries on" in refusal
+
+
+def test_a_program_that_failed_its_watch_leaves_no_files_among_the_old_ones(lone):
+    start(lone, "while not os.path.exists('/d/stop'): perdure.upgrade_point(); time.sleep(0.01)\n"
+                "open('/tmp/result', 'w').write('the plan')")
+    lone.refusal("upgrade", "p", "--watch", 3600, "--", "sh", "-c", "echo x > /tmp/debug; exit 3")
+    raise_flag(lone, "stop")
+    lone.run("wait", "p")
+    archive = lone.run("leftovers", "p").stdout
+    assert "the plan" in archive and "tmp/debug" not in archive
+
+
 def test_a_program_does_not_pass_its_watch_while_it_waits_for_a_server(lone):
     start(lone, IDLE)
     lone.kill("ledger-0")

@@ -190,7 +190,11 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   base_.set_generation(successor.generation() + 1);
   if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
-  successor.streams().save(*base_.mutable_checkpoint()->mutable_streams());
+  auto& streams = *base_.mutable_checkpoint()->mutable_streams();
+  successor.streams().save(streams);
+  // An archive cannot be added to.
+  const auto leftovers = std::ranges::find(streams, outside::leftovers, &Stream::name);
+  if (leftovers != streams.end()) streams.erase(leftovers);
   Upgrade& failed = *base_.mutable_upgrade();
   failed.set_stage(Upgrade::FAILED);
   failed.set_failure(std::move(failure));

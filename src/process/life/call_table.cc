@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "calls/encoding.h"
 #include "outside/input_digest.h"
+#include "outside/network.h"
 
 namespace perdure::process {
 namespace {
@@ -34,7 +35,9 @@ bool leaves_no_trace(const calls::Operation& operation) {
 void describe(Call& call, const calls::Operation& operation) {
   call.index_request();
   call.payload_bytes = calls::string_bytes(operation);
-  call.leaves_no_trace = call.target == SavedCall::SERVER && leaves_no_trace(operation);
+  call.leaves_no_trace =
+      (call.target == SavedCall::SERVER && leaves_no_trace(operation)) ||
+      (call.target == SavedCall::NETWORK && operation.code() == outside::network_close);
 }
 
 /// Logs hold these, so it must never change.

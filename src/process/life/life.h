@@ -62,6 +62,8 @@ class Life {
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
+  /// As Kernel::early_status, while an upgrade watches it.
+  [[nodiscard]] int early_status() const { return early_status_; }
   [[nodiscard]] bool has_kernel() const { return kernel_ != nullptr; }
   /// Null once the program has ended, and while it is in a slow system call.
   [[nodiscard]] const kernel::Kernel* kernel() const {
@@ -198,7 +200,8 @@ class Life {
   std::vector<Task> inputs_;
   /// How the program ended. The life goes on until its last writes are answered.
   std::optional<Standing> ending_;
-  /// These two are as the kernel last gave them.
+  /// These three are as the kernel last gave them.
+  int early_status_ = 0;
   mutable int host_pid_ = 0;
   std::vector<std::string> lock_servers_;
   Lifetime lifetime_;
