@@ -123,6 +123,14 @@ void Vfs::tidy() {
   }
 }
 
+std::vector<Duration> Vfs::lock_deadlines() const {
+  std::vector<Duration> deadlines;
+  for (const auto& [server, locks] : parts_->locks) {
+    if (const Duration at = locks.awaited_until(); at != Duration{}) deadlines.push_back(at);
+  }
+  return deadlines;
+}
+
 Result<> Vfs::confirm_locks(Memo& memo) {
   for (auto& [server, locks] : parts_->locks) TRY(locks.confirm_for_elsewhere(memo));
   return {};

@@ -107,6 +107,8 @@ class Vfs {
   /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
   /// after a resume or a refusal.
   Result<> confirm_locks(Memo& memo);
+  /// The running times at which waits in that, or in a change on a mount, give up.
+  [[nodiscard]] std::vector<Duration> lock_deadlines() const;
   [[nodiscard]] bool has_unconfirmed_locks() const;
   /// What /tmp and its like hold.
   [[nodiscard]] std::uint64_t private_bytes() const;

@@ -136,3 +136,48 @@ def test_a_holder_that_runs_on_without_its_locks_server_stops_changing_others(em
 
     assert site.run("logs", "holder").stdout.split() == ["locked", "EIO"]
     assert site.run("storage", "cat", "--server", "storage-1", "count").stdout == before
+
+
+THREADED_HOLDER = """
+import errno, fcntl, os, signal, sys, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+def change():
+    signal.sigwait([signal.SIGUSR1])
+    try:
+        os.mkdir("/data/made")
+        print("done")
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+other = threading.Thread(target=change)
+other.start()
+lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+print("locked", flush=True)
+if sys.argv[1] == "guarded":
+    other.join()
+else:
+    signal.sigwait([signal.SIGUSR2])
+os.close(lock)
+"""
+
+
+@pytest.mark.parametrize("work, outcome", [("guarded", "EIO"), ("unrelated", "done")])
+def test_another_thread_goes_on_only_if_the_taker_lets_go_without_it(empty_site, work, outcome):
+    site = empty_site.up(nodes=1, storage=2)
+    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
+    site.run("run", "--detach", "--name", "holder", "--lock-term", 1, *mounts, "--",
+             "/usr/bin/python3", "-c", THREADED_HOLDER, work)
+    site.wait_for_lines("holder", 1)
+    site.run("pause", "holder")
+    site.run("run", *mounts, "--", "flock", "/locks/lock", "true")
+    site.run("resume", "--detach", "holder")
+    site.wait_for_state("holder", "running")
+
+    site.run("kill", "--signal", "USR1", "holder")
+    if work == "unrelated":
+        eventually(lambda: "mkdir" in [thread["waits_in"] for thread
+                                       in site.json("inspect", "holder")["threads"]])
+        site.run("kill", "--signal", "USR2", "holder")
+
+    site.run("wait", "holder")
+    assert site.run("logs", "holder").stdout.split() == ["locked", outcome]

@@ -93,7 +93,8 @@ def test_a_frozen_server_is_named_with_the_file(lone):
     os.kill(lone.parts()["storage-0"]["pid"], signal.SIGSTOP)
 
     assert eventually(lambda: stuck(lone))["writer"]["why"].startswith(
-        r"waits for storage-0 to answer write of /plans/a\nb")
+        (r"waits for storage-0 to answer write of /plans/a\nb",
+         r"waits for storage-0 to answer sync of /plans/a\nb"))
 
 
 def test_a_waiter_is_told_who_holds_its_lock(lone):

@@ -15,6 +15,8 @@ calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file
              static_cast<std::int64_t>(range.start), static_cast<std::int64_t>(range.end)});
 }
 
+constexpr Duration letting_go_patience = 10s;
+
 constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
 
 }  // namespace
@@ -81,7 +83,11 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
     if (outcome.numbers().empty()) return fail(EIO);
     if (!holds_any()) confirmed_in_ = asked_in;
-    if (owner.held.empty()) owner.token = outcome.numbers(0);
+    if (owner.held.empty()) {
+      owner.token = outcome.numbers(0);
+      owner.taker = writes_.author().thread;
+      owner.awaited_until = {};
+    }
   }
   owner.held = std::move(held);
   return {};
@@ -145,7 +151,7 @@ Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
   if (!needs_confirming()) return {};
   const Owner& holder = *any_holder();
   const std::uint64_t resumes = services_.outside.resumes().count;
-  const Key key("confirm for elsewhere", holder.handle.value(), resumes);
+  const Key key("confirm for elsewhere", holder.handle.value(), holder.token, resumes);
   if (!memo.started(key) && confirmed_in_ == resumes &&
       services_.outside.read_lease_is_fresh(server(), holder.token)) {
     return {};
@@ -155,9 +161,27 @@ Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
     probe.set_lease_token(holder.token);
     return services_.outside.call(holder.handle, probe);
   }));
-  if (answer->outcome.error() != 0) return fail(EIO);
+  if (answer->outcome.error() != 0) return await_letting_go();
   confirmed_in_ = resumes;
   return {};
+}
+
+// A taker does not let go until the changes that its lock guards have ended. So one that still
+// waits here by then is none of them.
+Result<> ServerLocks::await_letting_go() {
+  for (auto& [id, owner] : owners_) {
+    if (owner.has_left || owner.held.empty()) continue;
+    if (owner.taker == writes_.author().thread) return fail(EIO);
+    if (owner.awaited_until != Duration{}) continue;
+    owner.awaited_until = services_.outside.read_clocks().running + letting_go_patience;
+  }
+  if (services_.outside.last_clocks().running < awaited_until()) return blocked();
+  return fail(EIO);
+}
+
+Duration ServerLocks::awaited_until() const {
+  const Owner* holder = any_holder();
+  return holder == nullptr ? Duration{} : holder->awaited_until;
 }
 
 Result<> ServerLocks::confirm_others(Memo& memo) {
@@ -201,6 +225,8 @@ SavedLocks ServerLocks::save() const {
     one.set_has_left(owner.has_left);
     one.set_last_write(owner.last_write.value());
     one.set_unlocking(owner.unlocking.value_or(CallId{}).value());
+    one.set_taker(owner.taker);
+    one.set_awaited_until_ns(owner.awaited_until.count());
   }
   saved.set_last_owner(last_owner_.value());
   if (confirmed_in_) saved.set_confirmed_in(*confirmed_in_);
@@ -213,6 +239,8 @@ void ServerLocks::restore(const SavedLocks& saved) {
     owner = {HandleId{one.handle()},       one.whole_file(), one.token(),
              restore_ranges(one.ranges()), one.has_left(),   CallId{one.last_write()}};
     if (one.unlocking() != 0) owner.unlocking = CallId{one.unlocking()};
+    owner.taker = one.taker();
+    owner.awaited_until = Duration{one.awaited_until_ns()};
   }
   last_owner_ = LockOwner{saved.last_owner()};
   if (saved.has_confirmed_in()) confirmed_in_ = saved.confirmed_in();

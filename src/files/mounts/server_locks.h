@@ -52,7 +52,10 @@ class ServerLocks {
   Result<> confirm(Memo& memo, HandleId handle);
   /// Before a change on another server, which cannot check the token: the same, for the locks that
   /// are still open. It also asks if the node has not renewed their lease lately.
+  /// A thread that did not take a lost lock first waits a while for the one that did to let go.
   Result<> confirm_for_elsewhere(Memo& memo);
+  /// The running time at which that wait ends, or 0.
+  [[nodiscard]] Duration awaited_until() const;
   [[nodiscard]] bool needs_confirming() const;
   /// Before a change on this server: does that for each of the others.
   Result<> confirm_others(Memo& memo);
@@ -79,12 +82,19 @@ class ServerLocks {
     /// The newest write that was in flight when it left.
     CallId last_write;
     std::optional<CallId> unlocking;
+
+    /// The thread that took the first of `held`.
+    int taker = 0;
+    /// 0 until another thread has found it lost.
+    Duration awaited_until{};
   };
 
   /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
   [[nodiscard]] std::uint64_t token() const;
   /// One that holds something and has not left, or null.
   [[nodiscard]] const Owner* any_holder() const;
+  /// Blocks, or fails with EIO.
+  Result<> await_letting_go();
   [[nodiscard]] const std::string& server() const;
   Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
   /// True once it holds nothing on the server.
