@@ -16,4 +16,5 @@ file cannot be read. The writer's next write or read of that file gives it the e
 **Cost.** A script that has lost a write cannot remove other mounted files until it writes to, empties or removes the
 spoiled one. A lost write still returns success, as on NFS, so what a script then does outside its mounts is not held back.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Found that a shell runs its last command by `exec`. So `rm a b` passed for the writer, was refused
+only once, and removed `b`. An `exec` now makes the process a stranger to its earlier writes, also to those in flight.

@@ -58,6 +58,9 @@ struct Caller;
 
 /// Who makes a system call. Both are 0 under the old emulation, which kept no track.
 struct Author {
+  /// For `thread`, once the process has gone on to another program.
+  static constexpr int replaced = -1;
+
   int process = 0;
   int thread = 0;
 

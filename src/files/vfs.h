@@ -86,6 +86,7 @@ class Vfs {
   /// Blocks until the caller's writes that nobody may have heard of are answered.
   Result<> wait_for_unheard(Memo& memo);
   void on_thread_ended(int thread);
+  void on_exec(int process);
   /// As of the last `tidy`.
   [[nodiscard]] bool has_writes_in_flight(int process) const;
   /// Call once it has none. True if one of them failed and it was not told.

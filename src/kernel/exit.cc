@@ -176,11 +176,16 @@ void end_thread(System& system, Thread& thread) {
   release_futexes(system, thread);
 }
 
-Result<> prepare_to_exit(System& system, Thread& thread) {
+Result<> prepare_to_exit(System& system, Thread& thread, int wait_status) {
   Process& process = thread.process;
-  if (!system.vfs().has_writes_in_flight(process.id) || is_last(system, process)) return {};
+  if (!system.vfs().has_writes_in_flight(process.id) || &process == system.first_process() ||
+      is_last(system, process))
+    return {};
   const Result<> answered = system.vfs().wait_for_unheard(thread.memo);
   if (answered) return {};
+  process.exiting_with = wait_status;
+  process.timers.clear();
+  discard_signals(system, process, ~signal_bit(SIGKILL));
   for (Thread* other : system.threads_of(process)) {
     if (other == &thread) continue;
     // Its memory is not shared, or the writes would count as heard.
@@ -194,6 +199,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
   // What looks like the program's fault may be the host's.
   if (system.lost()) return;
 
+  wait_status = process.exiting_with.value_or(wait_status);
   const bool is_first = &process == system.first_process();
   if (is_first) {
     const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)

@@ -15,8 +15,9 @@ void end_thread(System& system, Thread& thread);
 void end_process(System& system, Process& process, int wait_status, std::string reason = {});
 
 /// Blocks an exit while the process has writes in flight that nobody knows of. The exit would tell
-/// of them, and so hold up the whole image. Its other threads end at once.
-Result<> prepare_to_exit(System& system, Thread& thread);
+/// of them, and so hold up the whole image. Its other threads end at once, and its status is fixed.
+/// The first process does not wait, since an operator's signals must pass to those that it leaves.
+Result<> prepare_to_exit(System& system, Thread& thread, int wait_status);
 
 /// Tells the parents of the processes that had ended with writes in flight, and now have none.
 void announce_exits(System& system);

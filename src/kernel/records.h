@@ -102,6 +102,8 @@ struct Process final : files::ProcessView {
   int exit_signal = SIGCHLD;
   /// Its parent is waiting in vfork(2).
   bool holds_parent = false;
+  /// The `wait_status` that it will have, while its exit waits. Signals no longer count.
+  std::optional<int> exiting_with;
   /// Set once it has ended, as wait(2) gives it.
   std::optional<int> wait_status;
   /// It has ended, but nobody is told so until its writes on mounts are answered.

@@ -179,6 +179,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   saved.set_exit_signal(process.exit_signal);
   saved.set_awaits_writes(process.awaits_writes);
   saved.set_holds_parent(process.holds_parent);
+  if (process.exiting_with) saved.set_exiting_with(*process.exiting_with);
   if (process.wait_status) saved.set_wait_status(*process.wait_status);
 }
 
@@ -213,6 +214,7 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   process.exit_signal = saved.exit_signal();
   process.awaits_writes = saved.awaits_writes();
   process.holds_parent = saved.holds_parent();
+  if (saved.has_exiting_with()) process.exiting_with = saved.exiting_with();
   if (saved.has_wait_status()) process.wait_status = saved.wait_status();
   return {};
 }

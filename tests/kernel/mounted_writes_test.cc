@@ -78,7 +78,8 @@ TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
       "echo lost > new && mv new old",          "echo lost > new && rm old",
       "echo lost > new && cp new old",          "echo lost > new && truncate -s 1 old",
       "echo lost > new && { rm old; rm old; }", "echo lost > new && cat new && rm new old",
-      "exec 3> new; echo lost >&3 && rm old",   "{ echo lost && rm old; } > new"};
+      "exec 3> new; echo lost >&3 && rm old",   "{ echo lost && rm old; } > new",
+      "(echo lost > new && exec rm old old)",   "(exec 3> new; echo lost >&3 && exec rm old old)"};
   for (const auto& way : ways) {
     SCOPED_TRACE(way);
     Process run(shell(fmt::format("{} || echo refused; rm new; ls", way)));
@@ -171,6 +172,39 @@ os.close(pipe); os.read(end, 1); print("closed"); print(os.wait()[1] >> 8)
   run.outside.stalls_writes = false;
 
   EXPECT_EQ(run.finish(), (Outcome{0, "closed\n3\n"}));
+}
+
+TEST(MountedWrites, NoSignalReachesAChildWhoseExitWaitsForThem) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os, time, _signal as signal
+log = os.open("log", os.O_WRONLY | os.O_CREAT)
+if (child := os.fork()) == 0:
+    signal.alarm(1); os.write(log, b"paid"); os._exit(3)
+time.sleep(2)
+for each in signal.SIGSTOP, signal.SIGTERM, signal.SIGKILL: os.kill(child, each); time.sleep(1)
+print(os.waitpid(child, os.WUNTRACED)[1] / 256)
+)"});
+  run.outside.stalls_writes = true;
+  run.crash_every = 41;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.crash();
+  run.outside.stalls_writes = false;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "3.0\n"}));
+}
+
+TEST(MountedWrites, AnOperatorCanKillAnImageWhileAChildsExitWaitsForThem) {
+  Process run(shell("exec 3> log; sh -c 'exec >&3; echo paid'; echo never"));
+  run.outside.stalls_writes = true;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.kernel().signal(SIGKILL);
+  // The first leaves the image's own wait for its writes.
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGKILL);
+
+  EXPECT_EQ(run.finish(), (Outcome{128 + SIGKILL, ""}));
 }
 
 TEST(MountedWrites, NothingComesBetweenThePiecesOfOneWrite) {

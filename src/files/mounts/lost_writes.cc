@@ -14,7 +14,8 @@ constexpr std::size_t losses_max = 4096;
 bool LostWrites::Loss::is_owed_to(Author asker) const {
   if (handle == HandleId{} || author.process == 0) return true;
   return asker.process == author.process &&
-         (asker.thread == author.thread || asker.thread == 0 || author.thread == 0);
+         (asker.thread == author.thread || asker.thread == 0 || author.thread == 0 ||
+          author.thread == Author::replaced);
 }
 
 void LostWrites::add(MountedInode file, HandleId handle, Author author, int error) {
@@ -58,7 +59,7 @@ Result<> LostWrites::confirm_server(MountedInode file, Author asker) {
 Result<> LostWrites::warn_author(MountedInode file, Author asker) {
   Result<> result;
   for (Loss& loss : losses_) {
-    if (loss.is_known() || loss.file != file || loss.author.process != asker.process) continue;
+    if (loss.is_known() || loss.file != file || !loss.is_by_program_of(asker)) continue;
     loss.is_warned = true;
     result = fail(loss.error);
   }
@@ -77,8 +78,7 @@ Result<> LostWrites::allow_destroying(MountedInode victim, Author asker) {
   Result<> result;
   for (Loss& loss : losses_) {
     if (loss.is_known() || loss.file == victim) continue;
-    const bool is_author = asker.process == loss.author.process;
-    if (is_author && std::exchange(loss.has_refused_author, true)) continue;
+    if (loss.is_by_program_of(asker) && std::exchange(loss.has_refused_author, true)) continue;
     result = fail(loss.error);
   }
   return result;
@@ -112,6 +112,12 @@ void LostWrites::on_closed(HandleId handle) {
 void LostWrites::on_thread_ended(int thread) {
   for (Loss& loss : losses_) {
     if (loss.author.thread == thread) loss.author.thread = 0;
+  }
+}
+
+void LostWrites::on_exec(int process) {
+  for (Loss& loss : losses_) {
+    if (loss.author.process == process) loss.author.thread = Author::replaced;
   }
 }
 

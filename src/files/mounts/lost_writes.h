@@ -53,6 +53,8 @@ class LostWrites {
   void on_removed(MountedInode file);
   void on_closed(HandleId handle);
   void on_thread_ended(int thread);
+  /// The new program knows nothing of the old one's writes, so the guards treat it as a stranger.
+  void on_exec(int process);
   /// True if the process has not been told of a loss of its own, which its status must then say.
   bool on_process_ended(int process);
 
@@ -78,6 +80,9 @@ class LostWrites {
     bool has_refused_author = false;
 
     [[nodiscard]] bool is_known() const { return is_told || is_warned; }
+    [[nodiscard]] bool is_by_program_of(Author asker) const {
+      return author.process == asker.process && author.thread != Author::replaced;
+    }
     [[nodiscard]] bool is_owed_to(Author asker) const;
   };
 

@@ -196,6 +196,13 @@ void WriteBehind::on_thread_ended(int thread) {
   lost_.on_thread_ended(thread);
 }
 
+void WriteBehind::on_exec(int process) {
+  for (Write& write : in_flight_) {
+    if (write.author.process == process) write.author.thread = Author::replaced;
+  }
+  lost_.on_exec(process);
+}
+
 Result<> WriteBehind::check_none_lost() {
   for (auto& [handle, writer] : writers_) {
     lost_.report(writer.untold_error());

@@ -77,6 +77,7 @@ class WriteBehind {
   /// From now on the handle's failures cannot reach the program.
   void on_closed(HandleId handle);
   void on_thread_ended(int thread);
+  void on_exec(int process);
   /// For an image that ends: fails as the first write did whose failure the program was not given.
   Result<> check_none_lost();
   /// Also of the answers that `reap` has yet to act on.

@@ -21,6 +21,8 @@ void discard(PendingSignals& pending, SignalSet signals) {
 Result<> enqueue(const Process& process, PendingSignals& pending, const siginfo_t& info,
                  SignalSet mask) {
   const int signal = info.si_signo;
+  // An operator must still be able to end the image.
+  if (process.exiting_with && (signal != SIGKILL || info.si_code != SI_KERNEL)) return {};
   if (signal == SIGCONT) discard(pending, stopping_signals);
   const bool is_needed = (mask & signal_bit(signal)) != 0 || (signal == SIGCONT && process.stopped);
   if (disposition(process, signal) == Disposition::ignore && !is_needed) return {};

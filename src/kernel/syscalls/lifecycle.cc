@@ -55,7 +55,7 @@ Reply sys_execve(Syscall& call, Address path, Address arguments, Address environ
 }
 
 Reply sys_exit_group(Syscall& call, std::uint8_t status) {
-  TRY(prepare_to_exit(call.system(), call.thread()));
+  TRY(prepare_to_exit(call.system(), call.thread(), W_EXITCODE(status, 0)));
   end_process(call.system(), call.process(), W_EXITCODE(status, 0));
   return 0;
 }
