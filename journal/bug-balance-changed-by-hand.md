@@ -16,4 +16,5 @@ batch fails unanswered, and the next incarnation reads the table.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Six programs made 9,000 calls on PostgreSQL, with absent accounts, overdrafts and awkward names. The check
+never fired falsely. After a change with `psql`, the next `ledger balance` gave the new amount.

@@ -17,4 +17,6 @@ in it, or that only release 0.1.0 has crossed, is not noticed.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Took a disk away for good while the site was down. Other files were served, and a file in the folder freed
+the waiting call. Until then `ls -l` and `storage ls` of the folder above it waited, as did `storage rm` of the mount point,
+and `ps --stuck` did not name the disk.

@@ -15,4 +15,5 @@ happened from then on.
 
 **Failed attempts.** None. To start the times above the stored ones was set aside: one wrong year would falsify them for good.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** A follower showed each of three starts once, with the whole site killed after each. Stepped no clock; that
+path was only read.

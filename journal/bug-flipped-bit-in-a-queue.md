@@ -16,4 +16,5 @@ are in format 3. Messages from 0.1.0 stay unchecked, as do the other tables, and
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Changed a byte in the second of three messages. It was set aside, again after a `requeue`, and could be
+discarded. The others came in order, as did messages from a real 0.1.0, an empty one among them.

@@ -17,4 +17,6 @@ away or is empty, if the other site has the same key, or if the folder last ran 
 
 **Failed attempts.** None was tried. To drop every table from under another key would make a whole site forget its names when it is rotated while stopped.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Rotated the key three times on three nodes, with restarts between. No table was dropped. Found that
+`last-key` is written only at a start: after a rotation, every restart of a node took 15 s for as long as etcd had no quorum,
+and not only the first. Tried no foreign folder.

@@ -13,4 +13,4 @@ another process. Once resumed, the first wrote to another server, and an update 
 
 **Cost.** One more round trip after a wait for a lock that spans a resume.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Read only, and saw no fault.

@@ -21,4 +21,7 @@ never refused, so a node that takes over many such processes can still run short
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** On a node with 1,024 descriptors, read 1,500 files in a row, in parallel and through five crashes, and 400
+MiB under `--memory 64M`. The answers were right, and Python and `g++` ran. One file of 400 MiB is refused under that limit,
+even to `head`. Found that files which idle neighbours have closed still count until their own checkpoints: with
+`--checkpoint-every 600`, four of them left a fifth only 64.

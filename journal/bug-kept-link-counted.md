@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Linked, removed, renamed and replaced the names of an open file. Each count was right, by every name and
+by the handle.

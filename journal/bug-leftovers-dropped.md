@@ -15,4 +15,6 @@ that `--disk` had cut short.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Left 903 files, some with ` size=` in their paths, under limits on the journals' size and age. `tar`
+listed them all. An archive that `--disk` had cut gave status 1, and after `--replace` only the new process's files were
+given.

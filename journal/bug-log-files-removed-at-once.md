@@ -18,4 +18,5 @@ at once, since it may have lacked their space.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Purged a process that had left 400 MB in `/tmp`, and killed every part at once. The site started, and
+within 15 s the node's folder had gone from 838 to 41 MiB. Measured no stall, and did not read the change.

@@ -15,4 +15,6 @@ process never got its input. `run --replace` reset the limits.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Used the new command on three real nodes of 0.1.0. A plain `run` worked. `--replace`, and input from a
+file or a pipe, were refused, also in the foreground. After an upgrade machine by machine, `--replace` and input from a file
+worked, and a running program's journal and file were whole. Did not try `upgrade`.

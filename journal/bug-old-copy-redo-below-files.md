@@ -15,4 +15,4 @@ old write over synced bytes.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Read only, and saw no fault.

@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Put brackets in a program's words, variables, grants, messages, accounts, a memo, file names and patterns.
+Each came through as typed.

@@ -16,4 +16,5 @@ the disks.
 
 **Cost.** A process may be over its share by one checkpoint until the cut is logged.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Lowered the limit on a `--parallel` process's journal after a crash, and it finished with whole lines. The
+path for a full disk was only read.

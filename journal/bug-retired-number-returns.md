@@ -16,4 +16,4 @@ it as running in a healthy site. It was given no replica.
 **Failed attempts.** None. The number is not refused, since a former member that has lost its disk looks the same. Either is
 given its tombstones, and after `--undo` it was given replicas. Before that it is one bad disk of the old sets, as `shard list` says.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Retired one of four nodes. `status` named it until `--undo`. Did not give its number to an empty node.

@@ -18,4 +18,6 @@ still ran needs another path in `[roots]`. A foreign disk still passes if all th
 **Failed attempts.** That rule alone missed two ext4 disks that were made in the same second, whose tops have one identity. The record now
 has the file system's ID too, which `Root.ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo` shows.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Put copies in the root's place. Those made after the stop by `cp -a`, `cp -r` and `tar` were served. Three
+complete ones were refused that had been served before the fix: two passes of `cp -a`, `cp -al`, and a new folder into which
+the files were moved. The message offered only a rebind. Swapped no disks.

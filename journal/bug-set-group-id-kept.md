@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Wrote to files of modes 2644, 3644, 2755 and 4755 on a mount. The first two kept their bits as the program
+saw them, the others lost them, and the host's file of 3644 had no set-group-ID bit.

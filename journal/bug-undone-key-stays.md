@@ -15,4 +15,5 @@ held it, and their parts accepted it from their next start.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** On three nodes, ran `key add --undo` twice after a `key add`, and both worked. After `key use` it was
+refused. Copied no key file between machines.

@@ -15,4 +15,5 @@ open. After `down` and `up` its handle gave `ESTALE`.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** With the root on another file system, replaced an open file whose other name was two folders down. All 40
+appends reached that name, through a crash and a clean restart.
