@@ -9,6 +9,8 @@ the outside check allows 30 s. Calls go on, and nothing is lost: a resume replay
 such processes, and 21 to 26 s for the other two. We infer that those two shared a node, since a slow disk is shared between
 the nodes that feed it, and not between their checkpoints.
 
-**Failed attempts.** Tripling bulk's part of the disk, in `WriteQueue`, left the promise broken, and was undone.
+**Failed attempts.** Tripling bulk's part of the disk, in `WriteQueue`, left the promise broken, and was undone. Four times its part
+gave 41 s, and with 16 MiB of bulk under way from each node as well, 34 s. Small checkpoints' median age then rose from 2 s to 3 to 5 s. Each is one run on a
+busy machine. In 41 s of a run without those changes each node wrote about 550 MiB of blobs, of which 130 to 240 were urgent, so the disks have little to spare.
 
 **Test.** `tests/known_issues/large-checkpoints-starve.sh`, which is expected to fail.
