@@ -16,4 +16,5 @@ the job overwrote the next job's result there, with status 0.
 
 **Failed attempts.** None. A handle for the working folder alone would have left absolute paths wrong.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Moved a root with `cp -a`, as the runbook says, and a mount of a folder in it gave `ESTALE` for good. An attach now also names the
+root's identity, and the check holds only within one root (`tests/e2e/test_moved_roots.py`). So the first new attach after such a move is not checked.

@@ -65,14 +65,17 @@ Result<HandleId> Mount::attached_root() {
     return fail(ESTALE);
   }
   volume_ = folder.volume();
+  generation_ = folder.generation();
   object_ = folder.object();
   return root_.emplace(*opened);
 }
 
-/// Another volume is one that an operator has bound, and a server checks its own root.
+/// Another volume is one that an operator has bound, and another generation is of a root that the
+/// server has accepted as a copy.
 bool Mount::is_another(const calls::Capability& folder) const {
   return !services_.is_old_emulation() && object_ != 0 && folder.object() != object_ &&
-         folder.volume() == volume_ && spec().folder().find_first_not_of('/') != std::string::npos;
+         folder.volume() == volume_ && folder.generation() == generation_ &&
+         spec().folder().find_first_not_of('/') != std::string::npos;
 }
 
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
@@ -373,6 +376,7 @@ SavedVfs::Mount Mount::save() const {
   SavedVfs::Mount saved;
   saved.set_root(root_.value_or(HandleId{}).value());
   saved.set_volume(volume_);
+  saved.set_generation(generation_);
   saved.set_object(object_);
   saved.set_attaching(attaching_.value_or(CallId{}).value());
   return saved;
@@ -381,6 +385,7 @@ SavedVfs::Mount Mount::save() const {
 void Mount::restore(const SavedVfs::Mount& saved) {
   if (saved.root() != 0) root_ = HandleId{saved.root()};
   volume_ = saved.volume();
+  generation_ = saved.generation();
   object_ = saved.object();
   if (saved.attaching() != 0) attaching_ = CallId{saved.attaching()};
 }

@@ -105,6 +105,7 @@ class Mount final : public FileSystem {
   std::optional<HandleId> root_;
   /// Of the folder that was last attached. The object is 0 if that is not known.
   std::string volume_;
+  std::uint64_t generation_ = 0;
   std::uint64_t object_ = 0;
   /// Shared by all the threads that wait for the root.
   std::optional<CallId> attaching_;
