@@ -17,4 +17,5 @@ Places still equal counts while the folder does not change, so any other is take
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Found that a seek in `/proc` or `/dev` now began again, since those folders give all their entries
+whatever name is asked for. The listing drops the earlier ones itself.

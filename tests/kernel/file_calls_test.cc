@@ -88,12 +88,12 @@ libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
 libc.telldir.restype = ctypes.c_long
 os.mkdir("spool")
 for number in range(12): open(f"spool/{number}", "w").close()
-folder = ctypes.c_void_p(libc.opendir(b"spool"))
 def read(): return (entry := libc.readdir(folder)) and ctypes.string_at(entry + 19)
 def read_at(place): libc.seekdir(folder, ctypes.c_long(place)); return read()
-places = {}
-while (place := libc.telldir(folder), name := read())[1]: places[name] = place
-print(all(read_at(place) == name for name, place in reversed(places.items())))
+for path in b"/proc/self", b"spool":
+    folder, places = ctypes.c_void_p(libc.opendir(path)), {}
+    while (place := libc.telldir(folder), name := read())[1]: places[name] = place
+    print(all(read_at(place) == name for name, place in reversed(places.items())))
 files = [name for name in places if name[:1] != b"."]
 for name in files[:3] + files[5:7]: os.unlink(b"spool/" + name)
 for name in files[8], files[3], files[10], files[4], files[7]:

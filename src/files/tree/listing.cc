@@ -34,6 +34,8 @@ Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
 void Listing::take(Page page, std::vector<Entry> extra) {
   finished_ = !page.more || page.entries.empty();
   const std::string last = page.entries.empty() ? after_ : page.entries.back().name;
+  // A folder that is made up gives all of its entries at once.
+  std::erase_if(page.entries, [&](const Entry& entry) { return entry.name <= after_; });
   for (Entry& entry : extra) {
     const bool belongs_here = entry.name > after_ && (finished_ || entry.name <= last);
     if (belongs_here) page.entries.push_back(std::move(entry));
