@@ -67,6 +67,9 @@ struct Author {
   bool operator==(const Author&) const = default;
 };
 
+/// Whether a write looks like a full buffer, and so like a part of something longer.
+[[nodiscard]] constexpr bool is_bulk(std::uint64_t size) { return size % 4096 == 0; }
+
 /// How a process gives up a descriptor.
 enum class Closing {
   last,     ///< By close(2), and it has no other of this open file.
@@ -113,6 +116,8 @@ class File {
   virtual Result<std::string> read(Memo& memo, std::size_t size, Offset at);
   /// Takes some of the bytes, and says how many. The system call comes back with the rest.
   virtual Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at);
+  /// After the `write`s of one system call, which took `size` bytes: waits until they are made.
+  virtual Result<> await_write(Memo&, std::size_t /*size*/, Offset /*at*/) { return {}; }
   virtual Result<std::uint64_t> seek(Memo& memo, std::int64_t offset, int whence);
 
   /// By default, an anonymous inode.

@@ -12,7 +12,10 @@ namespace {
 using State = kernel::Kernel::State;
 using Process = testing::Run;
 
-std::vector<std::string> shell(const std::string& script) { return {"/bin/sh", "-c", script}; }
+/// `$bulk` prints a full buffer, which does not wait for its answer as a line would.
+std::vector<std::string> shell(const std::string& script) {
+  return {"/bin/sh", "-c", "export bulk='printf %4096s'; " + script};
+}
 
 /// It has written to `fd`, and can tell whether `fails(action, arguments...)`.
 std::vector<std::string> after_a_write(const std::string& rest) {
@@ -66,7 +69,7 @@ TEST(MountedWrites, AFileIsSoundAgainOnceItsAuthorHasBeenToldAndWritesOn) {
 }
 
 TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
-  Process run(shell("sh -c 'echo lost' > new; echo $?"));
+  Process run(shell("sh -c '$bulk' > new; echo $?"));
   run.outside.storage.fail_writes_with(ENOSPC);
   run.crash_every = 3;
 
@@ -75,11 +78,11 @@ TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
 
 TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
   const std::vector<std::string> ways{
-      "echo lost > new && mv new old",          "echo lost > new && rm old",
-      "echo lost > new && cp new old",          "echo lost > new && truncate -s 1 old",
-      "echo lost > new && { rm old; rm old; }", "echo lost > new && cat new && rm new old",
-      "exec 3> new; echo lost >&3 && rm old",   "{ echo lost && rm old; } > new",
-      "(echo lost > new && exec rm old old)",   "(exec 3> new; echo lost >&3 && exec rm old old)"};
+      "$bulk > new && mv new old",          "$bulk > new && rm old",
+      "$bulk > new && cp new old",          "$bulk > new && truncate -s 1 old",
+      "$bulk > new && { rm old; rm old; }", "$bulk > new && cat new && rm new old",
+      "exec 3> new; $bulk >&3 && rm old",   "{ $bulk && rm old; } > new",
+      "($bulk > new && exec rm old old)",   "(exec 3> new; $bulk >&3 && exec rm old old)"};
   for (const auto& way : ways) {
     SCOPED_TRACE(way);
     Process run(shell(fmt::format("{} || echo refused; rm new; ls", way)));
@@ -92,8 +95,45 @@ TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
   }
 }
 
+TEST(MountedWrites, AShellsLineFailsAtOnceAndHoldsUpNothing) {
+  const std::vector<std::string> ways{"echo lost > new && rm old", "{ echo lost && rm old; } > new",
+                                      "exec 3>> new; echo lost >&3 && rm old",
+                                      "(echo lost > new && exec rm old old)"};
+  for (const auto& way : ways) {
+    SCOPED_TRACE(way);
+    Process run(shell(fmt::format("{} || echo failed; ls; rm old; mv new kept; ls", way)));
+    ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.crash_every = 7;
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "failed\nnew\nold\nkept\n"}));
+  }
+}
+
+TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
+  Process run(shell("{ echo lost; sleep 1; echo kept; } > new"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.outside.storage.fail_writes_with(0);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_EQ(read_file(run.folder.path() / "new").value(), "kept\n");
+}
+
+TEST(MountedWrites, ALostLineOfAnOpenLogStopsNoRemovalByAnother) {
+  Process run(
+      after_a_write("if os.fork() == 0: os._exit(fails(os.unlink, 'old'))\nprint(os.wait()[1])"));
+  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "0\n"}));
+}
+
 TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
-  Process run(shell("echo lost > new; echo more >> new || rm old; ls"));
+  Process run(shell("$bulk > new; echo more >> new || rm old; ls"));
   ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
   run.outside.storage.fail_writes_with(ENOSPC);
   run.crash_every = 29;
@@ -103,9 +143,8 @@ TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
 
 TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {
   const std::vector<std::vector<std::string>> ways{
-      shell("echo tour > f; echo saved"),
-      shell("exec 3> f; sh -c 'exec >&3; echo tour'; echo saved"),
-      shell("exec 3> f; sh -c 'exec >&3; echo tour; kill -9 $$'; echo saved"),
+      shell("$bulk > f; echo saved"), shell("exec 3> f; sh -c 'exec >&3; $bulk'; echo saved"),
+      shell("exec 3> f; sh -c 'exec >&3; $bulk; kill -9 $$'; echo saved"),
       after_a_write("os.closerange(fd, fd + 2); print('saved')"),
       after_a_write("os.execv('/bin/echo', ['echo', 'saved'])")};
   for (const auto& way : ways) {
@@ -195,7 +234,7 @@ print(os.waitpid(child, os.WUNTRACED)[1] / 256)
 }
 
 TEST(MountedWrites, AnOperatorCanKillAnImageWhileAChildsExitWaitsForThem) {
-  Process run(shell("exec 3> log; sh -c 'exec >&3; echo paid'; echo never"));
+  Process run(shell("exec 3> log; sh -c 'exec >&3; $bulk'; echo never"));
   run.outside.stalls_writes = true;
   ASSERT_EQ(run.advance(), State::blocked);
 

@@ -29,7 +29,7 @@ class LostWrites {
   explicit LostWrites(outside::Outside& outside) : outside_(outside) {}
 
   /// `handle` is 0 if it has been closed.
-  void add(MountedInode file, HandleId handle, Author author, int error);
+  void add(MountedInode file, HandleId handle, Author author, int error, bool is_bulk);
   [[nodiscard]] bool empty() const { return losses_.empty(); }
 
   /// Fails if the file is spoiled.
@@ -42,10 +42,13 @@ class LostWrites {
   /// Before a write. It fails once for each loss in this file of which the asker's process is the
   /// author, and that *warns* it.
   Result<> warn_author(MountedInode file, Author asker);
+  /// For a write that has yet to return: fails as it did, and forgets that.
+  Result<> withdraw(HandleId handle, Author author);
   /// Before a read: the same, and it fails for anybody else until the author knows.
   Result<> allow_reading(MountedInode file, Author asker);
   /// Before a file that may be the only good copy is removed, replaced or shortened. A loss that
   /// its author does not know of refuses that: to the author once, and to any other process always.
+  /// A short write to a file that is still open is taken for a line of a log, and spares others.
   Result<> allow_destroying(MountedInode victim, Author asker);
 
   void on_written(MountedInode file);
@@ -74,6 +77,7 @@ class LostWrites {
     HandleId handle;
     Author author;
     int error = 0;
+    bool is_bulk = false;
     bool is_told = false;
     bool is_warned = false;
     /// `allow_destroying` has refused the author's process.

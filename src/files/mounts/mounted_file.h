@@ -29,6 +29,7 @@ class MountedFile final : public NamedFile {
   [[nodiscard]] bool anchors_paths() const override { return true; }
   Result<> refresh_path(Memo& memo) override;
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
+  Result<> await_write(Memo& memo, std::size_t size, Offset at) override;
   Result<Status> stat(Memo& memo) override;
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;

@@ -138,6 +138,14 @@ bool WriteBehind::has_writes_by(int process) const {
                              [&](const Write& write) { return write.author.process == process; });
 }
 
+bool WriteBehind::is_alone(Target target, std::size_t size) const {
+  const auto is_own = [&](const Write& write) {
+    return write.target.file == target.file && write.author == author_;
+  };
+  return lost_.check(target.file) && std::ranges::count_if(in_flight_, is_own) == 1 &&
+         std::ranges::find_if(in_flight_, is_own)->size == size;
+}
+
 Result<> WriteBehind::take_error(HandleId handle) {
   const auto writer = writers_.find(handle);
   if (writer == writers_.end() || writer->second.error == 0) return {};
@@ -171,7 +179,8 @@ void WriteBehind::finish(const Write& write, const calls::Outcome& outcome) {
   const int error = error_in(outcome);
   const bool has_author = write.author.process != 0;
   if (error != 0 && has_author) {
-    lost_.add(write.target.file, is_open ? write.target.handle : HandleId{}, write.author, error);
+    lost_.add(write.target.file, is_open ? write.target.handle : HandleId{}, write.author, error,
+              is_bulk(write.size));
   }
   if (!is_open) return lost_.report(has_author ? 0 : error);
   Writer& writer = found->second;

@@ -64,6 +64,8 @@ class WriteBehind {
   Result<> wait_for_authored(Memo& memo, HandleId handle);
   /// As of the last `reap`.
   [[nodiscard]] bool has_writes_by(int process) const;
+  /// The file is sound, and the calling thread has just one write in flight there, of this size.
+  [[nodiscard]] bool is_alone(Target target, std::size_t size) const;
   /// For the earlier writes to this inode on other handles.
   Result<> wait_for_others(Memo& memo, Target target);
 
