@@ -27,8 +27,10 @@ struct Folder {
   sim::Disk disk{chance};
 };
 
-Result<store::Recovered> recover(const sim::Disk::Image& files) {
-  Folder folder(files);
+/// The record of the newest file is a copy of its header.
+Result<store::Recovered> recover(const std::string& log) {
+  Folder folder(
+      {{"log-0-0", log}, {store::last_file_record(0), log.substr(0, store::sector_bytes)}});
   return store::recover(folder.disk, folder.disk.list().value(), {.self = node});
 }
 
@@ -61,7 +63,7 @@ std::vector<disk::Batch> some_batches() {
   return batches;
 }
 
-/// A header and then batches, each in a sound frame.
+/// A header and then batches, each in a sound frame, and the blank that ends them.
 std::string frame_log(const std::vector<std::string>& payloads) {
   disk::FileHeader header;
   header.ParseFromString(payloads.front());
@@ -70,7 +72,7 @@ std::string frame_log(const std::vector<std::string>& payloads) {
     if (payload.empty()) continue;
     file += store::make_frame(payload, file.empty() ? 0 : header.salt(), file.size());
   }
-  return file;
+  return file + store::make_blanks(header.salt(), file.size(), file.size() + store::sector_bytes);
 }
 
 Seeds payload_seeds() {
@@ -85,7 +87,7 @@ Seeds payload_seeds() {
 
 /// Behind the checksums, where only a defect could have put nonsense.
 bool recover_payloads(std::string_view input) {
-  return recover({{"log-0-0", frame_log(split(input))}}).has_value();
+  return recover(frame_log(split(input))).has_value();
 }
 
 const Registration wal_recovery("wal_recovery", {recover_payloads, payload_seeds});
@@ -94,7 +96,7 @@ Seeds file_seeds() { return {frame_log(split(payload_seeds().front()))}; }
 
 /// Damage is refused, or at most costs the last batches. It never yields an entry of its own.
 bool recover_file(std::string_view input) {
-  const auto recovered = recover({{"log-0-0", std::string(input)}});
+  const auto recovered = recover(std::string(input));
   if (!recovered) return false;
   for (const store::SavedLog& log : recovered->logs) {
     std::uint64_t index = log.base.index;
