@@ -12,7 +12,7 @@ bindings before it listens, and deletes one that shares no volume with them.
 
 **Test.** `test_another_sites_table_of_names_is_not_believed`, which failed without the fix.
 
-**Cost.** One more file. The first start after a rotation waits up to 15 s for the control store. A foreign table is still believed if that stays
+**Cost.** One more file. A part that was stopped during a rotation waits up to 15 s for the control store, at each start until one has reached it. A foreign table is still believed if that stays
 away or is empty, if the other site has the same key, or if the folder last ran under release 0.1.0.
 
 **Failed attempts.** None was tried. To drop every table from under another key would make a whole site forget its names when it is rotated while stopped.

@@ -6,14 +6,13 @@
 
 **Cause.** The gap began no earlier than the boot, in case a power cut had taken the server's last times. And only a file's time of modification was compared with it.
 
-**Fix.** The gap begins at a clean stop, and otherwise at most a minute after the server's last time. A file's time of change counts too, if the stop was clean or the file
-was born in the gap.
+**Fix.** The gap begins at a clean stop, and otherwise at most a minute after the server's last time. A file that was born in the gap counts too.
 
 **Test.** `HostsLocks.NorWhatWasPutThereWithAnOlderTime` and `NorWhatWasChangedBeforeTheMachineWasRebooted`, which failed without the fix.
 
-**Cost.** The storage tables are in version 5. A `chmod` or a new link while the server is stopped counts as a change. After a crash, `cp -p` onto an existing file is still
-missed, as is a change in its first minute if a reboot follows.
+**Cost.** `cp -p` onto an existing file is still missed, as is a change in the first minute after a crash if a reboot follows.
 
-**Failed attempts.** None.
+**Failed attempts.** Counting the time of change after a clean stop caught `cp -p`. But a `cp -al` or `chmod -R` on a stopped site then gave a holder `EIO` on all
+its files, for as long as it kept its lock. `ButABackupOrANewModeIsNoChange` shows that.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the newest fixes found that.

@@ -18,6 +18,7 @@ that of `applied` on the same disk.
 the files' clock is that far ahead. Another's write that leaves the holder's own bytes is still missed if the kill falls while those are being applied. So is one
 in place to the target of a rename, after a power cut.
 
-**Failed attempts.** With the rule of 2 s alone, a run of 105 power cuts with instant remounts still failed. With both, two runs of 146 passed.
+**Failed attempts.** With the rule of 2 s alone, a run of 105 power cuts with instant remounts still failed. With both, two runs of 146 passed. A new time with none of the holder's bytes was at first always
+taken for another's write, but a kill inside the server's own leaves the same. Now the time must also be 5 ms later than the last note in `traces`.
 
 **Second reader.** The same tester ran about 850 kills and power cuts on the first version, and saw no loss.

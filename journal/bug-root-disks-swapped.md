@@ -16,7 +16,8 @@ files are later than that, or have times from before their birth.
 still ran needs another path in `[roots]`. A foreign disk still passes if all those entries are copies or later, or if its file system records no births.
 
 **Failed attempts.** That rule alone missed two ext4 disks that were made in the same second, whose tops have one identity. The record now
-has the file system's ID too, which `Root.ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo` shows.
+has the file system's ID too, which `Root.ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo` shows. It also refused a copy that was made in two
+passes, so the rule now goes by the time of change (`Root.MayBeCopiedInTwoPasses`).
 
 **Second reader.** Put copies in the root's place. Those made after the stop by `cp -a`, `cp -r` and `tar` were served. Three
 complete ones were refused that had been served before the fix: two passes of `cp -a`, `cp -al`, and a new folder into which

@@ -50,6 +50,7 @@ struct PartContext : Context {
   /// Already listening, and named in part.json. Null for etcd.
   std::unique_ptr<io::Port> port;
   std::unique_ptr<PartService> service;
+  Hold key_watch;
 
   /// Makes the part's folder, and fails if another process runs on it.
   static Result<PartContext> open(Site site, Part part);

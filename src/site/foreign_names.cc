@@ -16,6 +16,9 @@ using Entries = std::vector<names::Entry>;
 /// Enough for etcd to start beside this part. No restart may depend on it.
 constexpr Duration control_patience = 15s;
 
+bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
+Path mark_of(const Part& part) { return part.dir() / "last-key"; }
+
 std::set<std::string> volumes_in(const Entries& entries) {
   std::set<std::string> volumes;
   for (const names::Entry& entry : entries) {
@@ -45,8 +48,8 @@ bool is_foreign(const Entries& table, const Entries& bindings) {
 }  // namespace
 
 Result<> drop_foreign_names(const Context& context, const Part& part) {
-  if (part.kind != Kind::node && part.kind != Kind::names) return {};
-  const Path mark = part.dir() / "last-key";
+  if (!has_names(part)) return {};
+  const Path mark = mark_of(part);
   const net::KeyIds keys = context.keys.held().ids();
   const std::string last = read_file(mark).value_or("");
   if (last == keys.in_use) return {};
@@ -70,6 +73,13 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   // A part must start on a full disk.
   std::ignore = replace_file(mark, keys.in_use);
   return {};
+}
+
+Hold follow_keys(const Context& context, const Part& part) {
+  if (!has_names(part)) return {};
+  return context.keys.watch([keys = context.keys, mark = mark_of(part)] {
+    std::ignore = replace_file(mark, keys.held().ids().in_use);
+  });
 }
 
 }  // namespace perdure::site

@@ -11,4 +11,7 @@ namespace perdure::site {
 /// that key is the control store asked, and a table that shares no volume with its bindings goes.
 Result<> drop_foreign_names(const Context& context, const Part& part);
 
+/// Keeps that file current through a rotation.
+[[nodiscard]] Hold follow_keys(const Context& context, const Part& part);
+
 }  // namespace perdure::site

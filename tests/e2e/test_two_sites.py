@@ -122,3 +122,13 @@ def test_another_sites_table_of_names_is_not_believed(make_site):
     second.run("up")
 
     assert read(second, "ledger-0", "one") == "1"
+
+
+def test_a_part_that_takes_a_new_key_does_not_doubt_its_names_afterwards(lone):
+    marks = [lone.dir / part / "last-key" for part in ("node-0", "names-0")]
+    before = [mark.read_text() for mark in marks]
+
+    for step in ("add", "use"):
+        lone.run("key", step)
+
+    assert not {mark.read_text() for mark in marks} & set(before)

@@ -154,8 +154,20 @@ TEST_F(HostsLocks, NorWhatWasPutThereWithAnOlderTime) {
     EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO) << command;
     ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
   };
-  expect_refusal_after(true, "cp -p next count");
+  expect_refusal_after(true, "cp -p next draft && mv draft count");
   expect_refusal_after(false, "cp -p next draft && mv draft count");
+}
+
+TEST_F(HostsLocks, ButABackupOrANewModeIsNoChange) {
+  put("count", "5");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cp -al server/files backup && chmod -R u+w server/files"));
+  wait_for_file_clock();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), 0);
 }
 
 TEST_F(HostsLocks, NorWhatWasChangedBeforeTheMachineWasRebooted) {
@@ -212,6 +224,26 @@ TEST_F(HoldersChange, IsMadeIfNobodyHasComeBetween) {
   EXPECT_EQ(get("db"), "next");
   EXPECT_THAT(overruled_, IsEmpty());
   EXPECT_THAT(revoked_, IsEmpty());
+}
+
+TEST_F(HoldersChange, ThatHadSetOnlyTheFilesTimeIsMadeUnlessThatTimeIsLater) {
+  namespace fs = std::filesystem;
+  for (const auto delay : {1ms, 1000ms}) {
+    ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+    token_ = 1;
+    const std::string before = get("db");
+    const std::string marks = read_file(folder() / "applied").value();
+    call(file_, PERDURE_OP_WRITE, {0}, {std::to_string(delay.count() * 7)});
+    kill();
+    ASSERT_TRUE(replace_file(folder() / "applied", marks));
+    put("db", before);
+    fs::last_write_time(files() / "db", fs::last_write_time(folder() / "traces") + delay);
+    restart();
+    EXPECT_EQ(revoked_.empty(), delay == 1ms);
+    EXPECT_EQ(get("db"), "7123456789");
+    stop();
+    restart();
+  }
 }
 
 TEST_F(HoldersChange, IsNotMadeInALockedFileThatAnotherHasWrittenElsewhere) {

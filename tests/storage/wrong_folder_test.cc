@@ -89,6 +89,18 @@ TEST_F(Root, ThatHasAPastOfItsOwnIsRefused) {
   restart();
 }
 
+TEST_F(Root, MayBeCopiedInTwoPasses) {
+  ASSERT_TRUE(shell("cp -a disk copy"));
+  wait_for_file_clock();
+  append(plan_, "!");
+  wait_for_file_clock();
+  append(open("other"), "later");
+  stop();
+  ASSERT_TRUE(shell("cp -a disk/. copy && mv disk old && mv copy disk"));
+  restart();
+  EXPECT_EQ(read(plan_), "confirmed!");
+}
+
 TEST_F(Root, ThatIsADiskWhichWasMadeInTheSameSecondIsRefusedToo) {
   if (!enter_new_mount_namespace() ||
       !shell("export PATH=$PATH:/sbin E2FSPROGS_FAKE_TIME=1000000000; mkdir m && for d in a b; do "

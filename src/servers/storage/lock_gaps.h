@@ -33,8 +33,6 @@ class LockGaps {
     /// Since 1970.
     std::int64_t began_ns = 0;
     std::int64_t ended_ns = 0;
-    /// It began with a clean stop, so no time of change within it is the server's own.
-    bool follows_stop = false;
   };
   struct Holder {
     std::vector<Gap> gaps;

@@ -93,10 +93,11 @@ Result<bool> Reapplier::is_overtaken(Edits edits) const {
     return false;
   }
   if (traces_.was_never_begun(edits.back().number)) return true;
-  // The server's own work would have left some of their bytes, and no others.
+  // The server's own work leaves no other bytes, and leaves none only if a kill stopped it at once.
   const std::vector<Part> parts = TRY(survey(edits, Doubt::counts_as_lost));
   return std::ranges::count(parts, Part::State::foreign, &Part::state) > 0 ||
-         (!parts.empty() && std::ranges::count(parts, Part::State::intact, &Part::state) == 0);
+         (!parts.empty() && std::ranges::count(parts, Part::State::intact, &Part::state) == 0 &&
+          traces_.is_after_death(Stamp::of(status_).modified_ns));
 }
 
 Author Reapplier::author_of(Edits edits) const {

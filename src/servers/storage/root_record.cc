@@ -40,10 +40,10 @@ std::int64_t depth_in_mount(const Inode& folder) {
 }
 
 /// Whether a file was written in this folder while the server still served another. A copy's files
-/// have times from before their birth, or were made later.
+/// have times from before their birth, or were made or brought up to date later.
 bool has_own_past(const Inode& root, std::int64_t last_served_ns) {
   const auto is_own = [&](const Inode& file) {
-    return was_modified_since_birth(file) && file.stamp().modified_ns < last_served_ns;
+    return was_modified_since_birth(file) && to_ns(file.first_status().stx_ctime) < last_served_ns;
   };
   return find_file_below(root, {.entries_max = 10'000, .matches = is_own}).has_value();
 }
@@ -54,7 +54,8 @@ Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns) const 
   if (!is_missing(objects, last_served_ns)) return database_.status();
   return fail(ENODEV,
               "{} is not the folder that this server has served. Mount its disk, or put its files "
-              "back. If they are gone for good, accept that with `perdure server rebind`",
+              "back. If it is a current copy, give it another path in [roots]. If they are gone "
+              "for good, accept that with `perdure server rebind`",
               root_.real_path().value_or(configured_));
 }
 

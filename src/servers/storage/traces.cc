@@ -10,6 +10,9 @@
 namespace perdure::servers::storage {
 namespace {
 
+/// From a note to the system call that it announces, and a tick of the file system's clock.
+constexpr std::int64_t delay_ns_max = Duration(5ms).count();
+
 std::int64_t changed_ns(const Inode& inode) {
   return to_ns(inode.status().value_or(Status{}).stx_ctime);
 }
@@ -26,6 +29,7 @@ Result<> Traces::write(const Part& place, const Part& record) {
 Result<> Traces::start(std::int64_t last_issued) {
   file_ = TRY(open_file(path_, O_RDWR | O_CREAT));
   const Inode inode = TRY(Inode::at(path_));
+  last_note_ns_ = inode.stamp().modified_ns;
   cache_ = hash64(inode.identity(), inode.cache_epoch());
   const std::string bytes = TRY(read_at(file_.get(), 0, sizeof found_));
   bytes.copy(reinterpret_cast<char*>(&found_), sizeof found_);
@@ -49,6 +53,10 @@ void Traces::note_begun(std::int64_t number) {
   if (!write(found_.begun, {noted_, cache_})) std::ignore = ::ftruncate(file_.get(), 0);
 }
 
+bool Traces::is_after_death(std::int64_t modified_ns) const {
+  return modified_ns > last_note_ns_ + delay_ns_max;
+}
+
 void Traces::note_landing(std::int64_t number, std::int64_t offset) {
   std::ignore =
       write(found_.landings[number % slots], {number, static_cast<std::uint64_t>(offset)});
@@ -65,7 +73,6 @@ void Traces::note_reserving(const Reservation& reservation) {
 }
 
 void Traces::undo_reserving(Objects& objects) {
-  constexpr std::int64_t delay_ns_max = Duration(5ms).count();
   const Reservation& last = found_.reserving;
   if (last.object == 0) return;
   const Result<Inode> file = objects.open(ObjectId{last.object});

@@ -23,6 +23,8 @@ class Traces {
   /// tried.
   void note_begun(std::int64_t number);
   [[nodiscard]] bool was_never_begun(std::int64_t number) const { return number > begun_; }
+  /// Whether a file's time is too long after the last note to come from the call that followed it.
+  [[nodiscard]] bool is_after_death(std::int64_t modified_ns) const;
   /// For an append that has missed its logged offset.
   void note_landing(std::int64_t number, std::int64_t offset);
   [[nodiscard]] std::optional<std::int64_t> landing_of(std::int64_t number) const;
@@ -88,6 +90,7 @@ class Traces {
   std::uint64_t cache_ = 0;
   /// What the last incarnation left.
   Contents found_;
+  std::int64_t last_note_ns_ = 0;
   std::int64_t begun_ = INT64_MAX;
   /// The highest that this one has noted.
   std::int64_t noted_ = 0;
