@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Found that `status` called the site healthy once the replicas had moved, since only replicas counted for the
+alert. Tombstones now do too: `test_a_node_whose_disk_has_failed_is_replaced_and_still_reported`.

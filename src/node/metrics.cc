@@ -42,6 +42,11 @@ void report_meters(metrics::Page& page, const process::Meters& meters) {
 }
 
 void report_replicas(metrics::Page& page, std::vector<store::ShardStatus> replicas) {
+  // A node whose disk has failed may be left with only tombstones.
+  const auto failing = std::ranges::find_if(replicas, &store::ShardStatus::disk_fails);
+  const bool fails = failing != replicas.end();
+  page.gauge("perdure_disk_failing", "1 if the part cannot write to its disk.", fails ? 1 : 0,
+             fails ? failing->trouble() : "");
   std::erase_if(replicas, [](const auto& replica) { return replica.removed(); });
   const auto count = [&](auto test) { return std::ranges::count_if(replicas, test); };
   page.gauge("perdure_replicas", "Shards that have a replica here.", replicas.size());
@@ -49,10 +54,6 @@ void report_replicas(metrics::Page& page, std::vector<store::ShardStatus> replic
              count(&store::ShardStatus::lacks_quorum));
   page.gauge("perdure_shards_degraded", "Owned shards with a replica that is away or behind.",
              count([](const auto& one) { return one.owned() && !one.ailing().empty(); }));
-  const auto failing = std::ranges::find_if(replicas, &store::ShardStatus::disk_fails);
-  const bool fails = failing != replicas.end();
-  page.gauge("perdure_disk_failing", "1 if the part cannot write to its disk.", fails ? 1 : 0,
-             fails ? failing->trouble() : "");
 }
 
 }  // namespace

@@ -142,3 +142,29 @@ def test_power_cuts_during_checkpoints_and_journal_writes_lose_nothing(empty_sit
                 power.close()
                 power.enter_context(powered(site, image))
                 site.run("up")
+
+
+def test_a_node_whose_disk_has_failed_is_replaced_and_still_reported(empty_site, image):
+    site, node = empty_site, empty_site.dir / "node-4"
+    site.run("up", "--nodes", 5, "--racks", 5, "--only", "names-0")
+    described = site.dir / "site.toml"
+    described.write_text("repair_after_s = 2\n" + described.read_text())
+    node.mkdir()
+
+    def shards_with_it():
+        return [shard for shard in site.json("shard", "list")["shards"]
+                if "node-4" in shard["members"] or shard["state"] != "ok"]
+
+    with new_loop_device(image[-1]) as device:
+        subprocess.run(["mount", device, node], check=True)
+        try:
+            site.up()
+            eventually(lambda: all(shard["state"] == "ok" for shard in shards_with_it()))
+            cut_power(node)
+            site.run("run", "--detach", "--name", "idle", "--count", 20, "--", "sleep", 1000)
+            eventually(lambda: not shards_with_it(), "its replicas to be rebuilt")
+
+            assert "disk full or failing" in site.run("status").stdout
+        finally:
+            kill_users(site.dir.parent)
+            eventually(lambda: subprocess.run(["umount", node]).returncode == 0, "the unmount")

@@ -113,8 +113,7 @@ void ShardWatch::look() {
   const std::vector<ShardStatus> all = store_.status();
   for (const ShardStatus& status : all) look_at(status);
   look_at_room();
-  const auto failing = std::ranges::find_if(
-      all, [](const ShardStatus& status) { return status.disk_fails() && !status.removed(); });
+  const auto failing = std::ranges::find_if(all, &ShardStatus::disk_fails);
   if (std::exchange(disk_fails_, failing != all.end()) == (failing != all.end())) return;
   events_.note(disk_fails_ ? "disk-fails" : "disk-works", subject_of(self_),
                disk_fails_ ? failing->trouble() : "it takes writes again");
@@ -134,7 +133,7 @@ void ShardWatch::look_at_room() {
 void ShardWatch::look_at(const ShardStatus& status) {
   const ShardId id{status.config().shard()};
   const auto key = [&] { return fmt::format("{}/{}", id.value(), status.ballot()); };
-  if (status.trouble().empty()) {
+  if (status.trouble().empty() || status.removed()) {
     const auto past = troubles_.extract(id);
     if (past && past.mapped().is_noted && !status.removed()) {
       events_.note("quorum-back", subject_of(id), "it has an owner again", key());

@@ -16,9 +16,9 @@ std::string why_unproven(const Replica& replica) {
 
 std::string trouble_of(const Replica& replica, const ReplicaContext& context) {
   const Log& log = replica.log();
-  if (log.removed()) return "";
   if (!context.disk_trouble.empty()) return context.disk_trouble;
   if (context.room.is_full()) return disk_is_full;
+  if (log.removed()) return "";
   if (!replica.proof().is_proven()) return "unproven: " + why_unproven(replica);
   if (replica.owned()) return replica.election().is_isolated() ? "out of touch with a quorum" : "";
   if (const Tenure* tenure = replica.leading()) {
