@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Ran the case again, and the archive held only the job's result. Nothing else was tried.

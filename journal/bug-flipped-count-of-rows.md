@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Ran the case again, and it passed. Sound databases that 0.1.0 had made were accepted in 81 rounds of kills. No
+other damage was tried.

@@ -15,4 +15,5 @@
 **Failed attempts.** Counting the time of change after a clean stop caught `cp -p`. But a `cp -al` or `chmod -R` on a stopped site then gave a holder `EIO` on all
 its files, for as long as it kept its lock. `ButABackupOrANewModeIsNoChange` shows that.
 
-**Second reader.** A tester of the newest fixes found that.
+**Second reader.** Found the failure after `cp -al` or `chmod -R`, and saw both pass once it was mended. A holder also wrote on through
+six kills, and through a move of the root with `cp -a`. No reboot was tried.

@@ -18,4 +18,5 @@ that lets go without waiting for its helper lets that helper's change through, a
 
 **Failed attempts.** None. Fencing only the taker was rejected, since a pool's thread would then lose updates.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Took a paused holder's lock. A pool's thread, a forked child and a thread whose taker had ended each got `EIO`
+for an enqueue after 10.0 s, also with a crash of the node in that wait. Each could enqueue once the file was closed.

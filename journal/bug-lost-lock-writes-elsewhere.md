@@ -22,3 +22,6 @@ changes wait once the lock's server has been away for most of a term, since that
 **Second reader.** Paused a holder just after its grant, and no update was lost. Paused while its `flock` was in flight,
 it took the old grant for a confirmation and lost an update on another server. The fence also refused Python's return of
 a dequeued message, which was then lost.
+Another cut a holder off from its lock's server for 6 s, with a term of 2 s. Its enqueues stopped within about a second, and went
+on once the link was back. Nobody took the lock meanwhile. With no fault, enqueues and connections worked under a lock on a
+removed file or folder, and beside threads that locked and unlocked.

@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Ran the case again, and the node refused its damaged log. A site that 0.1.0 had made was not refused in 81
+rounds that each killed two of its node and servers, and its job's output was whole.

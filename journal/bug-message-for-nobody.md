@@ -29,3 +29,5 @@ success, but a message that was removed by then is gone. A checkpoint has one mo
 **Failed attempts.** None. Leaving it all to the node was rejected: a Python handler can raise after the result has been collected.
 
 **Second reader.** A tester closed three takes unread, and the job was set aside at its limit. Such a delivery is no longer counted.
+Another left six dequeues in flight for three messages, on one handle and on six. After an exit, `abort`, `exec`, a fork, a close,
+`SIGTERM`, `kill`, `--replace` and a crash, the queue held exactly three each time.

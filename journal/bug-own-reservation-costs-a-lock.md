@@ -15,4 +15,6 @@ changed the file. None had.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Read the fix, and killed the server 410 times under four holders. One write then failed with `EIO`. Which cause
+that had was not established.
+After [a mend to the redo](bug-redo-passes-a-lost-lock.md), no call failed in 276 kills, which is too few to show that it is gone.

@@ -20,3 +20,6 @@ A `run` that leaves out a variable which the first one gave is no repeat either.
 **Second reader.** Under kills and freezes, 11 repeats of a detached command were recognised, and none paid twice.
 Found two holes in the first fix, where a command in the foreground counted as unfinished while its process ran.
 No later replacement of a service took effect, and the repeat of a job that had exited paid again. Both are mended.
+Another ended a foreground replacement in several ways, edited its script and gave it again. It started afresh after a closed
+pipe, Ctrl-C, a failure and a signal to the process. After `SIGTERM` or `SIGHUP` to the command it said that it was a repeat, and
+the old script ran on.

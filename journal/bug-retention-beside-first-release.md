@@ -17,4 +17,4 @@ with the real 0.1.0, which no test of the project runs.
 
 **Failed attempts.** None. To go by the wall clock for every log of 0.1.0 was set aside: a wrong clock at the first start would drop entries.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Read only, and saw no fault.

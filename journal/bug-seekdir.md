@@ -19,3 +19,4 @@ Places still equal counts while the folder does not change, so any other is take
 
 **Second reader.** Found that a seek in `/proc` or `/dev` now began again, since those folders give all their entries
 whatever name is asked for. The listing drops the earlier ones itself.
+After that, seeks were right in 18 folders, among them one of 20,000 entries and some with mount points.

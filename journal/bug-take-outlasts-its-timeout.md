@@ -17,4 +17,7 @@ message, the node releases that, and the delivery is not counted. Programs that 
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Two workers took 900 messages with timeouts of 1 to 100 ms, through 19 faults: a frozen or killed server, a
+killed node and a pause. Each message came once, as a first delivery. Takes that timed out at a frozen server left the order as it
+was. With a limit of one delivery, the message was waiting again after an exit, a close or a `kill`. A paused process keeps such a
+message, and still had it after 45 s.

@@ -15,4 +15,4 @@ the server stayed stopped.
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Gave `up` right after killing two parts of a working site, 81 times. Both were running afterwards each time.

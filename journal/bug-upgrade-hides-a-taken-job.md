@@ -15,3 +15,4 @@ at the very moment of the upgrade is not counted, and returns at the new program
 
 **Second reader.** The order of jobs held through crashes before and in the watch, and when the new program took a job and failed.
 A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.
+Another ran that case again on the mended build, and the worker did its job.
