@@ -10,3 +10,7 @@ No limit, load or assertion changed.
 
 `test_a_frozen_server_is_named_with_the_file` expected its writer to be stuck in a `write`. Since `fsync` became a call of its
 own, the server may freeze in that one, so the test now takes either name.
+
+`test_each_line_comes_once_and_follows_from_those_before` failed at a load of 150. Its program outran the crashes four times,
+so the driver fell back to running it in a loop, and demanded equal rounds of a program that prints the clock. Each such round
+now has to pass the test's own check.

@@ -13,7 +13,7 @@ MOUNT = "/job"
 TEN_CRASHES = ("process",) * 3 + ("node",) * 3 + ("site",) * 4
 ROUND_END = b"<end of round>"
 UNTIL_ENOUGH = ["sh", "-c", f"""until [ -e enough ]; do
-    "$@" || exit; printf '{ROUND_END.decode()}'; done""", "sh"]
+    "$@" || exit; printf '{ROUND_END.decode()}'; printf '{ROUND_END.decode()}' >&2; done""", "sh"]
 
 
 @dataclass
@@ -102,14 +102,22 @@ def run_with_crashes(site, name, command, *, seed, gap_s, kinds=TEN_CRASHES, opt
                     moves)
 
 
-def repeat_through_crashes(site, command, steady, **options):
-    """One process runs the command over and over until the crashes end. Every round must agree."""
+def repeat_through_crashes(site, command, steady, check, **options):
+    """One process runs the command over and over until the crashes end. Every round must agree,
+    or with no `steady`, pass the check by itself."""
     survivor = run_with_crashes(site, "job-repeated", [*UNTIL_ENOUGH, *command], **options,
                                 then=lambda: give(site, "enough", b""))
     assert survivor.status == 0, survivor.stderr
     *rounds, rest = survivor.stdout.split(ROUND_END)
-    assert rest == b"" and all(steady(output) == steady(rounds[-1]) for output in rounds)
-    return replace(survivor, stdout=rounds[-1])
+    *errors, last_words = survivor.stderr.split(ROUND_END.decode())
+    assert rest == b""
+    errors[-1] += last_words
+    if steady is not None:
+        assert all(steady(output) == steady(rounds[-1]) for output in rounds)
+        return replace(survivor, stdout=rounds[-1], stderr="".join(errors))
+    for output, error in zip(rounds, errors, strict=True):
+        check(replace(survivor, stdout=output, stderr=error))
+    return replace(survivor, stdout=rounds[-1], stderr=errors[-1])
 
 
 def survive_ten_crashes(site, command, check, *, native_s, seed=1, kinds=TEN_CRASHES,
@@ -119,12 +127,12 @@ def survive_ten_crashes(site, command, check, *, native_s, seed=1, kinds=TEN_CRA
     A program can end before the tenth, since this driver may be slow on a busy machine. Such a run
     must be right too. It is followed by another, whose crashes come sooner, and at last by one
     that cannot end first. So the command must give the same result when it is run again, but for
-    what `steady` drops from its output.
+    what `steady` drops from its output. If it does not, `steady` is None.
     """
     for attempt in range(5):
         options.update(seed=seed + attempt, gap_s=native_s / 10 / 4**attempt, kinds=kinds)
         survivor = (run_with_crashes(site, f"job-{attempt}", command, **options) if attempt < 4
-                    else repeat_through_crashes(site, command, steady, **options))
+                    else repeat_through_crashes(site, command, steady, check, **options))
         check(survivor)
         if survivor.resumes == len(kinds) and (survivor.moves > 0 or "node" not in kinds):
             return survivor

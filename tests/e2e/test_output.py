@@ -4,7 +4,7 @@ import pytest
 from conftest import PROGRAMS
 from crashes import survive_ten_crashes
 
-# Enough that it cannot outrun four crashes that come at once.
+# Enough that it seldom outruns four crashes that come at once.
 LINES = 100_000
 
 
@@ -20,7 +20,7 @@ def test_each_line_comes_once_and_follows_from_those_before(lone, checkpoint_eve
             total += reading
         assert [list(rest) for rest in streams] == [[], []]
 
-    survive_ten_crashes(lone, [PROGRAMS / "chatter", LINES], check, native_s=1,
+    survive_ten_crashes(lone, [PROGRAMS / "chatter", LINES], check, native_s=1, steady=None,
                         kinds=("site", "process") * 2, checkpoint_every=checkpoint_every)
 
 
