@@ -46,7 +46,7 @@ install(SCRIPT cmake/InstallPython.cmake)
 set_target_properties(perdure_client PROPERTIES EXPORT_NAME client)
 install(TARGETS perdure_client EXPORT Perdure INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(EXPORT Perdure NAMESPACE perdure:: FILE PerdureTargets.cmake DESTINATION ${config_folder})
-write_basic_package_version_file(PerdureConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(PerdureConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/PerdureConfig.cmake ${PROJECT_BINARY_DIR}/PerdureConfigVersion.cmake
         DESTINATION ${config_folder})
 

@@ -1,5 +1,7 @@
 # Tests that failed now and then by their own fault
 
+**Found by.** Repeated and full runs of the tests on a busy machine.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `site.processes()[name]` raised `KeyError` under load, as in `test_two_large_processes_on_one_node_are_parted` | During a hand-over `ps` leaves a shard out and says so. The fixture ignored that | `Site.processes` waits until no shard is missing |
