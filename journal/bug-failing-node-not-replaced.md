@@ -16,3 +16,5 @@
 
 **Second reader.** Found that `status` called the site healthy once the replicas had moved, since only replicas counted for the
 alert. Tombstones now do too: `test_a_node_whose_disk_has_failed_is_replaced_and_still_reported`.
+Another aborted the file system of one of five nodes. Its replicas moved in about 10 s, and `status` still named its disk after 60 s.
+In a second run the disk was mounted again and the node restarted, and the alert cleared.

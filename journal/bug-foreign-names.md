@@ -19,4 +19,4 @@ away or is empty, if the other site has the same key, or if the folder last ran 
 
 **Second reader.** Rotated the key three times on three nodes, with restarts between. No table was dropped. Found that
 `last-key` is written only at a start: after a rotation, every restart of a node took 15 s for as long as etcd had no quorum,
-and not only the first. Tried no foreign folder.
+and not only the first. Tried no foreign folder. Another ran that case again once it was mended, and both restarts took 1 s or less.

@@ -25,5 +25,11 @@ While a file is open, only a lost write of whole blocks holds up other processes
 On a busy machine, in one run each, 1,000 `echo`s into a mounted file took 1.2 s in place of 0.1 s, and 3.2 s in place of 0.2 s
 with `--parallel`.
 
+A third tried the waiting writes under a 3 ms timer, from four children at once, and through four kills of the server or the site.
+No line was lost or repeated. A writer begun under 0.1.0 resumed. One begun under an unreleased build from before this change
+was parked at its replay, three times of three, since the emulation's version is the same. The narrower guard has a price. On a full
+disk Python wrote and flushed a 100-byte copy, and its child then removed the original while the copy was open. That also happens
+in 0.1.0, but not on Linux, nor with a copy of 4,096 bytes.
+
 **Failed attempts.** Waiting for every write to those descriptors. `seq 1000000 > file` took 1.8 s in place of 0.17 s, and 6.6 s
 with `--parallel`.

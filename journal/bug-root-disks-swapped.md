@@ -21,4 +21,5 @@ passes, so the rule now goes by the time of change (`Root.MayBeCopiedInTwoPasses
 
 **Second reader.** Put copies in the root's place. Those made after the stop by `cp -a`, `cp -r` and `tar` were served. Three
 complete ones were refused that had been served before the fix: two passes of `cp -a`, `cp -al`, and a new folder into which
-the files were moved. The message offered only a rebind. Swapped no disks.
+the files were moved. The message offered only a rebind. Swapped no disks. Another ran the cases of the swap and of the two passes
+again once the latter was mended, and both passed.

@@ -16,3 +16,5 @@ own, the server may freeze in that one, so the test now takes either name.
 `test_each_line_comes_once_and_follows_from_those_before` failed at a load of 150. Its program outran the crashes four times,
 so the driver fell back to running it in a loop, and demanded equal rounds of a program that prints the clock. Each such round
 now has to pass the test's own check.
+
+**Second reader.** Read only the last two changes, and found both tests as strict as before.

@@ -12,4 +12,5 @@
 
 **Cost.** They show it one commit later.
 
-**Second reader.** Nobody has tried to break it.
+**Second reader.** Froze two of three nodes just before nine programs ended, in one run. `ps` showed the third node's programs as
+running and waiting for their log to be saved. After a kill of every part, all nine had ended. Cut no power, and did not try `inspect` or events.
