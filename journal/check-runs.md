@@ -12,6 +12,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 4 | `701dc41` | 50885 | 600, all | 45 to 199 | 891,000 | 109 | 1,753 | 371 | 65, 5, 0 | 1 |
 | 5 | `701dc41` | 31455 | 75, `rebind`, `full` and `power_all`, on one site, to try the changes below | not noted | 55,233 | 6 | 109 | 40 | 33, 0, 37 | not noted |
 | 6 | `e4d56ba` | 25167 | 420, 20 kinds, on one site | 40 at the start, 76 at the end | 276,933 | 31 | 769 | 177 | 35, 1, 34 | 1 |
+| 7 | `1973444` | 342645 | 600, all | 96 to 220 | 913,244 | 116 | 2,059 | 369 | 68, 2, 0 | 1 |
 
 ## What broke
 
@@ -32,6 +33,8 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
 | `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
 | `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
+| `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [still open](bug-large-checkpoints-starve.md) |
+| `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, which is not mended. That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge does not ask whether that came after `down` |
 
 ## How the check was adapted
 

@@ -154,9 +154,14 @@ say little about speed. "Load" is the range of its load average.
 | `steady` | `small` | `349570d` | 86837 | 85 to 116 | 594,687 | passed | 0 | 0; 0 | | 8.4, 37 |
 | `site-restart` | `small` | `349570d` | 15587 | 88 to 117 | 615,798 | passed | 0 | 0; 0 | 4.8 | 8.1, 36 |
 | `rack-loss` | `small` | `349570d` | 47306 | 114 to 146 | 833,881 | passed | 400 | 16,362; 0 | 7.6 | 8.1, 28 |
+| `steady` | `small` | `1973444` | 56529 | 132 to 220 | 581,266 | passed | 0 | 0; 0 | | 13, 135 |
+| `site-restart` | `small` | `1973444` | 91280 | 123 to 205 | 620,836 | passed | 0 | 0; 0 | 35 | 11, 62 |
+| `rack-loss` | `small` | `1973444` | 18667 | 54 to 126 | 659,909 | passed | 269 | 12,762; 0 | 0.89 | 6.6, 21 |
 
 - The three false timeouts came within 2 s of each other, 16 s into a `slow_link` of one rack. We did not show whether the link's queue or the busy host caused them.
 - Only the first run reached every case of P11.
+- In `site-restart` at `1973444` every process was ready after 1.9 s, but calls took 35 s to stay quick. The outside check shared the host,
+  and all its cores were busy. We did not show that this was the cause.
 - The sanitizer's build did not link at first, since the lab's noise program is static (`83075a1`).
 
 ## Open
