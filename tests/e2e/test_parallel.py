@@ -63,3 +63,12 @@ def test_the_program_is_shown_as_many_cores_as_was_asked(lone):
     assert lone.run("run", "--parallel=5", "--", *count).stdout == "5\n" * 3
     assert lone.run("run", "--", *count).stdout == "1\n" * 3
     assert "--parallel" in lone.refusal("run", "--parallel=65", "--", "true")
+
+
+def test_threads_that_are_never_all_out_of_system_calls_get_checkpoints(lone):
+    lone.run("run", "--detach", "--name", "mappers", "--parallel=8", "--", PROGRAMS / "mappers")
+
+    lone.wait_for_lines("mappers", 3)
+    lone.run("checkpoint", "mappers")
+
+    lone.run("kill", "mappers")

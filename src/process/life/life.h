@@ -132,6 +132,7 @@ class Life {
   /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
   void convert();
   bool advance_program();
+  void halt_if_restless();
   void rest();
   /// Notes it if the program must wait for its Allowance.
   [[nodiscard]] bool must_wait_for_disk();
@@ -171,6 +172,8 @@ class Life {
   /// The running thread has had its time, and is being interrupted.
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
+  /// The first step since it last rested.
+  std::optional<Instant> restless_since_;
   /// The alarm has rung, and waits for the life to settle.
   bool is_alarm_due_ = false;
   /// So does a `follow_retention`.
