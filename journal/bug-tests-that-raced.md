@@ -18,3 +18,7 @@ so the driver fell back to running it in a loop, and demanded equal rounds of a 
 now has to pass the test's own check.
 
 **Second reader.** Read only the last two changes, and found both tests as strict as before.
+
+`test_a_site_that_is_stopped_right_after_a_purge_holds_nothing_of_it` once did not find its secret in the blobs before the purge.
+Its token never reached the program, for want of `--env`. That left only the argument, in compressed pages, and a random one that
+repeats four characters is not stored as it is. The token is now passed, so the purge must erase output and journals too.

@@ -27,8 +27,8 @@ def start_secret(site):
     token, argument = secrets.token_hex(16), secrets.token_hex(16)
     # It shares the shard, and never needs another checkpoint.
     site.run("run", "--detach", "--name", "p-32", "--", "sleep", 1000)
-    site.run("run", "--detach", "--name", "p-0", "--", "sh", "-c", SCRIPT, "sh", argument,
-             env={**site.env, "TOKEN": token})
+    site.run("run", "--detach", "--name", "p-0", "--env", "TOKEN", "--",
+             "sh", "-c", SCRIPT, "sh", argument, env={**site.env, "TOKEN": token})
     eventually(lambda: site.json("retain", "p-0")["processes"][0]["journal_bytes"] > 40 << 10)
     site.run("checkpoint", "p-0")
     return token, argument
