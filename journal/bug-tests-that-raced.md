@@ -22,3 +22,6 @@ now has to pass the test's own check.
 `test_a_site_that_is_stopped_right_after_a_purge_holds_nothing_of_it` once did not find its secret in the blobs before the purge.
 Its token never reached the program, for want of `--env`. That left only the argument, in compressed pages, and a random one that
 repeats four characters is not stored as it is. The token is now passed, so the purge must erase output and journals too.
+
+`AResumedProgramIsSurveyedAgainOnlyAfterAMinuteOrMore` failed 31 runs in 960. Linux does not flush the TLB when it clears the marks
+of use, and the test's pretended minutes pass in milliseconds, so the survey missed pages. The test now has the TLB flushed, and failed none of 640.

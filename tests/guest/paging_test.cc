@@ -58,6 +58,15 @@ class PagingTest : public GuestTest {
     return checkpoint();
   }
 
+  /// A page that the TLB still has is not marked as used again, and a test's pretended seconds
+  /// evict nothing. To unmap many pages flushes it whole.
+  void flush_tlb() {
+    constexpr std::uint64_t pages = 256;
+    const Address scratch = map_pages(pages);
+    must(memory().write(scratch, std::string(pages * page_bytes, 's')));
+    must(memory().unmap(scratch, pages * page_bytes));
+  }
+
   Address heap = map_pages(heap_pages);
 
  private:
@@ -221,6 +230,7 @@ TEST_F(PagingTest, AResumedProgramIsSurveyedAgainOnlyAfterAMinuteOrMore) {
   const auto use_between = [&](Duration from, Duration until, std::uint64_t first) {
     for (Instant now(from); now < Instant(until); now += 5s) {
       prepared_checkpoint(now);
+      flush_tlb();
       for (std::uint64_t number = first; number < first + 200; ++number) load(page(number));
     }
     return blob_store.blob_bytes() / page_bytes;
