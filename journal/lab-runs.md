@@ -174,8 +174,8 @@ say little about speed. "Load" is the range of its load average.
   12,772 false timeouts. Those runs had young servers and no power cut, and the hour has not been run again.
 - At a load of 250 to 360, with few cores to spare for the lab, runs at `tiny` never drained. One then also reported P1 and P4. Its final journals held the "lost"
   bytes, so we infer that its last lives had not finished their replays. The checker does not tell those apart.
-- At a load of 200, `rack-loss` at `tiny` broke P12 once: six calls of a moved process timed out after 1.909 s of its 2 s. We guess that
-  the process waited for a CPU between going live and its first trace. In the same hour, a maintenance night had 7 `ENOLCK`.
+- At a load of 200, `rack-loss` at `tiny` broke P12 once: six calls of a moved process timed out after 1.909 s of its 2 s. That was most likely
+  [the checker's fault](bug-checker-shortens-a-life.md). In the same hour, a maintenance night had 7 `ENOLCK`.
 
 - In the last hour, memory rose by 6% in each third. That counts as flat, but a longer run should show that it stops.
 - In `soak`, descriptors rose by 4% from the second third to the last, and in the last `apart` by 2%. That

@@ -91,6 +91,10 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
     if (!messages[i].step->has(Step::resumed)) continue;
     life.caught_up = messages[i].time;
     life.running.from = i == 0 ? traced.opened : messages[i - 1].time;
+    // A late stamp is no lower bound.
+    if (traced.late_stamps > 0 && i <= traced.late_stamps) {
+      life.running.from = std::min(life.running.from, traced.connected_after);
+    }
   }
 }
 
