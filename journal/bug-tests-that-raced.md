@@ -25,3 +25,6 @@ repeats four characters is not stored as it is. The token is now passed, so the 
 
 `AResumedProgramIsSurveyedAgainOnlyAfterAMinuteOrMore` failed 31 runs in 960. Linux does not flush the TLB when it clears the marks
 of use, and the test's pretended minutes pass in milliseconds, so the survey missed pages. The test now has the TLB flushed, and failed none of 640.
+
+`test_a_process_that_the_host_keeps_killing_is_parked_with_its_state_kept` once found no pid to kill. A parking is shown only once it
+is committed, and until then the process is listed as running with none. The test now waits for a pid or the parking.

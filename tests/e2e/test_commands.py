@@ -128,7 +128,12 @@ def test_a_process_that_the_host_keeps_killing_is_parked_with_its_state_kept(sit
     site.run("run", "--detach", "--name", "victim", "--", "sh", "-c", "echo born; sleep 1000")
     site.run("run", "--detach", "--name", "neighbour", "--", "sleep", 1000)
     site.wait_for_lines("victim", 1)
-    while (victim := site.wait_for_state("victim", "running", "parked"))["state"] == "running":
+
+    # Until its parking is committed, it is shown as running with no pid.
+    def is_alive_or_parked(process):
+        return process["state"] == "parked" or (process["state"] == "running" and process["pid"])
+
+    while (victim := site.wait_for("victim", is_alive_or_parked))["state"] == "running":
         kill_and_wait([victim["pid"]])
 
     assert "times in a row" in victim["reason"]
