@@ -131,6 +131,12 @@ class Record:
         return sorted((who for who in self.events if name_of(who) == name),
                       key=lambda who: self.times[who][0])
 
+    def had_told(self, who, kind, time):
+        """Whether the recorder had such an event by then. No client's clock is trusted."""
+        return any(json.loads(body)["k"] == kind
+                   for frame in self.notes["frame"] if frame["who"] == who and frame["t"] < time
+                   for _, _, body in frame["events"])
+
     def explains(self, *roles):
         """Whether the final data was read, and the clients of these roles have told all that they
         did."""
@@ -517,7 +523,9 @@ class Judge:
                 self.need("ended", state == "exited", "at the end", name, "is", state)
         for note in self.r.notes["checkpointed"]:
             for who, event in self.r.marks["woke"]:
-                if note["status"] == 0 and name_of(who) in note["names"]:
+                # It tells only of its first resume, which a move may have caused beforehand.
+                if note["status"] == 0 and name_of(who) in note["names"] and not self.r.had_told(
+                        who, "woke", note["since"]):
                     self.need(note["promise"], event["last"] >= note["since"] - 1, who,
                               "went back to", event["last"], "after", note)
         for note in self.r.notes["paused"]:

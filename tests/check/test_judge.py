@@ -1,0 +1,33 @@
+"""The judge, on records that are made up."""
+
+import json
+
+import pytest
+
+from judge import Judge, Record
+
+DOWN = 100
+
+
+def judged(last_ran, resumed, heard):
+    """A silent client told of one resume, and a `down` that began at DOWN gave 0."""
+    woke = json.dumps(dict(k="woke", t=resumed, last=last_ran))
+    return Judge(Record([
+        dict(k="run", names=[]),
+        dict(k="frame", t=heard, who="silent-a-0.x", events=[[0, "", woke]]),
+        dict(k="checkpointed", t=DOWN + 5, promise="down-saves", names=["silent-a-0"], since=DOWN,
+             status=0)])).run(["steering"])
+
+
+@pytest.mark.parametrize("last_ran, resumed, heard, checks, breaks", [
+    pytest.param(DOWN + 0.1, DOWN + 6, DOWN + 6, 1, 0, id="saved"),
+    pytest.param(DOWN - 1.5, DOWN - 0.96, DOWN - 0.95, 0, 0, id="moved before it"),
+    pytest.param(DOWN - 1.5, DOWN + 6, DOWN + 6, 1, 1, id="not saved"),
+    pytest.param(DOWN - 1.5, DOWN + 0.1, DOWN + 0.1, 1, 1, id="failed over during it"),
+    pytest.param(DOWN - 1.5, DOWN - 1.4, DOWN + 6, 1, 1, id="not saved, and its clock is old"),
+])
+def test_down_answers_for_each_resume_after_it_began(last_ran, resumed, heard, checks, breaks):
+    judge = judged(last_ran, resumed, heard)
+
+    assert not judge.failures
+    assert (judge.checks["down-saves"], len(judge.broken["down-saves"])) == (checks, breaks)
