@@ -10,7 +10,8 @@ late, so the stamp was of its reading, 59 ms after the life had started the prob
 **Fix.** Where that stamp is known to be late, the life begins at the last time at which it had yet to connect. That moved three lives
 of the run, by 32 to 104 ms. The allowance and the slack are unchanged.
 
-**Test.** The record of that run, which now passes. No test in the project shows it.
+**Test.** The record of that run, which now passes, and `ALifeThatWasStampedLateMayHaveRunFromItsConnectionOn`, which fails without the fix.
+A timeout that is early even by the time of the connection is still reported.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ namespace {
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Not;
 using trace::Op;
 
 constexpr trace::Issue open_file{.op = Op::open_file, .server = storage, .handle = 1, .opens = 2};
@@ -302,6 +303,28 @@ TEST_F(Properties, TheMonotonicClockMayNotGoBack) {
   EXPECT_THAT(verdict(), ElementsAre("P12"));
 }
 
+TEST_F(Properties, ALifeThatWasStampedLateMayHaveRunFromItsConnectionOn) {
+  restart_site(second);
+  const Time connected = now;
+  resume_both();
+  const Sent sent = issue(actor, probe);
+  // Only after this does the recorder read the life's first messages.
+  const Time delay = 100 * millisecond;
+  sleep(actor, delay);
+  TracedLife& late = evidence.lives[0][1];
+  late.opened = now;
+  for (Message& message : late.messages) message.time = now;
+  late.late_stamps = late.messages.size();
+  late.connected_after = connected;
+  sleep(actor, from_seconds(evidence.run.timeout_s) - delay);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  deliver(actor, serve(sent, {{1, 2}}));
+  EXPECT_THAT(verdict(), IsEmpty());
+
+  late.connected_after = late.opened - millisecond;
+  EXPECT_THAT(broken(), ElementsAre("P12")) << "the connection's time still bounds it";
+}
+
 TEST_F(Properties, ATimeoutMustFireWhileAServerIsDown) {
   evidence.run.faults.push_back({"pause", now, now + 10 * second, {}, {"ledger-0"}});
   const Sent sent = issue(actor, probe);
@@ -333,7 +356,7 @@ TEST_F(Properties, ALeasePassesOnAfterItsTermAndMayNotBeKeptLonger) {
   call(other, acquire, {.error = EAGAIN});
   sleep(actor, 13 * second);
   call(other, acquire, {{2}});
-  EXPECT_THAT(broken(), ::testing::Not(Contains("P13")));
+  EXPECT_THAT(broken(), Not(Contains("P13")));
   sleep(actor, 13 * second);
   call(actor, acquire, {.error = EAGAIN});
   EXPECT_THAT(verdict(), ElementsAre("P13"));
@@ -416,6 +439,64 @@ TEST_F(LateRenewals, TwoRestartsInARowGiveOneGrace) {
   sleep(actor, 13500 * millisecond);
   restart_server();
   restart_server();
+  EXPECT_TRUE(renewal_is_late());
+}
+
+/// The other's node commits nothing for 3 s, and then a power cut undoes its write.
+class UndoneWrites : public LateRenewals {
+ public:
+  void cut_during_a_hang(Time idle = 11 * second) {
+    sleep(actor, idle);
+    const Actor checkpoint = other;
+    issue_write();
+    hang = {now, now + 4 * second};
+    sleep(actor, 3 * second);
+    restart_site(second);
+    other = checkpoint;
+    resume_both();
+  }
+
+  void record_stall(const std::string& machine) {
+    evidence.run.faults.push_back({"stall_disk", hang.from, hang.until, {machine}});
+  }
+
+  Span hang;
+};
+
+TEST_F(UndoneWrites, ShowAHangOfNodesAndServersTogether) {
+  cut_during_a_hang();
+  EXPECT_FALSE(renewal_is_late());
+}
+
+TEST_F(UndoneWrites, ShowNoHangIfOnlyTheNodeIsKnownToHaveStalled) {
+  cut_during_a_hang();
+  record_stall("machine-0");
+  EXPECT_TRUE(renewal_is_late());
+  record_stall("machine-2");
+  EXPECT_THAT(broken(), Not(Contains("P13")));
+}
+
+TEST_F(UndoneWrites, ShowNoHangIfTheirLifeEndedBeforeTheCut) {
+  cut_during_a_hang();
+  evidence.lives[1][0].closed = hang.from + second;
+  EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(UndoneWrites, ExcuseNoTimeBeforeThem) {
+  cut_during_a_hang(14 * second);
+  EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(UndoneWrites, ExcuseNoSecondHolder) {
+  cut_during_a_hang(5 * second);
+  call(other, acquire, {{2}});
+  EXPECT_THAT(broken(), Contains("P13"));
+}
+
+TEST_F(UndoneWrites, ExcuseNoFormerHolder) {
+  cut_during_a_hang();
+  call(other, acquire, {{2}});
+  EXPECT_THAT(broken(), Not(Contains("P13")));
   EXPECT_TRUE(renewal_is_late());
 }
 

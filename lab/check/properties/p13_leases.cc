@@ -30,18 +30,43 @@ std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volum
   return spans;
 }
 
+/// When each write to the server was issued, if it has a row or was still waiting at a crash that
+/// undid it. A node that hangs along with the server sends nothing, so only the latter may be left.
+std::vector<Time> issues_of_writes(const History& history, const Volume& volume) {
+  const trace::ServerId server = volume.disk->server;
+  const Faults& faults = history.faults;
+  std::vector<Time> issues;
+  for (const Effect& effect : volume.effects) {
+    if (effect.call != nullptr) issues.push_back(effect.call->issued());
+  }
+  const auto outages = faults.outages(server);
+  for (const Process& process : history.processes) {
+    for (const Call& call : process.lost_calls) {
+      if (call.issue->server != server || !trace::is_server_write(call.issue->op)) continue;
+      const Time issued = call.issued();
+      const auto outage = std::ranges::find_if(
+          outages, [&](const Faults::Outage& each) { return each.span.from > issued; });
+      if (call.outcome != nullptr || outage == outages.end()) continue;
+      const Time crash = outage->span.from;
+      const bool stalled = faults.was_stalled(server, issued, issued) &&
+                           faults.was_stalled(server, crash - 1, crash - 1);
+      // Any other slowdown explains the wait with no hang of the server.
+      if (!stalled && faults.slowed(issued, crash)) continue;
+      if (process.lives[call.issued_in->life].running.until >= crash) issues.push_back(issued);
+    }
+  }
+  for (Time& issued : issues) issued -= history.run.clock_error;
+  std::ranges::sort(issues);
+  return issues;
+}
+
 /// A server whose disk hangs cannot save its running time, so a crash takes all of the hang with
 /// it. Such a span starts just before the first write that is newer than all that the incarnation
 /// committed. A server that was only idle has none, and nor has one that got over its hang. A write
 /// that any recorded fault may have held up shows no hang.
 std::vector<Span> last_hangs(const History& history, const Volume& volume) {
   const auto outages = history.faults.outages(volume.disk->server);
-  const Time clock_error = history.run.clock_error;
-  std::vector<Time> issues;
-  for (const Effect& effect : volume.effects) {
-    if (effect.call != nullptr) issues.push_back(effect.call->issued() - clock_error);
-  }
-  std::ranges::sort(issues);
+  const std::vector<Time> issues = issues_of_writes(history, volume);
   std::vector<Span> spans;
   for (std::size_t i = 1; i < volume.effects.size(); ++i) {
     const Effect& last = volume.effects[i - 1];
