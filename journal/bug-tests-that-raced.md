@@ -28,3 +28,5 @@ of use, and the test's pretended minutes pass in milliseconds, so the survey mis
 
 `test_a_process_that_the_host_keeps_killing_is_parked_with_its_state_kept` once found no pid to kill. A parking is shown only once it
 is committed, and until then the process is listed as running with none. The test now waits for a pid or the parking.
+A second reader found it as strict. Its assertions and its limit of time are the same, and it still kills every pid that it is shown. A process that
+stays running with no pid fails the wait, and one that is never parked still never ends the loop.
