@@ -13,6 +13,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 5 | `701dc41` | 31455 | 75, `rebind`, `full` and `power_all`, on one site, to try the changes below | not noted | 55,233 | 6 | 109 | 40 | 33, 0, 37 | not noted |
 | 6 | `e4d56ba` | 25167 | 420, 20 kinds, on one site | 40 at the start, 76 at the end | 276,933 | 31 | 769 | 177 | 35, 1, 34 | 1 |
 | 7 | `1973444` | 342645 | 600, all | 96 to 220 | 913,244 | 116 | 2,059 | 369 | 68, 2, 0 | 1 |
+| 8 | `e9d58e8` | 914901 | 600, all | 111 to 317 | 850,700 | 104 | 1,665 | 311 | 69, 1, 0 | 1 |
 
 ## What broke
 
@@ -35,6 +36,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
 | `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [still open](bug-large-checkpoints-starve.md) |
 | `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, which is not mended. That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge does not ask whether that came after `down` |
+| `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
 
 ## How the check was adapted
 
