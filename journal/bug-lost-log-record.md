@@ -6,13 +6,17 @@
 
 **Cause.** A missing or unsound record meant a log of release 0.1.0, which has no blanks.
 
-**Fix.** A second batch is written to a file only after its record. So a file of format 3 that has one must end in a blank, and its series must have a record file.
+**Fix.** The first record follows the first batch of format 3 and precedes the second, and a sector is written whole or not at all.
+So a series without a sound record is damaged, unless its files of format 3 hold only that first batch. So is a record with no such file.
 
-**Test.** The harms "zeroed end and no record" and "missing and no record" in `LoneDamage.ToTheNewestFileIsRefused`, which failed without the fix.
+**Test.** The harms with no record, or a zeroed, emptied or rotten one, in `LoneDamage.ToTheNewestFileIsRefused`, which failed without the fix.
+`FirstStart.IsNotTakenForDamageWhereverItsPowerIsCut` guards against a false alarm.
 
-**Cost.** A lone node whose record alone has been deleted refuses to start. With a zeroed record, the loss of the whole newest file, or of all but its first batch, is still missed.
+**Cost.** A lone node whose record alone has been deleted or has rotted refuses to start, and any other is refilled. Over a log of 0.1.0, the loss of the
+record together with all but the first batch of this release is still missed.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix asked only that the record's file exist, and that a file of two batches end in a blank. With a zeroed record it missed the loss of the
+whole newest file, or of all but its first batch.
 
-**Second reader.** Ran the case again, and the node refused its damaged log. A site that 0.1.0 had made was not refused in 81
+**Second reader.** Of the first fix only. Ran the case again, and the node refused its damaged log. A site that 0.1.0 had made was not refused in 81
 rounds that each killed two of its node and servers, and its job's output was whole.

@@ -65,6 +65,26 @@ class Damage : public Scenario {
            files.erase(name);
            files.erase("last-log-0");
          }},
+        {"missing and a zeroed record",
+         [](auto& files, auto& name, auto) {
+           files.erase(name);
+           overwrite(files["last-log-0"], 0, SIZE_MAX, 0);
+         }},
+        {"missing and an emptied record",
+         [](auto& files, auto& name, auto) {
+           files.erase(name);
+           files["last-log-0"].clear();
+         }},
+        {"one batch left and a rotten record",
+         [](auto& files, auto& name, auto) {
+           overwrite(files[name], 2 * sector_bytes, SIZE_MAX, 0);
+           overwrite(files["last-log-0"], 0, SIZE_MAX, 'x');
+         }},
+        {"all missing and a zeroed record",
+         [](auto& files, auto&, auto) {
+           std::erase_if(files, [](auto& file) { return file.first.starts_with("log-"); });
+           overwrite(files["last-log-0"], 0, SIZE_MAX, 0);
+         }},
         {"all missing",
          [](auto& files, auto&, auto) {
            std::erase_if(files, [](auto& file) { return file.first.starts_with("log-"); });
@@ -136,10 +156,24 @@ TEST_F(LoneDamage, IsNotFoundInFramesOfAnySizeThatAPowerCutHasTorn) {
   }
 }
 
+TEST(FirstStart, IsNotTakenForDamageWhereverItsPowerIsCut) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SimulatedSite site(seed, {.nodes = 1});
+    site.machine(0).cut_power();
+    site.machine(0).disk().restore({});
+    for (int round = 0; round < 4; ++round) {
+      site.start(0);
+      ASSERT_FALSE(site.node(0).refusal()) << site.node(0).refusal()->message;
+      site.machine(0).crash_during_io(site.world.chance.below(16), true);
+      site.run_for(500ms);
+      if (site.machine(0).running()) break;
+    }
+  }
+}
+
 TEST_F(Damage, ToTwoNewestFilesDoesNotOutvoteTheSoundCopy) {
   for (const auto& [what, harm] : harms()) {
     SCOPED_TRACE(what);
-    if (what.ends_with("no record")) continue;
     restart();
     cut_power({3});
     commit_three_records();

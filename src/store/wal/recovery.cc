@@ -72,10 +72,7 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
   }
-  // A second batch is written only after the record, so it shows the same if that has been lost.
-  const bool has_blanks =
-      file.is_recorded || (file.header.format() != old_wal_format && frames.size() > 1);
-  if (!end && has_blanks &&
+  if (!end && file.is_recorded &&
       (frames.empty() || !is_end_of_frames(bytes, file.header.salt(), offset))) {
     return damage(file, "is damaged");
   }
@@ -255,6 +252,22 @@ Result<> find_recorded_file(io::Disk& disk, std::span<WalFile> files, std::uint6
   return fail(EIO, "the newest file of the store's log is missing, or has a damaged header");
 }
 
+/// Without a sound record, nothing shows how far the series went. That is in order only before its
+/// first record, which follows the first batch in this format and precedes the second. A sector is
+/// written whole or not at all, so no later crash spoils it.
+Result<> check_was_never_recorded(std::span<const WalFile> files, std::uint64_t last_batch,
+                                  const std::string& record, bool record_exists) {
+  std::optional<std::uint64_t> first_batch;
+  bool has_old_files = false;
+  for (const WalFile& file : files) {
+    has_old_files |= file.header.format() == old_wal_format;
+    if (file.header.format() != wal_format) continue;
+    first_batch = std::min(first_batch.value_or(UINT64_MAX), file.header.first_batch());
+  }
+  if (first_batch ? last_batch <= (has_old_files ? *first_batch : 1) : !record_exists) return {};
+  return fail(EIO, "the store's file {} is {}", record, record_exists ? "damaged" : "missing");
+}
+
 Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
                               std::span<const std::string> names, NodeId self) {
   std::vector<WalFile> files;
@@ -275,16 +288,15 @@ Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
   TRY(headers);
   TRY(find_recorded_file(disk, files, series));
   Recovered recovered = empty_log(next_name);
-  if (files.empty()) return recovered;
   std::ranges::sort(files, std::greater{},
                     [](const auto& file) { return file.header.generation(); });
   const std::uint64_t newest = TRY(read_logs(disk, files, recovered));
-  // Whatever took the record may have taken later files too.
-  const disk::FileHeader& last = files.front().header;
-  if (last.format() == wal_format && recovered.last_batch.number() > last.first_batch() &&
-      std::ranges::count(names, last_file_record(series)) == 0) {
-    return fail(EIO, "the store's file {} is missing", last_file_record(series));
+  if (std::ranges::none_of(files, &WalFile::is_recorded)) {
+    const std::string record = last_file_record(series);
+    TRY(check_was_never_recorded(files, recovered.last_batch.number(), record,
+                                 std::ranges::count(names, record) > 0));
   }
+  if (files.empty()) return recovered;
   WalLayout& layout = recovered.layout;
   layout.last_generation = files.front().header.generation();
   for (WalFile& file : files) {
