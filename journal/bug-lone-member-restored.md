@@ -7,16 +7,16 @@ the records since. The folder of another, one-node site likewise ran that site's
 
 **Cause.** A lone member has nobody to ask for a proof, and did not wait to hear whether it still was one.
 
-**Fix.** It first dials the site's other nodes, and waits up to 2 s for their reports. If some are members, it copies their log and is proven
-by them. It goes on waiting while one is of another site. A fixed wait was tried first, and delayed sound restarts and `accept-loss` for nothing.
+**Fix.** It reports to every node in site.toml, and waits until each has answered with a report or with "no replica". If one knows of later members,
+it copies their log and is proven by them, or else goes on waiting. A member that has only learned of its shard from a peer waits too. `shard accept-loss` ends any such wait.
 
-**Tests.** `ADiskFromWhenItHadOneMemberCatchesUp`, `TheDiskOfAOneNodeSiteOwnsNothing`.
+**Tests.** `GrownShard.*`, of which four failed before, and `TheDiskOfAOneNodeSiteOwnsNothing`. The models keep two members in each shard, so they do not reach this.
 
-**Cost.** Such a shard starts 2 s later while some node is away.
+**Cost.** Availability. Such a shard does not restart while any listed node is away: after `accept-loss`, after a retirement, in a site of several nodes
+on one machine, or while added nodes are not yet running. `shard list` names the node, and says to start it or take it out of site.toml. One new message, which 0.1.0 ignores.
+A node of 0.1.0 counts as having answered once it has sent anything.
 
-**Still open.** If all the other members are away or cut off at that start, the disk is believed. Waiting for every listed node would close that,
-but would stop a site at each restart after `accept-loss`, or while nodes that were just added are not yet running.
+**Failed attempts.** A fixed wait delayed sound restarts for nothing. A wait of up to 2 s for each node's first packet believed the disk if the others were away, and
+also if one was up and had yet to sync its first batch, since its reports come only after that.
 
-Nor can a shard go on by itself from one sound log and three damaged ones: a commit needs only three of the four, so the sound one may lack it.
-
-**Second reader.** Read only.
+**Second reader.** Read only the wait of 2 s.

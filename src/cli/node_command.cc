@@ -15,7 +15,7 @@
 namespace perdure::cli {
 namespace {
 
-node::Options options_of(const site::PartContext& context) {
+node::Options options_of(const site::PartContext& context, site::Vintage vintage) {
   const site::Site& site = context.site;
   const site::Part& part = context.part;
   net::Loop& loop = *context.loop;
@@ -28,11 +28,18 @@ node::Options options_of(const site::PartContext& context) {
           .names = site.addresses_of(site::Kind::names),
           .shard_count = site.shard_count,
           .folder = part.dir(),
+          .is_old_copy = vintage == site::Vintage::old,
           .hidden = site.private_paths(*part.machine),
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
           .size = site::size_of_node(site, part, site::size_of_host()),
           .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
+}
+
+void count_start(const site::PartContext& context) {
+  // A node must start on a full disk.
+  const Result<> counted = site::count_start(context.site, context.part);
+  if (!counted) spdlog::warn("{}", counted.error().message);
 }
 
 Result<int> run_node(const site::PartContext& context) {
@@ -42,24 +49,30 @@ Result<int> run_node(const site::PartContext& context) {
   if (const Result<> taken = site::take_precedence(); !taken) {
     spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
-  TRY(site::check_starts(context.site, context.part));
+  const site::Vintage vintage = TRY(site::check_starts(context.site, context.part));
   node::purge_in_background();
-  const auto node =
-      TRY(node::Node::open(*context.loop, *context.network, *context.port, options_of(context)));
-  // A node must start on a full disk.
-  const Result<> counted = site::count_start(context.site, context.part, node->has_replicas());
-  if (!counted) spdlog::warn("{}", counted.error().message);
+  const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
+                                         options_of(context, vintage)));
+  bool is_counted = vintage == site::Vintage::uncounted ||
+                    (vintage == site::Vintage::current && node->has_replicas());
+  if (is_counted) count_start(context);
+  const auto counter = is_counted ? nullptr : context.loop->make_worker("count", 1);
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   // A store believes only the machine that it finds at a node's address.
   site::SiteWatch file(context.site.file);
   io::Timer next_look(*context.loop, [&] {
     next_look.set_after(1s);
+    if (!is_counted && node->is_refilled()) {
+      is_counted = true;
+      counter->run([&context] { count_start(context); }, [] {});
+    }
     if (const std::optional<site::Site> site = file.look())
       node->set_addresses(site->node_addresses());
   });
   next_look.set_after(1s);
   context.run();
+  if (!is_counted && node->is_refilled()) count_start(context);
   return 0;
 }
 

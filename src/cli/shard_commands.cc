@@ -172,7 +172,8 @@ Result<int> accept_loss(const Options& options) {
   fmt::print(
       "\nThese {} shards run again, each with one replica, until `perdure shard list` says ok. "
       "That needs most of etcd: if most of its members are lost too, stop and empty the rest, and "
-      "start them all.\n",
+      "start them all. A shard with one replica waits at each start for every node in site.toml, "
+      "so take out those that are gone for good.\n",
       shards.size());
   return 0;
 }

@@ -22,6 +22,8 @@ struct Options {
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
   Path folder;
+  /// As in store::Options.
+  bool is_old_copy = false;
   /// What no process may see of the host: the site's folders and key.
   std::vector<Path> hidden;
   Path trace_socket;
@@ -52,6 +54,7 @@ class Node final : public store::Owner {
   void weigh(store::AdminReply& reply) const override;
 
   [[nodiscard]] bool has_replicas() const { return !store_->status().empty(); }
+  [[nodiscard]] bool is_refilled() const;
   void report(metrics::Page& page) const;
 
  private:

@@ -23,6 +23,8 @@ struct Marks {
 
 bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
 
+Path witness_of(const Site& site, const Part& node) { return site.control_folder() / node.name; }
+
 Path mark_of(const Path& folder, std::string_view prefix, std::uint64_t number) {
   return folder / fmt::format("{}{}", prefix, number);
 }
@@ -68,12 +70,7 @@ Result<> set_marks(const Path& folder, const Marks& marks) {
   return set_mark(folder, starts_prefix, marks.starts);
 }
 
-}  // namespace
-
-Result<> check_starts(const Site& site, const Part& node) {
-  if (!is_lone(site)) return {};
-  const Path control = site.control_folder();
-  const Marks known = TRY(marks_in(control));
+Result<> compare_marks(const Part& node, const Path& control, const Marks& known) {
   if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
     return set_marks(node.dir(), known);
   }
@@ -93,14 +90,26 @@ Result<> check_starts(const Site& site, const Part& node) {
               mark_of(control, starts_prefix, known.starts).string());
 }
 
-Result<> count_start(const Site& site, const Part& node, bool has_replicas) {
-  const Marks known = TRY(marks_in(site.control_folder()));
-  if (!is_lone(site) || (!has_replicas && known.starts > 0)) return set_marks(node.dir(), known);
+}  // namespace
+
+Result<Vintage> check_starts(const Site& site, const Part& node) {
+  const Path control = witness_of(site, node);
+  const auto judge = [&]() -> Result<Vintage> {
+    const Marks known = TRY(marks_in(control));
+    TRY(compare_marks(node, control, known));
+    return known.starts == 0 ? Vintage::uncounted : Vintage::current;
+  };
+  return is_lone(site) ? judge() : judge().value_or(Vintage::old);
+}
+
+Result<> count_start(const Site& site, const Part& node) {
+  const Marks known = TRY(marks_in(witness_of(site, node)));
   Marks marks = TRY(marks_in(node.dir()));
-  if (marks.home == 0) marks.home = known.home != 0 ? known.home : hash64(random_bytes(8)) | 1;
-  ++marks.starts;
+  if (known.home != 0) marks.home = known.home;
+  if (marks.home == 0) marks.home = hash64(random_bytes(8)) | 1;
+  marks.starts = std::max(marks.starts, known.starts) + 1;
   TRY(set_marks(node.dir(), marks));
-  return set_marks(site.control_folder(), marks);
+  return set_marks(witness_of(site, node), marks);
 }
 
 }  // namespace perdure::site

@@ -2,20 +2,27 @@
 
 #include "site/site.h"
 
-// A site's only node has no other to tell it that its folder is old. So its starts are counted both
-// there and in the control store's folder, in the name of an empty file, `starts-N`. A
-// random `home-N` in both says that they are of one site.
+// A shard's only member has no other to tell it that its node's folder is old, and any node may
+// come to be one. So a node's starts are counted both there and in `control/NODE`, in the name of
+// an empty file, `starts-N`. A random `home-N` in both says that they belong together.
 
 namespace perdure::site {
 
-/// Refuses a folder that is another site's, or has missed a start. Its processes would repeat what
-/// they have done since, and the servers would fence all others. An empty one may start, since it
-/// owns nothing until a loss is accepted.
-Result<> check_starts(const Site& site, const Part& node);
+enum class Vintage {
+  /// No start of the node has been counted on this machine.
+  uncounted,
+  /// Or empty: it then owns nothing until it is refilled, or a loss is accepted.
+  current,
+  /// It has missed a start, or is another site's.
+  old,
+};
 
-/// For a start that has opened the node's store, before anything runs. A node that has others to
-/// prove it takes the count over, since it may be the only one later. An empty store's start is not
-/// counted, so that the right disk can still return.
-Result<> count_start(const Site& site, const Part& node, bool has_replicas);
+/// Judges the node's folder. A site's only node is refused an old one, whose processes would repeat
+/// what they have done since, while the servers would fence all others.
+Result<Vintage> check_starts(const Site& site, const Part& node);
+
+/// Makes every earlier copy of the folder an old one. So for a folder that was old or empty, call
+/// it only once the store is refilled: until then the right disk can still return.
+Result<> count_start(const Site& site, const Part& node);
 
 }  // namespace perdure::site

@@ -99,7 +99,6 @@ class NodeStore final : public Store {
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);
   Result<> on_message(NodeId peer, int field, std::string_view message);
-  [[nodiscard]] bool is_refilled() const;
   [[nodiscard]] bool has_all_blobs() const;
   void on_synced(std::span<Log* const> logs);
 

@@ -20,6 +20,8 @@ struct Options {
   std::uint64_t reserve_bytes = 32 << 20;
   /// The scrub reads one such file this often: 1 GiB in 43 minutes.
   Duration log_scrub_every = 10s;
+  /// The disk is known to have missed a start, so it is believed for no shard's only member.
+  bool is_old_copy = false;
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.
@@ -31,5 +33,8 @@ struct Options {
 [[nodiscard]] Result<std::unique_ptr<Store>> open(io::Loop& loop, io::Network& network,
                                                   io::Port& port, io::Disk& disk, Options options,
                                                   Owner& owner);
+
+/// Whether a store with this status has replicas, and each is proven or a tombstone.
+[[nodiscard]] bool is_refilled(const std::vector<ShardStatus>& shards);
 
 }  // namespace perdure::store

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 
 from conftest import eventually
@@ -138,6 +139,32 @@ def test_a_site_moves_from_its_only_node_to_another(empty_site):
     describe(site, "site.toml", without("node-0"))
     site.run("up")
 
+    assert site.run("journal", "job", "notes").stdout == "kept\n"
+
+
+def test_a_copy_from_a_time_with_other_nodes_is_not_believed_alone(empty_site):
+    site = empty_site.up(nodes=2)
+    node, copy = site.dir / "node-0", site.work / "copy"
+    site.run("node", "retire", "node-1", "--yes")
+    site.run("down")
+    shutil.copytree(node, copy)
+    site.run("up")
+    site.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    site.run("down")
+    node.rename(site.work / "current")
+    copy.rename(node)
+
+    site.run("up", "--no-wait")
+    eventually(lambda: "disk is old" in site.run("shard", "list", check=False).stdout)
+    assert site.json("status")["shards"]["owned"] == 0
+    site.run("down")
+    describe(site, "site.toml", without("node-1"))
+    assert "old copy" in site.refusal("up")
+
+    site.run("down")
+    shutil.rmtree(node)
+    (site.work / "current").rename(node)
+    site.run("up")
     assert site.run("journal", "job", "notes").stdout == "kept\n"
 
 

@@ -102,7 +102,7 @@ def test_an_only_node_is_refused_as_an_old_copy_until_the_loss_is_accepted(lone)
 
     lone.run("down")
     lone.run("server", "rebind", "storage-0")
-    (lone.dir / "control/starts-3").unlink()
+    (lone.dir / "control/node-0/starts-3").unlink()
     lone.run("up")
     write("restored")
     assert lone.run("storage", "cat", "result").stdout == "restored\n"

@@ -107,25 +107,90 @@ class GrownShard : public Scenario {
     config.add_members(0);
     return config;
   }
+
+  void change_members(std::initializer_list<std::uint64_t> members) {
+    AdminRequest request;
+    ShardConfig& wanted = *request.add_propose() = status(0).config();
+    wanted.mutable_members()->Assign(members.begin(), members.end());
+    site.ask(0, request);
+    ASSERT_TRUE(site.run_until([&] {
+      return std::ranges::equal(status(0).config().members(), members) && !status(0).changing();
+    }));
+  }
+
+  /// Leaves node 0 without power, and with its disk from before those changes.
+  void restore_from_before(std::initializer_list<std::initializer_list<std::uint64_t>> changes) {
+    const sim::Disk::Image old = disk(0).image();
+    for (const auto members : changes) change_members(members);
+    ASSERT_TRUE(commits());
+    site.run_for(1s);
+    cut_power({0});
+    disk(0).restore(old);
+  }
 };
 
 TEST_F(GrownShard, ADiskFromWhenItHadOneMemberCatchesUp) {
-  const sim::Disk::Image old = disk(0).image();
-  for (const int newcomer : {1, 2}) {
-    AdminRequest request;
-    (*request.add_propose() = status(0).config()).add_members(newcomer);
-    site.ask(0, request);
-    ASSERT_TRUE(site.run_until([&] {
-      return status(0).config().members_size() == newcomer + 1 && !status(0).changing();
-    }));
-  }
-  ASSERT_TRUE(commits());
-  cut_power({0});
-  disk(0).restore(old);
+  restore_from_before({{0, 1}, {0, 1, 2}});
   start({0});
 
   ASSERT_TRUE(settles());
   EXPECT_EQ(status(0).config().members_size(), 3);
+}
+
+TEST_F(GrownShard, SuchADiskWaitsForEveryNodeThatMayHaveJoined) {
+  restore_from_before({{0, 2}});
+  cut_power({1, 2});
+  start({0});
+  ASSERT_FALSE(is_owned_within(30s));
+  EXPECT_THAT(status(0).trouble(), HasSubstr("node-1"));
+  start({1});
+  ASSERT_FALSE(is_owned_within(30s));
+  EXPECT_THAT(status(0).trouble(), HasSubstr("node-2"));
+
+  start({2});
+
+  ASSERT_TRUE(settles());
+  EXPECT_EQ(status(0).config().members_size(), 2);
+}
+
+TEST_F(GrownShard, SuchADiskWaitsForAMemberThatCannotYetReport) {
+  restore_from_before({{0, 2}});
+  cut_power({2});
+  disk(2).fail_syncs(20);
+  start({0, 2});
+
+  ASSERT_TRUE(site.run_until([&] { return site.is_settled(); }, 60s));
+  EXPECT_EQ(status(0).config().members_size(), 2);
+}
+
+TEST_F(GrownShard, ATombstoneShowsThatADiskIsFromAnEarlierTimeAlone) {
+  restore_from_before({{0, 1}, {0}});
+  start({0});
+
+  EXPECT_FALSE(is_owned_within(30s));
+  EXPECT_TRUE(status(0).lacks_quorum());
+}
+
+TEST_F(GrownShard, ASoundOnlyMemberGoesOnOnceAllHaveAnswered) {
+  change_members({0, 1});
+  change_members({0});
+  cut_power({0, 1, 2});
+  start({0, 1, 2});
+
+  EXPECT_TRUE(is_owned_within(500ms));
+}
+
+TEST_F(GrownShard, AnOperatorCanDoWithoutTheNodesThatAreAway) {
+  ASSERT_TRUE(commits());
+  cut_power({0, 1, 2});
+  start({0});
+  ASSERT_FALSE(is_owned_within(5s));
+
+  AdminRequest request;
+  *request.add_accept_loss() = only_node_0();
+  site.ask(0, request);
+
+  EXPECT_TRUE(is_owned_within(1s));
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ class Contacts {
   /// Call it whenever the log's members may have changed, or more nodes have addresses.
   void meet_members();
   void on_session(NodeId peer);
+  /// Reports to it as to a guest, until the session ends or it turns out to hold no log.
+  void approach(NodeId node);
+  void on_no_replica(NodeId peer);
 
   /// Notes the members that the report names. Returns false if the rest of it is to be ignored.
   [[nodiscard]] bool on_report(NodeId peer, const wire::Report& message);

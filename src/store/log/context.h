@@ -25,6 +25,8 @@ struct ReplicaContext {
   Owner& owner;
   /// The nodes that are to own nothing.
   const std::set<NodeId>& drained;
+  /// As in Options.
+  bool is_old_copy = false;
   RefillPace pace{blob_store};
   /// Asks for a `step` soon.
   std::function<void(ShardId)> stir;

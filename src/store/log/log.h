@@ -81,6 +81,7 @@ class Log {
   [[nodiscard]] bool removed() const { return state_.removed; }
   [[nodiscard]] Ballot promise() const { return state_.promise; }
   [[nodiscard]] bool whole() const { return state_.whole; }
+  [[nodiscard]] bool is_only_learned() const { return state_.is_only_learned; }
   [[nodiscard]] Position base() const { return state_.base; }
   [[nodiscard]] Position head() const { return head_; }
   /// From the base through the head.

@@ -14,7 +14,7 @@ void Proof::on_report(const Report& report) {
 
 std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config, auto counts) const {
   for (const Nodes& set : deciding_sets(config)) {
-    // A lone member has nobody to ask, so its disk is believed.
+    // A lone member has no others. Its Canvass stands in for them.
     Tally tally{.needed = set == Nodes{self_} ? 0 : set.size() - quorum_of(set.size()) + 1};
     for (const NodeId node : set) {
       if (answers_.contains(node) && counts(answers_.at(node))) ++tally.answers;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/log/canvass.h"
 #include "store/log/contacts.h"
 #include "store/log/context.h"
 #include "store/log/election.h"
@@ -16,7 +17,7 @@ namespace perdure::store {
 ///   Log, Roster      what it has, and what each member has said
 ///   Contacts         whom it reports to
 ///   Feeds, Intake    its log to others, and another's log to it
-///   Proof            whether it counts yet
+///   Proof, Canvass   whether it counts yet
 ///   Election         whether it stands, and wins
 ///   Tenure, Partners while it leads: what is committed, and who is waited for
 ///
@@ -44,6 +45,8 @@ class Replica {
   /// The highest commit that it has heard of.
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
   [[nodiscard]] bool is_parting() const { return lead_ && lead_->parting; }
+  /// Why an unproven only member does not believe its disk. Empty if it does, or has others.
+  [[nodiscard]] std::string doubt_of_only_member() const;
   /// Fails unless it owns the shard, with no hand-over or uncommitted change of members.
   [[nodiscard]] Result<> check_is_steady_owner() const;
 
@@ -51,6 +54,7 @@ class Replica {
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer) { on_session(peer, true); }
   void on_report(NodeId peer, const wire::Report& message);
+  void on_no_replica(NodeId peer);
   void on_advance(NodeId peer, Position head);
   void on_forget(NodeId peer, const wire::Forget& forget);
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
@@ -108,6 +112,8 @@ class Replica {
   /// The owner that it follows, or null.
   [[nodiscard]] const Report* leader() const { return roster_.leader(log_.promise()); }
 
+  [[nodiscard]] bool needs_canvass() const;
+
   void prove();
   void take_entries();
   void commit();
@@ -144,6 +150,7 @@ class Replica {
   Feeds feeds_;
   std::optional<Lead> lead_;
   Proof proof_;
+  Canvass canvass_{log_, contacts_, context_.mesh};
   Election election_;
   TailWatch tail_watch_;
 };

@@ -8,8 +8,7 @@ std::string why_unproven(const Replica& replica) {
     return fmt::format("{} of the {} other replicas needed have answered with their data",
                        tally->answers, tally->needed);
   }
-  if (replica.roster().voters().size() == 1)
-    return "the only member first listens to the other nodes";
+  if (std::string doubt = replica.doubt_of_only_member(); !doubt.empty()) return doubt;
   return replica.proof().is_starved() ? "stalled on a blob that no running replica supplies"
                                       : "catching up";
 }
@@ -69,7 +68,7 @@ bool lacks_quorum(const Replica& replica) {
   if (replica.election().has_claim() || replica.roster().claimant(log.promise()) != nullptr) {
     return false;
   }
-  if (log.removed()) return true;
+  if (log.removed() || !replica.doubt_of_only_member().empty()) return true;
   return proof.is_proven() ? !replica.roster().quorum_is_in_touch()
                            : proof.shortfall(log.config()) || proof.is_starved();
 }

@@ -60,12 +60,14 @@ class Mesh {
   /// As in its wire::Hello.
   [[nodiscard]] bool takes_entries(NodeId node) const;
   [[nodiscard]] bool has_peer_of_first_release() const;
-  /// Meets every node of the site. Returns whether each has spoken, or else has had time to, in
-  /// which none has turned out to be of another site.
-  [[nodiscard]] bool listen_to_all();
+  /// A session's first packet has its reports, if its disk has been prompt.
+  [[nodiscard]] bool has_spoken_as_first_release(NodeId node) const;
+  /// All the rest of the site.
+  [[nodiscard]] std::vector<NodeId> other_nodes() const;
 
   /// These queue for the next `flush`, and do nothing without a session.
   void send(NodeId to, const wire::Report& report);
+  void send(NodeId to, const wire::NoReplica& none);
   void send(NodeId to, const wire::Forget& forget);
   void send(NodeId to, const wire::Fetch& fetch);
   void send(NodeId to, wire::BlobNotice::Kind kind, BlobId id);
@@ -120,7 +122,7 @@ class Mesh {
     Ticks sent = 0;
 
     Presence presence = Presence::unheard;
-    /// It has sent a packet. A session's first has its reports.
+    /// It has sent a packet.
     bool has_spoken = false;
     /// It is to get fast heartbeats.
     bool is_close = true;
@@ -173,8 +175,6 @@ class Mesh {
   Events events_;
   std::uint64_t boot_;
   Ticks now_ = 0;
-  /// When it started, or last met a store of another site.
-  Ticks listening_since_ = 0;
   /// The latest.
   Moment moment_ = 0;
   /// None is ever removed.
