@@ -10,7 +10,7 @@
 
 **Test.** `HostsLocks.NorWhatWasPutThereWithAnOlderTime` and `NorWhatWasChangedBeforeTheMachineWasRebooted`, which failed without the fix.
 
-**Cost.** `cp -p` onto an existing file is still missed, as is a change in the first minute after a crash if a reboot follows.
+**Cost.** A change in the first minute after a crash is still missed if a reboot follows. `cp -p` onto an existing file was [a bug of its own](bug-old-time-passes-lock-gap.md).
 
 **Failed attempts.** Counting the time of change after a clean stop caught `cp -p`. But a `cp -al` or `chmod -R` on a stopped site then gave a holder `EIO` on all
 its files, for as long as it kept its lock. `ButABackupOrANewModeIsNoChange` shows that.

@@ -154,8 +154,68 @@ TEST_F(HostsLocks, NorWhatWasPutThereWithAnOlderTime) {
     EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO) << command;
     ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
   };
-  expect_refusal_after(true, "cp -p next draft && mv draft count");
-  expect_refusal_after(false, "cp -p next draft && mv draft count");
+  for (const bool is_clean : {true, false}) {
+    expect_refusal_after(is_clean, "cp -p next draft && mv draft count");
+    expect_refusal_after(is_clean, "cp -p next count");
+    expect_refusal_after(is_clean, "mv next count");
+    expect_refusal_after(is_clean, "touch -r count next && cp -p next count");
+  }
+}
+
+TEST_F(HostsLocks, NorWhatHasBeenGivenANewTimeSince) {
+  for (const char* name : {"appended", "moved", "linked", "read"}) put(name, "5");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(
+      shell("cd server/files && echo 6 | tee appended moved linked read >/dev/null && "
+            "touch -d 2020-01-01 moved linked read"));
+  wait_for_file_clock();
+  restart();
+  ASSERT_EQ(read(open("read")), "6\n");
+  for (const char* name : {"appended", "read"}) ASSERT_EQ(append(open(name), "more"), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"moved", "old"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_LINK, {}, {"linked", "twin"}), 0);
+  stop();
+  restart();
+
+  for (const char* name : {"appended", "old", "linked"}) {
+    EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {name}), EIO) << name;
+  }
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"read"}), 0);
+  ASSERT_EQ(read(open("appended")), "6\nmore");
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"appended"}), 0);
+}
+
+TEST_F(HostsLocks, ButWhatTheServerItselfTouchedAsItDiedIsNoChange) {
+  put("draft", "5");
+  const Handle count = open("count");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  ASSERT_EQ(perform(root_, PERDURE_OP_RENAME, {0}, {"draft", "list"}).error(), 0);
+  commit();
+  kill();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cd server/files && mv draft list && chmod u+w count"));
+  wait_for_file_clock();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"list"}), 0);
+  EXPECT_EQ(call(count, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+}
+
+TEST_F(HostsLocks, NorIsABackupAtAnEarlierStop) {
+  put("folder/count", "5");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cp -al server/files backup"));
+  wait_for_file_clock();
+  restart();
+  restart();
+  stop();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"folder/count"}), 0);
 }
 
 TEST_F(HostsLocks, ButABackupOrANewModeIsNoChange) {

@@ -107,6 +107,13 @@ Result<std::string> Inode::real_path() const {
 
 Result<Status> Inode::status() const { return status_of(anchor()); }
 
+std::uint64_t Inode::digest(std::int64_t sample_bytes) const {
+  const int file = reader().value_or(-1);
+  const std::int64_t last = std::max<std::int64_t>(stamp().size - sample_bytes, 0);
+  return hash64(read_at(file, last, sample_bytes).value_or(""),
+                hash64(read_at(file, 0, sample_bytes).value_or("")));
+}
+
 const std::string& Inode::identity() const {
   if (state_->identity.empty()) {
     // An overlay gives a file a new birth time when it is first changed.

@@ -66,6 +66,8 @@ class Inode {
   [[nodiscard]] const Status& first_status() const { return state_->first; }
   /// All zeros if it cannot be had.
   [[nodiscard]] Stamp stamp() const { return Stamp::of(status().value_or(Status{})); }
+  /// Of so many of a file's first bytes, and of its last.
+  [[nodiscard]] std::uint64_t digest(std::int64_t sample_bytes) const;
   /// Outlasts a reboot, and differs from that of any later file, even with this inode number. It
   /// starts with that number. A clone of its file system has a file with the same one.
   [[nodiscard]] const std::string& identity() const;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "kit/sqlite/database.h"
-#include "servers/storage/objects.h"
+#include "servers/storage/gap_versions.h"
 
 namespace perdure::servers::storage {
 
@@ -13,18 +14,24 @@ namespace perdure::servers::storage {
 /// bytes from such a gap that it has not read.
 class LockGaps {
  public:
-  LockGaps(kit::sqlite::Database& database, Objects& objects)
-      : database_(database), objects_(objects) {}
+  LockGaps(kit::sqlite::Database& database, const Tree& tree, Objects& objects)
+      : database_(database), tree_(tree), objects_(objects), versions_(database, tree, objects) {}
 
   /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
-  /// That time is of a file in the server's `folder`. The files under `root` may have another
+  /// That time is of a file in the server's `folder`. The files under the root may have another
   /// clock.
-  void start(std::optional<std::int64_t> began_ns, bool follows_stop, const Inode& folder,
-             const Inode& root);
+  Result<> start(std::optional<std::int64_t> began_ns, bool follows_stop, const Inode& folder,
+                 IntentLog& log);
+  /// For a file that a redo has found written by another program, and has given a new time.
+  void note_rewritten(const Inode& file);
+  /// Only if nothing changes after this.
+  void note_clean_stop();
   /// Call it after a release. A process's gaps end with its last lock.
   void forget_if_unlocked(ProcessId process);
 
   void note_read(ProcessId process, const Inode& file, std::int64_t offset, std::int64_t count);
+  /// Call it in the transaction that gives a file a new time, which would hide one from a gap.
+  void before_change(const Inode& file, const Status& status);
   /// EIO if that may undo what another holder of the lock did.
   Result<> may_overwrite(ProcessId process, const Inode& file, const Status& status);
 
@@ -40,16 +47,30 @@ class LockGaps {
     /// since this start.
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> read;
 
+    /// The identities of files from those gaps whose times no longer show that.
+    std::set<std::string> marked;
+
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
-    [[nodiscard]] bool has_missed(const Status& file) const;
+    [[nodiscard]] bool was_away_at(const statx_timestamp& time) const;
+    [[nodiscard]] bool is_marked(const Inode& file) const {
+      return !marked.empty() && marked.contains(file.identity());
+    }
+    /// Whether the file is known to be from a gap, without a look at its time of change.
+    [[nodiscard]] bool has_surely_missed(const Inode& file, const Status& status) const;
   };
+
+  [[nodiscard]] bool has_missed(const Holder& holder, const Inode& file,
+                                const Status& status) const;
+  void mark(ProcessId process, Holder& holder, const Inode& file);
 
   /// Whether it has a lock on this file, or on one whose name this continues, as a database's
   /// journal does. That lock is later than the gap, or a start has found its file unchanged.
   [[nodiscard]] bool has_own_lock(ProcessId process, const Inode& file);
 
   kit::sqlite::Database& database_;
+  const Tree& tree_;
   Objects& objects_;
+  GapVersions versions_;
   std::map<ProcessId, Holder> holders_;
 };
 

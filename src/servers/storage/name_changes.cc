@@ -97,6 +97,7 @@ Result<> NameChanges::after_commit() {
     change.draft.reset();
     TRY(check_no_fault(change.intent, change.made));
   }
+  progress_.touch();
   sync_.start([files = open_for_sync(unsynced)] { return sync_each(files); });
   sync_.wake_when_done();
   return {};

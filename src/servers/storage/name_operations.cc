@@ -10,6 +10,7 @@ namespace perdure::servers::storage {
 namespace {
 
 void displace(Request& request, const Inode& inode, Intent& intent) {
+  request.touch(inode, intent);
   if (!has_one_path(inode)) request.change_any_path();
   if (const auto id = request.objects.id_of(inode)) {
     // A start would not know where its other names are.
@@ -24,6 +25,7 @@ Result<Outcome> exchange(Request& request, Intent intent, const Place& from, con
   if (request.tree.shelters_hidden(intent.path())) {
     return fail(EBUSY, "{} holds the site's own files", to.name);
   }
+  request.touch(*to.entry, intent);
   request.objects.exchange_paths(intent.source(), intent.path());
   request.objects.add_path(*from.entry, intent.path());
   request.objects.add_path(*to.entry, intent.source());
@@ -82,6 +84,7 @@ Result<Outcome> rename(Request& request) {
   }
 
   intent.set_identity(from.entry->identity());
+  request.touch(*from.entry, intent);
   if (intent.flags() == RENAME_EXCHANGE) return exchange(request, std::move(intent), from, to);
   if (to.entry) TRY(request.may_overwrite(*to.entry, TRY(to.entry->status())));
   if (!has_one_path(*from.entry)) request.change_any_path();
@@ -120,6 +123,7 @@ Result<Outcome> link(Request& request) {
   Intent intent = TRY(intent_for(Intent::LINK, request, added));
   intent.set_source(TRY(request.tree.path_of(existing)));
   intent.set_identity(existing.entry->identity());
+  request.touch(*existing.entry, intent);
   request.objects.add_path(*existing.entry, intent.path());
   request.change_names(std::move(intent));
   return kit::success();

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/hash.h"
 #include "base/time.h"
 #include "kit/sqlite/open.h"
 
@@ -26,15 +25,7 @@ bool is_same_time(std::int64_t original_ns, std::int64_t copy_ns) {
 }
 
 /// Of a file's first and last bytes. 0 for anything else.
-std::uint64_t digest_of(const Inode& inode) {
-  constexpr std::int64_t sample_bytes = 4096;
-  if (!inode.is_file()) return 0;
-  const int reader = inode.reader().value_or(-1);
-  const std::int64_t size = inode.stamp().size;
-  return hash64(
-      read_at(reader, std::max<std::int64_t>(size - sample_bytes, 0), sample_bytes).value_or(""),
-      hash64(read_at(reader, 0, sample_bytes).value_or("")));
-}
+std::uint64_t digest_of(const Inode& inode) { return inode.is_file() ? inode.digest(4096) : 0; }
 
 /// The whole seconds of the birth time that follows an identity's number.
 std::int64_t born_ns(const std::string& identity) {

@@ -64,6 +64,8 @@ struct Request {
 
   /// Commits the intent with this call. An edit whose reply is held back ends the batch.
   Result<> edit(Intent intent, ObjectId object, const Inode& target, const Status& found);
+  /// For each file that a change of names links, moves or unlinks, once the intent has its paths.
+  void touch(const Inode& file, Intent& intent) const;
   void change_names(Intent intent, std::optional<Inode> draft = {});
   /// See NameChanges::changes_any_path. It ends the batch.
   void change_any_path() const;

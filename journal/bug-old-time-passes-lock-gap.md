@@ -1,0 +1,21 @@
+# A lock's holder overwrote what `cp -p` had written while the server was down
+
+**How it showed.** A holder had read a count when the site was stopped. The host took the lock and put a new count in with `cp -p`. The holder then overwrote it, with no error.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Only a file's times of birth and modification were compared with the gap, and `cp -p` and `mv` leave neither in it. Any later append, `touch` or redo also took a time out of the gap.
+
+**Fix.** The time of change counts too, unless the file is known to be as it was. A clean stop notes the files around the locks, and a start after a crash notes those that the server had in hand.
+Before the server gives a changed file a new time, it records that the holder has missed it.
+
+**Test.** `HostsLocks.NorWhatWasPutThereWithAnOlderTime` and `NorWhatHasBeenGivenANewTimeSince`, which failed without the fix. `ButABackupOrANewModeIsNoChange`, `NorIsABackupAtAnEarlierStop` and
+`ButWhatTheServerItselfTouchedAsItDiedIsNoChange` guard against refusing too much.
+
+**Cost.** While a lock is held, a clean stop reads files for up to 2 s. After a crash, a `chmod -R` or `cp -al` before the restart gives a holder `EIO` when it overwrites or removes a file that was not open,
+until it has read that file or let go. A change is still missed if it keeps the size and the time to the nanosecond, in an open file after a crash or in the middle of one of over 128 KiB. So is the
+rename of a folder above an unchanged file.
+
+**Failed attempts.** The time of change alone, as [before](bug-lock-gap-too-short.md).
+
+**Second reader.** Nobody has tried to break it yet.

@@ -1,0 +1,112 @@
+#include "servers/storage/gap_versions.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/hash.h"
+#include "base/time.h"
+#include "servers/storage/apply.h"
+#include "servers/storage/rules.h"
+#include "servers/storage/search.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+constexpr Duration survey_time_max = 2s;
+constexpr std::size_t surveyed_max = 100'000;
+constexpr std::int64_t sample_bytes = 64 << 10;
+
+/// Two files that were written in one tick of the clock have the same time.
+std::uint64_t sampled_version_of(const Inode& file, std::string_view path) {
+  // A reader that needs rights to be lent would change the file's times.
+  const std::uint64_t digest = may_access(file, R_OK) ? file.digest(sample_bytes) : 0;
+  return hash64(digest, version_of(file.identity(), file.stamp(), path));
+}
+
+}  // namespace
+
+std::uint64_t version_of(std::string_view identity, const Stamp& stamp, std::string_view path) {
+  return hash64(stamp.size, hash64(stamp.modified_ns, hash64(path, hash64(identity))));
+}
+
+void GapVersions::survey(const std::vector<std::string>& folders,
+                         const std::function<bool(const Inode& file)>& is_wanted) {
+  const auto deadline = std::chrono::steady_clock::now() + survey_time_max;
+  std::set<std::string> seen;
+  Versions found{.until_ns = INT64_MAX};
+  const auto is_over = [&] {
+    return seen.size() >= surveyed_max || std::chrono::steady_clock::now() >= deadline;
+  };
+  const auto visit = [&](const Inode& file) {
+    // The site's own files have no path.
+    const Result<std::string> path = tree_.path_of(file);
+    if (path && seen.insert(*path).second && is_wanted(file)) {
+      found.hashes.push_back(sampled_version_of(file, *path));
+    }
+    return is_over();
+  };
+  for (std::set<std::string> walked; const std::string& path : folders) {
+    if (is_over() || !walked.insert(path).second) continue;
+    const Result<Place> place = tree_.find(path);
+    if (!place || !place->entry) continue;
+    std::ignore = find_file_below(*place->entry, {.entries_max = surveyed_max, .matches = visit});
+  }
+  database_.run("DELETE FROM gap_versions WHERE since = 0");
+  save(std::move(found));
+}
+
+void GapVersions::end_survey(std::int64_t ended_ns) {
+  database_.run("UPDATE gap_versions SET until = ? WHERE until = ?", ended_ns, INT64_MAX);
+}
+
+void GapVersions::note_crash(std::int64_t began_ns, std::int64_t ended_ns,
+                             const std::vector<Edit>& log) {
+  Versions found{began_ns, ended_ns};
+  std::set<ObjectId> written;
+  for (const Edit& edit : log) {
+    if (changes_bytes(edit.intent)) written.emplace(edit.intent.object());
+    std::ranges::copy(edit.intent.versions(), std::back_inserter(found.hashes));
+  }
+  for (const ObjectId id : objects_.ids()) {
+    const std::optional<Stamp> stamp = objects_.state_of(id).stamp;
+    if (!stamp || written.contains(id)) continue;
+    for (const std::string& path : objects_.paths_of(id)) {
+      found.hashes.push_back(version_of(objects_.identity_of(id), *stamp, path));
+    }
+  }
+  save(std::move(found));
+}
+
+void GapVersions::save(Versions versions) {
+  std::ranges::sort(versions.hashes);
+  const kit::sqlite::Blob bytes{{reinterpret_cast<const char*>(versions.hashes.data()),
+                                 versions.hashes.size() * sizeof(std::uint64_t)}};
+  if (versions.hashes.empty()) return;
+  database_.run("INSERT INTO gap_versions VALUES (?, ?, ?)", versions.since_ns, versions.until_ns,
+                bytes);
+}
+
+void GapVersions::load() {
+  database_.run(
+      "DELETE FROM gap_versions WHERE NOT EXISTS (SELECT 1 FROM lock_gaps WHERE began < until)");
+  database_.each<std::int64_t, std::int64_t, std::string_view>(
+      "SELECT since, until, hashes FROM gap_versions",
+      [&](std::int64_t since, std::int64_t until, std::string_view bytes) {
+        std::vector<std::uint64_t> hashes(bytes.size() / sizeof(std::uint64_t));
+        bytes.copy(reinterpret_cast<char*>(hashes.data()), hashes.size() * sizeof(std::uint64_t));
+        known_.push_back({since, until, std::move(hashes)});
+      });
+}
+
+bool GapVersions::has(const Inode& file, const Status& status) const {
+  const Result<std::string> path = tree_.path_of(file);
+  const std::int64_t changed_ns = to_ns(status.stx_ctime);
+  return std::ranges::any_of(known_, [&](const Versions& known) {
+    if (!path || changed_ns <= known.since_ns || changed_ns >= known.until_ns) return false;
+    return std::ranges::binary_search(
+        known.hashes, known.since_ns == 0 ? sampled_version_of(file, *path)
+                                          : version_of(file.identity(), Stamp::of(status), *path));
+  });
+}
+
+}  // namespace perdure::servers::storage
