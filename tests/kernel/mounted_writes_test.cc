@@ -123,13 +123,31 @@ TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
   EXPECT_EQ(read_file(run.folder.path() / "new").value(), "kept\n");
 }
 
-TEST(MountedWrites, ALostLineOfAnOpenLogStopsNoRemovalByAnother) {
-  Process run(
-      after_a_write("if os.fork() == 0: os._exit(fails(os.unlink, 'old'))\nprint(os.wait()[1])"));
+TEST(MountedWrites, TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen) {
+  Process run(after_a_write(R"(
+def child_removes():
+    if os.fork() == 0: os._exit(fails(os.unlink, "old"))
+    return os.wait()[1] == 0
+print(child_removes(), fails(os.write, fd, b"more"), child_removes()))"));
   ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
   run.outside.storage.fail_writes_with(ENOSPC);
 
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "0\n"}));
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "False True True\n"}));
+}
+
+TEST(MountedWrites, NorIsItOverwrittenInPlace) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os
+old, copy = os.open("old", os.O_RDWR), os.open("copy", os.O_WRONLY | os.O_CREAT)
+os.write(copy, os.read(old, 100))
+try: os.pwrite(old, b"next", 0)
+except OSError as error: print(error.strerror)
+)"});
+  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.crash_every = 41;
+
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "No space left on device\n"}));
 }
 
 TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {

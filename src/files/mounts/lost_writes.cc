@@ -18,17 +18,15 @@ bool LostWrites::Loss::is_owed_to(Author asker) const {
           author.thread == Author::replaced);
 }
 
-void LostWrites::add(MountedInode file, HandleId handle, Author author, int error, bool is_bulk) {
+void LostWrites::add(MountedInode file, HandleId handle, Author author, int error) {
   std::erase_if(losses_, [&](const Loss& loss) {
-    const bool is_same = loss.file == file && loss.handle == handle && loss.author == author;
-    is_bulk |= is_same && loss.is_bulk;
-    return is_same;
+    return loss.file == file && loss.handle == handle && loss.author == author;
   });
   if (losses_.size() >= losses_max) {
     const auto closed = std::ranges::find(losses_, HandleId{}, &Loss::handle);
     if (closed != losses_.end()) losses_.erase(closed);
   }
-  losses_.push_back({file, handle, author, error, is_bulk});
+  losses_.push_back({file, handle, author, error});
   if (handle == HandleId{}) report(error);
 }
 
@@ -89,8 +87,6 @@ Result<> LostWrites::allow_destroying(MountedInode victim, Author asker) {
   Result<> result;
   for (Loss& loss : losses_) {
     if (loss.is_known() || loss.file == victim) continue;
-    const bool is_log_line = loss.handle != HandleId{} && !loss.is_bulk;
-    if (is_log_line && loss.author.process != asker.process) continue;
     if (loss.is_by_program_of(asker) && std::exchange(loss.has_refused_author, true)) continue;
     result = fail(loss.error);
   }
@@ -177,7 +173,6 @@ void LostWrites::save(SavedWrites& saved) const {
     entry.set_process(loss.author.process);
     entry.set_thread(loss.author.thread);
     entry.set_error(loss.error);
-    entry.set_is_bulk(loss.is_bulk);
     entry.set_is_told(loss.is_told);
     entry.set_is_warned(loss.is_warned);
     entry.set_has_refused_author(loss.has_refused_author);
@@ -191,7 +186,6 @@ void LostWrites::restore(const SavedWrites& saved) {
                        HandleId{entry.handle()},
                        {entry.process(), entry.thread()},
                        entry.error(),
-                       entry.is_bulk(),
                        entry.is_told(),
                        entry.is_warned(),
                        entry.has_refused_author()});

@@ -29,7 +29,7 @@ class LostWrites {
   explicit LostWrites(outside::Outside& outside) : outside_(outside) {}
 
   /// `handle` is 0 if it has been closed.
-  void add(MountedInode file, HandleId handle, Author author, int error, bool is_bulk);
+  void add(MountedInode file, HandleId handle, Author author, int error);
   [[nodiscard]] bool empty() const { return losses_.empty(); }
 
   /// Fails if the file is spoiled.
@@ -46,9 +46,9 @@ class LostWrites {
   Result<> withdraw(HandleId handle, Author author);
   /// Before a read: the same, and it fails for anybody else until the author knows.
   Result<> allow_reading(MountedInode file, Author asker);
-  /// Before a file that may be the only good copy is removed, replaced or shortened. A loss that
-  /// its author does not know of refuses that: to the author once, and to any other process always.
-  /// A short write to a file that is still open is taken for a line of a log, and spares others.
+  /// Before a file that may be the only good copy is removed, replaced, shortened or overwritten. A
+  /// loss that its author does not know of refuses that: to the author once, and to any other
+  /// process always.
   Result<> allow_destroying(MountedInode victim, Author asker);
 
   void on_written(MountedInode file);
@@ -77,7 +77,6 @@ class LostWrites {
     HandleId handle;
     Author author;
     int error = 0;
-    bool is_bulk = false;
     bool is_told = false;
     bool is_warned = false;
     /// `allow_destroying` has refused the author's process.

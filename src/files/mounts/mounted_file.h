@@ -64,6 +64,8 @@ class MountedFile final : public NamedFile {
   ServerLocks& locks_;
   HandleId handle_;
   std::uint64_t object_;
+  /// As far as it has seen the file to go. A write below that is taken to replace bytes.
+  std::uint64_t known_size_ = first_status().size;
   /// From its first flock(2) on.
   std::optional<LockOwner> lock_owner_;
 };

@@ -93,14 +93,24 @@ Result<> WriteBehind::wait_for_all(Memo& memo) {
   return wait_for_earlier(memo, Key("all writes"), [](const Write&) { return true; });
 }
 
+bool WriteBehind::precedes(const Write& write, std::uint64_t device) const {
+  return !write.is_unheard || write.target.file.device == device ||
+         write.author.process == author_.process;
+}
+
+Result<> WriteBehind::allow_overwriting(Memo& memo, MountedInode file) {
+  TRY(wait_for_earlier(memo, Key("writes to other files"), [&](const Write& write) {
+    return write.target.file != file && precedes(write, file.device);
+  }));
+  return lost_.allow_destroying(file, author_);
+}
+
 Result<> WriteBehind::wait_for_preceding(Memo& memo, std::uint64_t device) {
   // What others hear of meanwhile cannot matter to a call that may have been made.
   const Key passed("preceding writes", device);
   if (author_.process != 0 && memo.note(passed) != nullptr) return {};
-  TRY(wait_for_earlier(memo, Key("all writes"), [&](const Write& write) {
-    return !write.is_unheard || write.target.file.device == device ||
-           write.author.process == author_.process;
-  }));
+  TRY(wait_for_earlier(memo, Key("all writes"),
+                       [&](const Write& write) { return precedes(write, device); }));
   if (author_.process != 0) memo.set_note(passed, {});
   return {};
 }
@@ -179,8 +189,7 @@ void WriteBehind::finish(const Write& write, const calls::Outcome& outcome) {
   const int error = error_in(outcome);
   const bool has_author = write.author.process != 0;
   if (error != 0 && has_author) {
-    lost_.add(write.target.file, is_open ? write.target.handle : HandleId{}, write.author, error,
-              is_bulk(write.size));
+    lost_.add(write.target.file, is_open ? write.target.handle : HandleId{}, write.author, error);
   }
   if (!is_open) return lost_.report(has_author ? 0 : error);
   Writer& writer = found->second;

@@ -56,6 +56,8 @@ class WriteBehind {
   Result<> wait_for_all(Memo& memo);
   /// For the earlier writes that precede a call to this server.
   Result<> wait_for_preceding(Memo& memo, std::uint64_t device);
+  /// Waits for those of them that are to other files, and is then LostWrites::allow_destroying.
+  Result<> allow_overwriting(Memo& memo, MountedInode file);
   /// For the calling process's earlier writes that no other may know of.
   Result<> wait_for_unheard(Memo& memo);
   /// For the earlier writes on this handle.
@@ -111,6 +113,7 @@ class WriteBehind {
 
   template <typename Matches>
   Result<> wait_for_earlier(Memo& memo, Key mark, Matches matches);
+  [[nodiscard]] bool precedes(const Write& write, std::uint64_t device) const;
   [[nodiscard]] bool join(HandleId handle, const calls::Operation& write, bool moves_cursor);
   void finish(const Write& write, const calls::Outcome& outcome);
 
