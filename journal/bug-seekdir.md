@@ -7,16 +7,17 @@ back with `seekdir`. It saw 20 of 40 files.
 
 **Cause.** A folder's offset was a count of entries.
 
-**Fix.** An open folder remembers the name behind each of its last 16,384 places, and a seek goes on after that name.
-Places still equal counts while the folder does not change, so any other is taken as a count.
+**Fix.** An open folder remembers the name behind each of its places, and a seek goes on after that name. It first kept only 16,384, and took an
+older place for a count, which still skipped files. Now it keeps 32 MiB, at 32 bytes and the name for each, and a read after a seek to a forgotten place fails with `EOVERFLOW`.
+Places still equal counts while the folder does not change, so one from another `opendir` is taken as a count.
 
-**Test.** `FileCalls.APlaceInAFolderOutlastsTheRemovalOfEarlierEntries`, against Linux.
+**Test.** `FileCalls.APlaceInAFolderOutlastsTheRemovalOfEarlierEntries`, against Linux. Both of `PlaceInAFolder` failed with the limit of 16,384.
 
-**Cost.** Those names are in memory and in each checkpoint while the folder is open. An older place, or one from another
-`opendir`, can still skip files in a folder that has changed.
+**Cost.** Those names are in memory and in each checkpoint while the folder is open. Going back past the limit is an error even in a folder that
+has not changed. A place from another `opendir`, of which POSIX promises nothing, can still skip files.
 
 **Failed attempts.** None.
 
 **Second reader.** Found that a seek in `/proc` or `/dev` now began again, since those folders give all their entries
 whatever name is asked for. The listing drops the earlier ones itself.
-After that, seeks were right in 18 folders, among them one of 20,000 entries and some with mount points.
+After that, seeks were right in 18 folders, among them one of 20,000 entries and some with mount points. Nobody has yet tried the larger limit.

@@ -8,7 +8,9 @@ namespace perdure::files {
 
 using host::Entry;
 
-constexpr std::size_t places_max = 16 << 10;
+constexpr std::size_t passed_bytes_max = 32 << 20;
+/// Besides its name.
+constexpr std::size_t place_bytes = 32;
 
 Result<Page> parse_page(const calls::Outcome& outcome) {
   if (outcome.numbers().empty() || outcome.strings().empty()) {
@@ -19,6 +21,7 @@ Result<Page> parse_page(const calls::Outcome& outcome) {
 
 Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
                                    const std::function<std::vector<Entry>()>& extra) {
+  if (is_lost_) return fail(EOVERFLOW);
   if (!started_) {
     entries_ = {{".", DT_DIR, own_inode}, {"..", DT_DIR, own_inode}};
     started_ = true;
@@ -52,15 +55,23 @@ std::uint64_t Listing::advance(std::uint64_t place) {
   entries_.pop_front();
   if (place < forgotten_ || place - forgotten_ > passed_.size()) {
     passed_.clear();
+    passed_bytes_ = 0;
+    has_dropped_ = false;
     forgotten_ = place;
   }
   if (place - forgotten_ < passed_.size() && passed_[place - forgotten_] == name) return place + 1;
+  remember(std::move(name));
+  return forgotten_ + passed_.size();
+}
+
+void Listing::remember(std::string name) {
+  passed_bytes_ += place_bytes + name.size();
   passed_.push_back(std::move(name));
-  if (passed_.size() > places_max) {
-    passed_.pop_front();
+  for (; passed_bytes_ > passed_bytes_max; passed_.pop_front()) {
+    passed_bytes_ -= place_bytes + passed_.front().size();
+    has_dropped_ = true;
     ++forgotten_;
   }
-  return forgotten_ + passed_.size();
 }
 
 void Listing::seek(std::uint64_t place) {
@@ -68,6 +79,8 @@ void Listing::seek(std::uint64_t place) {
   const std::string name = is_known ? passed_[place - forgotten_ - 1] : "";
   // These two come first, whatever the order of names.
   const std::uint64_t dots = name == "." || name == ".." ? name.size() : 0;
+  // seekdir(3) gives no error, so the next read must.
+  is_lost_ = has_dropped_ && place > 0 && place <= forgotten_;
   entries_.clear();
   finished_ = false;
   started_ = is_known && dots == 0;
@@ -84,6 +97,8 @@ SavedListing Listing::save() const {
   saved.set_to_skip(to_skip_);
   saved.mutable_passed()->Assign(passed_.begin(), passed_.end());
   saved.set_forgotten(forgotten_);
+  saved.set_has_dropped(has_dropped_);
+  saved.set_is_lost(is_lost_);
   return saved;
 }
 
@@ -94,8 +109,10 @@ Result<> Listing::restore(const SavedListing& saved) {
   started_ = saved.started();
   finished_ = saved.finished();
   to_skip_ = saved.to_skip();
-  passed_.assign(saved.passed().begin(), saved.passed().end());
   forgotten_ = saved.forgotten();
+  has_dropped_ = saved.has_dropped();
+  is_lost_ = saved.is_lost();
+  for (const std::string& name : saved.passed()) remember(name);
   return {};
 }
 

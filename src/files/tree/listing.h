@@ -39,7 +39,8 @@ class Listing {
   /// After a `peek` that gave an entry: moves on from `place`, and gives the place behind that
   /// entry. Places count the entries for as long as the folder does not change.
   std::uint64_t advance(std::uint64_t place);
-  /// Goes on behind the name that the place stands for. One that is not known is taken as a count.
+  /// Goes on behind the name that the place stands for. One that it never gave is taken as a count.
+  /// After one that it has had to forget, `peek` fails with EOVERFLOW until the next seek.
   void seek(std::uint64_t place);
 
   [[nodiscard]] SavedListing save() const;
@@ -47,6 +48,7 @@ class Listing {
 
  private:
   void take(Page page, std::vector<host::Entry> extra);
+  void remember(std::string name);
 
   std::deque<host::Entry> entries_;
   std::string after_;
@@ -56,6 +58,10 @@ class Listing {
   /// The names that the latest places stand for, and how many places come before them.
   std::deque<std::string> passed_;
   std::uint64_t forgotten_ = 0;
+  std::size_t passed_bytes_ = 0;
+  /// It gave those earlier places itself.
+  bool has_dropped_ = false;
+  bool is_lost_ = false;
 };
 
 }  // namespace perdure::files
