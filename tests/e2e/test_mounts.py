@@ -228,6 +228,22 @@ def test_once_a_lock_is_taken_the_old_holder_can_change_nothing_until_it_lets_go
     assert on_server(site, "guarded").is_dir()
 
 
+def test_sqlite_does_not_blame_the_file_for_a_lost_lock(site, puppet):
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db",
+             "CREATE TABLE early (n); CREATE TABLE late (n)")
+    reader = puppet("reader", "--lock-term", 1)
+    assert reader("(db := __import__('sqlite3').connect('db')).execute('BEGIN').execute("
+                  "'SELECT * FROM early').fetchall()") == "[]"
+    site.run("pause", "reader")
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", ".timeout 600000",
+             "INSERT INTO late VALUES (1)")
+    site.run("resume", "--detach", "reader")
+
+    attempt = "try: db.execute('SELECT * FROM late')\nexcept db.Error as why: print(why, end=' ')"
+    assert reader(f"exec({attempt!r})") == "disk I/O error None"
+    assert reader("db.rollback(), db.execute('SELECT * FROM late').fetchall()") == "(None, [(1,)])"
+
+
 def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     content = random.Random(1).randbytes(3 << 20)
     on_server(site, "file").write_bytes(content)
@@ -312,7 +328,7 @@ for number in itertools.takewhile(lambda _: not os.path.exists("stop"), itertool
         database.execute("INSERT INTO rows SELECT ?, ?, count(*), randomblob(900) FROM rows",
                          (sys.argv[1], number))
         print(number, flush=True)
-    except sqlite3.DatabaseError as error:  # SQLite calls a read's EIO a malformed image.
+    except sqlite3.OperationalError as error:
         print(error, file=sys.stderr)
         database.close()
         database = sqlite3.connect("db", timeout=600, isolation_level=None)

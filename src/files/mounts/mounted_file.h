@@ -48,6 +48,7 @@ class MountedFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override;
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
   Result<> settle_cursor(Memo& memo) override;
+  Result<std::string> fetch(Memo& memo, std::uint64_t offset, std::size_t size);
   /// For what the program did earlier through other handles, and this one's calls must follow.
   Result<> wait_for_turn(Memo& memo);
   /// Waits for the file's writes, and fails if it is spoiled. With no asker that tells nobody.

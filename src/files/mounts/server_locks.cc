@@ -37,6 +37,18 @@ bool ServerLocks::uses(HandleId handle) const {
   return std::ranges::any_of(owners_, [&](const auto& one) { return one.second.handle == handle; });
 }
 
+bool ServerLocks::holds_sqlites(HandleId handle) const {
+  constexpr std::uint64_t start = 1 << 30;
+  constexpr std::uint64_t end = start + 512;
+  return std::ranges::any_of(owners_, [&](const auto& one) {
+    const Owner& owner = one.second;
+    if (owner.handle != handle && owner.taker != writes_.author().thread) return false;
+    return std::ranges::any_of(owner.held, [](const LockRange& range) {
+      return range.start >= start && range.end <= end;
+    });
+  });
+}
+
 std::uint64_t ServerLocks::token() const {
   std::uint64_t oldest = 0;
   for (const auto& [id, owner] : owners_) {

@@ -35,6 +35,9 @@ class ServerLocks {
   [[nodiscard]] const LockRanges& held_by(LockOwner owner) const { return owners_.at(owner).held; }
   [[nodiscard]] bool uses(HandleId handle) const;
   [[nodiscard]] bool holds_any() const { return token() != 0; }
+  /// Whether this handle, or the calling thread, has locked any of the bytes that SQLite's file
+  /// format sets aside for that.
+  [[nodiscard]] bool holds_sqlites(HandleId handle) const;
 
   /// Locks or unlocks, after all earlier writes. EAGAIN on a conflict, unless it waits.
   Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);

@@ -1,0 +1,17 @@
+# After a lost lock, SQLite called a whole file malformed
+
+**How it showed.** A reader was paused past its lock's term, and a writer took the lock. The reader's next query gave "database disk image is malformed".
+
+**Found by.** The project's own test of SQLite writers that lose their locks.
+
+**Cause.** SQLite reports a read that fails with `EIO` as corruption.
+
+**Fix.** Such a read fails with `ENOLCK` if its thread or its descriptor has locked any of the 512 bytes that SQLite uses for locks. SQLite then reports "disk I/O error". Every other call, and every other program, still gets `EIO`.
+
+**Test.** `test_sqlite_does_not_blame_the_file_for_a_lost_lock`, which failed without the fix. `test_sqlite_writers_that_lose_their_locks_lose_no_commit` no longer accepts the wrong error.
+
+**Cost.** The emulation knows one program's convention. A `stat` that meets the loss still makes SQLite say "attempt to write a readonly database".
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.
