@@ -15,7 +15,7 @@ process's other threads, and then waits for the writes that nobody knows of befo
 **Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`,
 `AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse` and `AnExitClosesNoPipeBeforeItsWritesAreAnswered`.
 
-**Cost.** Not measured. A writer that forks, reads, has shared memory, dies of a signal or ends as the first process still holds up the whole image.
+**Cost.** Not measured. A writer that forks, reads, has shared memory or ends as the first process still holds up the whole image.
 
 **Second reader.** A child wrote to a dead server, and then slept, closed, synced, printed, opened a file or wrote on.
 Its parent went on working on another mount. The parent stood still if the child exited, or called `stat` and `getcwd`.

@@ -1,6 +1,7 @@
 #include "kernel/exit.h"
 
 #include <fmt/ranges.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 
@@ -85,6 +86,19 @@ bool is_last(System& system, const Process& process) {
   });
 }
 
+bool may_wait_to_exit(System& system, const Process& process) {
+  return system.vfs().has_writes_in_flight(process.id) && &process != system.first_process() &&
+         !is_last(system, process);
+}
+
+/// Gives up any system call that it is in.
+void drop_call(System& system, Thread& thread) {
+  thread.progress.reset();
+  if (thread.memo.is_last_holder()) system.vfs().on_heard(thread.process.id);
+  thread.memo.clear();
+  system.vfs().on_thread_ended(thread.id);
+}
+
 void signal_all(System& system, int signal) {
   for (auto& [id, process] : system.processes()) {
     std::ignore = send_signal(system, process, signal_from_kernel(signal));
@@ -166,24 +180,19 @@ void end_thread(System& system, Thread& thread) {
   // The end of the last process leaves nobody to ask.
   if (thread.id == system.schedule.running_thread && !system.ending) charge_cpu_time(system);
   end_run(thread);
-  thread.progress.reset();
   thread.ended = true;
   if (thread.id == thread.process.id) thread.process.last_name = thread.name;
-  if (thread.memo.is_last_holder()) system.vfs().on_heard(thread.process.id);
-  thread.memo.clear();
-  system.vfs().on_thread_ended(thread.id);
+  drop_call(system, thread);
   thread.process.space->forget(thread);
   release_futexes(system, thread);
 }
 
 Result<> prepare_to_exit(System& system, Thread& thread, int wait_status) {
   Process& process = thread.process;
-  if (!system.vfs().has_writes_in_flight(process.id) || &process == system.first_process() ||
-      is_last(system, process))
-    return {};
+  if (!may_wait_to_exit(system, process)) return {};
   const Result<> answered = system.vfs().wait_for_unheard(thread.memo);
   if (answered) return {};
-  process.exiting_with = wait_status;
+  process.exiting_with = process.exiting_with.value_or(wait_status);
   process.timers.clear();
   discard_signals(system, process, ~signal_bit(SIGKILL));
   for (Thread* other : system.threads_of(process)) {
@@ -193,6 +202,24 @@ Result<> prepare_to_exit(System& system, Thread& thread, int wait_status) {
     end_thread(system, *other);
   }
   return answered;
+}
+
+void die_of(System& system, Thread& thread, const siginfo_t& signal) {
+  Process& process = thread.process;
+  const bool is_from_operator = signal.si_signo == SIGKILL && signal.si_code == SI_KERNEL;
+  if (!is_from_operator && may_wait_to_exit(system, process)) {
+    drop_call(system, thread);
+    system.vfs().set_author({process.id, thread.id});
+    if (!prepare_to_exit(system, thread, signal.si_signo)) {
+      // From here it is as if the thread had called this itself.
+      thread.registers.rax = SYS_exit_group;
+      thread.progress.emplace();
+      process.stopped = false;
+      process.unreported_change.reset();
+      return;
+    }
+  }
+  end_process(system, process, signal.si_signo, describe(signal));
 }
 
 void end_process(System& system, Process& process, int wait_status, std::string reason) {

@@ -19,6 +19,9 @@ void end_process(System& system, Process& process, int wait_status, std::string 
 /// The first process does not wait, since an operator's signals must pass to those that it leaves.
 Result<> prepare_to_exit(System& system, Thread& thread, int wait_status);
 
+/// Ends the thread's process by this signal. It waits as an exit does, but for an operator's kill.
+void die_of(System& system, Thread& thread, const siginfo_t& signal);
+
 /// Tells the parents of the processes that had ended with writes in flight, and now have none.
 void announce_exits(System& system);
 

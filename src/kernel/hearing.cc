@@ -34,6 +34,15 @@ bool leaves_the_image(const Syscall& call, int descriptor) {
                   !files::output_stream_of(**file).empty());
 }
 
+/// As raise(3) and abort(3) do. A parent would learn of a stop.
+bool signals_itself(const Syscall& call, std::uint64_t number) {
+  if (number != SYS_kill && number != SYS_tkill && number != SYS_tgkill) return false;
+  const int self = number == SYS_tkill ? call.thread().id : call.process().id;
+  const int signal = static_cast<int>(call.argument(number == SYS_tgkill ? 2 : 1));
+  return static_cast<int>(call.argument(0)) == self && signal > 0 && signal < NSIG &&
+         (signal_bit(signal) & stopping_signals) == 0;
+}
+
 }  // namespace
 
 bool may_have_been_heard(const Syscall& call, const Reply& reply) {
@@ -43,7 +52,7 @@ bool may_have_been_heard(const Syscall& call, const Reply& reply) {
   const auto is_among = [&](const auto& calls) {
     return std::ranges::any_of(calls, [&](int one) { return std::cmp_equal(one, number); });
   };
-  if (is_among(silent_calls)) return false;
+  if (is_among(silent_calls) || signals_itself(call, number)) return false;
   if (is_among(writing_calls)) return !leaves_the_image(call, static_cast<int>(call.argument(0)));
   // One that waits for a server has had no effect here, unless it has made a child.
   const bool awaits_server = !reply && reply.error().code == files::blocked_code;

@@ -212,6 +212,35 @@ TEST(MountedWrites, AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
   EXPECT_EQ(what_the_parent_does_after("os._exit(0)", start_thread), "goes on");
 }
 
+TEST(MountedWrites, ADeathWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
+  const std::string start_thread = "_thread.start_new_thread(time.sleep, (100,)); time.sleep(0.1)";
+  EXPECT_EQ(what_the_parent_does_after("os.abort()"), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("os.kill(os.getpid(), 9)", start_thread), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("pass", "import _signal; _signal.setitimer(0, 0.5)"),
+            "goes on");
+  EXPECT_EQ(what_the_parent_does_after("os.kill(os.getpid(), 19)"), "");
+}
+
+TEST(MountedWrites, AKilledChildClosesNoPipeBeforeItsWritesAreAnswered) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os, time, _signal as signal
+log, (end, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
+if (child := os.fork()) == 0:
+    os.write(log, b"beat"); time.sleep(5); print("outlived the kill")
+for each in signal.SIGSTOP, signal.SIGKILL, signal.SIGCONT: time.sleep(1); os.kill(child, each)
+os.close(pipe); os.read(end, 1); print("closed"); print(os.wait()[1])
+)"});
+  run.outside.stalls_writes = true;
+  run.crash_every = 41;
+  ASSERT_EQ(run.advance(), State::blocked);
+  EXPECT_EQ(run.stream(outside::standard_output), "");
+
+  run.crash();
+  run.outside.stalls_writes = false;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "closed\n9\n"}));
+}
+
 TEST(MountedWrites, AnExitClosesNoPipeBeforeItsWritesAreAnswered) {
   Process run({"/usr/bin/python3", "-Suc", R"(
 import os, time, _thread

@@ -103,7 +103,7 @@ bool deliver_signals(System& system, Thread& thread) {
   while (true) {
     if (take_signal(thread, due_signals(system, thread, Disposition::ignore))) continue;
     if (const auto fatal = take_signal(thread, due_signals(system, thread, Disposition::end))) {
-      end_process(system, thread.process, fatal->si_signo, describe(*fatal));
+      die_of(system, thread, *fatal);
       return true;
     }
     if (const auto stop = take_signal(thread, due_signals(system, thread, Disposition::stop))) {
