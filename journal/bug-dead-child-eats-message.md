@@ -13,7 +13,7 @@ message again. A log of release 0.1.0 replays without either.
 
 **Test.** `tests/e2e/test_dead_children.py`.
 
-**Cost.** A message that goes back after a `dequeue` has a new ID, at the end of its queue.
+**Cost.** A message that went back after a `dequeue` had a new ID, until [the server kept it](bug-killed-dequeuer-loses-message.md).
 
 **Failed attempts.** None.
 

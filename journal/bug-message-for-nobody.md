@@ -23,8 +23,7 @@ point while it has one uncollected.
 `Queue.ADroppedCallGivesItsMessageBackEvenToALaterOne` and `Calls.ARestoredDequeueStillHasItsMessageAndSoHoldsOffAnUpgrade`.
 
 **Cost.** A library's giving back takes two more round trips. A process that ends in a `dequeue` waits while that server is down.
-`perdure kill` still abandons a dequeue after 2 s, or at once if the process is paused. It then waits for the server before it reports
-success, but a message that was removed by then is gone. A checkpoint has one more field.
+What `perdure kill` abandons is [another bug](bug-killed-dequeuer-loses-message.md). A checkpoint has one more field.
 
 **Failed attempts.** None. Leaving it all to the node was rejected: a Python handler can raise after the result has been collected.
 

@@ -157,7 +157,12 @@ enum {
   /* (message ID) -> (). Removes a message that is set aside. ENOENT for any other. */
   PERDURE_OP_DISCARD = 0x20e,
   /* (deliveries, above 0) -> (). A new queue's limit is 3. */
-  PERDURE_OP_LIMIT_DELIVERIES = 0x20f
+  PERDURE_OP_LIMIT_DELIVERIES = 0x20f,
+  /* Sent by the runtime. (number of a dequeue's call) -> (). That dequeue's program was never given
+   * its message, which returns to its place. */
+  PERDURE_OP_UNDO_DEQUEUE = 0x210,
+  /* () -> (), once a message is waiting. */
+  PERDURE_OP_AWAIT_MESSAGE = 0x211 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT
 };
 
 /* Ledgers, all on the root. Money is whole cents. */

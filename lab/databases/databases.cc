@@ -26,7 +26,11 @@ void copy_data(kit::redis::Database& from, File& to) {
   using kit::redis::number_in;
   to.script(
       "CREATE TABLE queues (id INTEGER PRIMARY KEY, name);"
-      "CREATE TABLE messages (id INTEGER PRIMARY KEY, queue, body)");
+      "CREATE TABLE messages (id INTEGER PRIMARY KEY, queue, body);"
+      "CREATE TABLE dequeued (id INTEGER PRIMARY KEY)");
+  from.scan("dequeued", [&](std::string_view id, std::string_view) {
+    to.run("REPLACE INTO dequeued VALUES (?)", number_in(id));
+  });
   from.scan("queues", [&](std::string_view name, std::string_view queue) {
     to.run("REPLACE INTO queues VALUES (?, ?)", number_in(queue), name);
     from.scan(fmt::format("messages:{}", queue), [&](std::string_view id, std::string_view body) {

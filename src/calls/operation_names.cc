@@ -58,6 +58,8 @@ constexpr std::pair<std::uint32_t, std::string_view> names[] = {
     {PERDURE_OP_REQUEUE, "requeue"},
     {PERDURE_OP_DISCARD, "discard"},
     {PERDURE_OP_LIMIT_DELIVERIES, "limit-deliveries"},
+    {PERDURE_OP_UNDO_DEQUEUE, "undo-dequeue"},
+    {PERDURE_OP_AWAIT_MESSAGE, "await-message"},
     {PERDURE_OP_OPEN_ACCOUNT, "open-account"},
     {PERDURE_OP_TRANSFER, "transfer"},
     {PERDURE_OP_BALANCE, "balance"},

@@ -1,4 +1,4 @@
-// What becomes of a message whose taker has gone, in SQLite and in Redis.
+// What becomes of a message whose taker or dequeuer has gone, in SQLite and in Redis.
 
 #include "kit/sqlite/open.h"
 #include "tests/databases/support.h"
@@ -59,6 +59,25 @@ class SetAside : public ::testing::TestWithParam<bool> {
     must(server.send({call}));
   }
 
+  /// As a node sends it, for a process whose program has been given what `claims` says.
+  calls::Outcome send_with(Handle& handle, std::uint32_t code, const calls::Claims& claims,
+                           std::uint64_t number = 0) {
+    calls::Call call = handle.call(make_operation(code));
+    *call.mutable_request()->mutable_parting()->mutable_claims() = claims;
+    call.mutable_request()->mutable_parting()->set_call(number);
+    return must(server.send({call})).at(0).outcome();
+  }
+  void end_with(const Handle& handle, const calls::Claims& claims) {
+    Handle none{.process = handle.process};
+    must(server.restart());
+    send_with(none, PERDURE_OP_END_PROCESS, claims);
+  }
+  static calls::Claims claims_up_to(std::uint64_t latest) {
+    calls::Claims claims;
+    claims.set_latest(latest);
+    return claims;
+  }
+
   /// Gives what the take gave.
   Numbers take_and_fail() {
     Handle taker = open_jobs();
@@ -84,6 +103,38 @@ class SetAside : public ::testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(, SetAside, ::testing::Bool(),
                          [](const auto& is) { return is.param ? "Redis" : "Sqlite"; });
+
+TEST_P(SetAside, ADequeuedMessageIsHiddenAndReturnsToItsPlaceUnlessItWasClaimed) {
+  Handle consumer = open_jobs();
+  EXPECT_TRUE(send_with(consumer, PERDURE_OP_DEQUEUE, {}, 7).is_kept());
+  send_with(consumer, PERDURE_OP_DEQUEUE, {}, 8);
+  send_with(consumer, PERDURE_OP_CLOSE, {});
+  EXPECT_THAT(counts(), ElementsAre(0, 0, 0));
+  EXPECT_EQ(error_of(feed, PERDURE_OP_PEEK, 1), ENOENT);
+  must(server.call(feed, make_operation(PERDURE_OP_ENQUEUE, {}, {"three"})));
+
+  calls::Claims claims = claims_up_to(8);
+  claims.add_passed_over(7);
+  end_with(consumer, claims);
+  end_with(consumer, claims);
+
+  EXPECT_THAT(counts(), ElementsAre(2, 0, 0));
+  EXPECT_THAT(ask(feed, PERDURE_OP_TAKE), ElementsAre(1, 1));
+  EXPECT_THAT(ask(feed, PERDURE_OP_TAKE), ElementsAre(3, 1));
+}
+
+TEST_P(SetAside, TheNextDequeueLetsGoOfAClaimedMessageAndAnUndoReturnsOneOnce) {
+  Handle consumer = open_jobs();
+  send_with(consumer, PERDURE_OP_DEQUEUE, {}, 7);
+  send_with(consumer, PERDURE_OP_DEQUEUE, claims_up_to(7), 8);
+
+  for (const std::int64_t call : {7, 9}) ask(consumer, PERDURE_OP_UNDO_DEQUEUE, {call});
+  EXPECT_THAT(counts(), ElementsAre(0, 0, 0));
+  for (const std::int64_t call : {8, 8}) ask(consumer, PERDURE_OP_UNDO_DEQUEUE, {call});
+  EXPECT_THAT(counts(), ElementsAre(1, 0, 0));
+  end_with(consumer, claims_up_to(7));
+  EXPECT_THAT(counts(), ElementsAre(1, 0, 0));
+}
 
 TEST_P(SetAside, OnlyAMessageThatWasTakenBeforeTheLastChangeIsSetAside) {
   Handle taker = open_jobs();
@@ -175,6 +226,7 @@ TEST_P(SetAside, DataInFormatOneIsKeptWhole) {
         must(Database::open(kit::sqlite::database_file(folder.path()), Database::Mode::read_write));
     database->script(R"(
       UPDATE versions SET version = 1 WHERE owner = 'queue'; DROP TABLE aside;
+      DROP TABLE dequeued;
       DROP INDEX queues_with_aside; ALTER TABLE messages DROP checksum;
       ALTER TABLE queues DROP waiting_count; ALTER TABLE queues DROP aside_count;
       ALTER TABLE queues DROP deliveries_max; ALTER TABLE waiting DROP deliveries;

@@ -16,8 +16,9 @@ def start_python(site, name, script, *options):
     for file in (BUILD / "python" / "perdure").glob("*.*"):
         site.run("storage", "put", file, "perdure/")
     site.run("storage", "put", script)
+    pace = () if "--checkpoint-every" in options else ("--checkpoint-every", 0.5)
     site.run("run", "--detach", "--name", name, "--mount", "/app=storage-0", *GRANTS, *options,
-             "--checkpoint-every", 0.5, "--", "/usr/bin/python3", f"/app/{script.name}")
+             *pace, "--", "/usr/bin/python3", f"/app/{script.name}")
 
 
 def output_of(site, name):

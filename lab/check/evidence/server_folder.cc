@@ -60,7 +60,8 @@ Result<> load_files(const Path& root, ServerData& data) {
 void load_queues(Database& database, ServerData& data) {
   database.each<std::string, std::int64_t, std::string_view>(
       "SELECT queues.name, messages.id, body FROM messages"
-      " LEFT JOIN queues ON queues.id = messages.queue ORDER BY messages.id",
+      " LEFT JOIN queues ON queues.id = messages.queue"
+      " WHERE messages.id NOT IN (SELECT id FROM dequeued) ORDER BY messages.id",
       [&](const std::string& queue, std::int64_t id, std::string_view body) {
         data.queues[queue].push_back({id, hash64(body)});
       });

@@ -168,7 +168,7 @@ bool Arrival::parse(Kind kind, std::string_view bytes) {
   header = {.kind = kind};
   process_name.clear();
   operation.Clear();
-  if (parting.manner() != calls::Parting::UNTRACKED || !parting.takes().empty()) parting.Clear();
+  parting.Clear();
   const pbf_reader reader(bytes.data(), bytes.size());
   try {
     if (kind == Kind::call) return read_call(reader, *this);

@@ -133,11 +133,13 @@ Checkpoint History::remains() const {
   *remains.mutable_servers() = checkpoint().servers();
   *remains.mutable_parting() = checkpoint().parting();
   remains.set_input_bytes(checkpoint().input_bytes());
+  calls::Claims& claims = *remains.mutable_parting()->mutable_claims();
   bool is_tracked = checkpoint().has_parting();
   for (const LoggedBatch& logged : batches_) {
     const Batch batch = logged.batch.decode();
     for (const Entry& entry : batch.entries()) {
       if (!entry.sending().empty()) remains.add_servers(entry.sending());
+      if (entry.has_claims()) claims = entry.claims();
       if (entry.has_resumed_ns()) remains.set_resumes(remains.resumes() + 1);
       // Only a replay could tell what these were, and what had been taken by then.
       if (entry.has_sending() ||

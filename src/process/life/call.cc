@@ -19,11 +19,14 @@ thread_local std::vector<std::unique_ptr<Call>> spares;
 
 bool Call::is_take() const { return (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE; }
 
+bool Call::is_dequeue() const {
+  return server != nullptr && (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE;
+}
+
 bool Call::has_message() const {
   const calls::Outcome& got = answer.outcome;
-  return is_answered && server != nullptr && !request.empty() &&
-         (is_take() || (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE) && got.error() == 0 &&
-         !got.numbers().empty() && !got.strings().empty();
+  return is_answered && server != nullptr && !request.empty() && (is_take() || is_dequeue()) &&
+         got.error() == 0 && !got.numbers().empty() && !got.strings().empty();
 }
 
 void Call::mark_answered() {

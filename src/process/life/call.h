@@ -24,6 +24,8 @@ struct CallState {
   bool forgotten = false;
   /// Its effect is harmless to repeat, or undone when the process ends.
   bool leaves_no_trace = false;
+  /// If it gives back what a dequeue has got: that call.
+  std::optional<CallId> undoes;
   /// Null unless its target is a server.
   KnownServer* server = nullptr;
   /// Of its request. The log has this in the request's place.
@@ -71,6 +73,7 @@ struct Call : calls::Rpc, CallState, CallProgress {
   }
   [[nodiscard]] bool may_wait() const { return target == SavedCall::SERVER && is_waiter(); }
   [[nodiscard]] bool is_take() const;
+  [[nodiscard]] bool is_dequeue() const;
   /// It is a take or a dequeue, and has been answered with one.
   [[nodiscard]] bool has_message() const;
   /// Also frees a large request or reply, since the program may be slow to take the answer. One

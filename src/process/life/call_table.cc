@@ -38,6 +38,10 @@ void describe(Call& call, const calls::Operation& operation) {
   call.leaves_no_trace =
       (call.target == SavedCall::SERVER && leaves_no_trace(operation)) ||
       (call.target == SavedCall::NETWORK && operation.code() == outside::network_close);
+  if (call.target == SavedCall::SERVER && operation.code() == PERDURE_OP_UNDO_DEQUEUE &&
+      !operation.numbers().empty()) {
+    call.undoes = CallId(operation.numbers(0));
+  }
 }
 
 /// Logs hold these, so it must never change.
@@ -170,7 +174,7 @@ std::optional<CallId> CallTable::foreseen_call() const {
       has_unanswered(may_take_number)) {
     return std::nullopt;
   }
-  return last_call_.next();
+  return next_call();
 }
 
 CallPtr CallTable::encode(Target target, KnownServer* server, HandleId handle,

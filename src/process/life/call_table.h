@@ -53,6 +53,8 @@ class CallTable {
 
   /// EAGAIN if the program has too many calls, or too many bytes unanswered.
   [[nodiscard]] Result<> check_room() const;
+  /// The ID that `add` will give.
+  [[nodiscard]] CallId next_call() const { return last_call_.next(); }
   /// As outside::LoanTerms::next_call.
   [[nodiscard]] std::optional<CallId> foreseen_call() const;
   /// A call that needs no handle.

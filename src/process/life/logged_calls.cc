@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "calls/encoding.h"
 #include "io/loop_lock.h"
 #include "perdure/ops.h"
 #include "process/life/emulation.h"
@@ -31,6 +32,15 @@ bool may_attach(const outside::Spec& spec, const std::string& server, std::strin
 bool is_runtimes_own(std::uint32_t code) {
   return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
          code == PERDURE_OP_STAND_BY;
+}
+
+/// What returns the message that the call has got.
+calls::Operation undoing_of(const Call& call) {
+  const calls::Outcome& got = call.answer.outcome;
+  if (call.is_take()) return calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1});
+  if (!got.is_kept()) return calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)});
+  return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE,
+                               {static_cast<std::int64_t>(call.id.value())});
 }
 
 }  // namespace
@@ -69,7 +79,14 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
   TRY(table_->check_room());
   release_held(handle);
-  return start(table_->prepare(handle, operation));
+  CallPtr call = table_->prepare(handle, operation);
+  if (call->is_dequeue() && !is_old_emulation_) {
+    calls::Parting parting;
+    *parting.mutable_claims() = takes_.claims(*table_);
+    parting.set_call(table_->next_call().value());
+    calls::append_field(call->request, calls::Request::kPartingFieldNumber, parting);
+  }
+  return start(std::move(call));
 }
 
 Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
@@ -182,14 +199,11 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
 
 void LoggedCalls::give_back(const Call& call) {
   if (is_old_emulation_ || !call.has_message()) return;
-  const calls::Outcome& got = call.answer.outcome;
   // A close lets go of what was taken.
   if (call.is_take() && !table_->handles().contains(call.handle)) return;
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
-  CallPtr back = table_->prepare(
-      spare, call.is_take() ? calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1})
-                            : calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)}));
+  CallPtr back = table_->prepare(spare, undoing_of(call));
   back->forgotten = true;
   start(std::move(back));
   close(spare);
@@ -230,6 +244,7 @@ void LoggedCalls::cancel(CallId id) {
 void LoggedCalls::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
+  if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
   call->forgotten = true;
   if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
   if (call->is_answered) return table_->erase(id);
@@ -237,9 +252,19 @@ void LoggedCalls::forget(CallId id) {
   if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
 }
 
+// A process that is killed with no life has only its log to tell of this.
+void LoggedCalls::claim(CallId id) {
+  table_->erase(id);
+  takes_.on_claimed(id);
+  tape_.observe(Entry::kClaims, id.value(),
+                [&](Entry& entry) { *entry.mutable_claims() = takes_.claims(*table_); });
+}
+
 void LoggedCalls::abandon(CallId id) {
-  if (const Call* call = table_->find(id)) give_back(*call);
-  forget(id);
+  const Call* call = table_->find(id);
+  if (call == nullptr || !call->has_message()) return forget(id);
+  give_back(*call);
+  table_->erase(id);
 }
 
 bool LoggedCalls::has_room_to_abandon() const {
@@ -248,7 +273,7 @@ bool LoggedCalls::has_room_to_abandon() const {
 
 void LoggedCalls::close(HandleId handle) {
   release_held(handle);
-  if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle))) {
+  if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
     start(std::move(call));
   }
 }

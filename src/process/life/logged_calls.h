@@ -82,6 +82,8 @@ class LoggedCalls {
     return tape_.divergence() ? nullptr : dispatcher_.get();
   }
   void on_answered(Call& call, const Entry::Answered& answered);
+  /// Drops a dequeue whose message the program has been given.
+  void claim(CallId id);
   /// Returns to its queue any message that the call has got.
   void give_back(const Call& call);
   void announce(CallId id);

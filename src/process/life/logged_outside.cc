@@ -36,7 +36,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   streams_.save(image, draft.checkpoint);
   calls_.save(image, draft.checkpoint);
   save_files(draft);
-  *draft.checkpoint.mutable_parting() = takes_.parting();
+  *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }

@@ -62,7 +62,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] bool has_writes_outstanding() const { return calls_.has_writes_outstanding(); }
   [[nodiscard]] bool awaits_host() const { return calls_.awaits_host(); }
 
-  [[nodiscard]] calls::Parting parting() const { return takes_.parting(); }
+  [[nodiscard]] calls::Parting parting() const { return takes_.parting(calls_.table()); }
 
   [[nodiscard]] const Streams& streams() const { return streams_.all(); }
   bool take_unhurried_bytes() { return streams_.take_unhurried_bytes(); }

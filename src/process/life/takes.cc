@@ -13,6 +13,7 @@ void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
   held_ = is_unknown ? UINT64_MAX / 2 : checkpoint.messages_held();
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
+  latest_claim_ = CallId{saved.claims().latest()};
   if (saved.manner() == calls::Parting::TRACKED) return;
   // Nobody kept track before this checkpoint, so any write may have been a take that was acted on.
   for (const auto& [id, handle] : table.handles()) {
@@ -32,6 +33,7 @@ bool Takes::changes_something(const Call& call) {
     case PERDURE_OP_ACK:
     case PERDURE_OP_RELEASE:
     case PERDURE_OP_SET_ASIDE:
+    case PERDURE_OP_UNDO_DEQUEUE:
     case PERDURE_OP_LEASE_ACQUIRE:
     case PERDURE_OP_LEASE_RENEW:
     case PERDURE_OP_LEASE_RELEASE:
@@ -70,16 +72,33 @@ void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
   has_fresh_ = true;
 }
 
-calls::Parting Takes::parting() const {
+calls::Claims Takes::claims(const CallTable& table) const {
+  calls::Claims claims;
+  claims.set_latest(latest_claim_.value());
+  if (latest_claim_ == CallId{}) return claims;
+  for (const Call& call : table.calls()) {
+    const bool may_have_message = !call.is_answered || call.answer.outcome.is_kept();
+    const CallId dequeue = call.undoes.value_or(call.id);
+    if ((call.is_dequeue() || call.undoes) && may_have_message && dequeue < latest_claim_) {
+      claims.add_passed_over(dequeue.value());
+    }
+  }
+  std::ranges::sort(*claims.mutable_passed_over());
+  return claims;
+}
+
+calls::Parting Takes::parting(const CallTable& table) const {
   calls::Parting parting;
   parting.set_manner(calls::Parting::TRACKED);
+  *parting.mutable_claims() = claims(table);
   for (const auto& [id, takes] : handles_) *parting.add_takes() = takes;
   return parting;
 }
 
-calls::Parting Takes::parting_with(HandleId handle) const {
+calls::Parting Takes::parting_with(HandleId handle, const CallTable& table) const {
   calls::Parting parting;
   parting.set_manner(calls::Parting::TRACKED);
+  *parting.mutable_claims() = claims(table);
   if (const auto found = handles_.find(handle); found != handles_.end()) {
     *parting.add_takes() = found->second;
   }

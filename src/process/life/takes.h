@@ -8,7 +8,8 @@
 namespace perdure::process {
 
 /// Which of the messages that a process has taken it may have acted on. When it leaves one without
-/// an ack, its queue is told, and so does not hand half-done work to the next taker.
+/// an ack, its queue is told, and so does not hand half-done work to the next taker. Also which of
+/// those that it has dequeued it has *claimed*, by being given them. The others go back.
 ///
 /// It moves on only with the program and the log, so a replay comes to the same state.
 class Takes {
@@ -23,18 +24,22 @@ class Takes {
   void on_change();
   void on_change_for(HandleId handle);
   void on_answered(const Call& call, const calls::Outcome& outcome);
+  /// The call has left the table.
+  void on_claimed(CallId dequeue) { latest_claim_ = std::max(latest_claim_, dequeue); }
 
+  [[nodiscard]] calls::Claims claims(const CallTable& table) const;
   /// It holds no more messages than this.
   [[nodiscard]] std::uint64_t held() const { return held_; }
   /// For the process's end, or for the close of one handle.
-  [[nodiscard]] calls::Parting parting() const;
-  [[nodiscard]] calls::Parting parting_with(HandleId handle) const;
+  [[nodiscard]] calls::Parting parting(const CallTable& table) const;
+  [[nodiscard]] calls::Parting parting_with(HandleId handle, const CallTable& table) const;
 
  private:
   static bool changes_something(const Call& call);
 
   std::map<HandleId, calls::Parting::Takes> handles_;
   std::uint64_t held_ = 0;
+  CallId latest_claim_;
   /// A message has been taken since the last change.
   bool has_fresh_ = false;
 };

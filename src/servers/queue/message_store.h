@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,10 +15,10 @@
 
 namespace perdure::servers {
 
-inline constexpr std::int64_t redis_format = 2;
+inline constexpr std::int64_t redis_format = 3;
 
 /// Where a queue server keeps its messages, within the kit's transactions. It knows no rules, but
-/// may rely on one: when an operation ends, each message is waiting, taken or set aside.
+/// may rely on one: when an operation ends, each message is waiting, taken, dequeued or set aside.
 class MessageStore {
  public:
   using Queue = std::uint64_t;
@@ -41,6 +43,16 @@ class MessageStore {
     /// It is held only for as long as its process's standing lease.
     bool has_term = false;
     std::string taker;
+  };
+
+  /// It has left its queue, and is kept in case the program is never given it.
+  struct Dequeued {
+    ProcessId process;
+    /// The number of the dequeue, among its process's calls.
+    std::uint64_t call = 0;
+    Queue queue = 0;
+    std::int64_t id = 0;
+    std::int64_t deliveries = 0;
   };
 
   struct Aside {
@@ -81,12 +93,30 @@ class MessageStore {
   virtual std::optional<Taken> next_taken(std::optional<Queue> queue, std::int64_t after) = 0;
   virtual std::int64_t count_taken(Queue queue) = 0;
 
+  virtual void add_dequeued(const Dequeued& dequeued) = 0;
+  virtual void erase_dequeued(const Dequeued& dequeued) = 0;
+  /// Those from calls up to `last_call`.
+  virtual std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
+                                            std::uint64_t last_call) = 0;
+
   virtual void add_aside(const Aside& aside) = 0;
   virtual std::optional<Aside> erase_aside(Queue queue, std::int64_t id) = 0;
   virtual std::optional<Aside> next_aside(std::optional<Queue> queue, std::int64_t after) = 0;
   virtual std::int64_t count_aside(std::optional<Queue> queue) = 0;
 
   virtual void on_committed() {}
+
+ protected:
+  using DequeuedMap = std::map<std::pair<ProcessId, std::uint64_t>, Dequeued>;
+
+  /// `dequeued_by`, for a store that has them all in memory.
+  static std::vector<Dequeued> select(const DequeuedMap& all, std::optional<ProcessId> process,
+                                      std::uint64_t last_call) {
+    const auto first = process ? all.lower_bound({*process, 0}) : all.begin();
+    const auto end = process ? all.upper_bound({*process, last_call}) : all.end();
+    const auto found = std::ranges::subrange(first, end) | std::views::values;
+    return {found.begin(), found.end()};
+  }
 };
 
 std::unique_ptr<MessageStore> make_message_store(kit::sqlite::Database& database);

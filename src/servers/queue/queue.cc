@@ -20,6 +20,7 @@ using kit::Context;
 using kit::Outcome;
 using kit::success;
 using Number = std::int64_t;
+using Dequeued = MessageStore::Dequeued;
 using Taken = MessageStore::Taken;
 
 // Any other object is a queue's ID.
@@ -27,6 +28,7 @@ constexpr kit::Object root{.id = MessageStore::first_queue - 1};
 constexpr std::size_t name_bytes_max = 255;
 constexpr std::size_t reason_bytes_max = 1024;
 constexpr Number usual_deliveries_max = 3;
+constexpr std::uint64_t every_call = UINT64_MAX;
 
 Parting::Takes takes_on(const Parting& parting, HandleId handle) {
   const auto found = std::ranges::find(parting.takes(), handle.value(), &Parting::Takes::handle);
@@ -60,7 +62,11 @@ class Queues final : public kit::Service {
       case PERDURE_OP_ENQUEUE:
         return enqueue(call);
       case PERDURE_OP_DEQUEUE:
-        return dequeue(call.context, queue);
+        return dequeue(call);
+      case PERDURE_OP_UNDO_DEQUEUE:
+        return undo_dequeue(call);
+      case PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT:
+        return messages_->count_waiting(queue) > 0 ? Result<Outcome>(success()) : fail(EAGAIN);
       case PERDURE_OP_TAKE:
       case PERDURE_OP_TAKE_FOR:
         return take(call);
@@ -96,9 +102,16 @@ class Queues final : public kit::Service {
       if (call.code() == PERDURE_OP_CLOSE && taken.holder != call.holder) continue;
       recall(call.context, taken, call.parting);
     }
+    const ProcessId process = call.holder.process;
+    if (call.parting.has_claims()) erase_claimed(process, call.parting.claims());
+    if (call.code() == PERDURE_OP_CLOSE) return;
+    for (const Dequeued& one : messages_->dequeued_by(process, every_call)) {
+      call.parting.has_claims() ? put_back(call, one) : erase(one);
+    }
   }
 
   void end_all_processes(Context& context) override {
+    for (const Dequeued& one : messages_->dequeued_by({}, every_call)) erase(one);
     for (const Taken& taken : messages_->taken_by({})) {
       messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
       set_aside(context, taken, "its server was rebound, and its taker may have changed something");
@@ -205,11 +218,44 @@ class Queues final : public kit::Service {
     }
   }
 
-  Result<Outcome> dequeue(Context& context, MessageStore::Queue queue) {
-    const auto oldest = pop_sound(context, queue);
+  Result<Outcome> dequeue(const Call& call) {
+    const MessageStore::Queue queue = call.object.id;
+    const auto oldest = pop_sound(call.context, queue);
     if (!oldest) return fail(EAGAIN);
-    messages_->erase(queue, oldest->id);
-    return success({oldest->id}, {*oldest->body});
+    Outcome outcome = success({oldest->id}, {*oldest->body});
+    if (!call.parting.has_claims()) {
+      messages_->erase(queue, oldest->id);
+      return outcome;
+    }
+    erase_claimed(call.holder.process, call.parting.claims());
+    messages_->add_dequeued(
+        {call.holder.process, call.parting.call(), queue, oldest->id, oldest->deliveries});
+    outcome.set_is_kept(true);
+    return outcome;
+  }
+
+  Outcome undo_dequeue(const Call& call) {
+    const auto dequeue = static_cast<std::uint64_t>(call.number(0));
+    const std::vector<Dequeued> found = messages_->dequeued_by(call.holder.process, dequeue);
+    if (!found.empty() && found.back().call == dequeue) put_back(call, found.back());
+    return success();
+  }
+
+  void erase_claimed(ProcessId process, const calls::Claims& claims) {
+    for (const Dequeued& one : messages_->dequeued_by(process, claims.latest())) {
+      if (!std::ranges::binary_search(claims.passed_over(), one.call)) erase(one);
+    }
+  }
+
+  void erase(const Dequeued& one) {
+    messages_->erase_dequeued(one);
+    messages_->erase(one.queue, one.id);
+  }
+
+  void put_back(const Call& call, const Dequeued& one) {
+    changed_.push_back(one.queue);
+    messages_->erase_dequeued(one);
+    put_back(call.context, Taken{call.holder, one.queue, one.id, one.deliveries});
   }
 
   Result<Outcome> take(const Call& call) {

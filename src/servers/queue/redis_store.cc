@@ -12,15 +12,16 @@ using kit::redis::number_in;
 using Number = std::int64_t;
 
 // The hashes: `queues` from name to ID, `limits` from that ID to the most deliveries, and
-// `counters`. From a message's ID: `messages:QUEUE` to its body, `taken` and `aside` to what
-// `text_of` gives, and `deliveries` to the count of one that has come back. A message that is
-// neither taken nor set aside is waiting. Format 1 is the same without what it lacked.
+// `counters`. From a message's ID: `messages:QUEUE` to its body, `taken`, `dequeued` and `aside` to
+// what `text_of` gives, and `deliveries` to the count of one that has come back. A message that is
+// in none of those three is waiting. An older format is the same without what it lacked.
 constexpr std::int64_t oldest_readable = 1;
 constexpr const char* limits_hash = "limits";
 constexpr const char* aside_hash = "aside";
 constexpr const char* deliveries_hash = "deliveries";
 constexpr const char* queues_hash = "queues";
 constexpr const char* taken_hash = "taken";
+constexpr const char* dequeued_hash = "dequeued";
 constexpr const char* counters_hash = "counters";
 constexpr const char* last_id_field = "last_message";
 
@@ -43,6 +44,18 @@ MessageStore::Taken parse_taken(Number id, std::string_view text) {
   fields >> taken.deliveries >> taken.sequence >> taken.has_term;
   std::getline(fields.ignore(), taken.taker);
   return taken;
+}
+
+std::string text_of(const MessageStore::Dequeued& one) {
+  return fmt::format("{} {} {} {} {}", one.queue, one.process.high, one.process.low, one.call,
+                     one.deliveries);
+}
+
+MessageStore::Dequeued parse_dequeued(Number id, std::string_view text) {
+  MessageStore::Dequeued one{.id = id};
+  std::istringstream(std::string(text)) >> one.queue >> one.process.high >> one.process.low >>
+      one.call >> one.deliveries;
+  return one;
 }
 
 std::string text_of(const MessageStore::Aside& aside) {
@@ -96,6 +109,11 @@ class RedisStore final : public MessageStore {
       const Taken& taken = taken_[number_in(id)] = parse_taken(number_in(id), text);
       takers_.emplace(taken.holder.process, taken.id);
       lines_[taken.queue].taken.insert(taken.id);
+    });
+    db_.scan(dequeued_hash, [this](std::string_view id, std::string_view text) {
+      const Dequeued one = parse_dequeued(number_in(id), text);
+      dequeued_[{one.process, one.call}] = one;
+      lines_[one.queue].dequeued.insert(one.id);
     });
     db_.scan(aside_hash, [this](std::string_view id, std::string_view text) {
       const Aside& aside = aside_[number_in(id)] = parse_aside(number_in(id), text);
@@ -193,6 +211,21 @@ class RedisStore final : public MessageStore {
   }
   Number count_taken(Queue queue) override { return std::ssize(line_of(queue).taken); }
 
+  void add_dequeued(const Dequeued& one) override {
+    transaction_.put(dequeued_, {one.process, one.call}, one);
+    transaction_.put(line_of(one.queue).dequeued, one.id);
+    db_.put(dequeued_hash, std::to_string(one.id), text_of(one));
+  }
+  void erase_dequeued(const Dequeued& one) override {
+    transaction_.erase(line_of(one.queue).dequeued, one.id);
+    transaction_.erase(dequeued_, {one.process, one.call});
+    db_.put(dequeued_hash, std::to_string(one.id), std::nullopt);
+  }
+  std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
+                                    std::uint64_t last_call) override {
+    return select(dequeued_, process, last_call);
+  }
+
   void add_aside(const Aside& aside) override {
     transaction_.put(aside_, aside.id, aside);
     transaction_.put(line_of(aside.queue).aside, aside.id);
@@ -223,6 +256,7 @@ class RedisStore final : public MessageStore {
   struct Line {
     std::set<Number> waiting;
     std::set<Number> taken;
+    std::set<Number> dequeued;
     std::set<Number> aside;
     Number deliveries_max = 0;
     bool is_read = false;
@@ -234,6 +268,7 @@ class RedisStore final : public MessageStore {
     if (std::exchange(line.is_read, true)) return line;
     for (const auto& id : db_.fields(messages_hash(queue))) line.waiting.insert(number_in(id));
     for (const Number id : line.taken) line.waiting.erase(id);
+    for (const Number id : line.dequeued) line.waiting.erase(id);
     for (const Number id : line.aside) line.waiting.erase(id);
     return line;
   }
@@ -264,6 +299,7 @@ class RedisStore final : public MessageStore {
   std::map<Queue, Line> lines_;
   std::map<Number, Taken> taken_;
   std::set<std::pair<ProcessId, Number>> takers_;
+  DequeuedMap dequeued_;
   std::map<Number, Aside> aside_;
   /// Of the waiting messages that have come back.
   std::map<Number, Number> deliveries_;

@@ -10,7 +10,7 @@
 namespace perdure::servers {
 namespace {
 
-constexpr std::int64_t sqlite_format = 3;
+constexpr std::int64_t sqlite_format = 4;
 
 using kit::sqlite::checksum_of;
 using kit::sqlite::Ticket;
@@ -54,6 +54,10 @@ constexpr const char* to_format_2 = R"(
 // Older messages may be too many to rewrite, and keep a checksum of 0.
 constexpr const char* to_format_3 = "ALTER TABLE messages ADD checksum INT DEFAULT 0;";
 
+constexpr const char* to_format_4 = R"(
+  CREATE TABLE dequeued (process BLOB, call INT, queue INT, id INTEGER PRIMARY KEY, deliveries INT);
+)";
+
 bool is_sound(Number checksum, Number id, MessageStore::Queue queue, std::string_view body) {
   return checksum == 0 || checksum == checksum_of(id, queue, body);
 }
@@ -67,7 +71,7 @@ class SqliteStore final : public MessageStore {
 
   Result<> open() override {
     db_.check_pages();
-    return db_.declare("queue", sqlite_format, schema, {to_format_2, to_format_3});
+    return db_.declare("queue", sqlite_format, schema, {to_format_2, to_format_3, to_format_4});
   }
 
   Queue find_or_add(std::string_view name) override {
@@ -105,7 +109,8 @@ class SqliteStore final : public MessageStore {
     return id;
   }
   Result<std::string> body_of(Queue queue, Number id) override {
-    const auto found = memory().bodies.find(id);
+    if (memory().dequeued_rows.contains(id)) return fail(ENOENT);
+    const auto found = memory_->bodies.find(id);
     if (found != memory_->bodies.end() && found->second.queue == queue) return found->second.bytes;
     auto row = db_.row<Queue, std::string, Number>(
         "SELECT queue, body, checksum FROM messages WHERE id = ?", id);
@@ -195,6 +200,23 @@ class SqliteStore final : public MessageStore {
     return found == memory_->taken_counts.end() ? 0 : found->second;
   }
 
+  void add_dequeued(const Dequeued& one) override {
+    Memory& known = memory();
+    known.add(one, db_.defer("INSERT INTO dequeued VALUES (?, ?, ?, ?, ?)", one.process, one.call,
+                             one.queue, one.id, one.deliveries));
+  }
+  void erase_dequeued(const Dequeued& one) override {
+    Memory& known = memory();
+    known.dequeued.erase({one.process, one.call});
+    db_.defer("DELETE FROM dequeued WHERE id = ?", one.id);
+    db_.supersede(known.dequeued_rows.at(one.id));
+    known.dequeued_rows.erase(one.id);
+  }
+  std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
+                                    std::uint64_t last_call) override {
+    return select(memory().dequeued, process, last_call);
+  }
+
   void add_aside(const Aside& aside) override {
     count_aside_of(aside.queue, 1);
     db_.defer("INSERT INTO aside VALUES (?, ?, ?, ?, ?, ?)", aside.queue, aside.id,
@@ -265,7 +287,14 @@ class SqliteStore final : public MessageStore {
     std::set<std::pair<ProcessId, Number>> takers;
     std::set<std::pair<Queue, Number>> taken_from;
     boost::unordered_flat_map<Queue, Number> taken_counts;
+    /// Every dequeued message, and its row by its ID.
+    DequeuedMap dequeued;
+    boost::unordered_flat_map<Number, Ticket> dequeued_rows;
 
+    void add(const Dequeued& one, Ticket row) {
+      dequeued[{one.process, one.call}] = one;
+      dequeued_rows[one.id] = row;
+    }
     void add(const Taken& one, Ticket row) {
       taken.try_emplace(one.id, one, row);
       takers.emplace(one.holder.process, one.id);
@@ -285,8 +314,10 @@ class SqliteStore final : public MessageStore {
     db_.each<ProcessId, Number, HandleId, Queue, Number, std::uint64_t, bool, std::string>(
         "SELECT * FROM taken",
         [&](ProcessId process, Number id, HandleId handle, Queue queue, auto... rest) {
-          known.add({{process, handle}, queue, id, std::move(rest)...}, {});
+          known.add(Taken{{process, handle}, queue, id, std::move(rest)...}, {});
         });
+    db_.each<ProcessId, std::uint64_t, Queue, Number, Number>(
+        "SELECT * FROM dequeued", [&](auto... fields) { known.add(Dequeued{fields...}, {}); });
     return known;
   }
 
