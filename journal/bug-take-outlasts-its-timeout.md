@@ -13,8 +13,6 @@ message, the node releases that, and the delivery is not counted. Programs that 
 
 **Cost.** Such a take ends a second late. Each keeps a place in the table of calls until the server is back, so after 1,024 the next one waits as before.
 
-**Still open.** A `dequeue` still waits for its server. Giving its message back would change that message's place and ID, and a `kill` meanwhile would lose it.
-
 **Failed attempts.** None.
 
 **Second reader.** Two workers took 900 messages with timeouts of 1 to 100 ms, through 19 faults: a frozen or killed server, a

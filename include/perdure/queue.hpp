@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cerrno>
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -93,7 +94,20 @@ class Queue {
 
   /// Waits for the oldest message, and removes it. ETIMEDOUT means that none was removed.
   Expected<Message> dequeue(Timeout timeout = {}) const {
-    return start_dequeue().wait_or_cancel(timeout);
+    if (!timeout) return start_dequeue().wait();
+    // Only its server can say what came of a dequeue, so the wait is a call that changes nothing.
+    const auto start = std::chrono::steady_clock::now();
+    for (Nanoseconds waited{};;) {
+      if (const Expected<Reply> found = await_message(*timeout - waited); !found) {
+        // From a server of release 0.1.0.
+        if (found.error().code == EOPNOTSUPP) return start_dequeue().wait_or_cancel(timeout);
+        return std::unexpected(found.error());
+      }
+      Expected<Message> got = try_dequeue();
+      if (got || got.error().code != EAGAIN) return got;
+      waited = std::chrono::steady_clock::now() - start;
+      if (waited >= *timeout) return detail::failure(ETIMEDOUT);
+    }
   }
   /// EAGAIN if the queue is empty.
   Expected<Message> try_dequeue() const { return dequeue_by(PERDURE_OP_DEQUEUE).wait(); }
@@ -149,6 +163,14 @@ class Queue {
   Queue(Handle handle, std::string server, std::string name)
       : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
+  Expected<Reply> await_message(Nanoseconds timeout) const {
+    Expected<Reply> found = handle_.start({PERDURE_OP_AWAIT_MESSAGE}).wait_or_cancel(timeout);
+    if (found || found.error().code != ETIMEDOUT) return found;
+    // A timeout may be too short for any answer, so the queue gets one more look.
+    Expected<Reply> last = handle_.start({PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT})
+                               .wait_or_cancel(std::chrono::seconds(1));
+    return !last && last.error().code == EAGAIN ? found : last;
+  }
   Call<Message> dequeue_by(std::uint32_t code) const {
     return handle_.start<Message>(
         {code}, [](Reply reply) { return Message(std::move(reply)); },

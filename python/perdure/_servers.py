@@ -2,13 +2,17 @@
 
 import contextlib
 import errno
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 from ._calls import Call, CallError, Data, Handle, Reply, first_number
 from ._lease import Lease
-from ._library import Op
+from ._library import WAIT_BIT, Op
+
+# A timeout may be too short for any answer, so the queue gets one more look.
+_LAST_LOOK_S = 1
 
 
 @dataclass(frozen=True)
@@ -115,7 +119,25 @@ class Queue(_Client):
 
     def dequeue(self, timeout: float | None = None) -> Message:
         """Waits for the oldest message, and removes it. ETIMEDOUT means that none was removed."""
-        return self.start_dequeue().wait_or_cancel(timeout)
+        if timeout is None:
+            return self.start_dequeue().wait_or_cancel(None)
+        # Only its server can say what came of a dequeue, so the wait is a read.
+        deadline = time.monotonic() + timeout
+        while True:
+            try:
+                self._await_message(deadline - time.monotonic())
+            except CallError as error:
+                # From a server of release 0.1.0.
+                if error.errno == errno.EOPNOTSUPP:
+                    return self.start_dequeue().wait_or_cancel(timeout)
+                raise
+            try:
+                return self.try_dequeue()
+            except CallError as error:
+                if error.errno != errno.EAGAIN:
+                    raise
+            if time.monotonic() >= deadline:
+                raise CallError(errno.ETIMEDOUT)
 
     def try_dequeue(self) -> Message:
         """EAGAIN if the queue is empty."""
@@ -167,6 +189,21 @@ class Queue(_Client):
             if error.errno != errno.ENOENT:
                 raise
         return None
+
+    def _await_message(self, timeout: float) -> None:
+        try:
+            self.handle.start(Op.AWAIT_MESSAGE, decode=bool).wait_or_cancel(timeout)
+            return
+        except CallError as error:
+            if error.errno != errno.ETIMEDOUT:
+                raise
+        look = self.handle.start(Op.AWAIT_MESSAGE & ~WAIT_BIT, decode=bool)
+        try:
+            look.wait_or_cancel(_LAST_LOOK_S)
+        except CallError as error:
+            if error.errno == errno.EAGAIN:
+                raise CallError(errno.ETIMEDOUT) from None
+            raise
 
     def _start_dequeue(self, code: Op) -> Call[Message]:
         return self.handle.start(code, decode=self._message, give_back=self._put_back)

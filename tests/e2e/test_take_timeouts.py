@@ -1,4 +1,4 @@
-"""A take with a timeout, whose server has stopped answering."""
+"""A take or a dequeue with a timeout, whose server has stopped answering."""
 
 import pytest
 from test_python_signals import frozen, last_words, start
@@ -24,4 +24,22 @@ print(job.body, job.deliveries)
     lone.run("up")
 
     assert last_words(lone) == "b'tour' 1"
+    assert lone.run("logs", "program").stdout.split()[1:3] == ["ETIMEDOUT"] * 2
+
+
+def test_a_dequeue_ends_and_removes_nothing(lone):
+    start(lone, """
+import errno
+jobs.enqueue("tour")
+hold()
+for _ in range(2):
+    try: jobs.dequeue(0.1)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)
+print(jobs.dequeue(3600))
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 3)
+
+    assert last_words(lone) == "Message(id=1, body=b'tour')"
     assert lone.run("logs", "program").stdout.split()[1:3] == ["ETIMEDOUT"] * 2

@@ -88,6 +88,16 @@ TEST(Queue, ATakeThatTimedOutOrWasDroppedTakesNothingLater) {
   EXPECT_EQ(queue.length().value().waiting, 1);
 }
 
+TEST(Queue, ADequeueWithATimeoutGetsWhatIsThereOrComesInTime) {
+  const Queue queue = open_queue("timed");
+  EXPECT_EQ(error_of(queue.dequeue(10ms)), ETIMEDOUT);
+  queue.enqueue("there").value();
+  EXPECT_EQ(queue.dequeue(0ms).value().body(), "there");
+
+  const std::jthread sender([] { open_queue("timed").enqueue("in time").value(); });
+  EXPECT_EQ(queue.dequeue(1h).value().body(), "in time");
+}
+
 TEST(Queue, ADroppedCallGivesItsMessageBackEvenToALaterOne) {
   const Queue queue = open_queue("dropped");
   queue.enqueue("job").value();

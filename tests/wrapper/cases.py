@@ -98,6 +98,15 @@ class Cases(unittest.TestCase):
         queue.enqueue("job")
         self.assertEqual(queue.length(), (1, 0))
 
+    def test_a_dequeue_with_a_timeout_gets_what_is_there_or_comes_in_time(self):
+        queue = open_queue("timed")
+        with self.refused(errno.ETIMEDOUT):
+            queue.dequeue(0.01)
+        queue.enqueue("there")
+        self.assertEqual(queue.dequeue(0).body, b"there")
+        threading.Timer(0.1, open_queue("timed").enqueue, ["in time"]).start()
+        self.assertEqual(queue.dequeue(3600).body, b"in time")
+
     def test_other_threads_run_while_one_waits_after_a_timeout(self):
         call = open_queue("slow").start_dequeue()
         with self.refused(errno.ETIMEDOUT):

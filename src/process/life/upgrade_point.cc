@@ -34,7 +34,8 @@ void UpgradePoint::on_change() {
 }
 
 bool UpgradePoint::counts_messages(const Call& call) {
-  return call.code == PERDURE_OP_QUEUE_LENGTH || call.code == PERDURE_OP_QUEUE_STATUS;
+  return call.code == PERDURE_OP_QUEUE_LENGTH || call.code == PERDURE_OP_QUEUE_STATUS ||
+         (call.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
 }
 
 void UpgradePoint::end_trial() {
