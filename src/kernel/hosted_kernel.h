@@ -19,6 +19,7 @@ class HostedKernel : public Kernel {
   void attach(io::Loop& loop, Task on_stop) override;
   [[nodiscard]] State state() const override;
   void signal(int number) override;
+  void limit_memory(std::uint64_t bytes) override { system_.limit_memory(bytes); }
   [[nodiscard]] bool is_old_emulation() const override { return system_.is_old_emulation(); }
   void convert() override { system_.convert(); }
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot) override;

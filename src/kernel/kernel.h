@@ -93,6 +93,8 @@ class Kernel {
   [[nodiscard]] virtual bool can_wake() const = 0;
   /// In any state: queues a signal, which the next `step`, `wake` or `preempt` acts on.
   virtual void signal(int number) = 0;
+  /// In place of the Spec's. It is not saved, and a replay must set it between the same steps.
+  virtual void limit_memory(std::uint64_t /*bytes*/) {}
 
   /// True if the current thread keeps a signal or another thread waiting.
   [[nodiscard]] virtual bool wants_preemption() const = 0;

@@ -86,6 +86,7 @@ class System {
 
   [[nodiscard]] outside::Outside& outside() const { return outside_; }
   [[nodiscard]] const outside::Spec& spec() const { return spec_; }
+  void limit_memory(std::uint64_t bytes) { spec_.set_memory_bytes_max(bytes); }
   [[nodiscard]] bool is_parallel() const { return spec_.has_parallel_cores(); }
   [[nodiscard]] files::Vfs& vfs() { return vfs_; }
   [[nodiscard]] UnixNetwork& unix_network() { return unix_network_; }
@@ -163,7 +164,7 @@ class System {
 
   guest::Launcher& launcher_;
   outside::Outside& outside_;
-  const outside::Spec spec_;
+  outside::Spec spec_;
   Duration cpu_time_spent_{};
   std::optional<Error> lost_;
   std::set<std::string, std::less<>> reported_;

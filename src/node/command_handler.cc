@@ -260,6 +260,10 @@ void CommandHandler::act(JobPtr job) {
     case Request::kRetain:
       process->retain(request.retain());
       return confirm(std::move(job), reply_with_retention(*process));
+    case Request::kMemoryBytesMax:
+      if (request.memory_bytes_max() == 0) break;
+      process->limit_memory(request.memory_bytes_max());
+      return confirm(std::move(job), reply_about(*process));
     case Request::kUpgrade:
       return upgrade(std::move(job), *process);
     case Request::kWithdrawUpgrade:

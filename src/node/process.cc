@@ -248,6 +248,12 @@ void Process::resume() {
   begin_life();
 }
 
+void Process::limit_memory(std::uint64_t bytes) {
+  if (has_ended() || bytes == history_->memory_bytes_max()) return;
+  history_->limit_memory(bytes);
+  if (live()) life_->follow_memory_limit();
+}
+
 void Process::retain(const outside::Retention& change) {
   outside::Retention retention = history_->retention();
   retention.MergeFrom(change);

@@ -63,6 +63,8 @@ class Process {
   void resume();
   /// Of one that has ended: drops its output, and with `purge` its journals too.
   void remove(bool purge) { remains_.remove(purge); }
+  /// In place of its `--memory`.
+  void limit_memory(std::uint64_t bytes);
   /// Changes the limits that `change` sets.
   void retain(const outside::Retention& change);
   /// Stops it at a fresh checkpoint, but lets the next owner run it.

@@ -12,6 +12,7 @@ namespace perdure::remote {
     case Request::kRetain:
       return request.retain().ByteSizeLong() > 0;
     case Request::kAcknowledge:
+    case Request::kMemoryBytesMax:
     case Request::kSpawn:
     case Request::kSignal:
     case Request::kUpgrade:

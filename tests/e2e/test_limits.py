@@ -43,6 +43,45 @@ def test_memory_that_is_filled_and_then_hidden_parks_the_process(lone):
         assert "memory limit of 32 MiB" in lone.wait_for_state("hog", "parked")["reason"]
 
 
+# What it is told of its limit goes into its output, and so a replay must tell it the same.
+GROWER = """
+import mmap, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+def tell(awaited):
+    print(os.sysconf("SC_PHYS_PAGES") >> 8, flush=True)
+    signal.sigwait([awaited])
+tell(signal.SIGUSR1)
+areas = [mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE) for _ in range(8)]
+for area in areas:
+    for _ in range(32): area.write(b"x" * (1 << 20))
+signal.sigwait([signal.SIGUSR2])
+more = b"x" * (200 << 20)
+del more, area, areas
+for _ in range(2): tell(signal.SIGUSR1)
+"""
+
+
+@pytest.mark.parametrize("checkpoints", [False, True])
+def test_a_process_that_was_parked_for_memory_goes_on_with_more(lone, checkpoints):
+    lone.run("run", "--detach", "--name", "grower", "--memory", "128MiB", "--checkpoint-every",
+             3600, "--", "python3", "-Sc", GROWER)
+    lone.wait_for_lines("grower", 1)
+    lone.run("kill", "--signal", "USR1", "grower")
+    lone.wait_for_state("grower", "parked")
+
+    lone.run("resume", "--detach", "--memory", "1GiB", "grower")
+    lone.run("kill", "--signal", "USR2", "grower")
+    lone.wait_for_lines("grower", 2)
+    if checkpoints:
+        lone.run("checkpoint", "grower")
+    lone.kill("node-0")
+    lone.run("up")
+    lone.run("kill", "--signal", "USR1", "grower")
+
+    lone.wait_for_lines("grower", 3)
+    assert lone.run("logs", "grower").stdout.split() == ["128", "1024", "1024"]
+
+
 def test_one_huge_write_to_the_output_arrives_whole_across_a_crash(lone):
     size = 48 << 20
     lone.run("run", "--detach", "--name", "loud", "--", "python3", "-c",

@@ -39,6 +39,7 @@ struct RunOptions {
 
 struct ResumeOptions {
   Selection selection;
+  std::uint64_t memory_bytes = 0;
   bool detach = false;
   bool rest = false;
 };
@@ -196,6 +197,10 @@ Result<int> resume(const ResumeOptions& options) {
   const bool is_one =
       selection.patterns.empty() || selection.patterns == std::vector{names.front()};
   if (options.rest && !is_one) return fail(EINVAL, "--rest is for one process, given by its name");
+  if (options.memory_bytes > 0) {
+    const auto limit = [&](Request& each) { each.set_memory_bytes_max(options.memory_bytes); };
+    if (const int status = ask_each(fleet, names, limit, {}); status != 0) return status;
+  }
   if (options.detach || !is_one) return steer_each(fleet, names, Request::RESUME);
   Request request = request_for(names.front());
   request.set_command(Request::RESUME);
@@ -226,6 +231,12 @@ void add_verbatim_words(CLI::App& command, const char* name, std::vector<std::st
   };
   command.add_option(name, take, description)->expected(1, -1)->allow_extra_args()->required();
   command.positionals_at_end();
+}
+
+CLI::Option* add_memory_option(CLI::App& command, std::uint64_t& bytes, const char* description) {
+  return command.add_option("--memory", bytes, description)
+      ->transform(CLI::AsSizeValue(false))
+      ->check(at_least(1 << 20, "1MiB"));
 }
 
 }  // namespace
@@ -266,9 +277,7 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
            "Let it call this server, or those that match a pattern");
   add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
   command.add_option("--workdir", spec.working_folder, "Its working folder");
-  command.add_option("--memory", spec.memory_bytes, "The most that its memory and /tmp may hold")
-      ->transform(CLI::AsSizeValue(false))
-      ->check(at_least(1 << 20, "1MiB"))
+  add_memory_option(command, spec.memory_bytes, "The most that its memory and /tmp may hold")
       ->default_str("8GiB");
   command.add_option("--disk", spec.disk_bytes, "The most that its output and journals may hold")
       ->transform(CLI::AsSizeValue(false))
@@ -305,6 +314,7 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   add_selection(again, resuming->selection)->required(false);
   again.add_flag("-d,--detach", resuming->detach,
                  "Do not show one process's output and wait for it");
+  add_memory_option(again, resuming->memory_bytes, "A new limit on its memory and /tmp");
   constexpr const char* rest = "Standard input is only what follows all that it has read";
   again.add_flag("--rest", resuming->rest, rest)->excludes("--detach");
 

@@ -162,6 +162,7 @@ Base History::successor() const {
   base.set_generation(generation() + 1);
   base.set_running_ns(base_.running_ns());
   base.set_origin(origin());
+  base.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
   if (has_retention()) *base.mutable_retention() = retention();
   if (retention().has_disk_bytes_max()) {
     base.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
@@ -183,6 +184,11 @@ LogIndex History::append(const Launch& launch) {
   return append(standing());
 }
 
+LogIndex History::limit_memory(std::uint64_t bytes) {
+  base_.set_memory_bytes_max(bytes);
+  return append(standing());
+}
+
 LogIndex History::append(Upgrade upgrade) {
   *base_.mutable_upgrade() = std::move(upgrade);
   return append(standing());
@@ -191,6 +197,7 @@ LogIndex History::append(Upgrade upgrade) {
 LogIndex History::take_back(const History& successor, std::string failure) {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   base_.set_generation(successor.generation() + 1);
+  base_.set_memory_bytes_max(successor.memory_bytes_max());
   if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
   auto& streams = *base_.mutable_checkpoint()->mutable_streams();
   successor.streams().save(streams);

@@ -53,6 +53,10 @@ class History {
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
   [[nodiscard]] const outside::Retention& retention() const { return base_.retention(); }
   [[nodiscard]] bool has_retention() const { return base_.has_retention(); }
+  [[nodiscard]] std::uint64_t memory_bytes_max() const {
+    return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
+  }
+  [[nodiscard]] bool is_successor() const { return !base_.origin().empty(); }
   /// The same across upgrades.
   [[nodiscard]] std::string origin() const;
   /// Those after the checkpoint, whose numbers follow from its `next_batch`.
@@ -91,6 +95,7 @@ class History {
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
   LogIndex append(const outside::Retention& retention);
   LogIndex append(const Launch& launch);
+  LogIndex limit_memory(std::uint64_t bytes);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);
   /// Takes the name and the streams back from a successor that has ended.

@@ -99,6 +99,8 @@ class Life {
   [[nodiscard]] bool waits_for_room() const { return disk_wait_ == DiskWait::room; }
   /// Drops what the history's Retention no longer keeps, and takes up its limit.
   void follow_retention();
+  /// Has the program take up the history's limit on memory.
+  void follow_memory_limit();
   /// An upgrade has been asked for or withdrawn.
   void on_upgrade_changed();
   /// Call it a few times a second. False if it has done nothing since the last, and needs no more

@@ -21,6 +21,7 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
 
 void LoggedOutside::restore(const Image& image, PinnedFiles files) {
   files_ = std::move(files);
+  if (image.has_memory_bytes_max()) memory_bytes_max_ = image.memory_bytes_max();
   tape_.restore(image.position());
   upgrade_point_.restore(image);
   clocks_.restore(image);
@@ -31,6 +32,7 @@ void LoggedOutside::restore(const Image& image, PinnedFiles files) {
 
 void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   *image.mutable_position() = tape_.position();
+  image.set_memory_bytes_max(memory_bytes_max_);
   upgrade_point_.save(image);
   clocks_.save(image);
   streams_.save(image, draft.checkpoint);
@@ -76,6 +78,9 @@ void LoggedOutside::apply(const Entry& event) {
     case Entry::kExpired:
     case Entry::kDiskBytesMax:
       return streams_.apply(event);
+    case Entry::kMemoryBytesMax:
+      memory_bytes_max_ = event.memory_bytes_max();
+      return;
     case Entry::kAlarm:
       clocks_.on_alarm();
       [[fallthrough]];
@@ -143,6 +148,14 @@ bool LoggedOutside::read_upgrade_wanted() {
     fresh.set_upgrade_wanted(history_.is_at(Upgrade::ASKED));
   });
   return entry != nullptr && entry->upgrade_wanted();
+}
+
+bool LoggedOutside::read_is_on_trial() {
+  if (!history_.is_successor()) return false;
+  const Entry* entry = tape_.observe(Entry::kObserved, 0, [&](Entry& fresh) {
+    fresh.set_observed(upgrade_point_.is_on_trial() ? "y" : "");
+  });
+  return entry != nullptr && !entry->observed().empty();
 }
 
 }  // namespace perdure::process

@@ -53,6 +53,9 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] const Tape& tape() const { return tape_; }
   [[nodiscard]] bool is_parallel() const { return !tape_.is_logged(); }
 
+  /// As the log has told the program so far.
+  [[nodiscard]] std::uint64_t memory_bytes_max() const { return memory_bytes_max_; }
+
   [[nodiscard]] std::optional<Duration> alarm() const { return clocks_.alarm(); }
   [[nodiscard]] bool owes_readings() const { return clocks_.owes_readings(); }
 
@@ -149,6 +152,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] std::vector<std::string> journals() const override { return streams_.journals(); }
   bool pass_upgrade_point() override;
   bool read_upgrade_wanted() override;
+  bool read_is_on_trial() override;
   void report(std::string event) override { events_.on_report(std::move(event)); }
 
  private:
@@ -162,6 +166,7 @@ class LoggedOutside final : public outside::Outside {
   const History& history_;
   Recorder& recorder_;
   Events events_;
+  std::uint64_t memory_bytes_max_ = history_.spec().memory_bytes_max();
 
   bool has_changed_ = false;
   Tape tape_;

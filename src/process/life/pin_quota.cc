@@ -51,7 +51,7 @@ PinQuota::Load PinQuota::held() {
 }
 
 std::uint64_t PinQuota::bytes_max() const {
-  const std::uint64_t limit = history_.spec().memory_bytes_max();
+  const std::uint64_t limit = history_.memory_bytes_max();
   if (limit == 0 || limit > INT64_MAX) return UINT64_MAX;
   std::uint64_t bytes = limit + assured_bytes;
   for (const auto& file : outside::uploaded_files(history_.spec())) bytes += file.size;
