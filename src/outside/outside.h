@@ -188,6 +188,9 @@ class Outside {
   virtual bool pass_upgrade_point() { return false; }
   /// Costs a log entry.
   virtual bool read_upgrade_wanted() { return false; }
+  /// An upgrade has started the program, and can be undone until that first asks for a change. It
+  /// costs such a program a log entry.
+  virtual bool read_is_on_trial() { return false; }
 
   /// Tells the operator, not the program: "unsupported system call io_uring_setup", say.
   virtual void report(std::string event) = 0;

@@ -56,6 +56,23 @@ perdure.upgrade_point()""", *options)
     assert lone.run("logs", "p").stdout == "v1\nblocked\ntook SIGTERM\nv2\n"
 
 
+@pytest.mark.parametrize("step, is_undone", [
+    ("open('/d/log', 'a')", True),
+    ("open('/d/log', 'x')", True),
+    ("os.mkdir('/d/log')", True),
+    ("os.remove('/d/none')", True),
+    ("open('/d/new', 'a')", False),
+    ("os.mkdir('/d/new')", False),
+    ("os.remove('/d/log')", False),
+])
+def test_only_a_step_that_changes_a_mount_keeps_the_old_program_away(lone, step, is_undone):
+    start(lone, IDLE)
+    raise_flag(lone, "log")
+    with upgrading(lone, "v2", f"try: {step}\nfinally: os._exit(3)") as command:
+        assert command.wait(PATIENCE_S) == 1
+    assert (lone.wait_for_state("p", "running", "exited")["state"] == "running") == is_undone
+
+
 def test_a_process_that_is_paused_in_its_watch_is_not_reported_as_upgraded(lone):
     start(lone, IDLE)
     with upgrading(lone, "v2", IDLE) as command:

@@ -278,6 +278,35 @@ Result<> Mount::access(Place& place, int mode) {
   return {};
 }
 
+bool Mount::is_on_trial(Memo& memo) {
+  if (services_.is_old_emulation()) return false;
+  const Key key("on trial");
+  return memo.first(key, memo.note(key) == nullptr && services_.outside.read_is_on_trial()) != 0;
+}
+
+Result<> Mount::refuse_on_trial(Place& place, int error) {
+  if (!is_on_trial(place.caller.memo)) return {};
+  const Result<Status> found = stat(place);
+  if (!found && found.error().code != ENOENT) return std::unexpected(found.error());
+  return error == (found ? EEXIST : ENOENT) ? fail(error) : Result<>{};
+}
+
+Result<Mount::Reply> Mount::ask_to_open(Place& place, int flags, std::uint32_t mode) {
+  const Route route = route_to(place);
+  const auto ask_with = [&](int some) {
+    return ask({route},
+               make_operation(PERDURE_OP_OPEN, {some & flags_for_server, mode}, {route.path}));
+  };
+  if ((flags & O_CREAT) != 0 && (flags & O_EXCL) != 0) {
+    TRY(refuse_on_trial(place, EEXIST));
+  } else if ((flags & (O_CREAT | O_TRUNC)) == O_CREAT && is_on_trial(place.caller.memo)) {
+    Result<Reply> existing = ask_with(flags & ~O_CREAT);
+    if (existing && S_ISDIR(TRY(status_from(*existing->outcome)).mode)) return fail(EISDIR);
+    if (existing || existing.error().code != ENOENT) return existing;
+  }
+  return ask_with(flags);
+}
+
 Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
   if ((flags & O_TMPFILE) == O_TMPFILE) {
     TRY(stat(place));
@@ -290,9 +319,7 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     TRY(existing);
   }
   if ((flags & O_TRUNC) != 0) TRY(allow_destroying(place));
-  const Route route = route_to(place);
-  const Reply reply = TRY(ask(
-      {route}, make_operation(PERDURE_OP_OPEN, {flags & flags_for_server, mode}, {route.path})));
+  const Reply reply = TRY(ask_to_open(place, flags, mode));
   return file_from(place.caller.memo, reply, flags, place.path);
 }
 
@@ -338,18 +365,21 @@ Result<> Mount::change(Place& place, const Change& change) {
 }
 
 Result<> Mount::make_folder(Place& place, std::uint32_t mode) {
+  TRY(refuse_on_trial(place, EEXIST));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_MAKE_FOLDER, {mode}, {route.path})));
   return {};
 }
 
 Result<> Mount::make_symlink(Place& place, std::string_view target) {
+  TRY(refuse_on_trial(place, EEXIST));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_SYMLINK, {}, {route.path, target})));
   return {};
 }
 
 Result<> Mount::remove(Place& place, bool folder) {
+  TRY(refuse_on_trial(place, ENOENT));
   const std::optional<Status> victim = folder ? std::nullopt : TRY(allow_destroying(place));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_REMOVE, {folder ? 1 : 0}, {route.path})));

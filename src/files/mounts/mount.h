@@ -89,6 +89,12 @@ class Mount final : public FileSystem {
   /// These two come before a call, as LostWrites::check and LostWrites::allow_destroying.
   Result<> check_not_spoiled(Place& place);
   Result<std::optional<Status>> allow_destroying(Place& place, std::uint64_t size = 0);
+  /// To ask for a change ends an upgrade's trial, even if there turns out to be nothing to change.
+  /// So a program on trial looks first.
+  [[nodiscard]] bool is_on_trial(Memo& memo);
+  /// Fails with `error`, EEXIST or ENOENT, if the program is on trial and that is so.
+  Result<> refuse_on_trial(Place& place, int error);
+  Result<Reply> ask_to_open(Place& place, int flags, std::uint32_t mode);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);

@@ -92,6 +92,7 @@ class LockedOutside final : public outside::Outside {
   }
   [[nodiscard]] std::vector<std::string> journals() const override { return locked()->journals(); }
   bool pass_upgrade_point() override { return locked()->pass_upgrade_point(); }
+  bool read_is_on_trial() override { return locked()->read_is_on_trial(); }
   bool read_upgrade_wanted() override { return locked()->read_upgrade_wanted(); }
   void report(std::string event) override { return locked()->report(std::move(event)); }
 

@@ -39,6 +39,7 @@ class UpgradePoint {
   }
   /// Before any other change is recorded.
   void on_change();
+  [[nodiscard]] bool is_on_trial() const { return is_on_trial_; }
   void on_message_taken() { is_idle_since_point_ = false; }
 
   /// Another program could take its place, once its writes are answered. `is_waiting` counts a wait

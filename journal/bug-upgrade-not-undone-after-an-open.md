@@ -1,0 +1,20 @@
+# A failed upgrade was not undone after a step that changed nothing
+
+**How it showed.** A new program opened its existing log with `open(path, "a")`, wrote nothing and failed. The old program did not come back.
+The same went for a `mkdir` of a folder that was there, and the removal of a file that was not.
+
+**Found by.** The review of release 0.1.0, and by reading for the others.
+
+**Cause.** The old program must be gone before a change leaves the node. So every request that might change something ended the trial.
+
+**Fix.** A program on trial first opens without `O_CREAT`, or looks at the path, and asks for the change only if there is one to make.
+Whether it is on trial is logged, so that a replay makes the same calls.
+
+**Test.** `test_only_a_step_that_changes_a_mount_keeps_the_old_program_away`.
+
+**Cost.** One more call for each of these until the first change. After that, a log entry for each, in a program that an upgrade has started.
+Any other write that its server refuses, such as a rename or a transfer, still counts as a change.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
