@@ -25,3 +25,7 @@ the next command that removes another file is refused, even if it was meant to m
 **Second reader.** Ran shell, awk and Python writers on a full disk. After a shell's lost write, a plain `rm`, `dd` and
 a subshell kept the original, and `cat`, awk and Python's `close` were told. It was still destroyed by `truncate`, by a
 second `rm`, after the spoiled copy had been read and removed, and while the copy was still open.
+
+**The adapted case.** [`implicit-close-does-not-wait.py`](../tests/check/cases/implicit-close-does-not-wait.py) wanted status 0 of a `kill` that
+[now gives 1](bug-kill-before-its-effect.md) while the server is away. Somebody who had not adapted it found it as strict: it accepts only that one
+message, and its faults, waits and verdict are the same. It fails on 0.1.0 for the builtin and the child, and passes at `e9d58e8`.

@@ -42,3 +42,16 @@ This was a reading, with no new experiments.
 - An identity does not name its file system, since few have a lasting ID. The tops of two ext4 disks that were made in
   the same second, or the files of a cloned disk, may have one identity if one server serves both.
 - `RLIMIT_CORE` does not stop a dump into a pipe. If a stub itself crashes, the host's collector may get a program's memory.
+
+## The case of the failed sync
+
+[`failed-sync-then-kill.sh`](../tests/check/cases/failed-sync-then-kill.sh) waited for an `fsync` to succeed on the failing disk. That
+[now waits for the file's own sync](bug-fsync-skips-the-file.md), so the writer was moved to the background. Somebody who had not adapted it
+found that copy **less strict** than the original:
+
+- The server had already stopped at its failed sync when it was to be killed before it, so that way only repeated the control.
+- No write was confirmed before the failure any more, though a `close` still does that.
+- The writer's status was printed, and not checked.
+
+The copy that is kept kills the server as it enters the file's sync, and demands that another program's `fsync` gets the error. It tries each way
+with a `close` and with an `fsync`, and checks the status. On 0.1.0 all four kills lose the write, and both controls keep it. At `e9d58e8` all six keep it.
