@@ -1,32 +1,55 @@
 #include "kit/freeze_watch.h"
 
-#include <condition_variable>
+#include <sys/resource.h>
+
+#include <cerrno>
+#include <csignal>
 #include <utility>
 
 namespace perdure::kit {
 namespace {
 
-constexpr Duration period = 250ms;
-/// A shorter gap may be only a busy machine's.
-constexpr Duration freeze_min = 1s;
+constexpr Duration period = 50ms;
+/// A shorter gap is as much as a throttled process meets all the time.
+constexpr Duration stop_min = 4 * period;
+/// Linux knows nothing of a virtual machine's pause. A shorter gap may be only a busy machine's.
+constexpr Duration pause_min = 1s;
+
+/// How often this thread has slept or been stopped. A wait for a core is not counted.
+long halts() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+/// Unlike other sleeps, this one fails after a stop, even if that came before it began to wait.
+bool sleep_whole_period() {
+  const sigset_t none{};
+  const timespec length{.tv_sec = 0, .tv_nsec = period.count()};
+  return ::sigtimedwait(&none, nullptr, &length) < 0 && errno == EAGAIN;
+}
 
 }  // namespace
 
-FreezeWatch::FreezeWatch()
-    : thread_([this](const std::stop_token& stop) {
-        std::mutex own;
-        std::unique_lock lock(own);
-        std::condition_variable_any never;
-        while (!never.wait_for(lock, stop, period, [&] { return stop.stop_requested(); })) {
-          std::ignore = total();
-        }
-      }) {}
+FreezeWatch::FreezeWatch() : thread_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+void FreezeWatch::watch(const std::stop_token& stop) {
+  for (long halted = 0; !stop.stop_requested();) {
+    const bool was_cut_short = !sleep_whole_period();
+    const std::scoped_lock lock(mutex_);
+    const long before = std::exchange(halted, halts());
+    const bool was_stopped = was_cut_short || halted > before + 1;
+    const auto now = Clock::now();
+    const Duration gap = now - std::exchange(looked_at_, now);
+    if (gap > (was_stopped ? stop_min : pause_min)) total_ += gap - period;
+    looked_.notify_all();
+  }
+}
 
 Duration FreezeWatch::total() {
-  const std::scoped_lock lock(mutex_);
-  const auto now = std::chrono::steady_clock::now();
-  const Duration gap = now - std::exchange(seen_at_, now);
-  if (gap > freeze_min) total_ += gap - period;
+  std::unique_lock lock(mutex_);
+  const auto asked_at = Clock::now();
+  looked_.wait(lock, [&] { return asked_at - looked_at_ <= stop_min; });
   return total_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -14,12 +15,17 @@ class FreezeWatch {
  public:
   FreezeWatch();
 
-  /// Of the freezes so far that took over a second. Any thread may call it.
+  /// Of the freezes so far. Any thread may call it. Just after one, it waits for the watch's own.
   [[nodiscard]] Duration total();
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  void watch(const std::stop_token& stop);
+
   std::mutex mutex_;
-  std::chrono::steady_clock::time_point seen_at_ = std::chrono::steady_clock::now();
+  std::condition_variable looked_;
+  Clock::time_point looked_at_ = Clock::now();
   Duration total_{};
   std::jthread thread_;
 };

@@ -10,20 +10,24 @@
 namespace perdure::testing {
 namespace {
 
-TEST(FreezeWatch, SeesAStopOfItsProcess) {
+void expect_to_see(Duration least, Duration stop) {
   const pid_t child = ::fork();
   if (child == 0) {
     kit::FreezeWatch watch;
     ::raise(SIGSTOP);
-    ::_exit(watch.total() >= 1s ? 0 : 1);
+    ::_exit(watch.total() >= least ? 0 : 1);
   }
   int status = 0;
   ASSERT_EQ(::waitpid(child, &status, WUNTRACED), child);
-  std::this_thread::sleep_for(1300ms);
+  std::this_thread::sleep_for(stop);
   ::kill(child, SIGCONT);
   ASSERT_EQ(::waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
 }
+
+TEST(FreezeWatch, SeesAStopOfItsProcess) { expect_to_see(1s, 1300ms); }
+
+TEST(FreezeWatch, SeesAStopOfUnderASecond) { expect_to_see(400ms, 500ms); }
 
 using FrozenServer = WorldTest;
 
