@@ -163,13 +163,6 @@ HandleId BlockingClient::adopt(std::string server, Capability capability) {
   return last_handle_;
 }
 
-Result<> BlockingClient::close(HandleId handle) {
-  TRY(call(handle, make_operation(PERDURE_OP_CLOSE)));
-  const Handle closed = std::move(handles_.extract(handle).mapped());
-  session_->settle(closed.server, handle, closed.sequence, true);
-  return {};
-}
-
 void BlockingClient::cancel() {
   if (session_) session_->cancel(last_call_);
 }

@@ -39,7 +39,6 @@ class BlockingClient {
   Result<Outcome> outcome_of(HandleId handle, Operation operation);
   /// For an operation that opens a handle.
   Result<HandleId> open(HandleId handle, Operation operation);
-  Result<> close(HandleId handle);
   /// Asks that the call under way end with ECANCELED. For a timer or a signal on the loop.
   void cancel();
   /// Closes every handle, and frees the servers' records of this process.

@@ -135,7 +135,7 @@ TEST_F(Blocking, TimerCancelsAWait) {
   const Hold timer = loop.after(10ms, [&] { tool.cancel(); });
 
   EXPECT_EQ(tool.call(jobs, make_operation(PERDURE_OP_DEQUEUE_WAIT)).error().code, ECANCELED);
-  EXPECT_TRUE(tool.close(jobs));
+  EXPECT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_CLOSE)));
 }
 
 TEST_F(Blocking, UnknownNameAndWrongKindAreExplained) {
