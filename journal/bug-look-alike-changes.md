@@ -15,8 +15,8 @@ where a displaced one landed. Without that evidence, only whole lines or long re
 
 **Cost.** One more sync for each `mkdir` and `symlink`, and one unsynced write for each batch with appends or changes of names. Neither was measured.
 
-**Still open.** An equal append, removal, rename or hard link, when the crash falls after the server has begun its own, or cuts the power.
-The file system keeps no author for these, and to call each unknown would fail every such call that a plain crash catches.
+**Still open.** An equal append, when the crash falls after the server has begun its own, or cuts the power. Removals, renames and hard links were
+[a bug of their own](bug-equal-removal-taken-for-own.md).
 
 **Second reader.** Killed the server after a `mkdir`, a `symlink`, an exclusive create and a hard link, and let a program of the
 host move the new entry away. The redo made each a second time, and the caller got 0. The 177 power cuts of another trial, under

@@ -11,10 +11,17 @@ the next start made it again.
 is also noted just before, with its folder's time of change. If the server died between the two notes and that time has changed, the caller gets `EIO`
 with an unknown effect.
 
-**Test.** `LookAlike.AChangeThatAnotherProgramHasUndoneIsNotMadeAgain` and `NorOneThatTheServerDiedInMaking`, which failed without the fix.
+A power cut or a new mount namespace voids those notes, and the change was then still made again. Now the intent holds the times of its folder and its file. If both have
+moved on, and the batch's earlier changes do not account for that, the caller gets `EIO` too. A start syncs its verdicts before its redo changes any time.
 
-**Cost.** Up to two unsynced writes for each change of names; not measured. After a power cut, a change that was undone still looks like one that was lost.
+**Test.** `LookAlike.AChangeThatAnotherProgramHasUndoneIsNotMadeAgain` and `NorOneThatTheServerDiedInMaking`, `ANewEntryThatWasTakenAwayAfterAPowerCutIsNotMadeAgain`
+and `EqualChange.IsNotMadeAgainIfItWasUndoneAfterAPowerCut`, which failed without the fix.
 
-**Failed attempts.** The note afterwards was not enough: a kill takes effect as the system call returns.
+**Cost.** Up to two unsynced writes for each change of names; not measured. A new entry that a power cut took looks like one that was undone if another program has
+changed its folder before the start, and so gets `EIO`. One that is undone within a second, before the cut, is still made again if an earlier change of its batch was in that folder: an error
+there would fail calls that only a power cut had touched.
 
-**Second reader.** A tester of the clients ran a spool's consumer through 1,355 kills, and found that: 16 entries came twice.
+**Failed attempts.** The note afterwards was not enough: a kill takes effect as the system call returns. Dropped on paper: a synced hidden name for every new file would leave no doubt,
+but a program that empties a spool would take those drafts.
+
+**Second reader.** A tester of the clients ran a spool's consumer through 1,355 kills, and found that: 16 entries came twice. Nobody has yet tried the rule for power cuts.

@@ -30,6 +30,9 @@ int linkat(int from, const char* old_name, int to, const char* name, int flags) 
 int renameat2(int from, const char* old_name, int to, const char* name, unsigned flags) noexcept {
   return after("renameat2", ::syscall(SYS_renameat2, from, old_name, to, name, flags));
 }
+int unlinkat(int folder, const char* name, int flags) noexcept {
+  return after("unlinkat", ::syscall(SYS_unlinkat, folder, name, flags));
+}
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
 namespace perdure::testing {

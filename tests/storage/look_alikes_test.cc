@@ -1,6 +1,7 @@
 // The server dies with a change committed and unanswered, and another program makes a like one.
 
 #include <fstream>
+#include <thread>
 
 #include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
@@ -122,6 +123,111 @@ TEST_F(LookAlike, NorOneThatTheServerDiedInMaking) {
   take_after(PERDURE_OP_SYMLINK, {}, {"entry", "data"});
   take_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"entry"});
   take_after(PERDURE_OP_LINK, {}, {"data", "entry"});
+}
+
+/// A change that leaves no mark of its author, and how another program undoes it and makes it.
+struct Anonymous {
+  std::uint32_t code;
+  std::string_view undo;
+  std::string_view make;
+
+  friend std::ostream& operator<<(std::ostream& out, const Anonymous& change) {
+    return out << change.make;
+  }
+};
+
+class EqualChange : public LookAlike, public ::testing::WithParamInterface<Anonymous> {
+ protected:
+  void commit_it() {
+    put("token", "");
+    fs::create_hard_link(files() / "token", files() / "twin");
+    commit_call(root_, GetParam().code, {0}, {"token", "taken"});
+  }
+  void host_runs(std::string_view command) const {
+    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
+  }
+  void die_in_it() {
+    commit_it();
+    lose_what_follows({"linkat", "renameat2", "unlinkat"}, folder() / "traces", [&] { apply(); });
+    kill();
+  }
+};
+
+TEST_P(EqualChange, IsNotTakenForOneThatTheServerDiedBeginning) {
+  die_in_it();
+  host_runs(GetParam().undo);
+  std::this_thread::sleep_for(2ms);
+  wait_for_file_clock();
+  host_runs(GetParam().make);
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
+TEST_P(EqualChange, NorForOneThatItBeat) {
+  commit_it();
+  host_runs(GetParam().make);
+  apply();
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
+TEST_P(EqualChange, NorForOneThatAPowerCutTook) {
+  commit_it();
+  kill();
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  std::this_thread::sleep_for(1s);  // A reboot takes longer.
+  wait_for_file_clock();
+  host_runs(GetParam().make);
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
+TEST_P(EqualChange, IsNotMadeAgainIfItWasUndoneAfterAPowerCut) {
+  commit_it();
+  const auto before = describe_tree(files());
+  apply();
+  kill();
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  wait_for_file_clock();
+  host_runs(GetParam().undo);
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  EXPECT_EQ(describe_tree(files()), before);
+}
+
+TEST_P(EqualChange, ButOtherWorkInItsFolderDoesNotStopItsRedo) {
+  commit_it();
+  kill();
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  wait_for_file_clock();
+  put("other", "");
+
+  EXPECT_THAT(errors_after_restart(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, EqualChange,
+    ::testing::Values(Anonymous{PERDURE_OP_REMOVE, "ln twin token", "rm token"},
+                      Anonymous{PERDURE_OP_RENAME, "mv taken token", "mv token taken"},
+                      Anonymous{PERDURE_OP_LINK, "rm taken", "ln token taken"}));
+
+TEST_F(LookAlike, ANewEntryThatWasTakenAwayAfterAPowerCutIsNotMadeAgain) {
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
+  restart();
+  const auto take_after = [&](std::uint32_t code, Numbers numbers, Strings strings) {
+    commit_call(root_, code, numbers, strings);
+    apply();
+    kill();
+    ASSERT_TRUE(enter_new_mount_namespace());
+    wait_for_file_clock();
+    ASSERT_TRUE(fs::remove(files() / "entry"));
+    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+    EXPECT_THAT(describe_tree(files()), IsEmpty());
+  };
+
+  take_after(PERDURE_OP_MAKE_FOLDER, {0755}, {"entry"});
+  take_after(PERDURE_OP_SYMLINK, {}, {"entry", "data"});
+  take_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"entry"});
 }
 
 TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {

@@ -83,7 +83,7 @@ Result<> make_through_draft(const NameChange& change, const Place& place) {
   TRY(make_entry(change.intent, place.folder, draft));
   const auto name_it = [&]() -> Result<> {
     TRY(change.traces.note_entry(change.number, TRY(place.folder.child(draft)).identity()));
-    change.traces.note_trying(change.number, place.folder);
+    change.note_trying(place);
     const int folder = place.folder.anchor();
     return checked(
         ::renameat2(folder, draft.c_str(), folder, place.name.c_str(), RENAME_NOREPLACE));
@@ -99,7 +99,7 @@ Result<> make_traced_entry(const NameChange& change, const Place& place) {
   if (made || made.error().code != EINVAL) return made;
   // After a crash between these two notes, the effect is unknown.
   TRY(change.traces.note_entry(change.number, ""));
-  change.traces.note_trying(change.number, place.folder);
+  change.note_trying(place);
   TRY(make_entry(change.intent, place.folder, place.name));
   if (const auto entry = place.folder.child(place.name)) {
     std::ignore = change.traces.note_entry(change.number, entry->identity());
@@ -107,44 +107,47 @@ Result<> make_traced_entry(const NameChange& change, const Place& place) {
   return {};
 }
 
-Result<> make_link(const Intent& intent, const Place& place, const Tree& tree) {
-  const Place existing = TRY(tree.find(intent.source()));
-  if (!existing.holds(intent.identity())) return fail(ENOENT);
+Result<> make_link(const NameChange& change, const Place& place) {
+  const Place existing = TRY(change.tree.find(change.intent.source()));
+  if (!existing.holds(change.intent.identity())) return fail(ENOENT);
+  change.note_trying(place);
   return add_link(*existing.entry, place);
 }
 
-Result<> remove(const Intent& intent, const Place& place) {
-  if (!place.holds(intent.identity())) return fail(ENOENT);
+Result<> remove(const NameChange& change, const Place& place) {
+  if (!place.holds(change.intent.identity())) return fail(ENOENT);
+  change.note_trying(place);
   return checked(::unlinkat(place.folder.anchor(), place.name.c_str(),
                             place.entry->is_folder() ? AT_REMOVEDIR : 0));
 }
 
-Result<> rename(const Intent& intent, const Place& to, const Tree& tree) {
-  const Place from = TRY(tree.find(intent.source()));
+Result<> rename(const NameChange& change, const Place& to) {
+  const Intent& intent = change.intent;
+  const Place from = TRY(change.tree.find(intent.source()));
   if (!from.holds(intent.identity())) return fail(ENOENT);
+  change.note_trying(to);
   if (intent.flags() == RENAME_NOREPLACE) return rename_to_free_name(from.folder, from.name, to);
   return checked(::renameat2(from.folder.anchor(), from.name.c_str(), to.folder.anchor(),
                              to.name.c_str(), intent.flags()));
 }
 
 Result<> make(const NameChange& change, const Place& place, const std::optional<Inode>& draft) {
-  const auto& [number, intent, tree, traces] = change;
+  const Intent& intent = change.intent;
   switch (intent.kind()) {
     case Intent::CREATE:
       // A crash may have taken the draft.
       if (!draft) return make_traced_entry(change, place);
-      traces.note_trying(number, place.folder);
+      change.note_trying(place);
       return name_draft(intent, place, *draft);
     case Intent::MAKE_FOLDER:
     case Intent::SYMLINK:
       return make_traced_entry(change, place);
     case Intent::LINK:
-      traces.note_trying(number, place.folder);
-      return make_link(intent, place, tree);
+      return make_link(change, place);
     case Intent::REMOVE:
-      return remove(intent, place);
+      return remove(change, place);
     case Intent::RENAME:
-      return rename(intent, place, tree);
+      return rename(change, place);
     default:
       return unknown_kind(intent);
   }
@@ -152,9 +155,9 @@ Result<> make(const NameChange& change, const Place& place, const std::optional<
 
 Result<> make_and_note(const NameChange& change, const Place& place,
                        const std::optional<Inode>& draft) {
-  TRY(make(change, place, draft));
-  change.traces.note_made(change.number, place.folder);
-  return {};
+  Result<> made = make(change, place, draft);
+  made ? change.traces.note_made(change.number, place.folder) : change.traces.note_failed();
+  return made;
 }
 
 /// For a change that has left no trace.
@@ -174,14 +177,6 @@ bool looks_made(const Intent& intent, const Place& place) {
     default:
       return place.holds(intent.identity());
   }
-}
-
-bool was_made(const NameChange& change, const Place& place) {
-  const Intent& intent = change.intent;
-  if (change.traces.was_never_begun(change.number)) return false;
-  if (intent.draft().empty() || intent.is_in_copy()) return looks_made(intent, place);
-  return place.holds(intent.identity()) ||
-         (place.entry && change.traces.has_entry(change.number, place.entry->identity()));
 }
 
 /// Whether it would destroy what another program has made while no server held its caller's lock.
@@ -283,15 +278,24 @@ Result<std::vector<Inode>> apply_name_change(const NameChange& change,
   return finish_change(intent, place, tree);
 }
 
+bool seems_made(const NameChange& change, const Place& place) {
+  const Intent& intent = change.intent;
+  if (change.traces.was_never_begun(change.number)) return false;
+  if (intent.draft().empty() || intent.is_in_copy()) return looks_made(intent, place);
+  return place.holds(intent.identity()) ||
+         (place.entry && change.traces.has_entry(change.number, place.entry->identity()));
+}
+
 Result<std::vector<Inode>> redo_name_change(const NameChange& change) {
   const auto& [number, intent, tree, traces] = change;
   const Place place = TRY(tree.find(intent.path()));
   // Under a file system that is not mounted yet lies another folder.
   if (place.folder.identity() != intent.folder()) return fail(ENOENT);
-  const bool may_be_made =
-      traces.may_have_made(number, place.folder) && !place.folder.child(intent.draft());
+  const bool may_be_made = (makes_entry(intent) || intent.kind() == Intent::LINK) &&
+                           traces.may_have_made(number, place.folder) &&
+                           !place.folder.child(intent.draft());
   remove_draft(intent, place);
-  if (!was_made(change, place)) {
+  if (!seems_made(change, place)) {
     // Another program has undone it, or may have.
     const bool is_noted = traces.was_made(number, place.folder);
     if (is_noted && !place.entry) return finish_change(intent, place, tree);

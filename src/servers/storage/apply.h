@@ -14,6 +14,11 @@ inline bool is_write(const Intent& intent) {
 inline bool changes_bytes(const Intent& intent) {
   return is_write(intent) || intent.kind() == Intent::TRUNCATE;
 }
+/// Whether it names a file, folder or link that is the server's own work.
+inline bool makes_entry(const Intent& intent) {
+  return intent.kind() == Intent::CREATE || intent.kind() == Intent::MAKE_FOLDER ||
+         intent.kind() == Intent::SYMLINK;
+}
 inline bool is_under_lock(const Intent& intent) { return intent.caller().has_locked_at_ns(); }
 /// Whether it may make its file shorter.
 inline bool cuts(const Intent& intent) {
@@ -51,6 +56,10 @@ struct NameChange {
   const Intent& intent;
   const Tree& tree;
   Traces& traces;
+
+  void note_trying(const Place& place) const {
+    traces.note_trying(number, place.folder, intent.before().due_ns());
+  }
 };
 
 /// Makes it, and gives the files and folders that are then to be synced. For a CREATE, `draft` is
@@ -59,7 +68,10 @@ struct NameChange {
 Result<std::vector<Inode>> apply_name_change(const NameChange& change,
                                              const std::optional<Inode>& draft);
 
-/// The same after a restart, unless it has been made.
+/// After a restart: whether its place is as the change would leave it.
+[[nodiscard]] bool seems_made(const NameChange& change, const Place& place);
+
+/// `apply_name_change` after a restart, unless it has been made.
 Result<std::vector<Inode>> redo_name_change(const NameChange& change);
 
 /// Each one once.

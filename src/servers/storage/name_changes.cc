@@ -1,6 +1,7 @@
 #include "servers/storage/name_changes.h"
 
 #include "base/invariant.h"
+#include "servers/storage/doubts.h"
 #include "servers/storage/request.h"
 #include "servers/storage/rules.h"
 
@@ -37,6 +38,8 @@ void NameChanges::add(Intent intent, std::optional<Inode> draft) {
     changed_names_.insert(lower_case(Path(intent.source()).filename().native()));
     for (const ObjectId id : objects_.ids_of(intent.identity())) moving_.insert(id);
   }
+  intent.mutable_before()->set_due_ns(Traces::next_due_ns());
+  intent.mutable_before()->set_traces_epoch(traces_.epoch());
   const std::int64_t number = log_.add(intent);
   unapplied_.push_back({number, std::move(intent), std::move(draft)});
 }
@@ -51,6 +54,10 @@ bool NameChanges::has_failed_to_displace(ObjectId id) const {
   });
 }
 
+Result<> NameChanges::judge(const std::vector<Edit>& changes) {
+  return judge_name_changes(changes, tree_, traces_);
+}
+
 Result<> NameChanges::redo(const std::vector<Edit>& changes) {
   std::vector<Inode> unsynced;
   for (const Edit& logged : changes) {
@@ -58,6 +65,10 @@ Result<> NameChanges::redo(const std::vector<Edit>& changes) {
     const Intent& intent = change.intent;
     change.is_redone = true;
     if (change.number <= progress_.found().named) continue;
+    if (traces_.is_doubted(change.number)) {
+      change.made = fail(ENOENT);
+      continue;
+    }
     change.made = collect(redo_name_change({change.number, intent, tree_, traces_}), unsynced);
     TRY(check_no_fault(intent, change.made));
     if (!change.made && fails_as_new(change)) change.is_redone = false;

@@ -23,6 +23,8 @@ class NameChanges {
 
   /// This must be the last step of a call that succeeds.
   void add(Intent intent, std::optional<Inode> draft);
+  /// At a start, before any redo.
+  Result<> judge(const std::vector<Edit>& changes);
   /// At a start. The next `confirm` ends them.
   Result<> redo(const std::vector<Edit>& changes);
 

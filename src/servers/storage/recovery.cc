@@ -34,6 +34,7 @@ Result<Recovery::Rewritten> Recovery::redo(Known known, Editor& editor, NameChan
     (is_edit(edit.intent) ? files[ObjectId{edit.intent.object()}] : name_changes)
         .push_back(std::move(edit));
   }
+  TRY(names.judge(name_changes));
   read_ahead(files);
   redone_ = log_.newest();
   if (!files.empty()) TRY(progress_.begin_redo(redone_));

@@ -1,6 +1,7 @@
 #include "servers/storage/traces.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -12,12 +13,22 @@ namespace {
 
 /// From a note to the system call that it announces, and a tick of the file system's clock.
 constexpr std::int64_t delay_ns_max = Duration(5ms).count();
+/// The same for a change of names, whose note has the exact time.
+constexpr std::int64_t naming_ns_max = Duration(2ms).count();
+/// Twice as long as a commit usually takes at worst, and shorter than a reboot.
+constexpr std::int64_t patience_ns = Duration(1s).count();
 
 std::int64_t changed_ns(const Inode& inode) {
   return to_ns(inode.status().value_or(Status{}).stx_ctime);
 }
 
 }  // namespace
+
+std::int64_t kernel_time_ns() {
+  timespec now{};
+  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  return Duration(std::chrono::seconds(now.tv_sec)).count() + now.tv_nsec;
+}
 
 template <typename Part>
 Result<> Traces::write(const Part& place, const Part& record) {
@@ -83,8 +94,23 @@ void Traces::undo_reserving(Objects& objects) {
   note_reserving({});
 }
 
-void Traces::note_trying(std::int64_t number, const Inode& folder) {
-  std::ignore = write(found_.trying, {number, folder.cache_epoch(), changed_ns(folder)});
+std::int64_t Traces::next_due_ns() { return kernel_time_ns() + patience_ns; }
+
+void Traces::note_trying(std::int64_t number, const Inode& folder, std::int64_t due_ns) {
+  for (std::int64_t delay_ns = 2 * patience_ns;
+       kernel_time_ns() + patience_ns / 2 > std::max(due_ns, put_off_until_ns_); delay_ns *= 2) {
+    put_off_until_ns_ = kernel_time_ns() + delay_ns;
+    if (write(found_.due_ns, put_off_until_ns_)) ::fdatasync(file_.get());
+  }
+  std::ignore =
+      write(found_.trying, {number, folder.cache_epoch(), changed_ns(folder), kernel_time_ns()});
+}
+
+void Traces::note_failed() { std::ignore = write(found_.trying, {}); }
+
+std::optional<std::int64_t> Traces::died_trying(std::int64_t number) const {
+  if (found_.trying.number != number) return std::nullopt;
+  return found_.trying.began_ns + naming_ns_max;
 }
 
 bool Traces::may_have_made(std::int64_t number, const Inode& folder) const {
@@ -98,8 +124,7 @@ void Traces::note_made(std::int64_t number, const Inode& folder) {
 }
 
 bool Traces::was_made(std::int64_t number, const Inode& folder) const {
-  const Record& record = found_.made[number % slots];
-  return record.number == number && record.value == folder.cache_epoch();
+  return was_made(number) && found_.made[number % slots].value == folder.cache_epoch();
 }
 
 Result<> Traces::note_entry(std::int64_t number, std::string_view identity) {
@@ -113,6 +138,18 @@ bool Traces::has_entry(std::int64_t number) const {
 
 bool Traces::has_entry(std::int64_t number, std::string_view identity) const {
   return has_entry(number) && found_.entries[number % slots].value == hash64(identity);
+}
+
+void Traces::note_verdict(std::int64_t number, bool is_doubted) {
+  Record& record = found_.verdicts[number % slots];
+  record = {number, is_doubted ? 1U : 0U};
+  std::ignore = write(record, record);
+}
+
+Result<> Traces::sync_verdicts() {
+  const Result<> synced = checked(::fdatasync(file_.get()));
+  // A server must start on a full disk.
+  return synced || synced.error().code == ENOSPC ? Result<>() : synced;
 }
 
 }  // namespace perdure::servers::storage

@@ -8,6 +8,9 @@
 
 namespace perdure::servers::storage {
 
+/// Since 1970, by the clock that stamps local files, whatever the C library has been told.
+[[nodiscard]] std::int64_t kernel_time_ns();
+
 /// The file `traces`, by which a start tells the work of an unanswered call from another program's
 /// that looks like it. It has room for what two batches leave: one's new names, and one's appends.
 class Traces {
@@ -41,10 +44,29 @@ class Traces {
   /// Sets that time again if the last incarnation died before it could.
   void undo_reserving(Objects& objects);
 
+  /// Changes whenever unsynced notes may have been lost.
+  [[nodiscard]] std::uint64_t epoch() const { return cache_; }
+  /// Whether it has all that was noted since it had that epoch.
+  [[nodiscard]] bool lacks_no_note(std::uint64_t since) const {
+    return since == cache_ && begun_ != INT64_MAX;
+  }
+  /// The time by which a change of names that is asked for now is to be made.
+  [[nodiscard]] static std::int64_t next_due_ns();
+  /// The last such time that had to be put off.
+  [[nodiscard]] std::int64_t due_ns() const { return found_.due_ns; }
+  /// If the server died in that change of names: a time by which its system call had returned.
+  [[nodiscard]] std::optional<std::int64_t> died_trying(std::int64_t number) const;
+  /// Even if a power cut has since taken it.
+  [[nodiscard]] bool was_made(std::int64_t number) const {
+    return found_.made[number % slots].number == number;
+  }
+  void note_failed();
+
   // These four are about a change of names in this folder, and count only while its cache lasts.
 
-  /// Call it just before a new entry is made. A kill takes effect only as that call returns.
-  void note_trying(std::int64_t number, const Inode& folder);
+  /// Call it just before the system call. A kill takes effect only as that returns. If the change
+  /// is nearly due, this syncs a later time first.
+  void note_trying(std::int64_t number, const Inode& folder, std::int64_t due_ns);
   /// Whether the server died at that point, and the folder has changed since.
   [[nodiscard]] bool may_have_made(std::int64_t number, const Inode& folder) const;
   void note_made(std::int64_t number, const Inode& folder);
@@ -54,6 +76,17 @@ class Traces {
   Result<> note_entry(std::int64_t number, std::string_view identity);
   [[nodiscard]] bool has_entry(std::int64_t number) const;
   [[nodiscard]] bool has_entry(std::int64_t number, std::string_view identity) const;
+
+  // What a start has made of a change of names, before its redo spoiled the evidence.
+
+  void note_verdict(std::int64_t number, bool is_doubted);
+  Result<> sync_verdicts();
+  [[nodiscard]] bool is_judged(std::int64_t number) const {
+    return found_.verdicts[number % slots].number == number;
+  }
+  [[nodiscard]] bool is_doubted(std::int64_t number) const {
+    return is_judged(number) && found_.verdicts[number % slots].value != 0;
+  }
 
  private:
   /// At least the calls of a batch.
@@ -68,6 +101,8 @@ class Traces {
     /// The folder's.
     std::uint64_t cache_epoch = 0;
     std::int64_t changed_ns = 0;
+    /// By the kernel's clock.
+    std::int64_t began_ns = 0;
   };
   /// The file's format. Each record is at its number modulo `slots`.
   struct Contents {
@@ -78,6 +113,8 @@ class Traces {
     std::array<Record, slots> made;
     Reservation reserving;
     Attempt trying;
+    std::int64_t due_ns = 0;
+    std::array<Record, slots> verdicts;
   };
 
   /// `place` is in `found_`, and says where in the file.
@@ -94,6 +131,7 @@ class Traces {
   std::int64_t begun_ = INT64_MAX;
   /// The highest that this one has noted.
   std::int64_t noted_ = 0;
+  std::int64_t put_off_until_ns_ = 0;
 };
 
 }  // namespace perdure::servers::storage
