@@ -98,3 +98,41 @@ def test_datagrams_are_sent_after_a_resume(lone, send):
 
         lone.run("wait", "job")
         assert sink.recv(9) == b"late"
+
+
+# The peer reads nothing, so the host's buffers fill, and the last sends are never taken.
+UPLOADER = f"""
+import select
+line = socket.create_connection(peer)
+line.setblocking(False)
+while select.select([], [line], [], 1)[1]: line.send(bytes(100000))
+print("sent")
+{AWAIT_RESUME}
+"""
+
+
+@pytest.mark.parametrize("end, status", [
+    ("line.shutdown(socket.SHUT_WR); line.close()", 74),
+    ("try: line.recv(1)\nexcept ConnectionResetError: line.close()", 0),
+])
+def test_bytes_that_a_resume_has_dropped_fail_a_program_that_was_not_told(lone, listener, end,
+                                                                          status):
+    start(lone, listener.getsockname()[1], UPLOADER + end)
+    lone.wait_for_lines("job", 1)
+
+    interrupt(lone, "pause")
+
+    assert lone.run("wait", "job", check=False).returncode == status
+
+
+def test_an_idle_stream_may_be_closed_after_a_resume(lone, listener):
+    start(lone, listener.getsockname()[1],
+          "line = socket.create_connection(peer); line.send(b'h'); line.recv(1); print()\n"
+          f"{AWAIT_RESUME}line.shutdown(socket.SHUT_WR); line.close()")
+    with accept(listener) as line:
+        line.sendall(line.recv(1))
+        lone.wait_for_lines("job", 1)
+
+        interrupt(lone, "pause")
+
+        lone.run("wait", "job")

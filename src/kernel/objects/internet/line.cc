@@ -52,7 +52,9 @@ void Line::release() {
   const CallId opening{state_.opening()};
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
-    const bool is_sending = std::ranges::any_of(state_.sends(), &SavedLine::Send::size);
+    const bool is_sending =
+        !state_.has_told_error() &&
+        (state_.has_cut_bytes() || std::ranges::any_of(state_.sends(), &SavedLine::Send::size));
     lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt,
                           has_unreaped_input_ || !state_.input().empty());
   } else {
@@ -61,8 +63,7 @@ void Line::release() {
 }
 
 Result<> Line::reopen_if_resumed(int family, std::string_view options) {
-  if (state_.is_stream() || state_.resumes() == vfs_.outside().resumes().count ||
-      vfs_.is_old_emulation()) {
+  if (state_.is_stream() || !has_been_resumed() || vfs_.is_old_emulation()) {
     return {};
   }
   SavedLine fresh = TRY(start_opening(vfs_, family, false, state_.peer_address(), options));
@@ -115,6 +116,9 @@ void Line::reap_sends() {
   for (; !sends.empty(); sends.erase(sends.begin())) {
     const calls::Outcome* sent = outcome_of(sends[0].call());
     if (sent == nullptr) return;
+    if (sent->error() != 0 && sends[0].size() > 0 && has_been_resumed()) {
+      state_.set_has_cut_bytes(true);
+    }
     if (state_.output_error() == 0) state_.set_output_error(sent->error());
     vfs_.outside().forget(CallId{sends[0].call()});
     note_change();
@@ -171,7 +175,7 @@ Result<> Line::check_open() {
 Result<std::size_t> Line::send(std::string_view bytes, std::string_view to, bool has_more) {
   TRY(check_open());
   if (state_.output_ended()) return fail(EPIPE);
-  if (state_.resumes() != vfs_.outside().resumes().count) return fail(ECONNRESET);
+  if (has_been_resumed()) return fail(tell(ECONNRESET));
   if (const int error = take_error(); error != 0) return fail(error);
   if (state_.is_stream()) {
     if (bytes.empty()) return 0;
@@ -197,7 +201,7 @@ Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
     // The host tells of an error only once, and may have told a send. EPIPE follows a clean end.
     const int error = state_.output_error();
     const bool was_cut = state_.is_stream() && error != 0 && error != EPIPE;
-    if (error == ECONNRESET || (was_cut && !vfs_.is_old_emulation())) return fail(error);
+    if (error == ECONNRESET || (was_cut && !vfs_.is_old_emulation())) return fail(tell(error));
     return Socket::Message{};
   }
   SavedLine::Piece& first = *state_.mutable_input(0);
@@ -242,6 +246,7 @@ int Line::poll() {
   if (state_.input_ended()) events |= readable | POLLRDHUP;
   if (state_.input_ended() && state_.output_ended()) events |= POLLHUP;
   if (state_.input_error() != 0 || state_.output_error() != 0) {
+    state_.set_has_told_error(true);
     events |= state_.is_stream() ? readable | writable | POLLERR | POLLHUP : POLLERR;
   }
   return events;
@@ -261,6 +266,11 @@ int Line::take_error() {
     state_.clear_output_error();
     ask_for_input();
   }
+  return tell(error);
+}
+
+int Line::tell(int error) {
+  if (error != 0) state_.set_has_told_error(true);
   return error;
 }
 

@@ -63,6 +63,11 @@ class Line {
   [[nodiscard]] const calls::Outcome* outcome_of(std::uint64_t call) const;
   [[nodiscard]] std::size_t input_bytes() const;
   [[nodiscard]] std::size_t output_room() const;
+  [[nodiscard]] bool has_been_resumed() const {
+    return state_.resumes() != vfs_.outside().resumes().count;
+  }
+  /// For an error that the program is about to get, or 0.
+  int tell(int error);
   void note_change() { state_.set_changes(state_.changes() + 1); }
 
   files::Vfs& vfs_;

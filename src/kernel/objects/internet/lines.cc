@@ -20,8 +20,6 @@ bool Lines::advance(Closing& closing) {
         files::make_operation(outside::network_close, {socket, closing.left_input ? 1 : 0}));
     if (!call) return false;
     closing.call = *call;
-    // One that was cut before its close could still have told the program.
-    if (closing.sending_in != outside_.resumes().count) closing.sending_in.reset();
     outside_.forget(closing.opening);
   }
   const outside::Answer* answer = outside_.answer(closing.call);
