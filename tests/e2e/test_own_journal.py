@@ -37,3 +37,22 @@ def test_a_read_waits_for_a_sound_copy(site):
 
 def test_a_read_fails_if_there_is_no_other_copy(lone):
     assert read_after_rot(lone) == "No data available"
+
+
+SEEKER = """
+import errno, os
+first, second = (os.open("/perdure/journal/plans", os.O_RDWR | os.O_CREAT) for _ in range(2))
+for journal in first, second, first: os.write(journal, b"a")
+os.lseek(first, 0, os.SEEK_SET)
+for write in lambda: os.write(first, b"b"), lambda: os.pwrite(second, b"b", 1):
+    try: write()
+    except OSError as error: print(errno.errorcode[error.errno])
+os.pwrite(first, b"c", 3)
+os.lseek(first, 0, os.SEEK_END)
+os.write(first, b"d")
+print(os.pread(first, 9, 0).decode())
+"""
+
+
+def test_a_write_that_aims_anywhere_but_at_the_end_is_refused(lone):
+    assert lone.run("run", "--", "python3", "-Sc", SEEKER).stdout == "EPERM\nEPERM\naaacd\n"

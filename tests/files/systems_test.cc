@@ -160,7 +160,8 @@ TEST(Journals, AreAppendOnlyFiles) {
   ASSERT_TRUE(process.write_whole("/perdure/journal/plans", "one "));
   const int file = process.open("/perdure/journal/plans", O_WRONLY).value();
 
-  ASSERT_TRUE(process.write(file, "two", 0));
+  EXPECT_EQ(error_of(process.write(file, "two", 0)), EPERM);
+  ASSERT_TRUE(process.write(file, "two"));
   ASSERT_TRUE(process.sync(file));
 
   EXPECT_EQ(process.outside.syncs, 1);

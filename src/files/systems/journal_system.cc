@@ -33,13 +33,19 @@ Result<Status> journal_status(const outside::Outside& outside, std::string_view 
 
 class JournalFile final : public NamedFile {
  public:
-  using NamedFile::NamedFile;
+  explicit JournalFile(Opening opening, std::uint64_t resting_cursor = 0)
+      : NamedFile(std::move(opening)), resting_cursor_(resting_cursor) {}
 
-  /// Every write appends, wherever it asks to go.
+  /// Every write appends. One that asks for another place is refused.
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
+    const bool names_a_place = (flags() & O_APPEND) == 0 && (at || cursor() != resting_cursor_);
+    if (names_a_place && memo.progress() == 0 && !services().is_old_emulation() &&
+        at.value_or(cursor()) != outside().stream_end(stream())) {
+      return fail(EPERM);
+    }
     TRY(pace_long_write(outside(), memo));
     const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
-    if (!at) set_cursor(outside().stream_end(stream()).value_or(0));
+    if (!at) set_cursor(resting_cursor_ = outside().stream_end(stream()).value_or(0));
     return size;
   }
 
@@ -72,14 +78,20 @@ class JournalFile final : public NamedFile {
     return page;
   }
 
-  void save_own(SavedNamedFile&, Saver&) const override {}
+  void save_own(SavedNamedFile& saved, Saver&) const override {
+    saved.set_resting_cursor(resting_cursor_);
+  }
+
+  /// Where the opening or the last write left the cursor.
+  std::uint64_t resting_cursor_;
 };
 
 }  // namespace
 
 void JournalSystem::add_kinds(Restorer& restorer) {
-  NamedFile::add_kind(restorer, services_, journal_kind, [](Opening opening, const auto&) {
-    return std::make_shared<JournalFile>(std::move(opening));
+  NamedFile::add_kind(restorer, services_, journal_kind, [](Opening opening, const auto& saved) {
+    return std::make_shared<JournalFile>(
+        std::move(opening), saved.has_resting_cursor() ? saved.resting_cursor() : saved.cursor());
   });
 }
 
