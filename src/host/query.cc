@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <memory>
@@ -138,6 +139,16 @@ Reply answer(const calls::Operation& query, const Viewer& viewer) {
   refusal.outcome.set_error(reply.error().code);
   refusal.outcome.set_message(reply.error().message);
   return refusal;
+}
+
+bool is_locked_for_writing(int fd) {
+  struct flock range {
+    .l_type = F_RDLCK
+  };
+  if (::fcntl(fd, F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) return true;
+  if (::flock(fd, LOCK_SH | LOCK_NB) != 0) return errno == EWOULDBLOCK;
+  ::flock(fd, LOCK_UN);
+  return false;
 }
 
 }  // namespace perdure::host

@@ -29,7 +29,7 @@ namespace perdure::host {
 enum Query : std::uint32_t {
   /// -> (STAT)
   query_stat = 1,
-  /// -> (STAT), and pins a regular file.
+  /// -> (STAT), and pins a regular file. One more number is 1 if the copy may be torn.
   query_open = 2,
   /// The argument is the mode of access(2).
   query_access = 3,
@@ -58,5 +58,9 @@ struct Reply {
 /// Blocks, changes nothing on the host, and may run on many threads at once. It opens only regular
 /// files and folders, and never enters the host's /proc, /sys or /dev.
 [[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer);
+
+/// Whether some program has locked this file for writing, with flock(2) or fcntl(2). Only a shared
+/// flock can tell of the first, so it holds one for an instant.
+[[nodiscard]] bool is_locked_for_writing(int fd);
 
 }  // namespace perdure::host

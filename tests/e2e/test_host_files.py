@@ -1,5 +1,7 @@
 """The host files that a program holds cost its node descriptors and memory, so they are bounded."""
 
+import fcntl
+
 import pytest
 from payments import neighbours
 
@@ -61,3 +63,14 @@ def test_only_those_that_are_open_must_fit_in_memory(lone, host_folder):
 
     assert (count, error) == (2, "ENOMEM") and "--memory" in told
     assert open_all(lone, host_folder, "closes", "--memory", "32MiB")[:2] == (3, "ENOENT")
+
+
+@pytest.mark.parametrize("way", ["flock", "lockf"])
+def test_no_lock_vouches_for_a_copy_made_under_a_writers_lock(lone, host_folder, way):
+    reader = ("run", "--", "python3", "-Sc",
+              f"import fcntl; fcntl.{way}(open('{host_folder}/prices'), fcntl.LOCK_SH)")
+    with open(host_folder / "prices", "w+") as prices:
+        getattr(fcntl, way)(prices, fcntl.LOCK_EX)
+        assert "No locks available" in lone.refusal(*reader)
+        getattr(fcntl, way)(prices, fcntl.LOCK_SH)
+        lone.run(*reader)

@@ -1,0 +1,17 @@
+# A shared lock was granted on a half-written host file
+
+**How it showed.** A program of the host was amid an update, under its lock. A durable program took a shared lock and read. SQLite gave rows that were later rolled back.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A host file is copied at its `open`, with no regard to the host's locks, and every shared lock on the copy succeeded.
+
+**Fix.** The node looks for a writer's lock before and after the copy, and for a change during it. If it finds any, locks on that open file give `ENOLCK`.
+
+**Test.** `test_no_lock_vouches_for_a_copy_made_under_a_writers_lock`.
+
+**Cost.** Eight more system calls in the node for each `open`. It holds a shared `flock` for an instant, so a `flock -n` of the host can fail just then.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
