@@ -14,8 +14,12 @@ Result<FileRef> DescriptorTable::get(int number) const {
 
 Result<int> DescriptorTable::next_free(int lowest) const {
   int number = std::max(lowest, all_used_below_);
-  for (auto used = entries_.lower_bound(number); used != entries_.end(); ++used, ++number) {
-    if (used->first != number) break;
+  for (auto used = entries_.lower_bound(number);; ++number) {
+    if (used != entries_.end() && used->first == number) {
+      ++used;
+    } else if (!reserved_.contains(number)) {
+      break;
+    }
   }
   if (lowest <= all_used_below_) all_used_below_ = number;
   if (number >= limit_) return fail(EMFILE);
@@ -37,6 +41,7 @@ Result<> DescriptorTable::put(int number, FileRef file, bool close_on_exec) {
 }
 
 Result<FileRef> DescriptorTable::remove(int number) {
+  if (reserved_.erase(number) > 0) all_used_below_ = std::min(all_used_below_, number);
   FileRef file = TRY(get(number));
   entries_.erase(number);
   ++changes_;
@@ -83,6 +88,7 @@ SavedTable DescriptorTable::save(Saver& saver) const {
     saved_locks.set_domain(domain);
     saved_locks.set_file(saver.add(*holder));
   }
+  saved.mutable_reserved_numbers()->Assign(reserved_.begin(), reserved_.end());
   saved.set_limit(limit_);
   return saved;
 }
@@ -97,6 +103,7 @@ Result<> DescriptorTable::restore(const SavedTable& saved, Restorer& restorer) {
   for (const auto& locks : saved.locks()) {
     locks_.holders[locks.domain()] = TRY(restorer.file(locks.file()));
   }
+  reserved_ = {saved.reserved_numbers().begin(), saved.reserved_numbers().end()};
   limit_ = saved.limit();
   return {};
 }

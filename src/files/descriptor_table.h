@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "files/file.h"
 #include "files/saved.pb.h"
@@ -26,6 +27,9 @@ class DescriptorTable {
   /// Closes whatever had this number.
   Result<> put(int number, FileRef file, bool close_on_exec);
   Result<FileRef> remove(int number);
+  /// The number stays closed, but is not free until it is `put` or removed. So a program that was
+  /// meant to inherit it does not reach another file by it.
+  void reserve(int number) { reserved_.insert(number); }
 
   [[nodiscard]] Result<bool> close_on_exec(int number) const;
   Result<> set_close_on_exec(int number, bool close);
@@ -67,6 +71,7 @@ class DescriptorTable {
   };
 
   std::map<int, Entry> entries_;
+  std::set<int> reserved_;
   /// Where the search for a free number starts, so that filling the table takes linear time.
   mutable int all_used_below_ = 0;
   std::uint64_t changes_ = 0;

@@ -90,6 +90,13 @@ void Vfs::cover_host_file(const std::string& path) {
   if (&table.system_at(path) == &parts_->host) table.add(path, parts_->made_up, false);
 }
 
+void Vfs::show_script_link() {
+  const std::string& link = spec().circumstances().link();
+  if (link.size() > 1 && link.starts_with('/') && link != spec().executable_path()) {
+    parts_->services.mounts.add(link, parts_->script_link, false);
+  }
+}
+
 Context Vfs::first_context() {
   const std::string& folder = spec().working_folder();
   return {TrackedPath(parts_->services.paths, folder.empty() ? "/" : folder), spec().umask(),

@@ -62,6 +62,8 @@ class Vfs {
   void show(KernelTree& tree);
   /// Puts the tree's file in place of the host's, unless the Spec has put something else there.
   void cover_host_file(const std::string& path);
+  /// Adds to the tree the link by which the Spec's script was named, if it was.
+  void show_script_link();
 
   /// For the first process: the Spec's working folder and umask, and descriptors 0, 1 and 2.
   [[nodiscard]] Context first_context();

@@ -25,6 +25,7 @@ struct Vfs::Parts {
   std::map<std::string, ServerLocks> locks;
   HostSystem host{services};
   ExecutableSystem executable{services};
+  ScriptLinkSystem script_link{services.spec};
   BundleSystem bundles{services};
   MadeUpSystem made_up{services};
   JournalSystem journals{services};

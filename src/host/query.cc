@@ -142,9 +142,7 @@ Reply answer(const calls::Operation& query, const Viewer& viewer) {
 }
 
 bool is_locked_for_writing(int fd) {
-  struct flock range {
-    .l_type = F_RDLCK
-  };
+  struct flock range{.l_type = F_RDLCK};
   if (::fcntl(fd, F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) return true;
   if (::flock(fd, LOCK_SH | LOCK_NB) != 0) return errno == EWOULDBLOCK;
   ::flock(fd, LOCK_UN);

@@ -190,8 +190,10 @@ Reply start_first_program(Syscall& call) {
   const outside::Spec& spec = system.spec();
   call.process().started_at = call.outside().last_clocks().boot;
   TRY(call.vfs().hold_working_folder(call.caller()));
+  const std::string& link = spec.circumstances().link();
+  const bool has_link = !link.empty() && !system.identity().machine_id.empty();
   Reply reply = execute(call, call.vfs().open_executable(),
-                        {spec.executable_path(),
+                        {has_link ? link : spec.executable_path(),
                          {spec.arguments().begin(), spec.arguments().end()},
                          {spec.environment().begin(), spec.environment().end()}});
   if (reply) {

@@ -28,6 +28,8 @@ void System::take_identity(Identity identity) {
   identity_ = std::move(identity);
   if (identity_.machine_id.empty()) return;
   for (const char* path : identity_files) vfs_.cover_host_file(path);
+  // A process that release 0.1.0 began has no identity, and its log knows no such link.
+  vfs_.show_script_link();
 }
 
 Result<> System::create(int trace, const Origin& origin) {
@@ -37,6 +39,10 @@ Result<> System::create(int trace, const Origin& origin) {
   Process& process = add_process(last_id_, vfs_.first_context());
   if (!is_old_emulation()) start_limits(process);
   process.descriptors = vfs_.first_descriptors();
+  if (!is_old_emulation()) {
+    for (const int number : spec_.circumstances().descriptors())
+      process.descriptors.reserve(number);
+  }
   process.space = TRY(make_space(guest::AddressSpace::create(launcher_, host_options(trace))));
   Thread& thread = add_thread(process.id, process);
   process.space->adopt(thread);

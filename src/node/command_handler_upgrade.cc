@@ -19,6 +19,7 @@ outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
   spec.set_executable(program.executable());
   spec.set_executable_size(program.executable_size());
   spec.set_executable_path(program.executable_path());
+  *spec.mutable_circumstances() = program.circumstances();
   *spec.mutable_arguments() = program.arguments();
   if (program.has_bundles()) *spec.mutable_bundles() = program.bundles();
   for (const std::string& variable : program.environment()) outside::set_variable(spec, variable);
@@ -28,7 +29,9 @@ outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
   return spec;
 }
 
-bool are_same(const outside::Spec& one, const outside::Spec& other) {
+bool are_same(outside::Spec one, outside::Spec other) {
+  one.clear_circumstances();
+  other.clear_circumstances();
   return one.SerializeAsString() == other.SerializeAsString();
 }
 

@@ -45,6 +45,7 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
   for (outside::Spec* spec : {&one, &other}) {
     spec->clear_environment();
     spec->clear_umask();
+    spec->clear_circumstances();
     spec->clear_has_input();
     spec->clear_stored_input();
     spec->clear_input_is_typed();

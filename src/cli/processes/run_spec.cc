@@ -39,6 +39,17 @@ Result<Path> find_program(const std::string& name) {
               fs::is_regular_file(name, ignored) ? fmt::format("; write ./{}", name) : "");
 }
 
+/// The command's own are close-on-exec.
+void note_inherited_descriptors(outside::Circumstances& circumstances) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd", ignored)) {
+    const int number = std::stoi(entry.path().filename());
+    if (number > STDERR_FILENO && ::fcntl(number, F_GETFD) == 0) {
+      circumstances.add_descriptors(number);
+    }
+  }
+}
+
 Result<Program> open_program(const std::string& name) {
   const Path path = TRY(find_program(name));
   Program program{.file = TRY(open_file(path, O_RDONLY | O_NONBLOCK))};
@@ -52,6 +63,13 @@ Result<Program> open_program(const std::string& name) {
   program.spec.set_executable(TRY(process::identify(program.file.get())).bytes());
   program.spec.set_executable_size(status.st_size);
   program.spec.set_executable_path(fs::canonical(path).string());
+  outside::Circumstances& circumstances = *program.spec.mutable_circumstances();
+  circumstances.set_modified_ns((status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns) / 1ns);
+  circumstances.set_mode(status.st_mode);
+  if (fs::is_symlink(path) && TRY(read_at(program.file.get(), 0, 2)) == "#!") {
+    circumstances.set_link((fs::canonical(path.parent_path()) / path.filename()).string());
+  }
+  note_inherited_descriptors(circumstances);
   return program;
 }
 

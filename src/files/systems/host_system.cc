@@ -57,6 +57,10 @@ Identity identity_in(const calls::Outcome& outcome) {
           static_cast<std::uint64_t>(outcome.numbers(11))};
 }
 
+bool may_be_torn(const calls::Outcome& outcome) {
+  return outcome.numbers_size() > 12 && outcome.numbers(12) != 0;
+}
+
 Result<Status> parse_host_status(const calls::Outcome& outcome) {
   if (outcome.numbers_size() < 10) return fail(EIO);
   Status status = TRY(parse_status(outcome));
@@ -79,11 +83,18 @@ std::string preface_of(const Services& services, std::string_view path, const St
 /// A pinned file, or else a folder of the host or whatever was opened there with O_PATH.
 class HostFile final : public NamedFile {
  public:
-  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {})
-      : NamedFile(std::move(opening)), pinned_(pinned), identity_(pinned ? Identity{} : identity) {}
+  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {},
+           bool may_be_torn = false)
+      : NamedFile(std::move(opening)),
+        pinned_(pinned),
+        identity_(pinned ? Identity{} : identity),
+        may_be_torn_(may_be_torn) {}
 
   [[nodiscard]] Identity identity() const { return identity_; }
   [[nodiscard]] bool anchors_paths() const override { return identity_.file != 0; }
+
+  /// A shared lock would vouch for the copy.
+  [[nodiscard]] bool lockable() const override { return !may_be_torn_; }
 
   Result<> refresh_path(Memo& memo) override {
     if (!anchors_paths() || services().mounts.is_above_a_point(path().text())) return {};
@@ -100,7 +111,7 @@ class HostFile final : public NamedFile {
     TRY(check_existing(first_status(), flags));
     if ((access_needed(flags) & W_OK) != 0) return fail(is_uploaded() ? ETXTBSY : EROFS);
     return std::make_shared<HostFile>(Opening{services(), flags, path().text(), first_status()},
-                                      pinned_);
+                                      pinned_, Identity{}, may_be_torn_);
   }
   [[nodiscard]] Mapping mapping() const override {
     return pinned_ ? Mapping{Mapping::Kind::pinned, *pinned_} : Mapping{};
@@ -125,6 +136,7 @@ class HostFile final : public NamedFile {
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
     saved.set_identity(identity_.file);
     saved.set_machine(identity_.machine);
+    saved.set_may_be_torn(may_be_torn_);
     if (!pinned_) return;
     saved.set_pinned(pinned_->bytes());
     saver.snapshot().keep_file(*pinned_);
@@ -132,6 +144,7 @@ class HostFile final : public NamedFile {
 
   std::optional<FileId> pinned_;
   Identity identity_;
+  bool may_be_torn_;
 };
 
 }  // namespace
@@ -139,7 +152,8 @@ class HostFile final : public NamedFile {
 void HostSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, host_kind, [](Opening opening, const auto& saved) {
     return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()),
-                                      Identity{saved.identity(), saved.machine()});
+                                      Identity{saved.identity(), saved.machine()},
+                                      saved.may_be_torn());
   });
 }
 
@@ -186,7 +200,8 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
     }
   }
   return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, pinned,
-                                    identity_in((*answer)->outcome));
+                                    identity_in((*answer)->outcome),
+                                    may_be_torn((*answer)->outcome));
 }
 
 Result<Space> HostSystem::space(Memo&) { return read_only_space; }
@@ -206,6 +221,10 @@ Result<std::string> HostSystem::read_link(Place& place) {
 Status ExecutableSystem::status() const {
   Status status = made_up_status(executable_device, services_.spec.executable(), S_IFREG | 0555);
   status.size = services_.spec.executable_size();
+  const outside::Circumstances& found = services_.spec.circumstances();
+  if (found.mode() == 0 || services_.is_old_emulation()) return status;
+  status.mode &= found.mode() | S_IRWXU;
+  status.modified = status.changed = Duration(found.modified_ns());
   return status;
 }
 
@@ -227,5 +246,27 @@ Result<FileRef> ExecutableSystem::open(Place& place, int flags, std::uint32_t) {
 }
 
 Result<Space> ExecutableSystem::space(Memo&) { return read_only_space; }
+
+Result<Status> ScriptLinkSystem::stat(Place& place) {
+  const std::string& link = spec_.circumstances().link();
+  if (place.follow || place.path != link) {
+    return place.through_link(link.size(), spec_.executable_path());
+  }
+  Status status = made_up_status(executable_device, link, S_IFLNK | 0777);
+  status.size = spec_.executable_path().size();
+  return status;
+}
+
+Result<FileRef> ScriptLinkSystem::open(Place& place, int flags, std::uint32_t) {
+  TRY(stat(place));
+  return fail((flags & O_CREAT) != 0 && (flags & O_EXCL) != 0 ? EEXIST : ELOOP);
+}
+
+Result<Space> ScriptLinkSystem::space(Memo&) { return read_only_space; }
+
+Result<std::string> ScriptLinkSystem::read_link(Place& place) {
+  TRY(stat(place));
+  return spec_.executable_path();
+}
 
 }  // namespace perdure::files

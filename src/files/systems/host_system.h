@@ -42,4 +42,18 @@ class ExecutableSystem final : public FileSystem {
   Services& services_;
 };
 
+/// The symbolic link by which an uploaded script was named, so that any node has it.
+class ScriptLinkSystem final : public FileSystem {
+ public:
+  explicit ScriptLinkSystem(const outside::Spec& spec) : spec_(spec) {}
+
+  Result<Status> stat(Place& place) override;
+  Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
+  Result<Space> space(Memo& memo) override;
+  Result<std::string> read_link(Place& place) override;
+
+ private:
+  const outside::Spec& spec_;
+};
+
 }  // namespace perdure::files

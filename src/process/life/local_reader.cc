@@ -27,8 +27,8 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
   host::Reply reply = host::answer(query, viewer);
   if (!reply.to_pin) return {std::move(reply.outcome)};
   const int fd = reply.to_pin.get();
-  struct stat before {};
-  struct stat after {};
+  struct stat before{};
+  struct stat after{};
   if (::fstat(fd, &before) != 0) return {outcome_of(Error{errno})};
   const bool was_locked = host::is_locked_for_writing(fd);
   auto pin = pins.pin(fd, bytes_max);

@@ -1,0 +1,58 @@
+"""What a program sees of its own file, and of the descriptors that `run` has inherited."""
+
+import os
+
+
+def write_script(path, text):
+    path.write_text(f"#!/bin/sh\n{text}\n")
+    path.chmod(0o750)
+    return path
+
+
+def test_it_has_its_time_and_is_no_more_open_than_it_was(lone):
+    script = write_script(lone.work / "plan", 'stat -c "%Y %a" "$0"')
+    os.utime(script, (0, 1_700_000_000))
+
+    assert lone.run("run", script).stdout == "1700000000 550\n"
+
+
+def test_a_run_is_still_a_repeat_once_its_file_has_been_touched(lone):
+    script = write_script(lone.work / "plan", "sleep 3600")
+    for time in 1, 2:
+        os.utime(script, (0, time))
+        lone.run("run", "--detach", "--name", "plan", script)
+
+
+def test_a_script_keeps_the_name_of_its_link_which_leads_to_it(lone):
+    script = write_script(lone.work / "plan", 'echo "$0"; readlink -f "$0"; stat -c %F "$0"')
+    (lone.work / "links").mkdir()
+    link = lone.work / "links" / "dry-run"
+    link.symlink_to("../plan")
+
+    assert lone.run("run", link).stdout == f"{link}\n{script}\nsymbolic link\n"
+
+
+OPENER = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+number = int(sys.argv[1])
+opened = [os.open("/dev/null", os.O_RDONLY) for _ in range(number)]
+print(number in opened, os.path.exists(f"/dev/fd/{number}"))
+os.close(os.dup2(0, number))
+print(os.open("/dev/null", os.O_RDONLY) == number)
+"""
+
+
+def test_no_file_gets_the_number_of_an_inherited_descriptor_by_chance(lone):
+    with open(lone.work / "numbers", "w") as inherited:
+        lone.run("run", "--detach", "--name", "opener", "--", "python3", "-Sc", OPENER,
+                 inherited.fileno(), pass_fds=[inherited.fileno()])
+    lone.wait_for_lines("opener", 1)
+    lone.run("pause", "opener")
+    lone.run("resume", "--detach", "opener")
+    lone.run("kill", "--signal", "USR1", "opener")
+    lone.run("wait", "opener")
+
+    assert lone.run("logs", "opener").stdout.split() == ["ready", "False", "False", "True"]
