@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "kit/postgres/parameters.h"
+#include "kit/redis/database.h"
 #include "tests/databases/support.h"
 
 namespace perdure::testing {
@@ -197,6 +198,29 @@ TEST_F(LaterRedis, AnOrdinaryRewriteOfTheLogHoldsNothingUp) {
 
   must(server.call(handle, subject.write(2)));
   EXPECT_EQ(count(), 3);
+}
+
+// A replica that has copied its primary starts its log afresh, with no change of settings.
+TEST(PromotedRedis, ARewriteThatBeganBeforeTheConnectionIsWaitedFor) {
+  ScratchDatabase database(Kind::redis, {"--rdb-key-save-delay", "100000000"});
+  database.command({"SET", "key", "value"});
+  database.command({"BGREWRITEAOF"});
+
+  const auto opened = kit::redis::Database::open(database.url(), Driver::server_name);
+
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, HasSubstr("its first append-only file"));
+}
+
+TEST_F(LaterRedis, SoIsOneAfterATimeAsAReplica) {
+  database.command({"CONFIG", "SET", "rdb-key-save-delay", "100000000"});
+  must(server.call(handle, subject.write(1)));
+  database.command({"REPLICAOF", "127.0.0.1", "0"});
+  database.command({"REPLICAOF", "NO", "ONE"});
+  database.command({"BGREWRITEAOF"});
+
+  EXPECT_THAT(complaint(server.call(handle, subject.write(2))),
+              HasSubstr("its first append-only file"));
 }
 
 /// A database that speaks TLS, with a certificate for 127.0.0.2 alone.

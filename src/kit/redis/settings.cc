@@ -25,7 +25,7 @@ std::string_view field_of(std::string_view info, std::string_view name) {
 Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> commands) {
   Command& get = commands.emplace_back(Command{"CONFIG", "GET"});
   for (const auto& [setting, safe] : safe_settings) get.emplace_back(setting);
-  commands.push_back({"INFO", "persistence", "commandstats", "stats", "memory"});
+  commands.push_back({"INFO", "persistence", "commandstats", "stats", "memory", "replication"});
   const std::vector<Reply> replies = TRY(connection.run_all(commands));
 
   const Reply& settings = replies.end()[-2];
@@ -38,11 +38,13 @@ Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> c
                 safe);
   }
   // Once it is switched on, the log keeps nothing until it has been written for the first time.
-  // That looks like any other rewrite, except that it follows a change of settings.
+  // That looks like any other rewrite, except that it follows a change of settings, or a copy from
+  // a primary. What came before this connection is not known.
   const std::string info = replies.back().at(0).value_or("");
   // CONFIG RESETSTAT wipes the count of those, and so stands for one.
-  const std::string changes = fmt::format("{}{}", field_of(info, "cmdstat_config|set"),
-                                          field_of(info, "cmdstat_config|resetstat"));
+  const std::string changes =
+      fmt::format("{} {}{}", field_of(info, "master_replid"), field_of(info, "cmdstat_config|set"),
+                  field_of(info, "cmdstat_config|resetstat"));
   const std::int64_t commands_run = number_in(field_of(info, "total_commands_processed"));
   const bool is_rewriting = field_of(info, "aof_rewrite_in_progress") == "1" ||
                             field_of(info, "aof_rewrite_scheduled") == "1";

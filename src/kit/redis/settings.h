@@ -14,7 +14,8 @@ class SettingsCheck {
   [[nodiscard]] bool is_full() const { return is_full_; }
 
  private:
-  /// Redis's counts when its log was last known to be in use: of changes, and of all commands.
+  /// Redis's counts when its log was last known to be in use: of changes, and of all commands. The
+  /// first is empty until then, and includes the ID of its history as a primary.
   std::string changes_;
   std::int64_t commands_run_ = 0;
   bool is_full_ = false;
