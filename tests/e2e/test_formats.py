@@ -81,6 +81,7 @@ def test_newer_tables_of_each_owner_are_refused(lone):
             with database:
                 assert database.execute("UPDATE versions SET version = version + ? WHERE owner = ?",
                                         (step, owner)).rowcount == 1
+            database.execute("VACUUM")  # It drops the pages' checksums, which are stale now.
 
     for server in ("storage-0", "queue-0", "ledger-0"):
         for owner, in lone.query(server, "SELECT owner FROM versions"):

@@ -50,11 +50,7 @@ struct LedgerRot : LedgerTest {
     EXPECT_GT(stops, 0);
   }
 
-  static void flip(const Path& file, std::size_t at) {
-    std::string bytes = read_file(file).value();
-    bytes[at] ^= 0x10;
-    ASSERT_TRUE(replace_file(file, bytes));
-  }
+  static void flip(const Path& file, std::size_t at) { flip_under_seal(file, at, 0x10); }
 
   const calls::Operation payment =
       make_operation(PERDURE_OP_TRANSFER_ONCE, {7}, {"customer", "b", "for the tour", "invoice-9"});

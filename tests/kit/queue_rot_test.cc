@@ -13,11 +13,10 @@ struct QueueRot : QueueTest {
     queue.restart();
     queue.stop();
     const Path file = queue.folder / "server.db";
-    std::string bytes = read_file(file).value();
-    for (std::size_t at = 0; (at = bytes.find("pay 100", at)) != std::string::npos;) {
-      bytes[at + 4] ^= 0x08;
+    const std::string bytes = read_file(file).value();
+    for (std::size_t at = 0; (at = bytes.find("pay 100", at)) != std::string::npos; ++at) {
+      flip_under_seal(file, at + 4, 0x08);
     }
-    ASSERT_TRUE(replace_file(file, bytes));
     queue.restart();
   }
 

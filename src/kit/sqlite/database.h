@@ -20,6 +20,7 @@
 #include "kit/sqlite/statement_queue.h"
 
 struct sqlite3;
+struct sqlite3_file;
 struct sqlite3_stmt;
 
 namespace perdure::kit::sqlite {
@@ -52,7 +53,8 @@ class Database {
   /// Runs one statement, and returns how many rows it changed.
   template <typename... Args>
   std::int64_t run(std::string_view sql, const Args&... args) {
-    each<>(sql, [] {}, args...);
+    each<>(
+        sql, [] {}, args...);
     return changed_rows();
   }
 
@@ -101,7 +103,8 @@ class Database {
   template <typename... Columns, typename... Args>
   std::optional<std::tuple<Columns...>> row(std::string_view sql, const Args&... args) {
     std::optional<std::tuple<Columns...>> found;
-    each<Columns...>(sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
+    each<Columns...>(
+        sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
     return found;
   }
 
@@ -119,8 +122,8 @@ class Database {
   Result<> status() const;
   /// Fails as a statement would, because a stored value makes no sense.
   void report_damage();
-  /// Does that if SQLite finds a page unsound, as one is that has lost a whole row. It reads every
-  /// page, so it leaves a large database alone.
+  /// Finds a damaged page now, and not only when a statement reads it. It reads every page, so it
+  /// leaves a large database alone.
   void check_pages();
 
   /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
@@ -149,12 +152,25 @@ class Database {
   /// Takes now the space that the log's index can come to need. A commit that failed to get it
   /// would be durable already, and would stop the server.
   void reserve_log_index();
+  /// Between transactions. If the pages have no seals (seal_vfs.h), it has SQLite check the whole
+  /// database, and then rewrites it with them, if the disk has room for that.
+  Result<> seal(std::uint64_t free_bytes);
+  /// Once in each transaction that writes: commit_count.h.
+  void count_commit();
+  /// Moves the main file on, so that no later log fits a copy of it as it is now. Such a mix would
+  /// hold the latest commit, and pass for current, beside old copies of the folder's other files.
+  Result<> leave_backups_behind();
 
  private:
   Database(sqlite3* connection, Path file);
 
   static Result<std::unique_ptr<Database>> connect(const Path& file, Mode mode);
   Result<std::unique_ptr<Database>> copy_to_memory();
+  Result<> copy_pages(sqlite3* from, sqlite3* to);
+  Result<> check_log();
+  std::int32_t commit_count();
+  std::int64_t size_bytes();
+  sqlite3_file* main_file();
   sqlite3_stmt* compile(std::string_view sql);
   /// The same, once the deferred statements that it could see have run.
   sqlite3_stmt* prepare(std::string_view sql);

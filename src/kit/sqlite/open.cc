@@ -42,6 +42,7 @@ Result<Program> open_program(const Path& folder, std::string kind,
   auto database = TRY(open_database(folder, *room));
   Database& shared = *database;
   auto backend = TRY(make_backend(std::move(database), std::move(room)));
+  TRY(shared.leave_backups_behind());
   shared.reserve_log_index();
   return Program{std::move(kind), std::move(backend), make_service(shared)};
 }

@@ -41,6 +41,7 @@ Result<> WriteBehind::redo(Database& database, const RedoLog::Contents& log) {
   std::vector<std::string_view> texts;
   database.run_encoded(log.records, texts);
   save_new_salt(database);
+  database.count_commit();
   database.run("COMMIT");
   return database.status();
 }
@@ -151,6 +152,7 @@ Result<> WriteBehind::flush() {
   is_own_ = true;
   // A killed server's last commit may not be on the disk, so each start draws a salt of its own.
   if (log_.is_used() || (weight_max_ > 0 && !log_.has_started())) salt = save_new_salt(db_);
+  db_.count_commit();
   run_own("COMMIT");
   TRY(db_.status());
 

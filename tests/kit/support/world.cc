@@ -1,9 +1,11 @@
 #include "tests/kit/support/world.h"
 
 #include <spdlog/spdlog.h>
+#include <sqlite3.h>
 
 #include <utility>
 
+#include "kit/sqlite/seal_vfs.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 
@@ -31,6 +33,28 @@ World::World() {
 std::int64_t count_rows(const Path& folder, const std::string& what) {
   const auto database = open_database(folder, Database::Mode::read_only);
   return database->value<std::int64_t>("SELECT count(*) FROM " + what).value();
+}
+
+void run_in_plain_sqlite(const Path& file, const std::string& sql) {
+  sqlite3* connection = nullptr;
+  sqlite3_open(file.c_str(), &connection);
+  EXPECT_EQ(sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr), SQLITE_OK)
+      << sqlite3_errmsg(connection);
+  sqlite3_close(connection);
+}
+
+void flip_under_seal(const Path& file, std::size_t at, char bits) {
+  constexpr int size = kit::sqlite::sealed_page_bytes;
+  const std::size_t start = at - at % size;
+  std::string page = read_file(file).value().substr(start, size);
+  page[at - start] = static_cast<char>(page[at - start] ^ bits);
+  sqlite3* connection = nullptr;
+  sqlite3_open_v2(file.c_str(), &connection, SQLITE_OPEN_READWRITE, kit::sqlite::seal_vfs());
+  sqlite3_file* main = nullptr;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
+  EXPECT_EQ(main->pMethods->xWrite(main, page.data(), size, static_cast<std::int64_t>(start)),
+            SQLITE_OK);
+  sqlite3_close(connection);
 }
 
 TestServer::TestServer(World& world, std::string name, Open open)

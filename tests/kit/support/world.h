@@ -47,6 +47,12 @@ class World {
 /// `SELECT count(*) FROM what`, in a server's folder.
 std::int64_t count_rows(const Path& folder, const std::string& what);
 
+/// As the `sqlite3` command would.
+void run_in_plain_sqlite(const Path& file, const std::string& sql);
+
+/// Damage that the page's seal does not show, as if it had been done before there was one.
+void flip_under_seal(const Path& file, std::size_t at, char bits);
+
 /// Starts at once, with auditing on, and takes a new address at each start.
 class TestServer {
   ScratchFolder scratch_;

@@ -1,0 +1,22 @@
+# Rot in a server's database went unnoticed
+
+**How it showed.** In a stopped ledger of over 32 MiB, a page's count of rows went from 1 to 0, and a key paid twice. No checksum covered the
+completion records, the leases, a storage server's tables or an author's either.
+
+**Found by.** The work on [the flipped count of rows](bug-flipped-count-of-rows.md), whose check left large files alone.
+
+**Cause.** SQLite has no checksums outside its log.
+
+**Fix.** A VFS ends each page with a checksum of its bytes and number, and checks each read. An earlier fix had rejected that, since another SQLite that
+checkpointed the file would leave them stale. So pages get theirs on the way into the log. SQLite has summed the frame by then, but its sum is linear,
+and eight more bytes cancel the change. A file of 0.1.0 is checked whole and rewritten in place, in one transaction.
+
+**Test.** `PageRot`, of whose seven tests six failed with the check switched off. The seventh has a plain SQLite recover the log. `LedgerRot` and `QueueRot` now damage
+their rows beneath a valid seal, so that they still reach the rows' own checksums.
+
+**Cost.** 16 bytes and a hash for each page of 1,024; the time was not measured. A damaged message now stops its queue server, where it was set aside, until an operator runs `VACUUM`.
+A change by hand needs that too. The first start on data of 0.1.0 reads and writes it all, and needs three times its size free, or else leaves it unsealed. A page that the disk left at an earlier version still passes.
+
+**Failed attempts.** None. A new file could not be renamed into place, since a storage server takes that for a moved folder.
+
+**Second reader.** None yet.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/file.h"
+#include "base/result.h"
+
+struct sqlite3_file;
+
+/// SQLite lays a write-ahead log over whatever main file it finds, such as a backup that was put
+/// back beside a crashed server's log. So `user_version`, in the first page, counts the commits.
+namespace perdure::kit::sqlite {
+
+/// Fails unless the log of the database `file` was begun on that main file. `latest` is the count
+/// that SQLite finds in the two together. Nobody may be writing.
+Result<> check_log_fits(const Path& file, sqlite3_file* main, std::int32_t latest);
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,207 @@
+#include "kit/sqlite/seal_vfs.h"
+
+#include <sqlite3.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "base/hash.h"
+#include "kit/sqlite/log_vfs.h"
+
+namespace perdure::kit::sqlite {
+namespace {
+
+using Offset = sqlite3_int64;
+using Methods = sqlite3_io_methods;
+
+// These are from SQLite's file format.
+constexpr int header_bytes = 100;
+constexpr int reserved_bytes_at = 20;
+constexpr int frame_header_bytes = 24;
+/// The header's counters and versions, which a backup rewrites.
+constexpr std::array<std::pair<int, int>, 4> unsealed_ranges{{{18, 2}, {24, 4}, {40, 4}, {92, 8}}};
+
+struct Page {
+  std::array<char, sealed_page_bytes - seal_bytes> body;
+  std::array<std::uint32_t, 2> checksum;
+  std::array<std::uint32_t, 2> balance;
+
+  [[nodiscard]] static Page of(const void* bytes) {
+    Page page;
+    std::memcpy(&page, bytes, sizeof page);
+    return page;
+  }
+
+  /// It is never 0.
+  [[nodiscard]] std::array<std::uint32_t, 2> checksum_as(std::uint32_t number) const {
+    auto covered = body;
+    if (number == 1) {
+      for (const auto& [start, size] : unsealed_ranges) std::fill_n(&covered[start], size, 0);
+    }
+    const std::uint64_t hash = hash64({covered.data(), covered.size()}, number);
+    return {static_cast<std::uint32_t>(hash | 1), static_cast<std::uint32_t>(hash >> 32)};
+  }
+
+  /// SQLite has summed a frame before it writes it, with `s0 += x + s1; s1 += y + s0` for each two
+  /// words. The last two make up for the change to those before, so that its sums stay true.
+  void seal(std::uint32_t number) {
+    const auto old = std::exchange(checksum, checksum_as(number));
+    const std::uint32_t x = checksum[0] - old[0];
+    const std::uint32_t y = checksum[1] - old[1];
+    balance[0] -= 2 * x + y;
+    balance[1] -= x + y;
+  }
+
+  /// Of a first page.
+  [[nodiscard]] bool has_seal() const { return body[reserved_bytes_at] != 0 && checksum[0] != 0; }
+};
+static_assert(sizeof(Page) == sealed_page_bytes);
+
+/// A main file or its write-ahead log. The lower VFS's file follows it in memory.
+class alignas(8) File : public sqlite3_file {
+ public:
+  /// `main` is null for a main file.
+  explicit File(File* main) : main_(main == nullptr ? this : main) {}
+
+  static File& of(sqlite3_file* file) { return *static_cast<File*>(file); }
+  sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
+  [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
+
+  int read(void* bytes, int size, Offset offset) {
+    const int code = get(bytes, size, offset);
+    if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) return code;
+    if (is_log()) {
+      if (code != SQLITE_OK || size != sealed_page_bytes) return code;
+      const auto number = number_in_frame(offset);
+      return number ? check(Page::of(bytes), *number) : SQLITE_IOERR_READ;
+    }
+    // The header is read with no lock, and again as part of its page.
+    if (offset + size <= header_bytes) return code;
+    const Offset start = offset - offset % sealed_page_bytes;
+    int checked = SQLITE_OK;
+    if (offset == start && size >= sealed_page_bytes) {
+      checked = check(Page::of(bytes), number_at(start));
+    } else if (Page page; is_sealed()) {
+      checked = get(&page, sizeof page, start);
+      if (checked == SQLITE_OK) checked = check(page, number_at(start));
+    }
+    return checked == SQLITE_OK ? code : checked;
+  }
+
+  int write(const void* bytes, int size, Offset offset) {
+    // A frame's page follows its header, unless it replaces a page of the same transaction.
+    auto number = std::exchange(announced_, std::nullopt);
+    if (is_log() && size == frame_header_bytes) announced_ = number_in(bytes);
+    if (size != sealed_page_bytes) return put(bytes, size, offset);
+    if (!is_log()) {
+      number = number_at(offset);
+    } else if (!number || offset != end_of_write_) {
+      number = number_in_frame(offset);
+    }
+    if (!number) return SQLITE_IOERR_WRITE;
+    Page page = Page::of(bytes);
+    if (*number == 1 && page.has_seal()) main_->is_sealed_ = true;
+    if (is_sealed()) page.seal(*number);
+    return put(&page, size, offset);
+  }
+
+ private:
+  [[nodiscard]] bool is_log() const { return main_ != this; }
+
+  static std::uint32_t number_at(Offset offset) { return offset / sealed_page_bytes + 1; }
+  static std::uint32_t number_in(const void* frame_header) {
+    return boost::endian::load_big_u32(static_cast<const unsigned char*>(frame_header));
+  }
+  std::optional<std::uint32_t> number_in_frame(Offset page_offset) {
+    std::array<char, 4> number{};
+    if (get(number.data(), number.size(), page_offset - frame_header_bytes) != SQLITE_OK) return {};
+    return number_in(number.data());
+  }
+
+  int check(const Page& page, std::uint32_t number) {
+    // SQLite reads it before any other, whenever the database may have changed.
+    if (number == 1) main_->is_sealed_ = page.has_seal();
+    return !is_sealed() || page.checksum == page.checksum_as(number) ? SQLITE_OK
+                                                                     : SQLITE_IOERR_DATA;
+  }
+
+  int get(void* bytes, int size, Offset offset) {
+    return inner()->pMethods->xRead(inner(), bytes, size, offset);
+  }
+  int put(const void* bytes, int size, Offset offset) {
+    end_of_write_ = offset + size;
+    return inner()->pMethods->xWrite(inner(), bytes, size, offset);
+  }
+
+  File* main_;
+  /// An empty database is.
+  bool is_sealed_ = true;
+  /// The page number in the last write, if that was a frame's header.
+  std::optional<std::uint32_t> announced_;
+  Offset end_of_write_ = 0;
+};
+
+template <auto method, typename... Args>
+auto pass(sqlite3_file* file, Args... args) {
+  sqlite3_file* inner = File::of(file).inner();
+  return (inner->pMethods->*method)(inner, args...);
+}
+
+// Version 3 would let SQLite map pages into memory, unchecked.
+constexpr Methods methods{
+    .iVersion = 2,
+    .xClose = pass<&Methods::xClose>,
+    .xRead = [](sqlite3_file* file, void* bytes, int size,
+                Offset offset) { return File::of(file).read(bytes, size, offset); },
+    .xWrite = [](sqlite3_file* file, const void* bytes, int size,
+                 Offset offset) { return File::of(file).write(bytes, size, offset); },
+    .xTruncate = pass<&Methods::xTruncate>,
+    .xSync = pass<&Methods::xSync>,
+    .xFileSize = pass<&Methods::xFileSize>,
+    .xLock = pass<&Methods::xLock>,
+    .xUnlock = pass<&Methods::xUnlock>,
+    .xCheckReservedLock = pass<&Methods::xCheckReservedLock>,
+    .xFileControl = pass<&Methods::xFileControl>,
+    .xSectorSize = pass<&Methods::xSectorSize>,
+    .xDeviceCharacteristics = pass<&Methods::xDeviceCharacteristics>,
+    .xShmMap = pass<&Methods::xShmMap>,
+    .xShmLock = pass<&Methods::xShmLock>,
+    .xShmBarrier = pass<&Methods::xShmBarrier>,
+    .xShmUnmap = pass<&Methods::xShmUnmap>,
+};
+
+sqlite3_vfs* lower_vfs = nullptr;
+
+int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, int* flags_used) {
+  const bool is_log = (flags & SQLITE_OPEN_WAL) != 0;
+  if (!is_log && (flags & SQLITE_OPEN_MAIN_DB) == 0) {
+    return lower_vfs->xOpen(lower_vfs, path, file, flags, flags_used);
+  }
+  auto* opened = new (file) File(is_log ? &File::of(sqlite3_database_file_object(path)) : nullptr);
+  const int code = lower_vfs->xOpen(lower_vfs, path, opened->inner(), flags, flags_used);
+  opened->pMethods = code == SQLITE_OK ? &methods : nullptr;
+  return code;
+}
+
+}  // namespace
+
+const char* seal_vfs() {
+  static sqlite3_vfs vfs;
+  [[maybe_unused]] static const int registered = [] {
+    lower_vfs = sqlite3_vfs_find(log_vfs());
+    vfs = *lower_vfs;
+    vfs.zName = "perdure-seal";
+    vfs.szOsFile += sizeof(File);
+    vfs.xOpen = open;
+    return sqlite3_vfs_register(&vfs, 0);
+  }();
+  return vfs.zName;
+}
+
+bool is_sealed(sqlite3_file* main) { return File::of(main).is_sealed(); }
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,23 @@
+#pragma once
+
+struct sqlite3_file;
+
+namespace perdure::kit::sqlite {
+
+/// A commit writes a whole page for each table that it touches, so pages are small.
+inline constexpr int sealed_page_bytes = 1024;
+/// The end of each page, which SQLite must be told to leave alone.
+inline constexpr int seal_bytes = 16;
+
+/// The name of a VFS over `log_vfs` that ends each page with a **seal**: a checksum of its bytes
+/// and its number. A read of a page that fails it gives SQLITE_IOERR_DATA.
+///
+/// Pages are sealed on their way into the write-ahead log, so any SQLite may read, recover,
+/// checkpoint or back up the database. A change that it makes is taken for damage. A database whose
+/// first page has no seal, as after another SQLite's VACUUM, is neither sealed nor checked.
+[[nodiscard]] const char* seal_vfs();
+
+/// Of a main file that this VFS has opened, as of the connection's last transaction.
+[[nodiscard]] bool is_sealed(sqlite3_file* main);
+
+}  // namespace perdure::kit::sqlite
