@@ -1,11 +1,25 @@
-# A program reaches its site's database with no grant
+# A program reached its site's database with no grant
 
-**Open.** A ledger's PostgreSQL listens on the node's loopback and asks for no password. A program with no grant ran `psql`, and changed a balance.
-`tests/known_issues/loopback-database-needs-no-grant.sh` shows it.
+**How it showed.** A ledger's PostgreSQL listened on the node's loopback and asked for no password. A program with no grant ran `psql`, and changed a balance.
 
 **Found by.** The review of 0.1.0, from the docs.
 
-**Cause.** A program may connect to whatever its node's machine can, and a node does not know where the servers keep their data.
+**Cause.** A program may connect to whatever its node's machine can, and a node did not know where the servers keep their data.
 
-**Not done.** No fix was tried. A server that got in with no password could record the database's port for the nodes of its machine, which would refuse it.
-Until then, have the database demand a password, which programs cannot read.
+**Fix.** A server finds out whether its database lets in a client with no password and no certificate, and if so registers its address. A node
+refuses a connect to that, unless the process has the grant of each server in it. Nodes keep their table of names, so this holds while the server is down.
+
+| Option | Why not |
+|---|---|
+| Refuse to serve from such a database | The docs of 0.1.0 show one |
+| Refuse every database in `site.toml` | Programs that have a password of their own would lose it, and a server need not be in that file |
+
+**Test.** `tests/e2e/test_open_databases.py`. The `psql` above changed the balance without the fix, and was refused with it.
+
+**Cost.** A program that uses another database of the same open PostgreSQL or Redis now needs the grant. A start makes up to two more
+connections to PostgreSQL, or sends one more command to Redis. Not covered are a proxy, a second address of another machine, a connection from before the
+server's first start, and a node that has lost its table, until it has one again.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.

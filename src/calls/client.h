@@ -3,6 +3,8 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/id.h"
 #include "base/time.h"
@@ -102,6 +104,10 @@ class Client {
   [[nodiscard]] virtual std::uint64_t latest_incarnation(const std::string& /*server*/,
                                                          const std::string& /*volume*/) const {
     return 0;
+  }
+  /// The servers whose data lies open to a connection to this sockaddr: open_database.h.
+  [[nodiscard]] virtual std::vector<std::string> servers_open_at(std::string_view /*peer*/) const {
+    return {};
   }
 };
 

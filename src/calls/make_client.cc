@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "calls/channel.h"
+#include "calls/open_database.h"
 #include "calls/unlogged_session.h"
 
 namespace perdure::calls {
@@ -67,6 +68,14 @@ class ChannelClient final : public Client {
                                    const std::string& volume) const override {
     const auto found = channels_.find(server);
     return found == channels_.end() ? 0 : found->second.latest_incarnation(volume);
+  }
+
+  std::vector<std::string> servers_open_at(std::string_view peer) const override {
+    std::vector<std::string> servers;
+    for (const names::Entry* entry : table_->with_open_databases()) {
+      if (may_reach(peer, entry->open_database())) servers.push_back(entry->name());
+    }
+    return servers;
   }
 
  private:

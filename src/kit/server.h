@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,10 @@ struct Program {
   /// "ledger", say. A folder made by another kind is refused.
   std::string kind;
   std::unique_ptr<Backend> backend;
-  /// Declared last, since it uses the back end's connection.
+  /// Declared after the back end, since it uses its connection.
   std::unique_ptr<Service> service;
+  /// The numeric address of the database that has its data, if that asks for no password.
+  std::optional<io::Address> open_database = {};
 };
 
 using Register =

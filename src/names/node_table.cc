@@ -48,6 +48,13 @@ class NodeTable final : public Subscriber {
   [[nodiscard]] bool is_stranded(const std::string& name) const override {
     return beacons_.sees(name);
   }
+  [[nodiscard]] std::vector<const Entry*> with_open_databases() const override {
+    std::vector<const Entry*> found;
+    for (const auto& [name, row] : kept_.rows()) {
+      if (row.entry.has_open_database()) found.push_back(&row.entry);
+    }
+    return found;
+  }
 
  private:
   void on_live_change(const std::vector<std::string>& names) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct Registration {
   io::Address address;
   /// The volume has been written to. No site takes it but the one that has a name bound to it.
   bool has_served = false;
+  std::optional<OpenDatabase> open_database;
   /// Who is told that it runs, for as long as no replica answers it.
   std::vector<io::Address> nodes;
 };

@@ -33,6 +33,8 @@ class Subscriber {
   [[nodiscard]] virtual bool may_be_behind() const { return false; }
   /// That server says that it runs, and that no replica answers it.
   [[nodiscard]] virtual bool is_stranded(const std::string& /*name*/) const { return false; }
+  /// Only a node's table lists these. It does from its start on, and whether or not they run.
+  [[nodiscard]] virtual std::vector<const Entry*> with_open_databases() const { return {}; }
 };
 
 std::unique_ptr<Subscriber> subscribe(io::Loop& loop, io::Network& network,

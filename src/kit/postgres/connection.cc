@@ -12,6 +12,7 @@ namespace perdure::kit::postgres {
 namespace {
 
 constexpr int binary_format = 1;
+constexpr std::uint16_t default_port = 5432;
 constexpr std::string_view insufficient_privilege = "42501";
 
 std::string one_line(std::string text) {
@@ -29,6 +30,32 @@ bool is_refused(const Library& pq, const Parameters& parameters) {
   const bool has_failed = pq.PQstatus(connection) != CONNECTION_OK;
   pq.PQfinish(connection);
   return has_failed && parameters.is_up();
+}
+
+bool admits(const Library& pq, const Parameters& stranger) {
+  PGconn* connection = stranger.connect("any");
+  const bool got_in =
+      pq.PQstatus(connection) == CONNECTION_OK && pq.PQconnectionUsedPassword(connection) == 0;
+  pq.PQfinish(connection);
+  return got_in;
+}
+
+std::optional<io::Address> find_open_address(const Library& pq, const Parameters& parameters,
+                                             PGconn* connection) {
+  const auto port = static_cast<std::uint16_t>(std::strtol(pq.PQport(connection), nullptr, 10));
+  const io::Address used{pq.PQhostaddr(connection), port == 0 ? default_port : port};
+  if (used.host.empty()) {
+    // That was a Unix socket, which no program reaches.
+    for (const char* host : {"127.0.0.1", "::1"}) {
+      const io::Address loopback{host, used.port};
+      if (admits(pq, parameters.as_stranger(host, loopback))) return loopback;
+    }
+    return std::nullopt;
+  }
+  if (pq.PQconnectionUsedPassword(connection) != 0) return std::nullopt;
+  const bool is_open = pq.PQsslInUse(connection) == 0 ||
+                       admits(pq, parameters.as_stranger(pq.PQhost(connection), used));
+  return is_open ? std::optional(used) : std::nullopt;
 }
 
 }  // namespace
@@ -50,6 +77,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::string& url,
     if (is_refused(pq, parameters)) error.error().code = external::refusal;
     return error;
   }
+  self->open_at_ = find_open_address(pq, parameters, connection);
   if (pq.PQsetnonblocking(connection, 1) != 0 || pq.PQenterPipelineMode(connection) != 1) {
     return self->failure();
   }

@@ -2,11 +2,13 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "io/network.h"
 #include "kit/postgres/values.h"
 
 struct pg_conn;
@@ -46,6 +48,9 @@ class Connection {
   Result<std::vector<Row>> run(std::span<const Statement> statements);
   Result<std::vector<Row>> run(const Statement& statement) { return run({&statement, 1}); }
 
+  /// Its numeric address, if it lets in a client that shows no password and no certificate.
+  [[nodiscard]] const std::optional<io::Address>& open_at() const { return open_at_; }
+
  private:
   Connection(const Library& pq, pg_conn* connection) : pq_(pq), connection_(connection) {}
 
@@ -61,6 +66,7 @@ class Connection {
   std::map<std::string, std::string> prepared_;
   /// The first warning that the server has sent.
   Result<> notices_;
+  std::optional<io::Address> open_at_;
 };
 
 }  // namespace perdure::kit::postgres

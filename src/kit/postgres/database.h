@@ -28,6 +28,8 @@ class Database final : public external::Database {
     give_check_ = std::move(give);
   }
 
+  [[nodiscard]] std::optional<io::Address> open_at() const { return connection_->open_at(); }
+
   Result<> check_version(const std::string& owner, std::int64_t version) override;
   Result<external::Owner> owner() override;
   Result<> take_over(const external::Owner& from, const external::Owner& to) override;

@@ -21,6 +21,7 @@ class Library {
   PERDURE_FROM_LIBPQ(PQclear);
   PERDURE_FROM_LIBPQ(PQconndefaults);
   PERDURE_FROM_LIBPQ(PQconnectdbParams);
+  PERDURE_FROM_LIBPQ(PQconnectionUsedPassword);
   PERDURE_FROM_LIBPQ(PQconninfoFree);
   PERDURE_FROM_LIBPQ(PQconninfoParse);
   PERDURE_FROM_LIBPQ(PQconsumeInput);
@@ -31,11 +32,14 @@ class Library {
   PERDURE_FROM_LIBPQ(PQgetResult);
   PERDURE_FROM_LIBPQ(PQgetlength);
   PERDURE_FROM_LIBPQ(PQgetvalue);
+  PERDURE_FROM_LIBPQ(PQhost);
+  PERDURE_FROM_LIBPQ(PQhostaddr);
   PERDURE_FROM_LIBPQ(PQisBusy);
   PERDURE_FROM_LIBPQ(PQnfields);
   PERDURE_FROM_LIBPQ(PQntuples);
   PERDURE_FROM_LIBPQ(PQpingParams);
   PERDURE_FROM_LIBPQ(PQpipelineSync);
+  PERDURE_FROM_LIBPQ(PQport);
   PERDURE_FROM_LIBPQ(PQresultErrorField);
   PERDURE_FROM_LIBPQ(PQresultStatus);
   PERDURE_FROM_LIBPQ(PQsendPrepare);
@@ -43,6 +47,7 @@ class Library {
   PERDURE_FROM_LIBPQ(PQsetNoticeReceiver);
   PERDURE_FROM_LIBPQ(PQsetnonblocking);
   PERDURE_FROM_LIBPQ(PQsocket);
+  PERDURE_FROM_LIBPQ(PQsslInUse);
   PERDURE_FROM_LIBPQ(PQstatus);
 #undef PERDURE_FROM_LIBPQ
 

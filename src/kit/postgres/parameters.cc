@@ -19,6 +19,8 @@ namespace {
 
 using Values = std::map<std::string, std::string>;
 
+constexpr const char* no_file = "/dev/null/none";
+
 /// Frees `options`. With `with_built_in` false, it leaves out what is only libpq's own default.
 Values values_of(const Library& pq, PQconninfoOption* options, bool with_built_in) {
   Values values;
@@ -103,7 +105,7 @@ Result<> protect(Values& values, Values chosen) {
                 mode);
   }
   // Nor is one to come from ~/.pgpass.
-  values["passfile"] = "/dev/null/none";
+  values["passfile"] = no_file;
   return {};
 }
 
@@ -145,6 +147,17 @@ auto Parameters::pass_to(const auto& function, const char* wanted) const {
 
 PGconn* Parameters::connect(const char* wanted) const {
   return pass_to(pq_.PQconnectdbParams, wanted);
+}
+
+Parameters Parameters::as_stranger(const std::string& host, const io::Address& at) const {
+  Values values = values_;
+  values["host"] = host;
+  values["hostaddr"] = at.host;
+  values["port"] = std::to_string(at.port);
+  values.erase("password");
+  values["passfile"] = values["sslcert"] = no_file;
+  values["gssencmode"] = "disable";
+  return {pq_, std::move(values)};
 }
 
 bool Parameters::is_up() const { return pass_to(pq_.PQpingParams, "any") == PQPING_OK; }

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "io/network.h"
 #include "kit/postgres/library.h"
 
 namespace perdure::kit::postgres {
@@ -18,6 +19,9 @@ class Parameters {
   /// `wanted` is a value of target_session_attrs.
   [[nodiscard]] PGconn* connect(const char* wanted) const;
   [[nodiscard]] bool is_up() const;
+  /// The same role and database on `host`, whose numeric address is `at`. It shows no certificate,
+  /// and has a password only if the environment gives one.
+  [[nodiscard]] Parameters as_stranger(const std::string& host, const io::Address& at) const;
 
  private:
   using Values = std::map<std::string, std::string>;

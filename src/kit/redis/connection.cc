@@ -7,6 +7,7 @@
 #include <span>
 
 #include "kit/external/database.h"
+#include "net/socket.h"
 
 namespace perdure::kit::redis {
 namespace {
@@ -52,12 +53,22 @@ Result<Connection> Connection::open(const std::string& url) {
   }
   Stream stream = TRY(Stream::open(context->fd, place));
   Connection self(std::move(context), std::move(stream));
+  bool is_open = place.certificate_file.empty();
   if (!place.password.empty()) {
+    // Its default user may need none.
+    TRY(self.send({{"EXISTS", "perdure:{}:kit"}}));
+    const RawReply probe = TRY(self.receive());
+    if (probe->type == REDIS_REPLY_ERROR && !may_pass(probe->str)) is_open = false;
     TRY(self.send({{"AUTH", place.user, place.password}}));
     // An error may quote the command.
     if (const RawReply reply = TRY(self.receive()); reply->type == REDIS_REPLY_ERROR) {
       return fail(code_of(*reply), "Redis has not accepted the password of '{}'", place.user);
     }
+  }
+  if (is_open) {
+    const auto peer = net::peer_address(self.context_->fd);
+    if (!peer) return fail(external::outage, "Redis: {}", peer.error().message);
+    self.open_at_ = *peer;
   }
   if (place.database != "0") TRY(self.run({"SELECT", place.database}));
   return self;

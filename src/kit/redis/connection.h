@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "io/network.h"
 #include "kit/redis/stream.h"
 
 struct redisContext;
@@ -30,6 +31,9 @@ class Connection {
   /// The same in one round trip.
   Result<std::vector<Reply>> run_all(const std::vector<Command>& commands);
 
+  /// Its numeric address, if it lets in a client that shows no password and no certificate.
+  [[nodiscard]] const std::optional<io::Address>& open_at() const { return open_at_; }
+
  private:
   using Context = std::unique_ptr<redisContext, void (*)(redisContext*)>;
   using RawReply = std::unique_ptr<redisReply, void (*)(void*)>;
@@ -42,6 +46,7 @@ class Connection {
   /// It holds the socket, and parses replies.
   Context context_;
   Stream stream_;
+  std::optional<io::Address> open_at_;
 };
 
 }  // namespace perdure::kit::redis

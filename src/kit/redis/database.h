@@ -26,6 +26,8 @@ class Database final : public external::Database {
   /// Adds to the transaction. With no value, the field is erased.
   void put(const std::string& hash, const std::string& field, std::optional<std::string> value);
 
+  [[nodiscard]] std::optional<io::Address> open_at() const { return connection_.open_at(); }
+
   Result<> check_version(const std::string& owner, std::int64_t version) override;
   Result<external::Owner> owner() override;
   Result<> take_over(const external::Owner& from, const external::Owner& to) override;

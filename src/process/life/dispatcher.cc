@@ -2,6 +2,8 @@
 
 #include "base/invariant.h"
 #include "calls/channel.h"
+#include "outside/network.h"
+#include "process/life/grants.h"
 #include "process/life/tape.h"
 
 namespace perdure::process {
@@ -67,7 +69,7 @@ void Dispatcher::start(Call& call) {
     case SavedCall::STREAM:
       return reader_.read_stream(id, call.decode_request().operation(), view_.streams);
     case SavedCall::NETWORK:
-      return sockets_.start(id, std::make_shared<const calls::Request>(call.decode_request()));
+      return use_network(id, call.decode_request());
     case SavedCall::INPUT:
       return after_commit([this, id] {
         if (!reader_.read_input(id, view_.table.input_offset())) input_ = id;
@@ -79,6 +81,21 @@ void Dispatcher::start(Call& call) {
       yields_.push_back(id);
       return end_yields();
   }
+}
+
+void Dispatcher::use_network(CallId id, calls::Request request) {
+  if (request.operation().code() == outside::network_connect) {
+    const auto servers = facilities_.client.servers_open_at(request.operation().strings(0));
+    for (const std::string& server : servers) {
+      if (is_granted(view_.history.spec(), server)) continue;
+      events_.report(fmt::format(
+          "a connection to the database of {0} was refused, since that asks for no password. Have "
+          "it ask for one and restart {0}, or run with --grant {0}",
+          server));
+      return answer(id, calls::refusal(EACCES));
+    }
+  }
+  sockets_.start(id, std::make_shared<const calls::Request>(std::move(request)));
 }
 
 calls::Route& Dispatcher::route_to(KnownServer& server) {

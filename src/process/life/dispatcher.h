@@ -84,6 +84,7 @@ class Dispatcher final : private calls::Sender {
   [[nodiscard]] Positions& positions() const { return view_.history.log().positions(); }
   calls::Route& route_to(KnownServer& server);
   void send(Call& call);
+  void use_network(CallId id, calls::Request request);
   void await_farewells(const KnownServer& server);
   void hurry();
   void check_waits();
