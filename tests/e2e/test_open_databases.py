@@ -26,7 +26,7 @@ def admit_by(database, method, *options):
     return database.start(*options)
 
 
-def test_a_postgres_that_trusts_everyone_needs_the_ledgers_grant(empty_site, postgres):  # noqa: F811
+def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):  # noqa: F811
     site = empty_site.up(nodes=1, postgres=admit_by(postgres, "trust").url)
 
     assert connect(site, postgres, hosts=("127.0.0.1", "0.0.0.0")) == ["EACCES"] * 2
@@ -40,7 +40,7 @@ def test_a_postgres_that_trusts_everyone_needs_the_ledgers_grant(empty_site, pos
 
 
 @pytest.mark.parametrize("method, result", [("trust", "EACCES"), ("scram-sha-256", "connected")])
-def test_a_ledger_on_a_unix_socket_tries_loopback(empty_site, postgres, method, result):  # noqa: F811
+def test_a_ledger_on_a_socket_tries_loopback(empty_site, postgres, method, result):  # noqa: F811
     with tempfile.TemporaryDirectory(dir="/tmp") as sockets:  # A socket's path must be short.
         os.chmod(sockets, 0o777)
         port = urlsplit(admit_by(postgres, method, "-k", sockets).url).port

@@ -47,7 +47,7 @@ std::optional<io::Address> find_open_address(const Library& pq, const Parameters
   if (used.host.empty()) {
     // That was a Unix socket, which no program reaches.
     for (const char* host : {"127.0.0.1", "::1"}) {
-      const io::Address loopback{host, used.port};
+      io::Address loopback{host, used.port};
       if (admits(pq, parameters.as_stranger(host, loopback))) return loopback;
     }
     return std::nullopt;
