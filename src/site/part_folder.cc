@@ -101,8 +101,8 @@ bool take_locks(const Part& part, int file) {
   for (const Instant deadline = Instant::clock::now() + 10s;; std::this_thread::sleep_for(1ms)) {
     if (::fcntl(file, F_OFD_SETLK, &lock) == 0) return true;
     if (errno != EAGAIN) return false;
-    if (ask_descriptors_lock(part, file) != std::optional<pid_t>() ||
-        Instant::clock::now() > deadline) {
+    const auto holder = ask_descriptors_lock(part, file);
+    if (!holder || holder->has_value() || Instant::clock::now() > deadline) {
       errno = EAGAIN;
       return false;
     }
