@@ -52,6 +52,11 @@ void let_acknowledgements_ride(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
+void set_drops_at_close(int socket, bool drops) {
+  const linger choice{.l_onoff = drops ? 1 : 0, .l_linger = 0};
+  ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &choice, sizeof choice);
+}
+
 Result<Endpoint> look_up(const std::string& host, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -77,10 +82,18 @@ Result<Fd> start_connecting(Endpoint host, std::uint16_t port) {
   port_of(host) = htons(port);
   Fd socket = TRY(open_socket(host));
   let_acknowledgements_ride(socket);
+  set_drops_at_close(socket.get(), true);
   if (::connect(socket.get(), raw(host), host.size) != 0 && errno != EINPROGRESS) {
     return fail_errno("cannot connect");
   }
   return socket;
+}
+
+void let_last_bytes_leave(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  if (info.tcpi_retransmits == 0 && info.tcpi_backoff == 0) set_drops_at_close(socket, false);
 }
 
 Result<> connect_result(int socket) {

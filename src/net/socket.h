@@ -21,8 +21,14 @@ Result<Endpoint> resolve(const std::string& host);
 /// Empty unless `host` is numeric. It never blocks.
 std::optional<Endpoint> parse_endpoint(const std::string& host);
 
-/// A non-blocking TCP socket that has begun to connect.
+/// A non-blocking TCP socket that has begun to connect. If this process dies, the kernel drops what
+/// it has yet to deliver. It would otherwise go on trying, and a request could take effect long
+/// after its sender was known to have ended.
 Result<Fd> start_connecting(Endpoint host, std::uint16_t port);
+
+/// For a socket that is about to be closed: lets the kernel deliver its last bytes, unless it has
+/// already had to send some again, or to hold them back.
+void let_last_bytes_leave(int socket);
 
 /// Once a connecting socket is writable: whether it has connected.
 Result<> connect_result(int socket);

@@ -1,0 +1,18 @@
+# A command that had given up paid 10 s after its end
+
+**How it showed.** Packets to a ledger were dropped for 16 s, and `ledger transfer` gave up. The operator found no entry and repeated it. Then the first copy arrived too.
+
+**Found by.** A tester of the core promises.
+
+**Cause.** The kernel goes on sending what a closed socket holds, for up to 30 s, also once its process has ended.
+
+**Fix.** Each dialled socket has `SO_LINGER` 0, so a process that dies leaves nothing to send. An orderly close lifts that, unless the kernel is already retransmitting or probing.
+
+**Test.** `DialledSocket.*`. The tester's case, which drops the packets, failed before and passes now. The unit tests were not run without the fix.
+
+**Cost.** Two system calls at each close, and one at each dial. The peers of a part that is killed get a reset in place of an end.
+A write that has reached a frozen server, or is held in the network, can still be applied late. Only `--key` guards against that, and the runbook says so.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.

@@ -1,0 +1,72 @@
+#include "net/socket.h"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace perdure::net {
+namespace {
+
+class DialledSocket : public ::testing::Test {
+ protected:
+  DialledSocket() {
+    const Fd listener = open_listener({.host = "127.0.0.1"}).value();
+    caller =
+        start_connecting(resolve("127.0.0.1").value(), bound_address(listener.get()).port).value();
+    await(listener, POLLIN);
+    callee = Fd(::accept(listener.get(), nullptr, nullptr));
+    await(caller, POLLOUT);
+  }
+
+  static void await(const Fd& socket, short event) {
+    pollfd wanted{.fd = socket.get(), .events = event};
+    ::poll(&wanted, 1, -1);
+  }
+
+  /// Until the kernel has had to try again to deliver some of them.
+  void send_more_than_is_read() {
+    tcp_info info{};
+    for (socklen_t size = sizeof info; info.tcpi_backoff == 0; ::poll(nullptr, 0, 1)) {
+      sent += std::max<ssize_t>(::write(caller.get(), bytes.data(), bytes.size()), 0);
+      ASSERT_EQ(::getsockopt(caller.get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    }
+  }
+
+  ssize_t close_and_receive() {
+    caller = {};
+    for (ssize_t total = 0;;) {
+      const ssize_t got = ::read(callee.get(), bytes.data(), bytes.size());
+      if (got <= 0) return total;
+      total += got;
+    }
+  }
+
+  Fd caller;
+  Fd callee;
+  std::array<char, 1 << 16> bytes{};
+  ssize_t sent = 0;
+};
+
+TEST_F(DialledSocket, DeliversNothingMoreOnceItsProcessHasDied) {
+  send_more_than_is_read();
+  EXPECT_LT(close_and_receive(), sent);
+}
+
+TEST_F(DialledSocket, NorOnceItHasBeenGivenUp) {
+  send_more_than_is_read();
+  let_last_bytes_leave(caller.get());
+  EXPECT_LT(close_and_receive(), sent);
+}
+
+TEST_F(DialledSocket, OtherwiseEndsInOrder) {
+  let_last_bytes_leave(caller.get());
+  caller = {};
+  EXPECT_EQ(::read(callee.get(), bytes.data(), bytes.size()), 0);
+}
+
+}  // namespace
+}  // namespace perdure::net
