@@ -64,8 +64,9 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, I
   ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes,
-                             POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  // If it outlived the writer's Ctrl-C or hang-up, it would take that for the end of the input.
+  const int detaching = input == Input::piped ? 0 : POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF;
+  ::posix_spawnattr_setflags(&attributes, static_cast<short>(POSIX_SPAWN_SETSIGMASK | detaching));
 
   const std::vector<char*> arguments = as_arguments(words);
   pid_t pid = 0;

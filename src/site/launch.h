@@ -32,7 +32,12 @@ class Launched {
 /// This executable. If an upgrade has replaced it, its successor is there.
 Result<Path> own_path();
 
-enum class Input : std::uint8_t { empty, inherited };
+enum class Input : std::uint8_t {
+  empty,
+  inherited,
+  /// The same, from a pipeline. The child then stays in this job, and shares its signals.
+  piped
+};
 
 /// Starts a program in a session of its own, with no other descriptor of ours.
 Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output,

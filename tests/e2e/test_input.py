@@ -3,6 +3,7 @@
 import hashlib
 import os
 import pty
+import signal
 import subprocess
 
 import pytest
@@ -124,6 +125,19 @@ def test_a_detached_process_gets_a_slow_pipe_across_a_crash(empty_site, personal
 
     site.run("wait", "p")
     assert site.run("logs", "p").stdout == result_for(TEXT)
+
+
+@pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGINT])
+def test_a_signal_to_the_pipeline_does_not_end_a_detached_input(lone, number):
+    pipeline = '(echo one; exec sleep 1000) | "$0" run --detach --name p -- cat'
+    with subprocess.Popen(["env", "--default-signal", "sh", "-c", pipeline, *lone.command],
+                          env=lone.env, cwd=lone.work, stdout=subprocess.PIPE,
+                          start_new_session=True) as job:
+        assert job.stdout.readline() == b"p\n"
+        lone.wait_for_lines("p", 1)
+        os.killpg(job.pid, number)
+
+    assert lone.run("resume", "p", input="one\ntwo\n").stdout == "one\ntwo\n"
 
 
 def test_an_input_is_used_up_only_by_a_program_that_reads_it(lone):

@@ -93,9 +93,10 @@ void consume_input(std::uint64_t bytes) {
 Result<> feed_in_background(const site::Site& site, const std::string& name,
                             const std::string& origin) {
   const Fd null = TRY(open_file("/dev/null", O_WRONLY));
+  const bool is_file = ::lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
   ::setenv(starter_variable, to_hex(origin).c_str(), 1);
   TRY(site::spawn_detached({TRY(site::own_path()), "feed", "--site", site.file, "--", name}, null,
-                           site::Input::inherited));
+                           is_file ? site::Input::inherited : site::Input::piped));
   return {};
 }
 
