@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "cli/output.h"
+#include "site/twin.h"
 
 namespace perdure::cli {
 namespace {
@@ -54,7 +55,9 @@ void add_site_options(CLI::App& command, site::Location& location) {
 }
 
 Result<site::Context> open_site(const site::Location& location) {
-  return site::Context::open(TRY(site::find_site(location)));
+  site::Site site = TRY(site::find_site(location));
+  TRY(site::check_no_twin_runs(site));
+  return site::Context::open(std::move(site));
 }
 
 void add_part_options(CLI::App& command, PartChoice& choice) {

@@ -12,6 +12,7 @@
 #include "serving/serve.h"
 #include "site/part_folder.h"
 #include "site/site_file.h"
+#include "site/twin.h"
 
 namespace perdure::cli {
 namespace {
@@ -93,6 +94,7 @@ Result<> serve(const Options& options, Kind kind) {
   spdlog::set_level(spdlog::level::info);
   site::Site site = TRY(site::find_site(options.choice.location));
   const site::Part part = TRY(choose_server(site, options, kind));
+  TRY(site::check_no_twin_runs(site));
   // One that `up` has launched twice must not fence its twin.
   if (!options.database.empty() && site::holder_of(part)) return take_over(site, part);
 

@@ -182,7 +182,8 @@ Result<int> up(const UpOptions& options) {
 }
 
 Result<int> down(const Selection& selection) {
-  const site::Context context = TRY(open_site(selection.location));
+  // It stops only what runs from these folders, so a copy of a running site may be named.
+  const site::Context context = TRY(site::Context::open(TRY(site::find_site(selection.location))));
   const std::vector<site::Part> parts = TRY(select_parts(context.site, selection));
   Progress progress;
   const site::Scope scope = selection.names_parts() ? site::Scope::named : site::Scope::this_host;

@@ -5,6 +5,7 @@
 #include "site/layout.h"
 #include "site/site_file.h"
 #include "site/start.h"
+#include "site/twin.h"
 
 namespace perdure::site {
 namespace {
@@ -63,6 +64,7 @@ Result<Site> ensure_site(const Location& location) {
   Site site = TRY(may_make ? read_or_make_site(TRY(location.site_file()), personal_shape)
                            : find_site(location));
   if (site.personal) TRY(start_parts(site, site.parts, {}));
+  TRY(check_no_twin_runs(site));
   return site;
 }
 

@@ -14,6 +14,7 @@
 #include "site/part_folder.h"
 #include "site/roll_call.h"
 #include "site/shard_health.h"
+#include "site/twin.h"
 
 namespace perdure::site {
 namespace {
@@ -273,6 +274,7 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options) {
   TRY(net::make_key_file(site.key_file));
   TRY(await_dying(parts, options.patience));
+  TRY(check_no_twin_runs(site));
   Starter starter(site, std::move(parts));
   TRY(starter.look());
   if (options.await != Await::nothing) {

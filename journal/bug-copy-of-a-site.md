@@ -1,0 +1,19 @@
+# A copy of a running site acted on the original
+
+**How it showed.** `up --dir COPY` failed on the taken ports, but left the copy's servers running. They displaced the original's, and confirmed writes went into the copy.
+`rm --purge --dir COPY` and `ledger transfer --dir COPY` changed the original, with status 0.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A copy has the original's addresses and key, and nothing tied a command or a server to the folders beside its site.toml.
+
+**Fix.** If no node or names replica of this machine runs from its folder, and one answers at its address all the same, `up`, `serve` and every command but `down` refuse (`site/twin.h`).
+
+**Test.** `tests/e2e/test_copied_site.py`, whose first two failed without the fix.
+
+**Cost.** A look at one lock for each command, and one refused connection for each such part if the site is stopped. An original that takes over 2 s to answer is missed,
+as is one on another machine. A copy that is started while the original is stopped takes its place, as a move does.
+
+**Failed attempts.** The first version compared a `Result<optional>` with an empty `optional`, which is never equal, and so refused nothing. See [the same mistake](bug-lock-of-an-ended-part.md).
+
+**Second reader.** None yet.

@@ -1,0 +1,42 @@
+"""A copy of a running site has its addresses and its key, and must leave it alone."""
+
+import subprocess
+
+import pytest
+
+
+@pytest.fixture
+def copy(lone):
+    lone.run("ledger", "open", "firm", 100)
+    lone.run("ledger", "open", "carrier")
+    lone.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    lone.run("down")
+    subprocess.run(["cp", "-a", lone.dir, lone.work / "copy"], check=True)
+    lone.run("up")
+    yield lone.work / "copy"
+    lone.run("down", "--dir", lone.work / "copy", check=False)
+
+
+def test_no_part_of_a_copy_starts_beside_the_original(lone, copy):
+    logs = {log: log.read_bytes() for log in copy.glob("*/log")}
+
+    for command in (["up"], ["up", "--only", "ledger-0"], ["serve", "ledger"]):
+        assert "copy of a running site" in lone.refusal(*command, "--dir", copy)
+
+    assert logs == {log: log.read_bytes() for log in copy.glob("*/log")}
+
+
+def test_a_command_for_a_copy_leaves_the_original_alone(lone, copy):
+    for command in (["rm", "--purge", "job"], ["ledger", "transfer", "firm", "carrier", 5],
+                    ["resume", "job"], ["status"]):
+        assert "copy of a running site" in lone.refusal(*command, "--dir", copy)
+
+    assert lone.run("journal", "job", "notes").stdout == "kept\n"
+    assert lone.run("ledger", "balance", "carrier").stdout == "0\n"
+
+
+def test_the_site_file_and_key_alone_still_reach_the_site(lone):
+    remote = lone.work / "remote"
+    remote.mkdir()
+    subprocess.run(["cp", "-a", lone.dir / "site.toml", lone.dir / "key", remote], check=True)
+    lone.run("run", "--dir", remote, "--", "true")
