@@ -63,6 +63,7 @@ void Witness::beat(Caller& caller) {
 void Witness::testify(Caller& caller, const names::Inquiry& inquiry) {
   names::Testimony testimony;
   testimony.set_number(inquiry.number());
+  if (const auto site = store_.site()) *testimony.mutable_site() = *site;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
     client_.expect(server.name(), server.volume(), server.incarnation());
     // A reply that no process took is still presented to the server later.

@@ -66,6 +66,7 @@ class NodeStore final : public Store {
     return mesh_.has_peer_of_first_release();
   }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
+  [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }
 
  private:
   using Due = ReplicaTable::Due;

@@ -105,21 +105,23 @@ void put_back_a_fresh_copy(Site& site) {
   site.ledger.disk().restore(copy);
 }
 
-TEST(OldCopies, TwoReplicasOfEachShardRefuseACopyWithNoElection) {
+TEST(OldCopies, ACopyWaitsForAThirdRestartedReplicaAndIsThenRefused) {
   Site site(1);
   put_back_a_fresh_copy(site);
   for (sim::Machine& node : site.nodes) node.cut_power();
   site.start_node(1);
   site.start_node(2);
-
   site.start_ledger();
+  ASSERT_FALSE(site.await_verdict());
+
+  for (const std::size_t node : {3, 4}) site.start_node(node);
 
   ASSERT_TRUE(site.await_verdict());
   ASSERT_TRUE(site.fate.failure);
   EXPECT_THAT(site.fate.failure->message, HasSubstr("old copy"));
 }
 
-TEST(OldCopies, TheRightDiskWaitsForOneReplicaAndSaysWhyButNotForTwo) {
+TEST(OldCopies, TheRightDiskWaitsForThreeRestartedReplicasAndSaysWhy) {
   Site site(1);
   site.load.shards = 0;
   site.world.clock.run_for(1s);
@@ -129,9 +131,11 @@ TEST(OldCopies, TheRightDiskWaitsForOneReplicaAndSaysWhyButNotForTwo) {
 
   site.start_ledger();
   EXPECT_FALSE(site.await_verdict());
-  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: 1 of the 2 replicas needed"));
-
+  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: 1 of the 3 replicas needed"));
   site.start_node(2);
+  EXPECT_FALSE(site.await_verdict());
+
+  for (const std::size_t node : {3, 4}) site.start_node(node);
   EXPECT_TRUE(site.await_verdict());
   EXPECT_TRUE(site.fate.is_admitted);
 }

@@ -81,7 +81,7 @@ def test_a_copy_that_lacks_the_transfer_of_a_purged_payer_is_refused(site, stop)
     books.assert_copy_is_refused_and_original_serves()
 
 
-def test_two_replicas_refuse_a_copy_and_with_one_a_server_waits_and_says_why(site):
+def test_three_replicas_refuse_a_copy_and_with_fewer_a_server_waits_and_says_why(site):
     books = Books(site)
     pay_from_a_process(site)
     site.run("down")
@@ -98,8 +98,9 @@ def test_two_replicas_refuse_a_copy_and_with_one_a_server_waits_and_says_why(sit
             start("names", "--name", name)
         start("node", "--name", "node-3")
         eventually(lambda: "ledger-0 waits: every shard must say" in books.log())
-        assert "1 of the 2 replicas needed" in books.log()
+        assert "1 of the 3 replicas needed" in books.log()
         start("node", "--name", "node-2")
+        start("node", "--name", "node-1")
         eventually(lambda: "is an old copy" in books.log())
 
 

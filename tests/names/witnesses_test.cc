@@ -23,6 +23,10 @@ struct Plan {
   /// The nodes that the replica is not told of.
   std::set<std::uint64_t> added;
   std::map<std::uint64_t, int> inquiries;
+  /// The nodes with the disk of a larger site.
+  std::set<std::uint64_t> foreign;
+  std::uint64_t members = 4;
+  bool are_proven = false;
 };
 
 io::Address address_of(std::uint64_t node) { return {fmt::format("node-{}", node), 1}; }
@@ -46,6 +50,8 @@ class FakeNode {
     inquiry.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
     Testimony testimony;
     testimony.set_number(inquiry.number());
+    const bool is_foreign = plan_.foreign.contains(self_);
+    testimony.mutable_site()->set_id(is_foreign ? 2 : 1);
     for (int i = 0; i < inquiry.servers_size(); ++i) {
       Position& seen = *testimony.add_seen();
       seen.set_incarnation(1);
@@ -54,6 +60,7 @@ class FakeNode {
     for (std::uint64_t i = 0; i < 4 * shards_per_node; ++i) {
       const std::uint64_t home = (self_ + plan_.nodes - i % 4) % plan_.nodes;
       const std::uint64_t shard = home + i / 4 * plan_.nodes;
+      if (i % 4 >= plan_.members) continue;
       Testimony::Replica& replica = *testimony.add_replicas();
       replica.set_is_owner(plan_.has_owners && home == self_);
       replica.set_is_read(replica.is_owner() ||
@@ -61,8 +68,14 @@ class FakeNode {
       store::ShardStatus& status = *replica.mutable_status();
       status.set_whole(true);
       status.mutable_config()->set_shard(shard);
-      for (std::uint64_t place = 0; place < 4; ++place) {
-        status.mutable_config()->add_members((home + place) % plan_.nodes);
+      status.set_proven(plan_.are_proven);
+      if (is_foreign) {
+        status.mutable_config()->set_shard(shard + 2 * shards_per_node);
+        status.mutable_config()->set_shard_count(6 * shards_per_node);
+      }
+      for (std::uint64_t place = 0; place < plan_.members; ++place) {
+        status.mutable_config()->add_members(is_foreign ? self_ + place
+                                                        : (home + place) % plan_.nodes);
       }
     }
     for (const std::uint64_t node : plan_.added) {
@@ -142,6 +155,46 @@ TEST_F(Inquiries, NodesThatWereAddedLaterAreLearntFromTheOthers) {
   for (const int node : {0, 1, 2, 3}) start(node);
 
   ask();
+
+  ASSERT_TRUE(await_all());
+  EXPECT_EQ(told[0], 9);
+}
+
+TEST_F(Inquiries, TwoUnprovenReplicasNeverSufficeAsOneMayBeOld) {
+  plan = {.has_owners = false, .commits = {{0, 9}, {1, 9}}};
+  begin();
+  for (const int node : {2, 3}) start(node);
+  ask();
+  ASSERT_FALSE(await_all());
+
+  start(1);
+
+  ASSERT_TRUE(await_all());
+  EXPECT_EQ(told[0], 9);
+}
+
+TEST_F(Inquiries, NorDoesAnOnlyMemberThatIsUnproven) {
+  plan = {.has_owners = false, .members = 1};
+  begin();
+  for (const int node : {0, 1, 2, 3}) start(node);
+  ask();
+  ASSERT_FALSE(await_all());
+
+  plan.are_proven = true;
+
+  EXPECT_TRUE(await_all());
+}
+
+TEST_F(Inquiries, AnotherSitesDiskCountsAsANodeThatIsAway) {
+  plan = {.has_owners = false, .commits = {{0, 9}}, .foreign = {3}};
+  begin();
+  start(3);
+  ask();
+  world.clock.run_for(100ms);
+  for (const int node : {1, 2}) start(node);
+  ASSERT_FALSE(await_all());
+
+  start(0);
 
   ASSERT_TRUE(await_all());
   EXPECT_EQ(told[0], 9);

@@ -58,7 +58,7 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
     const auto& [shard, answers] = *next;
     std::optional<Gap> gap;
     if (!answers.empty()) {
-      gap = judge(shard, answers, terms.allows_for_old_disk);
+      gap = judge(shard, answers);
     } else if (!terms.all_heard && terms.unable.empty()) {
       gap = {.shard = shard, .lacks_answers = true, .reason = "none of its nodes has answered"};
     }
@@ -71,8 +71,7 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
   return gaps;
 }
 
-std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers,
-                                         bool allows_for_old_disk) const {
+std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) const {
   const auto status_of = [](const auto& entry) -> auto& { return entry.second.replica.status(); };
   const auto& best = *std::ranges::max_element(
       answers, {}, [&](const auto& entry) { return rank_of(status_of(entry)); });
@@ -100,13 +99,21 @@ std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers,
     };
     // So many have a member in common with every quorum.
     const std::size_t fewest = members.size() - store::quorum_of(members.size()) + 1;
-    const std::size_t needed = allows_for_old_disk ? fewest + 1 : fewest;
+    // One that is unproven may be old.
+    const std::size_t needed = fewest + 1;
     const bool all_answered = count([&](NodeId node) { return has_heard(node); }) == members.size();
     const auto is_read = [&](NodeId node) {
       return counts(node) && answers.at(node).replica.is_read();
     };
     are_enough_read &= count(is_read) >= std::min(needed, count(counts));
-    if (count(counts) >= needed || count(is_proven) >= fewest || all_answered) continue;
+    // An only member is proven as soon as it knows that the shard has gained no others.
+    const bool is_all_there_is = all_answered && (members.size() > 1 || count(counts) == 0);
+    if (count(counts) >= needed || count(is_proven) >= fewest || is_all_there_is) continue;
+    // It has answered, so it is asked again soon.
+    if (all_answered) {
+      gap.reason = "its only member has yet to prove that its disk is not old";
+      return gap;
+    }
     gap.lacks_answers = true;
     gap.reason = fmt::format("{} of the {} replicas needed have answered with their data",
                              count(counts), needed);

@@ -30,8 +30,6 @@ class Census {
   struct Terms {
     /// Every node of the site has answered.
     bool all_heard = false;
-    /// Otherwise it makes do with the fewest replicas that hold all that was committed.
-    bool allows_for_old_disk = true;
     /// Nodes of a release that keeps no positions. Their shards are not waited for.
     std::set<NodeId> unable;
   };
@@ -52,8 +50,7 @@ class Census {
   };
   using Answers = std::map<NodeId, Answer>;
 
-  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers,
-                                         bool allows_for_old_disk) const;
+  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers) const;
 
   void resize(std::uint64_t shard_count);
 

@@ -58,6 +58,8 @@ class Witnesses {
     std::unique_ptr<Uplinks> link;
     /// It does not offer the service, on the link that is just closing.
     bool has_refused = false;
+    /// By its last answer.
+    std::optional<store::SiteMark> site;
   };
 
   void begin_round_soon();
@@ -67,6 +69,7 @@ class Witnesses {
   void send(Round& round, const std::set<NodeId>& nodes);
   void on_dial(NodeId node);
   void on_message(NodeId node, std::string_view bytes);
+  void note_site(NodeId node, const Testimony& testimony);
   void review_soon();
   void review(Round& round);
   void retry_later(Round& round);
@@ -82,6 +85,8 @@ class Witnesses {
   std::uint64_t inquiries_ = 0;
   /// Nodes of a release that keeps no positions.
   std::set<NodeId> unable_;
+  /// Those whose site is not that of most nodes. They count as away.
+  std::set<NodeId> foreign_;
   Hold next_round_;
   Hold next_review_;
   Hold idle_;
