@@ -1,13 +1,19 @@
-# An unlinked file takes its room on the server's disk
+# An unlinked file took its room on the server's disk, or went stale
 
-**Open.** With a `[roots]` disk, an open file that loses its last name is copied into `kept/` in the server's own folder, and grows there. If that
-disk is the smaller one, its writer gets `ENOSPC` though the root has room. Nothing is lost, and the server goes on.
+**How it showed.** With a `[roots]` disk, an open file that lost its last name was copied into `kept/` in the server's own folder, and grew there. If that
+disk was the smaller one, its writer got `ENOSPC` though the root had room. If the file had another name outside the root it could not be copied, and gave `ESTALE` after a restart.
 
-**Found by.** The review of release 0.1.0.
+**Found by.** The review of release 0.1.0, and a tester of the clients.
 
 **Cause.** The file needs a name to outlive a restart, and no hard link crosses file systems.
 
-**Not done.** A hidden folder in the root would hold the link. But the server promises to leave nothing in users' folders, and an old copy of its folder,
-or another server with the same root, must not sweep that one. Until then, give the server's folder a disk with room for such files.
+**Fix.** In those two cases it is linked into `.perdure-kept` in the root, under a random name. That name is first synced in `kept/`, so a server sweeps only its own links, and a crash leaves none behind.
 
-**Second reader.** Read only this entry, and tried nothing.
+**Test.** `UnlinkedOnAnotherDisk.StaysOneWithItsTwinOutsideTheRoot` and `HasTheRoomOfTheLargerDiskAndIsSeenByNoCaller`, which failed without the fix.
+
+**Cost.** The host sees that folder until a clean stop finds it empty, and a handle goes stale if the host removes it. Such a removal takes three syncs while other calls wait, and the last close one.
+A root that the server cannot write to, and a disk that is mounted below the root, are as before.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.

@@ -11,7 +11,7 @@ open. After `down` and `up` its handle gave `ESTALE`.
 
 **Test.** `Storage.AnUnlinkedFileOnAnotherFileSystemIsFoundUnderANameThatNoCallerHasUsed`, which failed without the fix.
 
-**Cost.** Such a removal reads up to 100,000 entries while other calls wait; not measured. A name beyond those, or outside the root, is not found.
+**Cost.** Such a removal reads up to 100,000 entries while other calls wait; not measured. If the name is beyond those, or outside the root, the file gets [a hidden link](bug-unlinked-file-on-another-disk.md).
 
 **Failed attempts.** None.
 

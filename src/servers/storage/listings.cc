@@ -33,6 +33,7 @@ Result<bool> Listings::Snapshot::fill(const Fd& descriptor, std::size_t count_ma
   entries.clear();
   starts.clear();
   TRY(read_folder(descriptor, [&](std::string_view name, std::uint64_t inode, unsigned char type) {
+    if (name == kept_links_folder) return true;
     starts.push_back(entries.size());
     entries += static_cast<char>(type);
     entries.append(reinterpret_cast<const char*>(&inode), sizeof inode).append(name) += '\0';

@@ -96,7 +96,7 @@ Result<Inode> Objects::open(ObjectId id) {
 }
 
 Result<Inode> Objects::locate(ObjectId id, const std::string& identity) {
-  if (auto kept = Inode::at(kept_path(id)); kept && kept->identity() == identity) return kept;
+  if (auto kept = open_kept(id); kept && kept->identity() == identity) return kept;
   for (const std::string& path : paths_of(id)) {
     const auto place = tree_.find(path);
     if (!place) {
@@ -229,6 +229,7 @@ void Objects::before_removal(const Inode& inode, const std::string& path,
   if (const auto kept = keep(*id, inode, copy); !kept) {
     if (kept.error().code == EXDEV && is_held(*id)) {
       if (const auto other = find_other_path(inode, path)) return add_path(*id, *other);
+      if (keep_in_root(*id, inode)) return;
     }
     spdlog::warn("cannot keep {} for the handles that have it open ({}); they fail after a restart",
                  path, std::generic_category().message(kept.error().code));
@@ -253,7 +254,8 @@ std::optional<std::string> Objects::find_other_path(const Inode& file,
 
 std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
   const auto id = id_of(inode);
-  if (!id || !is_held(*id) || !inode.is_file() || inode.shares_mount_with(*kept_))
+  if (!id || !is_held(*id) || !inode.is_file() || inode.shares_mount_with(*kept_) ||
+      links_.is_better_for(inode))
     return std::nullopt;
   auto draft = Inode::of(Fd(::openat(kept_->anchor(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
   auto source = inode.reopen(O_RDONLY);
@@ -265,6 +267,7 @@ std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
 Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy) {
   const Path path = kept_path(id);
   std::ignore = std::remove(path.c_str());  // From a batch that was undone.
+  links_.remove(id);
   const auto link = [&](const Inode& file) {
     return checked(
         ::linkat(AT_FDCWD, file.alias().c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW));
@@ -275,6 +278,7 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
     // It is on another file system. A copy is the same file only if no other name is left.
     const Status status = TRY(inode.status());
     if (status.stx_nlink > 1) return fail(EXDEV);
+    if (links_.is_better_for(inode) && keep_in_root(id, inode)) return {};
     const bool is_copied = copy && copy->status.stx_ino == status.stx_ino &&
                            to_ns(copy->status.stx_ctime) == to_ns(status.stx_ctime) &&
                            Stamp::of(copy->status) == Stamp::of(status);
@@ -285,6 +289,15 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
   }
   has_unsynced_kept_ = true;
   replace(id, TRY(Inode::at(path)), true);
+  return {};
+}
+
+Result<> Objects::keep_in_root(ObjectId id, const Inode& file) {
+  if (Result<> added = links_.add(id, file); !added) {
+    links_.remove(id);
+    return added;
+  }
+  replace(id, file, true);
   return {};
 }
 
@@ -336,8 +349,9 @@ void Objects::after_commit() {
   for (const ObjectId id : std::exchange(doubtful_, {})) {
     if (is_kept(id) || !table_.is_fresh()) continue;
     // So a large file is freed as this is closed, which need not take the batch's time.
-    if (const auto held = Inode::at(kept_path(id)))
-      std::ignore = std::remove(kept_path(id).c_str());
+    const Result<Inode> held = open_kept(id);
+    std::ignore = std::remove(kept_path(id).c_str());
+    links_.remove(id);
   }
 }
 
@@ -372,6 +386,11 @@ std::vector<std::string> Objects::paths_of(ObjectId id) {
 bool Objects::has_any_path(ObjectId id) {
   const auto* object = table().find(id);
   return object != nullptr && (object->state.is_kept || !object->paths.empty());
+}
+
+Result<Inode> Objects::open_kept(ObjectId id) const {
+  Result<Inode> kept = Inode::at(kept_path(id));
+  return kept ? kept : links_.open(id);
 }
 
 Path Objects::kept_path(ObjectId id) const { return kept_folder_ / std::to_string(id.value()); }

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "servers/storage/inode_numbers.h"
+#include "servers/storage/kept_links.h"
 #include "servers/storage/object_table.h"
 #include "servers/storage/tree.h"
 
@@ -22,7 +23,8 @@ struct KeptCopy {
 ///
 /// An object is an inode's identity and the paths at which it was last seen. A path is only a hint:
 /// what it leads to must have the identity. Where the last path is about to be removed, the object
-/// gets one in the server's own folder, kept/ID. An object lasts while a handle or intent needs it.
+/// gets one in the server's own folder, kept/ID, or one of KeptLinks. An object lasts while a
+/// handle or intent needs it.
 ///
 /// A file and its twin in a clone of its file system have one identity. Their paths tell them
 /// apart.
@@ -39,6 +41,7 @@ class Objects {
         tree_(tree),
         numbers_(numbers),
         kept_folder_(std::move(kept_folder)),
+        links_(tree, kept_folder_),
         has_intents_(std::move(has_intents)) {}
 
   /// Removes the kept files that a crash left without an object.
@@ -107,7 +110,9 @@ class Objects {
   void exchange_paths(const std::string& one, const std::string& other);
   /// The object is this inode from now on.
   void replace(ObjectId id, const Inode& inode, bool is_kept);
-  [[nodiscard]] Path kept_path(ObjectId id) const;
+  /// Whatever file is kept for it.
+  [[nodiscard]] Result<Inode> open_kept(ObjectId id) const;
+  void note_clean_stop() const { links_.remove_folder_if_empty(); }
 
   Result<> before_commit();
   void after_commit();
@@ -125,6 +130,8 @@ class Objects {
   /// Whether this file, which has the object's identity, lacks what was synced to it.
   [[nodiscard]] bool is_rolled_back(ObjectId id, const Inode& inode);
   Result<> keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy);
+  [[nodiscard]] Path kept_path(ObjectId id) const;
+  Result<> keep_in_root(ObjectId id, const Inode& file);
   /// For a file that can be neither linked into kept/ nor copied there.
   [[nodiscard]] std::optional<std::string> find_other_path(const Inode& file,
                                                            const std::string& path) const;
@@ -134,6 +141,7 @@ class Objects {
   const Tree& tree_;
   InodeNumbers& numbers_;
   Path kept_folder_;
+  KeptLinks links_;
   std::optional<Inode> kept_;
   std::function<bool(ObjectId)> has_intents_;
   std::unordered_map<ObjectId, Open> open_;

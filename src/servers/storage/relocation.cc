@@ -177,7 +177,7 @@ std::vector<Intent> Relocation::carry_over(std::vector<Edit> changes) {
 std::optional<Inode> Relocation::find_copy(const Record& record, Edits edits) {
   if (record.is_kept) {
     // Only the server puts files there.
-    const auto kept = Inode::at(objects_.kept_path(record.id));
+    const auto kept = objects_.open_kept(record.id);
     return kept ? std::optional(*kept) : std::nullopt;
   }
   for (const std::string& path : objects_.paths_of(record.id)) {

@@ -13,6 +13,9 @@
 
 namespace perdure::servers::storage {
 
+/// In the root, for KeptLinks. No caller sees it.
+inline constexpr const char* kept_links_folder = ".perdure-kept";
+
 /// Where a path led.
 struct Place {
   Inode folder;
