@@ -17,7 +17,7 @@ that is too large is hashed but not copied, in case the process has it already.
 
 **Cost.** A program that reads through many host files takes a checkpoint each time that they fill its quota, and each
 refusal costs one. The files have an allowance of their own, so a process may cost its node twice `--memory`. A restore is
-never refused, so a node that takes over many such processes can still run short.
+never refused, and a node that took over many such processes [ran short](bug-host-files-starve-neighbours.md).
 
 **Failed attempts.** None.
 

@@ -59,18 +59,15 @@ Result<> copy_pages(std::span<const Range> ranges, HostPages& from, HostPages& t
 
 std::unexpected<Error> damaged() { return fail(EBADMSG, "the image's memory map is damaged"); }
 
-Result<std::vector<MappableFile>> open_files(const SavedMemory& saved, image::Source& source) {
-  std::vector<MappableFile> files;
-  for (const SavedFile& file : saved.files()) {
-    const std::optional<FileId> id = FileId::parse(file.id());
-    if (!id) return damaged();
-    files.push_back({*id, TRY(source.file(*id))});
-    if (files.back().content.size != file.size()) {
-      return fail(EBADMSG, "pinned file {} has {} bytes, where the image expects {}", id->hex(),
-                  files.back().content.size, file.size());
-    }
+Result<MappableFile> open_file(const SavedFile& saved, image::Source& source) {
+  const std::optional<FileId> id = FileId::parse(saved.id());
+  if (!id) return damaged();
+  MappableFile file{*id, TRY(source.file(*id))};
+  if (file.content.size != saved.size()) {
+    return fail(EBADMSG, "pinned file {} has {} bytes, where the image expects {}", id->hex(),
+                file.content.size, saved.size());
   }
-  return files;
+  return file;
 }
 
 }  // namespace
@@ -102,12 +99,10 @@ Result<> Memory::save(SavedMemory& saved, image::Snapshot& snapshot) {
 }
 
 Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
-  const std::vector<MappableFile> files = TRY(open_files(saved, source));
-
   Builder builder(host_, map_);
   Address previous_end = 0;
   for (const SavedRegion& entry : saved.regions()) {
-    if (entry.file() > files.size()) return damaged();
+    if (std::cmp_greater(entry.file(), saved.files_size())) return damaged();
     const Address start = previous_end + entry.gap() * page_bytes;
     Region region{{start, start + entry.size() * page_bytes}, static_cast<int>(entry.protection())};
     if (start < std::max(previous_end, user_range.start) || region.range.end <= start ||
@@ -116,13 +111,12 @@ Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
     }
     previous_end = region.range.end;
 
-    int fd = -1;
+    MappableFile file;
     if (entry.file() != 0) {
-      const MappableFile& file = files[entry.file() - 1];
+      file = TRY(open_file(saved.files(static_cast<int>(entry.file() - 1)), source));
       region.file = FileView{file.id, file.content.size, entry.file_offset() * page_bytes};
-      fd = file.content.fd;
     }
-    builder.add(region, fd, entry.has_pages());
+    builder.add(region, file.content.fd, entry.has_pages());
   }
 
   TRY(pages_.restore(saved.pages(), source));
@@ -134,8 +128,8 @@ Result<> Memory::copy_from(Memory& original, const FileFinder& find_file) {
   const std::vector<Range> own_pages = TRY(original.pages_.list_own());
   Builder builder(host_, map_);
   for (const auto& [start, region] : original.map_.regions()) {
-    const int file = region.file ? TRY(find_file(region.file->id)).fd : -1;
-    builder.add(region, file, image::overlaps_any(own_pages, region.range));
+    const auto file = region.file ? TRY(find_file(region.file->id)) : image::PinnedFile{};
+    builder.add(region, file.fd, image::overlaps_any(own_pages, region.range));
   }
   HostPages from = original.pages_.access();
   HostPages to(host_, map_);

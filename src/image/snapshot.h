@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 #include <utility>
@@ -43,6 +44,8 @@ struct Snapshot {
 struct PinnedFile {
   int fd = -1;
   std::uint64_t size = 0;
+  /// If set, the descriptor is open only for as long as this is kept.
+  std::shared_ptr<const void> loan;
 };
 
 /// What a checkpoint reaches, for a restore. Calls block, and are made off the loop.

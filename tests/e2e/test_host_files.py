@@ -56,6 +56,37 @@ def test_a_program_that_closes_them_may_read_more_than_its_node_has_descriptors(
     assert open_all(cramped, host_folder, "closes")[:2] == (600, "ENOENT")
 
 
+# It opens and maps 80 files, and reads them all when it is told to.
+HOLDER = """
+import mmap, os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+numbers = range(first := int(sys.argv[2]), first + 80)
+files = [os.open(f"{sys.argv[1]}/{number}", os.O_RDONLY) for number in numbers]
+views = [mmap.mmap(file, 8, mmap.MAP_PRIVATE) for file in files]
+print("open", flush=True)
+signal.sigwait([signal.SIGUSR1])
+if os.fork() == 0:
+    found = [int(view[:]) for view in views], [int(os.pread(file, 8, 0)) for file in files]
+    print(found == (list(numbers),) * 2)
+"""
+
+
+def test_a_node_holds_and_restores_more_files_than_it_has_descriptors(cramped, host_folder):
+    make_files(host_folder, 640, 8)
+    names = [f"holder-{first}" for first in range(0, 640, 80)]
+    for name in names:
+        cramped.run("run", "--detach", "--name", name, "--", "python3", "-Sc", HOLDER, host_folder,
+                    name.split("-")[1])
+        cramped.wait_for_lines(name, 1)
+
+    cramped.run("down")
+    cramped.run("up")
+    cramped.run("kill", "--yes", "--signal", "USR1", *names)
+    cramped.run("wait", *names)
+
+    assert {cramped.run("logs", name).stdout for name in names} == {"open\nTrue\n"}
+
+
 def test_only_those_that_are_open_must_fit_in_memory(lone, host_folder):
     make_files(host_folder, 3, 100 << 20)
 

@@ -35,9 +35,28 @@ TEST(Pins, AStoreThroughASharedMappingShowsInTheNextPin) {
     const auto first = pins.pin(file.get()).value();
     EXPECT_EQ(pins.pin(file.get()).value(), first);
     *view = 'b';
-    EXPECT_EQ(read_at(pins.pin(file.get()).value()->fd.get(), 0, 1).value(), "b");
+    EXPECT_EQ(pins.pin(file.get()).value()->content->read(0, 1), "b");
     ::munmap(view, 1);
   }
+}
+
+TEST(SealedFile, OneThatHasGivenUpItsDescriptorKeepsItsBytesAndAnyLoan) {
+  const auto pool = std::make_shared<SealedFile::Pool>(1);
+  const auto make = [&](std::string_view bytes) {
+    Fd fd = make_memfd().value();
+    write_all(fd.get(), bytes).value();
+    return SealedFile::seal(pool, std::move(fd), bytes.size()).value();
+  };
+  const auto tour = make("tour");
+  const image::PinnedFile lent = tour->open().value();
+
+  const auto empty = make("");
+
+  EXPECT_EQ(read_at(lent.fd, 0, 9).value(), "tour");
+  EXPECT_EQ(tour->read(1, 9), "our");
+  EXPECT_EQ(read_at(tour->open().value().fd, 0, 9).value(), "tour");
+  EXPECT_EQ(empty->read(0, 9), "");
+  EXPECT_EQ(read_at(empty->open().value().fd, 0, 9).value(), "");
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/invariant.h"
 #include "host/query.h"
 #include "outside/uploads.h"
 
@@ -101,12 +100,11 @@ void LocalReader::answer_when_stored(CallId id, calls::Outcome outcome,
 bool LocalReader::read_input(CallId id, std::uint64_t offset) {
   const auto stored = files_.find(outside::stored_input(spec_));
   if (stored == files_.end()) return false;
-  facilities_.reader.compute([pin = stored->second.pin,
-                              offset] { return read_at(pin->fd.get(), offset, input_piece_bytes); },
-                             lifetime_.guard([this, id](Result<std::string> bytes) {
-                               INVARIANT(bytes.has_value());  // It is in memory.
-                               events_.answer(id, outcome_of(std::move(*bytes)), nullptr);
-                             }));
+  facilities_.reader.compute(
+      [pin = stored->second.pin, offset] { return pin->content->read(offset, input_piece_bytes); },
+      lifetime_.guard([this, id](std::string bytes) {
+        events_.answer(id, outcome_of(std::move(bytes)), nullptr);
+      }));
   return true;
 }
 

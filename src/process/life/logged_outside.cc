@@ -121,6 +121,14 @@ bool LoggedOutside::read_lease_is_fresh(const std::string& server, std::uint64_t
   return entry != nullptr && !entry->observed().empty();
 }
 
+image::PinnedFile LoggedOutside::pinned(FileId file) const {
+  const Pin& pin = *files_.at(file).pin;
+  Result<image::PinnedFile> opened = pin.content->open();
+  if (opened) return std::move(*opened);
+  events_.on_lost(opened.error().message);
+  return {.size = pin.size};
+}
+
 outside::LoanTerms LoggedOutside::lend() {
   streams_.on_loan();
   outside::LoanTerms terms = clocks_.lend();

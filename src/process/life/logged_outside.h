@@ -26,6 +26,8 @@ class LoggedOutside final : public outside::Outside {
     std::function<std::uint64_t()> resident_bytes;
     /// A program that an upgrade has started is about to record its first lasting change.
     std::function<void()> on_first_change;
+    /// The host has failed it, and nothing that the program does next may count.
+    std::function<void(std::string)> on_lost;
   };
 
   LoggedOutside(Facilities& facilities, Uploads& uploads, const History& history,
@@ -133,9 +135,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] bool has_room_to_abandon() const override { return calls_.has_room_to_abandon(); }
   void close(HandleId handle) override { calls_.close(handle); }
   void expect_late_writes(HandleId handle) override { takes_.on_change_for(handle); }
-  [[nodiscard]] image::PinnedFile pinned(FileId file) const override {
-    return files_.at(file).pin->file();
-  }
+  [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override {
     return streams_.append(stream, bytes, false);

@@ -59,8 +59,7 @@ std::uint64_t PinQuota::bytes_max() const {
 }
 
 Result<> PinQuota::check(Load load, std::uint64_t size) const {
-  // So it never has more than it leaves to its neighbours.
-  if (load.files >= std::max(assured_files, pins_.files_left())) {
+  if (load.files >= std::max(assured_files, pins_.share())) {
     return fail(ENFILE,
                 "it has {} host files open or mapped, and its node can spare no more descriptors. "
                 "Raise the node's limit on open files, or use --bundle or --mount",

@@ -10,8 +10,8 @@
 
 namespace perdure::process {
 
-/// Bounds the host files that one life keeps pinned. Each costs its node a descriptor, and its size
-/// in memory. One that the program has closed still counts until the next checkpoint.
+/// Bounds the host files that one life keeps pinned. Each costs its node a descriptor or a mapping,
+/// and its size in memory. One that the program has closed still counts until the next checkpoint.
 class PinQuota {
  public:
   PinQuota(const Pins& pins, const History& history, PinnedFiles& files)

@@ -34,7 +34,7 @@ class StoreSource final : public image::Source {
   Result<image::PinnedFile> file(FileId id) override {
     const auto found = files_.find(id);
     if (found == files_.end()) return fail(EIO, "the checkpoint lacks file {}", id.hex());
-    return found->second.pin->file();
+    return found->second.pin->content->open();
   }
 
  private:

@@ -7,23 +7,20 @@
 #include <mutex>
 
 #include "base/fd.h"
-#include "image/snapshot.h"
 #include "process/history/record.pb.h"
+#include "process/pins/sealed_file.h"
 #include "store/store.h"
 
 namespace perdure::process {
 
 inline constexpr std::uint64_t pinned_bytes_max = std::uint64_t{2} << 30;
 
-/// One file's content, in a sealed memfd that every process here maps.
+/// One file's content, which every process here maps.
 struct Pin {
   FileId id;
   std::uint64_t size = 0;
-  Fd fd;
-  /// Shared by all the pins of a node, which counts them by it.
-  std::shared_ptr<const void> tally;
+  std::unique_ptr<SealedFile> content;
 
-  [[nodiscard]] image::PinnedFile file() const { return {fd.get(), size}; }
   [[nodiscard]] FileRef ref() const;
 };
 
@@ -41,8 +38,8 @@ class Pins {
   Result<std::shared_ptr<const Pin>> pin(int fd, std::uint64_t bytes_max = UINT64_MAX);
   /// Reads back a file that a record names. Blocks.
   Result<std::shared_ptr<const Pin>> load(const FileRef& file);
-  /// What is unused of the pins' share of the node's descriptors.
-  [[nodiscard]] std::size_t files_left() const;
+  /// How many one process may have. It is no more than it leaves to its neighbours.
+  [[nodiscard]] std::size_t share() const;
 
  private:
   /// Device, inode, size and the times of the last changes.
@@ -55,11 +52,10 @@ class Pins {
   };
 
   /// Seals a filled memfd, and returns the node's one copy of its content.
-  Result<std::shared_ptr<const Pin>> keep(Pin pin);
+  Result<std::shared_ptr<const Pin>> keep(FileId id, Fd fd, std::uint64_t size);
 
   store::Store& store_;
-  std::size_t files_max_;
-  std::shared_ptr<const void> tally_ = std::make_shared<char>();
+  std::shared_ptr<SealedFile::Pool> pool_;
   /// Held throughout a load, as a restart asks for the same libraries on every thread.
   std::mutex loading_;
   std::mutex mutex_;
