@@ -21,4 +21,6 @@ formats rise, to 4 in SQLite and 3 in Redis. A queue server of release 0.1.0 kee
 **Failed attempts.** None. Having the farewell repeat the dequeue and enqueue its message was rejected: it would have to send the handle's
 earlier writes too, and a parked process's log does not say which calls were dequeues.
 
-**Second reader.** None yet.
+**Second reader.** A tester ended collected, uncollected and passed-over dequeues by a kill, a pause and a kill, `--replace`, a crash, upgrades and a purge, on SQLite
+and Redis. Those held. But a call that was closed unread lost its message to a kill, since the libraries collected it in order to enqueue it again. They now leave it to the node,
+with `perdure_give_back` (`test_a_kill_returns_a_message_that_was_being_given_back`). Python still enqueues it if a handler raises in the instant between its collecting a result and returning it.

@@ -77,7 +77,7 @@ class Handle {
   }
 
   /// `decode` turns a successful reply into the call's value. `give_back` gets that reply instead
-  /// if the call is destroyed before `wait` has given it.
+  /// if the call is destroyed before `wait` has given it, unless the runtime can give it back.
   template <typename T>
   Call<T> start(const Request& request, std::function<T(Reply)> decode,
                 std::function<void(const Reply&)> give_back = {}) const;
@@ -198,7 +198,7 @@ class [[nodiscard]] Call {
   }
   ~Call() {
     if (may_wait_for_ever_) cancel();
-    if (!in_flight()) return;
+    if (!in_flight() || (give_back_ && perdure_give_back(number_) == 0)) return;
     if (const Expected<Reply> reply = finish({}); reply && give_back_) give_back_(*reply);
   }
 

@@ -103,6 +103,10 @@ int perdure_collect(struct perdure_result* results, size_t capacity, void* buffe
  * waits does so after a second without an answer, and any message that it has got goes back. */
 int perdure_cancel(int64_t call);
 
+/* Waits for the result of a take or a dequeue. If that is a message, it returns to its place in its
+ * queue and the call ends. Otherwise -ENOMSG, and the result is kept. */
+int perdure_give_back(int64_t call);
+
 /* Appends to one of this process's journals, whole or not at all. Returns a call whose result,
  * (the journal's new end), arrives once the bytes are durable. */
 int64_t perdure_journal_start(const char* stream, const void* data, size_t size);

@@ -152,7 +152,8 @@ class Call(Generic[T]):
         """
         if not self.in_flight:
             raise CallError(errno.EALREADY, "the call's outcome has been given already")
-        self._collect(timeout, self._may_wait_for_ever)
+        # A handler that raises should find a message still with the runtime.
+        self._collect(timeout, self._may_wait_for_ever or self._give_back is not None)
         result = self._receiver.result
         # No handler runs between the mark and the raise or the return.
         if result.error != 0:
@@ -201,6 +202,9 @@ class Call(Generic[T]):
         try:
             if self._may_wait_for_ever:
                 self.cancel()
+            if self._give_back is not None and _library.give_back(self._number) == 0:
+                self._is_given = True
+                return
             self._collect(None, False)
         except CallError:
             pass
@@ -267,7 +271,8 @@ class Handle:
               give_back: Callable[[T], object] | None = None) -> Call[T]:
         """Starts any operation of ops.h. `decode` turns a successful reply into its value.
 
-        `give_back` gets that value if the call is closed before `wait` has given it.
+        `give_back` gets that value if the call is closed before `wait` has given it, unless the
+        runtime can give it back.
         """
         request, _texts = self._request(code, numbers, strings, tag)
         call = Call(0, decode, self, bool(code & _library.WAIT_BIT), give_back)

@@ -65,6 +65,10 @@ int perdure_collect(struct perdure_result* results, size_t capacity, void* buffe
 
 int perdure_cancel(int64_t call) { return (int)trap(PERDURE_SYS_CANCEL, call, 0, 0, 0, 0, 0); }
 
+int perdure_give_back(int64_t call) {
+  return (int)trap(PERDURE_SYS_GIVE_BACK, call, 0, 0, 0, 0, 0);
+}
+
 int64_t perdure_journal_start(const char* stream, const void* data, size_t size) {
   return trap(PERDURE_SYS_JOURNAL_START, (long)stream, (long)data, (long)size, 0, 0, 0);
 }

@@ -57,6 +57,13 @@ void Requests::on_reported(CallId call) {
   }
 }
 
+Result<CallId> Requests::give_back(CallId call) {
+  const CallId back = TRY(outside_.give_back(call));
+  ready_.erase(call);
+  requests_.erase(call);
+  return back;
+}
+
 void Requests::abandon(int owner) {
   for (const auto& [call, request] : std::exchange(requests_, {})) {
     if (request.owner != owner) {

@@ -50,6 +50,8 @@ class Requests {
   void cancel(CallId call);
   /// The program has been given the call's result. An outcome ends the request; a timeout does not.
   void on_reported(CallId call);
+  /// As Outside::give_back, and that ends the request.
+  Result<CallId> give_back(CallId call);
   /// Nobody will take these results. The calls themselves still run.
   void abandon(int owner);
 

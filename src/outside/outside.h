@@ -161,6 +161,9 @@ class Outside {
   virtual void forget(CallId call) = 0;
   /// The same, for an answer that the program was never given. A message goes back to its queue.
   virtual void abandon(CallId call) { forget(call); }
+  /// Returns the message that the call has got to its queue, by a call of its own, and drops the
+  /// answer. ENOMSG if it has none to return.
+  virtual Result<CallId> give_back(CallId /*call*/) { return fail(ENOMSG); }
   /// A call that nobody waits for keeps its place among `calls_max` until it is answered.
   [[nodiscard]] virtual bool has_room_to_abandon() const { return true; }
   /// Closes the handle behind its calls, without waiting.

@@ -101,6 +101,22 @@ jobs.dequeue()
     assert drain(lone) == [(1, "tour")]
 
 
+def test_a_kill_returns_a_message_that_was_being_given_back(lone):
+    start(lone, """
+jobs.enqueue("tour")
+call = jobs.start_dequeue()
+jobs.length()
+hold()
+call.close()
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for("program", lambda process: "queue-0" in (process.get("waiting_for") or ""))
+        lone.run("pause", "program")
+    lone.run("kill", "program")
+    assert drain(lone) == [(1, "tour")]
+
+
 def test_the_log_of_a_parked_process_tells_what_it_was_given(lone):
     start(lone, """
 import mmap

@@ -100,7 +100,7 @@ TEST(Queue, ADequeueWithATimeoutGetsWhatIsThereOrComesInTime) {
 
 TEST(Queue, ADroppedCallGivesItsMessageBackEvenToALaterOne) {
   const Queue queue = open_queue("dropped");
-  queue.enqueue("job").value();
+  const std::int64_t id = queue.enqueue("job").value();
   std::optional take(queue.start_take());
   EXPECT_EQ(queue.length().value().taken, 1);
   std::optional dequeue(queue.start_dequeue());
@@ -109,7 +109,9 @@ TEST(Queue, ADroppedCallGivesItsMessageBackEvenToALaterOne) {
   EXPECT_EQ(queue.length().value().taken, 0);
   dequeue.reset();
 
-  EXPECT_EQ(queue.try_dequeue().value().body(), "job");
+  const perdure::Message message = queue.try_dequeue().value();
+  EXPECT_EQ(message.body(), "job");
+  EXPECT_EQ(message.id(), id);
 }
 
 TEST(Call, ATimeoutGivesUpTheWaitButNotTheCall) {

@@ -191,22 +191,30 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   takes_.on_answered(call, outcome);
   release_held(call.handle);
   if (!call.forgotten) return announce(call.id);
-  give_back(call);
+  undo(call, false);
   const std::optional<HandleId> unwanted = call.answer.opened;
   table_->erase(call.id);
   if (unwanted) close(*unwanted);
 }
 
-void LoggedCalls::give_back(const Call& call) {
-  if (is_old_emulation_ || !call.has_message()) return;
+std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
+  if (is_old_emulation_ || !call.has_message()) return std::nullopt;
   // A close lets go of what was taken.
-  if (call.is_take() && !table_->handles().contains(call.handle)) return;
+  if (call.is_take() && !table_->handles().contains(call.handle)) return std::nullopt;
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
   CallPtr back = table_->prepare(spare, undoing_of(call));
-  back->forgotten = true;
-  start(std::move(back));
+  back->forgotten = !is_awaited;
+  const CallId id = start(std::move(back));
   close(spare);
+  return id;
+}
+
+Result<CallId> LoggedCalls::give_back(CallId id) {
+  const std::optional<CallId> back = undo(*table_->find(id), true);
+  if (!back) return fail(ENOMSG);
+  table_->erase(id);
+  return *back;
 }
 
 void LoggedCalls::announce(CallId id) {
@@ -263,7 +271,7 @@ void LoggedCalls::claim(CallId id) {
 void LoggedCalls::abandon(CallId id) {
   const Call* call = table_->find(id);
   if (call == nullptr || !call->has_message()) return forget(id);
-  give_back(*call);
+  undo(*call, false);
   table_->erase(id);
 }
 

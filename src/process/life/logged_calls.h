@@ -43,6 +43,7 @@ class LoggedCalls {
   void cancel(CallId id);
   void forget(CallId id);
   void abandon(CallId id);
+  Result<CallId> give_back(CallId id);
   [[nodiscard]] bool has_room_to_abandon() const;
   void close(HandleId handle);
   /// For a program that has ended: withdraws its calls that could wait for ever.
@@ -85,7 +86,7 @@ class LoggedCalls {
   /// Drops a dequeue whose message the program has been given.
   void claim(CallId id);
   /// Returns to its queue any message that the call has got.
-  void give_back(const Call& call);
+  std::optional<CallId> undo(const Call& call, bool is_awaited);
   void announce(CallId id);
 
   const History& history_;
