@@ -2,6 +2,8 @@
 
 #include <sys/file.h>
 
+#include <thread>
+
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -304,6 +306,21 @@ TEST_F(HoldersChange, ThatHadSetOnlyTheFilesTimeIsMadeUnlessThatTimeIsLater) {
     stop();
     restart();
   }
+}
+
+TEST_F(HoldersChange, ThatEmptiedALargeFileAsTheServerDiedIsNotTakenForAnothers) {
+  put("plan", std::string(8 << 20, 'x'));
+  const Handle plan = open("plan");
+  die_in(plan, PERDURE_OP_TRUNCATE, {0}, {""});
+  put("plan", "");
+  // However long that took here.
+  std::filesystem::last_write_time(files() / "plan",
+                                   std::filesystem::last_write_time(folder() / "applied") + 20ms);
+  std::this_thread::sleep_for(20ms);
+  wait_for_file_clock();
+  restart();
+
+  EXPECT_EQ(call(plan, PERDURE_OP_WRITE, {0}, {"new"}).error(), 0);
 }
 
 TEST_F(HoldersChange, IsNotMadeInALockedFileThatAnotherHasWrittenElsewhere) {

@@ -55,8 +55,11 @@ bool follows_holder(const Intent& last, const Status& status, const Progress::Fo
   if (!is_under_lock(last)) return false;
   const std::int64_t modified = to_ns(status.stx_mtime);
   const std::int64_t called = last.caller().locked_at_ns();
-  return modified - commit_ns > called ||
-         (is_on_own_disk(status, progress) && modified > to_ns(progress.status.stx_mtime));
+  // A kill can come before that mark, and emptying a large file takes long.
+  const bool is_emptied =
+      last.kind() == Intent::TRUNCATE && last.offset() == 0 && status.stx_size == 0;
+  return modified - commit_ns > called || (!is_emptied && is_on_own_disk(status, progress) &&
+                                           modified > to_ns(progress.status.stx_mtime));
 }
 
 }  // namespace

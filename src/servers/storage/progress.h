@@ -53,8 +53,9 @@ class Progress {
   /// Also ends a redo.
   void note_applied(std::int64_t number, std::span<const TimesLeft> times);
   void note_named(std::int64_t number);
-  /// Gives the file a time that is no earlier than those of the changes just made.
-  void touch() { std::ignore = write(); }
+  /// Gives the file a time that is no earlier than those of the changes just made. Any thread may
+  /// call this.
+  void touch() const { ::futimens(file_.get(), nullptr); }
   /// Any thread may call this.
   void note_synced(std::int64_t number);
   /// A redo changes the times of files, which after a crash must not be taken for another

@@ -1,0 +1,18 @@
+# A plain kill of the storage server failed a lock holder's write
+
+**How it showed.** The server was killed as it emptied a large file for a lock's holder. The holder's next write got `EIO`, and the file stayed empty. No other program was there.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A time later than that of the file `applied` is taken for another program's. But a large file is cut and synced on another thread, after the last write to `applied`.
+
+**Fix.** That thread gives `applied` a new time before it syncs. And a file that is empty, as its holder asked, counts as another's only if its time is 2 s later than the call.
+
+**Test.** `HoldersChange.ThatEmptiedALargeFileAsTheServerDiedIsNotTakenForAnothers`, which failed without the fix.
+
+**Cost.** A program of the host that empties the same file within those 2 s is not noticed. A kill within the system call that cuts 4 MiB or more off a file, and leaves some bytes, still gives the holder `EIO`:
+another's write in place would look the same. The tester also saw `EIO` in 3 of about 2,100 random kills with a tiny file. That was not reproduced, and this fix does not explain it.
+
+**Failed attempts.** None.
+
+**Second reader.** Nobody has tried to break it yet.
