@@ -82,3 +82,20 @@ Someone who wrote none of them read every change to a test or checker rule since
 A line beside defect 11 had changed, and `patch` used fuzz to put it four lines earlier, where the disconnection that
 follows undid it. Refreshed, it breaks P9 and P10 again. `plant.py` now allows no fuzz, and `test_patches.py` fails as soon as
 a patch is out of date.
+
+## The planted defects after the path of a call was rebuilt
+
+At `d0e4857` all 13 applied with no fuzz and built, and the checker named a property that each lists. The five scenarios passed without a
+defect. That is one run of each, at a load of about 60 to 100. They were built in a checkout, and judged by `plant.py`'s own function.
+
+## A search for what the rebuild left unused
+
+`perdure` was built with `-O0 -ffunction-sections` and linked with `--gc-sections`. We compared its functions and its messages' accessors with
+those of the objects, and searched the headers by name for inline functions and options. A branch that can never be taken would not show.
+
+| Not reached in `perdure` | Verdict |
+|---|---|
+| `BlockingClient::close` | Removed. Only a test called it |
+| `sqlite::Database::last_row_id`, `kit::digest_of` | Kept. Release 0.1.0 installed them for the authors of servers |
+| `serving::main`, `read_audit` and the audit's fields | Kept. They are for other programs |
+| `set_patience`, the strands' `slow_jobs`, `ShardStatus.committed`, and a few options of timing and size | Kept. Tests steer or observe working code with them |
