@@ -35,7 +35,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
 | `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
 | `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [still open](bug-large-checkpoints-starve.md) |
-| `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, which is not mended. That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge does not ask whether that came after `down` |
+| `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, [since mended](bug-judge-blames-down-for-a-move.md). That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge did not ask whether that came after `down` |
 | `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
 
 ## How the check was adapted
