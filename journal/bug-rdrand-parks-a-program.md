@@ -1,0 +1,26 @@
+# A program that uses `rdrand` unasked is parked at its first replay
+
+**How it showed.** A program printed a number from `rdrand` without asking `cpuid`. After a crash its replay printed another, and it was parked. It repeats nothing.
+
+**Found by.** The review of release 0.1.0.
+
+**Cause.** A replay needs every input in the log. Linux can make `cpuid` and `rdtsc` fault for one process, but has no such switch for `rdrand`. So the node
+never learns that it ran, or what it gave.
+
+**Still open.** Once the program has shown output that depends on such a number, nothing can repair it: the number is in no log, and what was shown cannot be taken back.
+So a fix must act before the instruction runs. These ways were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Patch each `rdrand` into an instruction that faults | It cannot reach generated code, or code that cannot be decoded for sure. It changes the code of libraries that ask `cpuid` first, and one that hashes its own code would fail |
+| Bar the pages that may hold one, as for `rdtsc` | There is no trap to turn on when such a page is reached. The program would be stepped through it, or would need a checkpoint before each later output |
+| Keep no log for a program whose file has the instruction | That misses libraries and generated code, and slows the programs that do ask `cpuid` first, such as those linked statically with OpenSSL |
+| Keep no log for any program | That is `--parallel`, which avoids the bug at the cost of a checkpoint for each output |
+
+Only the last covers every program, and a user can choose it.
+
+**Test.** `tests/known_issues/rdrand-parks-a-program.py`.
+
+**Failed attempts.** None was made.
+
+**Second reader.** None.
