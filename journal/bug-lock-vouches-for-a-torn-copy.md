@@ -14,4 +14,6 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester connected to a quiet database in WAL mode, which the host then checkpointed. The first query laid the new log over the old copy, and gave a
+sum that never was. So a lock now also asks the host whether the file has been written since its `open`, which costs a call
+(`test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written`). By reading, a checkpoint between SQLite's lock and its `open` of the log can still do that.

@@ -1,6 +1,7 @@
 """The host files that a program holds cost its node descriptors and memory, so they are bounded."""
 
 import fcntl
+import os
 
 import pytest
 from payments import neighbours
@@ -105,3 +106,31 @@ def test_no_lock_vouches_for_a_copy_made_under_a_writers_lock(lone, host_folder,
         assert "No locks available" in lone.refusal(*reader)
         getattr(fcntl, way)(prices, fcntl.LOCK_SH)
         lone.run(*reader)
+
+
+LATE_LOCKER = """
+import errno, fcntl, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+files = [open(f"{sys.argv[1]}/{number}") for number in range(3)]
+print("open", flush=True)
+signal.sigwait([signal.SIGUSR1])
+for lock in fcntl.flock, fcntl.lockf:
+    for file in files:
+        try: print(lock(file, fcntl.LOCK_SH) or "locked")
+        except OSError as error: print(errno.errorcode[error.errno])
+"""
+
+
+def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, host_folder):
+    make_files(host_folder, 4, 8)
+    os.utime(host_folder / "0", (0, 0))
+    lone.run("run", "--detach", "--name", "reader", "--", "python3", "-Sc", LATE_LOCKER,
+             host_folder)
+    lone.wait_for_lines("reader", 1)
+
+    (host_folder / "0").write_text("written.")
+    (host_folder / "3").rename(host_folder / "1")
+    lone.run("kill", "--signal", "USR1", "reader")
+
+    lone.run("wait", "reader")
+    assert lone.run("logs", "reader").stdout.split()[1:] == ["ENOLCK", "locked", "locked"] * 2

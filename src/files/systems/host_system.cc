@@ -1,6 +1,7 @@
 #include "files/systems/host_system.h"
 
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/file.h"
@@ -96,6 +97,13 @@ class HostFile final : public NamedFile {
   /// A shared lock would vouch for the copy.
   [[nodiscard]] bool lockable() const override { return !may_be_torn_; }
 
+  Result<> lock(Memo& memo, int operation) override {
+    return (operation & LOCK_UN) != 0 ? Result<>{} : check_unchanged(memo);
+  }
+  Result<> lock_records(const Caller& caller, LockRange range, bool) override {
+    return range.type == F_UNLCK ? Result<>{} : check_unchanged(caller.memo);
+  }
+
   Result<> refresh_path(Memo& memo) override {
     if (!anchors_paths() || services().mounts.is_above_a_point(path().text())) return {};
     const calls::Outcome& outcome = TRY(ask(memo, host::query_stat, ""))->outcome;
@@ -131,6 +139,17 @@ class HostFile final : public NamedFile {
   Result<const outside::Answer*> ask(Memo& memo, std::uint32_t query, std::string_view after) {
     const std::string& text = path().text();
     return ask_host(services(), memo, query, text, is_folder(), 0, after, {text.size(), identity_});
+  }
+
+  /// ENOLCK if the host's file has been written since it was pinned. One that has been replaced,
+  /// or that is on another machine, is another file.
+  Result<> check_unchanged(Memo& memo) {
+    if (!pinned_ || is_uploaded() || services().is_old_emulation()) return {};
+    const calls::Outcome& outcome = TRY(ask(memo, host::query_stat, ""))->outcome;
+    if (outcome.error() != 0) return {};
+    const Status now = TRY(parse_host_status(outcome));
+    const bool has_changed = now.modified != first_status().modified;
+    return is(now) && has_changed ? fail(ENOLCK) : Result<>{};
   }
 
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
