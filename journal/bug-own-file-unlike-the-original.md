@@ -16,4 +16,5 @@ is what the interpreter gets. Two runs or upgrades that differ only there are st
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester found that `run LINK/../plan` started another program than Linux does, since the dots were dropped before the link was followed. That is mended for
+the program, `PATH`, `--bundle` and `--dir` (`test_dots_after_a_link_lead_where_they_do_on_linux`).

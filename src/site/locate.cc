@@ -2,6 +2,7 @@
 
 #include <pwd.h>
 
+#include "host/dots.h"
 #include "site/layout.h"
 #include "site/site_file.h"
 #include "site/start.h"
@@ -46,7 +47,7 @@ Result<Path> Location::site_file() const {
   std::error_code error;
   const Path absolute = std::filesystem::absolute(path, error);
   if (error) return fail(error.value(), "cannot find {}: {}", path.string(), error.message());
-  return absolute.lexically_normal();
+  return host::without_dots(absolute);
 }
 
 Result<Site> find_site(const Location& location) {

@@ -32,6 +32,15 @@ def test_a_script_keeps_the_name_of_its_link_which_leads_to_it(lone):
     assert lone.run("run", link).stdout == f"{link}\n{script}\nsymbolic link\n"
 
 
+def test_dots_after_a_link_lead_where_they_do_on_linux(lone):
+    (lone.work / "release" / "etc").mkdir(parents=True)
+    (lone.work / "current").symlink_to("release/etc")
+    write_script(lone.work / "plan", "echo old")
+    write_script(lone.work / "release" / "plan", "echo new")
+
+    assert lone.run("run", "current/../plan").stdout == "new\n"
+
+
 OPENER = """
 import os, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

@@ -11,6 +11,7 @@
 #include "base/seconds.h"
 #include "cli/processes/bundles.h"
 #include "cli/processes/temporary_folders.h"
+#include "host/dots.h"
 #include "host/private_links.h"
 #include "outside/variables.h"
 #include "process/pins/pins.h"
@@ -26,13 +27,13 @@ constexpr const char* default_path = "/usr/local/bin:/usr/bin:/bin";
 
 Result<Path> find_program(const std::string& name) {
   std::error_code ignored;
-  if (name.contains('/')) return fs::absolute(name, ignored).lexically_normal();
+  if (name.contains('/')) return host::without_dots(fs::absolute(name, ignored));
   const char* search = std::getenv("PATH");
   for (const auto folder :
        std::views::split(std::string_view(search ? search : default_path), ':')) {
     const Path candidate = fs::absolute(Path(folder.begin(), folder.end()) / name, ignored);
     if (fs::is_regular_file(candidate, ignored) && ::access(candidate.c_str(), X_OK) == 0) {
-      return candidate.lexically_normal();
+      return host::without_dots(candidate);
     }
   }
   return fail(ENOENT, "no program named '{}' is on PATH{}", name,
@@ -162,7 +163,7 @@ Result<> add_bundles(Program& program, const RunSpecOptions& options, const site
   std::vector<Path> folders;
   for (const std::string& given : options.bundles) {
     std::error_code error;
-    const std::string folder = normal(fs::absolute(given, error));
+    const std::string folder = host::without_dots(fs::absolute(given, error));
     if (error || folder == "/")
       return fail(EINVAL, "--bundle '{}' must name a folder below /", given);
     for (const std::string& mount : options.mounts) {
