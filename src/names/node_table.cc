@@ -1,6 +1,7 @@
 #include "names/node_table.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "names/beacon.h"
 #include "names/feed.h"
@@ -18,6 +19,18 @@ constexpr Duration patience_per_server = 200us;
 constexpr Duration save_delay = 500ms;
 /// Enough that some are up, and have a table.
 constexpr std::size_t lenders_max = 9;
+/// Lenders that are too few for so many rounds give way to others.
+constexpr int rounds_per_choice = 5;
+
+/// Nothing in another site's table does.
+bool supersedes(const Entry& entry, const Entry& earlier) {
+  if (entry.binding() < earlier.binding()) return false;
+  if (entry.binding() > earlier.binding()) {
+    return std::ranges::count(entry.former_volumes(), earlier.volume()) > 0;
+  }
+  return entry.volume() == earlier.volume() &&
+         entry.position().incarnation() > earlier.position().incarnation();
+}
 
 class NodeTable final : public Subscriber {
  public:
@@ -32,15 +45,17 @@ class NodeTable final : public Subscriber {
         saver_(loop, kept_, save_delay, std::move(cached.save)),
         live_(subscribe(loop, network, std::move(replicas),
                         std::bind_front(&NodeTable::on_live_change, this))),
-        patience_(loop.after(replica_patience + patience_per_server * cached.entries.size(),
-                             [this] { stand_in(); })) {
+        was_lost_(cached.entries.empty()) {
     for (const Entry& entry : cached.entries) kept_.merge(entry, 0);
     recall_.set_complete();
+    look_later();
   }
 
   [[nodiscard]] const Entry* find(const std::string& name) const override {
     const Entry* live = live_->find(name);
-    return live == nullptr && stands_in_ ? kept_.find(name) : live;
+    const Entry* kept = kept_.find(name);
+    if (live == nullptr) return stands_in_ ? kept : nullptr;
+    return kept != nullptr && supersedes(*kept, *live) ? kept : live;
   }
   [[nodiscard]] bool complete() const override { return live_->complete(); }
   [[nodiscard]] bool is_current() const override { return live_->is_current(); }
@@ -58,32 +73,50 @@ class NodeTable final : public Subscriber {
 
  private:
   void on_live_change(const std::vector<std::string>& names) {
-    patience_ = {};
-    if (live_->complete()) borrowing_.clear();
+    has_heard_replica_ = true;
+    if (live_->complete()) was_lost_ = false;
     for (const std::string& name : names) kept_.merge(*live_->find(name), 0);
     if (!names.empty()) saver_.save_soon();
     on_change_(names);
   }
 
-  void stand_in() {
-    stands_in_ = true;
-    if (kept_.rows().empty()) borrow();
-    on_change_(kept_.take_changes());
+  void look_later() {
+    timer_ = loop_.after(replica_patience + patience_per_server * kept_.rows().size(), [this] {
+      look_later();
+      if (live_->is_current()) return borrowing_.reset();
+      if (!borrowing_ || borrowing_->is_done() || ++rounds_ % rounds_per_choice == 0) borrow();
+    });
   }
 
-  /// The table was lost, so other nodes' copies stand in.
+  /// A server may have been replaced while this node was away, and its original may wake. With no
+  /// replica to say so, other nodes must.
   void borrow() {
     const std::size_t first = static_cast<std::uint32_t>(loop_.random());
-    for (std::size_t index = 0; index < std::min(nodes_.size(), lenders_max); ++index) {
-      borrowing_.push_back(std::make_unique<Recall>(
-          loop_, network_, std::vector{nodes_[(first + index) % nodes_.size()]},
-          [this](const Batch& batch) {
-            for (const Entry& entry : batch.entries()) kept_.learn(entry);
-            if (!kept_.has_changes()) return;
-            saver_.save_soon();
-            on_change_(kept_.take_changes());
-          }));
+    std::vector<io::Address> lenders(std::min(nodes_.size(), lenders_max));
+    for (std::size_t index = 0; index < lenders.size(); ++index) {
+      lenders[index] = nodes_[(first + index) % nodes_.size()];
     }
+    borrowing_.emplace(loop_, network_, lenders, std::bind_front(&NodeTable::on_borrowed, this));
+    on_borrowed({});
+  }
+
+  void on_borrowed(const Batch& batch) {
+    std::vector<std::string> news;
+    for (Entry entry : batch.entries()) {
+      const Entry* kept = kept_.find(entry.name());
+      if (kept == nullptr ? !was_lost_ : !supersedes(entry, *kept)) continue;
+      // So it is dialled until a replica says otherwise.
+      entry.set_running(true);
+      kept_.merge(entry, 0);
+      news.push_back(entry.name());
+    }
+    if (!news.empty()) saver_.save_soon();
+    if (!stands_in_ && !has_heard_replica_ && borrowing_->is_done()) {
+      stands_in_ = true;
+      return on_change_(kept_.take_changes());
+    }
+    std::erase_if(news, [&](const std::string& name) { return find(name) == nullptr; });
+    if (!news.empty()) on_change_(news);
   }
 
   io::Loop& loop_;
@@ -96,8 +129,12 @@ class NodeTable final : public Subscriber {
   BeaconWatch beacons_;
   Saver saver_;
   std::unique_ptr<Subscriber> live_;
-  Hold patience_;
-  std::vector<std::unique_ptr<Recall>> borrowing_;
+  bool has_heard_replica_ = false;
+  /// It started with no table, and so takes any name from other nodes.
+  bool was_lost_;
+  Hold timer_;
+  int rounds_ = 0;
+  std::optional<Recall> borrowing_;
 };
 
 }  // namespace

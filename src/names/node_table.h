@@ -5,9 +5,9 @@
 
 namespace perdure::names {
 
-/// A node's Subscriber, which also keeps the table on the node's disk. That copy stands in if no
-/// replica answers after a restart, and is served at `port` to replicas and nodes that have lost
-/// their own.
+/// A node's Subscriber, which also keeps the table on the node's disk. While no replica answers, it
+/// keeps that copy up with those of `nodes`. After a restart the copy then stands in, once most of
+/// those that were asked have answered. It is served at `port`, to them and to replicas.
 std::unique_ptr<Subscriber> subscribe_node(io::Loop& loop, io::Network& network, io::Port& port,
                                            std::vector<io::Address> replicas, Cached cached,
                                            Subscriber::OnChange on_change,

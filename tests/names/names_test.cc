@@ -73,10 +73,10 @@ struct ServerProgram {
 };
 
 struct NodeProgram {
-  NodeProgram(sim::Machine& machine, std::vector<Entry>& cache)
+  NodeProgram(sim::Machine& machine, std::vector<Entry>& cache, std::vector<io::Address> nodes = {})
       : port(machine.network().listen({machine.host(), 1}).value()),
         table(subscribe_node(machine.loop(), machine.network(), *port, replica_addresses(),
-                             cached_in(cache), [this](const auto&) { ++batches; })) {}
+                             cached_in(cache), [this](const auto&) { ++batches; }, std::move(nodes))) {}
 
   int batches = 0;
   std::unique_ptr<io::Port> port;
@@ -269,6 +269,75 @@ TEST_P(Names, ANodeThatRestartsWhileEveryReplicaIsDownStillKnowsItsServers) {
   EXPECT_TRUE(is_found(2s));
   EXPECT_EQ(node->batches, 1);
 }
+
+/// Two more nodes, which see ledger-0 replaced while the first cannot. Then the replicas go.
+class MissedReplacement : public Names {
+ protected:
+  MissedReplacement() {
+    for (const char* host : {"node-1", "node-2"}) others.emplace_back(world, host);
+    start_others();
+    restart_node();
+    start_server(1);
+    world.clock.run_for(2s);
+  }
+
+  void restart_node() {
+    node_machine.kill();
+    node = &node_machine.start<NodeProgram>(node_cache, nodes);
+  }
+  void start_others() {
+    for (int i = 0; i < 2; ++i) others[i].start<NodeProgram>(other_caches[i], nodes);
+  }
+  void replace_server() {
+    servers.back().cut_power();
+    start_server(2);
+    world.clock.run_for(3s);
+    for (sim::Machine& replica : replicas) replica.kill();
+  }
+
+  const std::vector<io::Address> nodes{{"node", 1}, {"node-1", 1}, {"node-2", 1}};
+  std::array<std::vector<Entry>, 2> other_caches;
+  std::deque<sim::Machine> others;
+};
+
+TEST_P(MissedReplacement, ARestartedNodeWaitsForTheOthersAndNeverNamesTheOriginal) {
+  node_machine.kill();
+  replace_server();
+  for (sim::Machine& other : others) other.kill();
+
+  restart_node();
+  const auto has_entry = [&] { return !entry().name().empty(); };
+  EXPECT_FALSE(world.clock.run_until(has_entry, 20s));
+  start_others();
+
+  ASSERT_TRUE(world.clock.run_until(has_entry, 10s));
+  EXPECT_EQ(entry().position().incarnation(), 2);
+}
+
+TEST_P(MissedReplacement, ARunningNodeLearnsOfItFromTheOthers) {
+  for (sim::Machine& replica : replicas) replica.kill();
+  for (sim::Machine& other : others) other.kill();
+  for (std::vector<Entry>& cache : other_caches) cache.at(0).mutable_position()->set_incarnation(2);
+
+  start_others();
+
+  EXPECT_TRUE(world.clock.run_until([&] { return entry().position().incarnation() == 2; }, 10s));
+}
+
+TEST_P(MissedReplacement, ButNotOfAnotherSitesServer) {
+  for (sim::Machine& replica : replicas) replica.kill();
+  for (sim::Machine& other : others) other.kill();
+  for (std::vector<Entry>& cache : other_caches) {
+    cache.at(0).mutable_position()->set_incarnation(2);
+    cache.at(0).set_volume(other_volume.bytes());
+  }
+
+  start_others();
+
+  EXPECT_FALSE(world.clock.run_until([&] { return entry().volume() != volume.bytes(); }, 10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MissedReplacement, ::testing::Range(0, 10));
 
 TEST_P(Names, OfTwoNewVolumesOnlyOneGetsTheName) {
   const ServerProgram& first = start_server(1, volume);
