@@ -10,8 +10,9 @@
 
 **Test.** `PromotedRedis` and `LaterRedis.SoIsOneAfterATimeAsAReplica`, which failed without the fix.
 
-**Cost.** A server that connects during an ordinary rewrite, or after one that failed, waits until one has succeeded.
+**Cost.** A server that connects during an ordinary rewrite waits for its end.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix also waited after any rewrite that had failed.
 
-**Second reader.** None yet.
+**Second reader.** Killed an ordinary rewrite, which Redis never tried again, and a restarted queue server waited for good. That was mended, and
+`PromotedRedis.ButNotAnOrdinaryOneThatHasFailed` covers it.

@@ -1,5 +1,7 @@
 // Whose data a server takes, under which settings it commits, and whom it tells its password.
 
+#include <csignal>
+#include <cstring>
 #include <fstream>
 
 #include "kit/postgres/parameters.h"
@@ -210,6 +212,21 @@ TEST(PromotedRedis, ARewriteThatBeganBeforeTheConnectionIsWaitedFor) {
 
   ASSERT_FALSE(opened);
   EXPECT_THAT(opened.error().message, HasSubstr("its first append-only file"));
+}
+
+TEST(PromotedRedis, ButNotAnOrdinaryOneThatHasFailed) {
+  ScratchDatabase database(Kind::redis, {"--rdb-key-save-delay", "100000000"});
+  database.command({"SET", "key", "value"});
+  database.command({"BGREWRITEAOF"});
+  const auto info = [&] { return *database.command({"INFO", "server", "persistence"})[0]; };
+  const std::string text = info();
+  const int redis = std::stoi(text.substr(text.find("process_id:") + std::strlen("process_id:")));
+  const std::string child = must(read_file(fmt::format("/proc/{0}/task/{0}/children", redis)));
+  ASSERT_EQ(::kill(std::stoi(child), SIGKILL), 0);
+  while (!info().contains("aof_last_bgrewrite_status:err")) {
+  }
+
+  EXPECT_TRUE(kit::redis::Database::open(database.url(), Driver::server_name));
 }
 
 TEST_F(LaterRedis, SoIsOneAfterATimeAsAReplica) {

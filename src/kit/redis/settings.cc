@@ -42,17 +42,20 @@ Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> c
   // a primary. What came before this connection is not known.
   const std::string info = replies.back().at(0).value_or("");
   // CONFIG RESETSTAT wipes the count of those, and so stands for one.
-  const std::string changes =
-      fmt::format("{} {}{}", field_of(info, "master_replid"), field_of(info, "cmdstat_config|set"),
-                  field_of(info, "cmdstat_config|resetstat"));
+  const std::string changes = fmt::format("{}{}", field_of(info, "cmdstat_config|set"),
+                                          field_of(info, "cmdstat_config|resetstat"));
+  const std::string_view history = field_of(info, "master_replid");
   const std::int64_t commands_run = number_in(field_of(info, "total_commands_processed"));
   const bool is_rewriting = field_of(info, "aof_rewrite_in_progress") == "1" ||
                             field_of(info, "aof_rewrite_scheduled") == "1";
   const bool has_failed = field_of(info, "aof_last_bgrewrite_status") != "ok";
-  if ((is_rewriting || has_failed) && (changes != changes_ || commands_run < commands_run_)) {
+  const bool has_changed = changes != changes_ || commands_run < commands_run_;
+  // A first rewrite that fails is scheduled again. An ordinary one may stay failed for good.
+  if (is_rewriting ? has_changed || history != history_ : has_failed && has_changed) {
     return fail(external::outage, "Redis may still be writing its first append-only file");
   }
   changes_ = changes;
+  history_ = history;
   commands_run_ = commands_run;
   const auto bytes = [&](std::string_view name) { return number_in(field_of(info, name)); };
   is_full_ = bytes("maxmemory") > 0 &&

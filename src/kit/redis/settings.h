@@ -14,10 +14,11 @@ class SettingsCheck {
   [[nodiscard]] bool is_full() const { return is_full_; }
 
  private:
-  /// Redis's counts when its log was last known to be in use: of changes, and of all commands. The
-  /// first is empty until then, and includes the ID of its history as a primary.
+  /// Redis's counts when its log was last known to be in use: of changes, and of all commands.
   std::string changes_;
   std::int64_t commands_run_ = 0;
+  /// And its replication ID, which a time as a replica changes.
+  std::string history_;
   bool is_full_ = false;
 };
 

@@ -9,8 +9,9 @@ struct sqlite3_file;
 /// back beside a crashed server's log. So `user_version`, in the first page, counts the commits.
 namespace perdure::kit::sqlite {
 
-/// Fails unless the log of the database `file` was begun on that main file. `latest` is the count
-/// that SQLite finds in the two together. Nobody may be writing.
-Result<> check_log_fits(const Path& file, sqlite3_file* main, std::int32_t latest);
+/// Fails unless the log of the database at `path` was begun on that main file. `latest` is the
+/// count that SQLite finds in the two together. Nobody may be writing.
+Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
+                        std::int32_t latest);
 
 }  // namespace perdure::kit::sqlite
