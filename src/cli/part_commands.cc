@@ -5,6 +5,7 @@
 #include "coordinator/coordinator.h"
 #include "health/alerting.h"
 #include "names/cache.h"
+#include "names/protocol.h"
 #include "names/replica/replica.h"
 #include "site/etcd/member.h"
 #include "site/monitoring/exporter.h"
@@ -17,19 +18,48 @@ namespace {
 
 using site::Kind;
 
+/// Tells of each change to site.toml, so that parts can be added to a running site, or moved.
+class RollWatch {
+ public:
+  RollWatch(const site::Context& context, std::function<void(const site::Site&)> on_change)
+      : loop_(*context.loop), on_change_(std::move(on_change)), file_(context.site.file) {
+    look();
+  }
+
+ private:
+  void look() {
+    timer_ = loop_.after(1s, [this] { look(); });
+    if (const std::optional<site::Site> site = file_.look()) on_change_(*site);
+  }
+
+  io::Loop& loop_;
+  std::function<void(const site::Site&)> on_change_;
+  site::SiteWatch file_;
+  Hold timer_;
+};
+
 Result<int> run_names(const site::PartContext& context) {
-  std::vector<io::Address> peers = context.site.addresses_of(Kind::names);
-  std::erase(peers, context.part.address);
+  const auto peers_in = [&](const site::Site& site) {
+    std::vector<io::Address> peers = site.addresses_of(Kind::names);
+    std::erase(peers, context.part.address);
+    // This one may have been taken out of the file.
+    peers.resize(std::min(peers.size(), names::replicas_max - 1));
+    return peers;
+  };
   const names::Cached cached =
       TRY(names::open_cache(context.part.dir() / names::replica_cache_name));
   const auto control = context.control_store();
   auto replica = std::make_unique<names::Replica>(
       *context.loop, *context.network, *context.port, *control,
-      names::Replica::Options{.peers = std::move(peers),
+      names::Replica::Options{.peers = peers_in(context.site),
                               .nodes = context.site.addresses_of(Kind::node),
                               .cached = cached,
                               .witnesses = {.nodes = context.site.node_addresses(),
                                             .shard_count = context.site.shard_count}});
+  const RollWatch roll_watch(context, [&](const site::Site& site) {
+    replica->set_peers(peers_in(site));
+    replica->set_nodes(site.node_addresses());
+  });
   const auto list_targets = [&] {
     return site::list_targets(site::read_site(context.site.file).value_or(context.site),
                               replica->entries());
@@ -44,28 +74,6 @@ Result<int> run_names(const site::PartContext& context) {
   return 0;
 }
 
-/// Tells the coordinator whenever site.toml changes, so that a node can be added to a running site.
-class RollWatch {
- public:
-  RollWatch(const site::Context& context, coordinator::Coordinator& coordinator)
-      : context_(context), coordinator_(coordinator), file_(context.site.file) {
-    look();
-  }
-
- private:
-  void look() {
-    timer_ = context_.loop->after(1s, [this] { look(); });
-    const std::optional<site::Site> site = file_.look();
-    if (!site) return;
-    coordinator_.set_roll({site->node_places(), site->node_addresses()});
-  }
-
-  const site::Context& context_;
-  coordinator::Coordinator& coordinator_;
-  site::SiteWatch file_;
-  Hold timer_;
-};
-
 Result<int> run_coordinator(const site::PartContext& context) {
   const site::Site& site = context.site;
   const auto control = context.control_store();
@@ -73,7 +81,9 @@ Result<int> run_coordinator(const site::PartContext& context) {
                                        {.roll = {site.node_places(), site.node_addresses()},
                                         .shard_count = site.shard_count,
                                         .patience = site.patience});
-  const RollWatch watch(context, coordinator);
+  const RollWatch watch(context, [&](const site::Site& now) {
+    coordinator.set_roll({now.node_places(), now.node_addresses()});
+  });
   health::Alerting alerting(context);
   const site::Exporter exporter(
       context, *context.port, context.part,

@@ -6,6 +6,7 @@
 #include "names/bindings.h"
 #include "names/cache.h"
 #include "names/node_table.h"
+#include "names/protocol.h"
 #include "names/registrar.h"
 #include "names/replica/replica.h"
 #include "sim/machine.h"
@@ -75,8 +76,9 @@ struct ServerProgram {
 struct NodeProgram {
   NodeProgram(sim::Machine& machine, std::vector<Entry>& cache, std::vector<io::Address> nodes = {})
       : port(machine.network().listen({machine.host(), 1}).value()),
-        table(subscribe_node(machine.loop(), machine.network(), *port, replica_addresses(),
-                             cached_in(cache), [this](const auto&) { ++batches; }, std::move(nodes))) {}
+        table(subscribe_node(
+            machine.loop(), machine.network(), *port, replica_addresses(), cached_in(cache),
+            [this](const auto&) { ++batches; }, std::move(nodes))) {}
 
   int batches = 0;
   std::unique_ptr<io::Port> port;
@@ -180,6 +182,28 @@ TEST_P(Names, LosingAnyOneReplicaSilentlyDelaysNothing) {
   start_server(2, volume, 10);
 
   EXPECT_TRUE(is_found());
+}
+
+TEST_P(Names, ReplicasFollowThoseThatAreAdded) {
+  std::vector<Replica*> running;
+  running.reserve(replica_count);
+  for (int i = 0; i < replica_count; ++i) {
+    replicas[i].kill();
+    running.push_back(&replicas[i].start<ReplicaProgram>(control, caches[i]).replica);
+    running.back()->set_peers({});
+  }
+  start_server(1);
+  world.clock.run_for(2s);
+  const auto sees_it = [](const Replica* replica) {
+    return std::ranges::any_of(replica->entries(), &Entry::running);
+  };
+  ASSERT_EQ(std::ranges::count_if(running, sees_it), replicas_per_client);
+
+  for (int i = 0; i < replica_count; ++i) {
+    running[i]->set_peers(ReplicaProgram::options(replicas[i], caches[i]).peers);
+  }
+
+  EXPECT_TRUE(world.clock.run_until([&] { return std::ranges::all_of(running, sees_it); }, 1s));
 }
 
 TEST_P(Names, ClientsFindTheOnlyReplicaThatIsLeft) {

@@ -133,6 +133,23 @@ class Inquiries : public ::testing::Test {
   std::string reason;
 };
 
+TEST_F(Inquiries, ANodeThatHasMovedIsAskedAtItsNewAddress) {
+  begin();
+  std::map<NodeId, io::Address> addresses;
+  for (std::uint64_t node = 0; node < plan.nodes; ++node) {
+    start(node);
+    addresses[NodeId{node}] = {"elsewhere", 1};
+  }
+  asker->witnesses.set_nodes(addresses);
+  ask();
+  ASSERT_FALSE(await_all());
+
+  for (auto& [node, address] : addresses) address = address_of(node.value());
+  asker->witnesses.set_nodes(addresses);
+
+  EXPECT_TRUE(await_all());
+}
+
 TEST_F(Inquiries, TheRestartOfALargeSiteAsksEachNodeAFewTimes) {
   plan = {.nodes = 300, .has_owners = false, .commits = {{217, 9}}};
   begin();

@@ -25,6 +25,7 @@ constexpr Duration peer_patience = 2s;
 Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
                  Options options)
     : loop_(loop),
+      network_(network),
       control_(control),
       witnesses_(loop, network, std::move(options.witnesses)),
       registry_(loop, port, control, table_, witnesses_, std::bind_front(&Replica::may_judge, this),
@@ -38,10 +39,9 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
       recall_(loop, network, had_cache_ ? std::vector<io::Address>() : options.nodes,
               std::bind_front(&Replica::on_recalled, this)),
       saver_(loop, table_, save_delay, std::move(options.cached.save)) {
-  INVARIANT(options.peers.size() < replicas_max);
   for (const Entry& entry : options.cached.entries) remember(entry);
   std::ignore = table_.take_changes();
-  for (const io::Address& peer : options.peers) follow(network, peer);
+  set_peers(options.peers);
   read_bindings();
   beat();
 }
@@ -68,10 +68,26 @@ void Replica::on_recalled(const Batch& batch) {
   if (recall_.is_done() && !table_.rows().empty()) read_bindings();
 }
 
-void Replica::follow(io::Network& network, const io::Address& peer) {
-  const Table::Source source = Registry::source + 1 + uplinks_.size();
-  uplinks_.push_back(std::make_unique<Uplinks>(
-      loop_, network, std::vector{peer}, peer_service, table_heartbeat,
+void Replica::set_peers(const std::vector<io::Address>& peers) {
+  INVARIANT(peers.size() < replicas_max);
+  std::set<io::Address> added(peers.begin(), peers.end());
+  std::erase_if(followed_, [&](const auto& followed) {
+    const auto& [source, peer] = followed;
+    if (added.erase(peer.address) > 0) return false;
+    table_.forget(source);
+    peers_heard_.erase(source);
+    return true;
+  });
+  for (const io::Address& peer : added) follow(peer);
+  publish_soon();
+}
+
+void Replica::follow(const io::Address& peer) {
+  Table::Source source = Registry::source + 1;
+  while (followed_.contains(source)) ++source;
+  followed_[source].address = peer;
+  followed_[source].link = std::make_unique<Uplinks>(
+      loop_, network_, std::vector{peer}, peer_service, table_heartbeat,
       Uplinks::Events{
           .on_message = [this, source](std::size_t,
                                        std::string_view batch) { on_peer_batch(source, batch); },
@@ -79,7 +95,7 @@ void Replica::follow(io::Network& network, const io::Address& peer) {
               [this, source](std::size_t) {
                 table_.forget(source);
                 publish_soon();
-              }}));
+              }});
 }
 
 void Replica::on_peer_batch(Table::Source source, std::string_view message) {
@@ -102,7 +118,7 @@ void Replica::on_local_change(const std::string& name) {
 bool Replica::may_judge(const Entry& announced) const {
   const Entry* known = table_.find(announced.name());
   if (!recall_.is_done() && known == nullptr) return false;
-  if (peers_heard_.size() == uplinks_.size()) return true;
+  if (peers_heard_.size() == followed_.size()) return true;
   if (had_cache_ && known != nullptr && known->volume() == announced.volume()) return true;
   return !table_.rows().empty() && loop_.now() - started_at_ >= peer_patience;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -31,13 +32,22 @@ class Replica {
   Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
           Options options);
 
+  /// Replicas have been added, moved or removed.
+  void set_peers(const std::vector<io::Address>& peers);
+  void set_nodes(const std::map<NodeId, io::Address>& nodes) { witnesses_.set_nodes(nodes); }
+
   [[nodiscard]] std::vector<Entry> entries() const { return table_.entries(); }
   void report(metrics::Page& page) const;
 
  private:
+  struct Peer {
+    io::Address address;
+    std::unique_ptr<Uplinks> link;
+  };
+
   void remember(Entry entry);
   void on_recalled(const Batch& batch);
-  void follow(io::Network& network, const io::Address& peer);
+  void follow(const io::Address& peer);
   void on_peer_batch(Table::Source source, std::string_view message);
   void on_local_change(const std::string& name);
   [[nodiscard]] bool may_judge(const Entry& announced) const;
@@ -51,13 +61,14 @@ class Replica {
   void beat();
 
   io::Loop& loop_;
+  io::Network& network_;
   control::Store& control_;
   Table table_;
   Witnesses witnesses_;
   Registry registry_;
   Feed subscribers_;
   Feed peers_;
-  std::vector<std::unique_ptr<Uplinks>> uplinks_;
+  std::map<Table::Source, Peer> followed_;
   /// Peers are told of these even if the table's verdict is the same.
   std::set<std::string> local_changes_;
   Instant started_at_;

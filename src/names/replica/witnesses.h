@@ -31,6 +31,9 @@ class Witnesses {
 
   Witnesses(io::Loop& loop, io::Network& network, Options options);
 
+  /// Nodes have been added or moved.
+  void set_nodes(const std::map<NodeId, io::Address>& nodes);
+
   /// The Hold must not outlive this object.
   Hold ask(const Entry& server, Events events);
 
