@@ -7,13 +7,17 @@ site's own ledger was still refused.
 
 **Cause.** Tables carry no site, and merge by the higher binding and incarnation.
 
-**Fix.** A folder records the key that it last ran under. If the site does not hold that key, the part compares its table with the control store's
-bindings before it listens, and deletes one that shares no volume with them.
+**Fix.** A folder records the key that it last ran under, and a machine each key that has been in use on it. If the folder's is none of those, or it has none
+as under release 0.1.0, the part compares its table with the control store's bindings before it listens, and deletes one that shares no volume with them.
+At first only the keys that the site still held counted, so a part that was stopped during a rotation waited for the control store, and a folder with no record was believed.
 
-**Test.** `test_another_sites_table_of_names_is_not_believed`, which failed without the fix.
+**Test.** `test_another_sites_table_of_names_is_not_believed`, which failed without the fix, and `test_nor_does_one_that_was_stopped_during_the_rotation`. For the two later
+changes, scripts with the same steps failed before and passed after.
 
-**Cost.** One more file. A part that was stopped during a rotation waits up to 15 s for the control store, at each start until one has reached it. A foreign table is still believed if that stays
-away or is empty, if the other site has the same key, or if the folder last ran under release 0.1.0.
+**Cost.** One more file in a folder, and one for each key beside the key file. After an upgrade from 0.1.0, a part waits up to 15 s for the control store, at each start until one has reached it.
+
+**Still open.** A foreign table is believed if the control store stays away or is empty, or if the other site has the same key, which `tests/known_issues/same-key-foreign-names-believed.sh` shows.
+To ask the control store at every start would make each restart wait for it.
 
 **Failed attempts.** None was tried. To drop every table from under another key would make a whole site forget its names when it is rotated while stopped.
 

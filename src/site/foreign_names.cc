@@ -1,5 +1,6 @@
 #include "site/foreign_names.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -18,6 +19,19 @@ constexpr Duration control_patience = 15s;
 
 bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
+/// It has an empty file for each key that a part on this machine has run under.
+Path used_keys_of(const Site& site) { return Path(site.key_file) += "-ids"; }
+
+bool was_used(const Site& site, const std::string& id) {
+  return !id.empty() && std::ranges::all_of(id, ::isxdigit) &&
+         ::access((used_keys_of(site) / id).c_str(), F_OK) == 0;
+}
+
+/// A part must start on a full or read-only disk.
+void note_use(const Path& used_keys, const std::string& id) {
+  std::ignore = make_folders(used_keys);
+  if (open_file(used_keys / id, O_WRONLY | O_CREAT | O_EXCL)) std::ignore = sync_folder(used_keys);
+}
 
 std::set<std::string> volumes_in(const Entries& entries) {
   std::set<std::string> volumes;
@@ -52,15 +66,17 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   const Path mark = mark_of(part);
   const net::KeyIds keys = context.keys.held().ids();
   const std::string last = read_file(mark).value_or("");
+  note_use(used_keys_of(context.site), keys.in_use);
   if (last == keys.in_use) return {};
 
   const Path file =
       part.dir() / (part.kind == Kind::node ? names::node_cache_name : names::replica_cache_name);
   const Entries table = TRY(names::open_cache(file)).entries;
-  if (!last.empty() && !keys.holds(last) && !table.empty()) {
+  const bool is_ours = !last.empty() && (keys.holds(last) || was_used(context.site, last));
+  if (!is_ours && !table.empty()) {
     const Result<Entries> bindings = read_bindings(context);
     if (!bindings) {
-      spdlog::warn("{} is from before the site's key, and cannot be checked: {}", file.string(),
+      spdlog::warn("{} may be another site's, and cannot be checked: {}", file.string(),
                    bindings.error().message);
       return {};
     }
@@ -77,9 +93,11 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
 
 Hold follow_keys(const Context& context, const Part& part) {
   if (!has_names(part)) return {};
-  return context.keys.watch([keys = context.keys, mark = mark_of(part)] {
-    std::ignore = replace_file(mark, keys.held().ids().in_use);
-  });
+  return context.keys.watch(
+      [keys = context.keys, mark = mark_of(part), used = used_keys_of(context.site)] {
+        note_use(used, keys.held().ids().in_use);
+        std::ignore = replace_file(mark, keys.held().ids().in_use);
+      });
 }
 
 }  // namespace perdure::site

@@ -7,8 +7,9 @@ namespace perdure::site {
 /// Deletes a node's or a names replica's saved table if it is another site's, since a table that is
 /// merged once spreads for good. Call it before the part listens.
 ///
-/// The file `last-key` names the key that the folder last ran under. Only if the site does not hold
-/// that key is the control store asked, and a table that shares no volume with its bindings goes.
+/// The file `last-key` names the key that the folder last ran under. Only if it is missing, or
+/// this machine's key file has never held that key, is the control store asked, and a table that
+/// shares no volume with its bindings goes.
 Result<> drop_foreign_names(const Context& context, const Part& part);
 
 /// Keeps that file current through a rotation.

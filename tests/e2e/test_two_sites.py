@@ -109,7 +109,8 @@ def test_a_folder_of_another_site_serves_only_after_a_rebind(make_site):
     assert read(second, "ledger-0", "one") == "1"
 
 
-def test_another_sites_table_of_names_is_not_believed(make_site):
+@pytest.mark.parametrize("is_marked", [True, False], ids=["marked", "as-in-0.1.0"])
+def test_another_sites_table_of_names_is_not_believed(make_site, is_marked):
     first, second = make_site().up(nodes=1), make_site().up(nodes=1)
     write(second, "ledger-0", "one")
     second.run("down")
@@ -118,6 +119,8 @@ def test_another_sites_table_of_names_is_not_believed(make_site):
     first.run("down")
     shutil.rmtree(second.dir / "names-0")
     shutil.copytree(first.dir / "names-0", second.dir / "names-0")
+    if not is_marked:
+        (second.dir / "names-0/last-key").unlink()
 
     second.run("up")
 
@@ -132,3 +135,15 @@ def test_a_part_that_takes_a_new_key_does_not_doubt_its_names_afterwards(lone):
         lone.run("key", step)
 
     assert not {mark.read_text() for mark in marks} & set(before)
+
+
+def test_nor_does_one_that_was_stopped_during_the_rotation(empty_site):
+    site = empty_site.up(nodes=3)
+    write(site, "ledger-0", "one")
+    site.run("down")
+    for step in ("add", "use", "retire"):
+        site.run("key", step)
+
+    site.run("up", "--except", "etcd-0", "--except", "etcd-1")
+
+    assert "cannot be checked" not in (site.dir / "names-0/log").read_text()

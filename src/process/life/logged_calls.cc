@@ -1,7 +1,5 @@
 #include "process/life/logged_calls.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
 #include "base/hash.h"
@@ -9,6 +7,7 @@
 #include "io/loop_lock.h"
 #include "perdure/ops.h"
 #include "process/life/emulation.h"
+#include "process/life/grants.h"
 
 namespace perdure::process {
 namespace {
@@ -17,16 +16,12 @@ constexpr std::size_t stream_read_bytes_max = 1 << 20;
 constexpr std::ptrdiff_t abandoned_calls_max = outside::calls_max / 4;
 
 bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
-  const auto grants = [&](const std::string& pattern) {
-    return ::fnmatch(pattern.c_str(), server.c_str(), 0) == 0;
-  };
   const auto mounts = [&](const outside::Mount& mount) {
     return mount.server() == server && mount.folder() == folder;
   };
   // The name goes into text fields, and fnmatch would stop at a zero.
   const bool is_plain = std::ranges::all_of(server, [](char c) { return c > ' ' && c <= '~'; });
-  return is_plain &&
-         (std::ranges::any_of(spec.grants(), grants) || std::ranges::any_of(spec.mounts(), mounts));
+  return is_plain && (is_granted(spec, server) || std::ranges::any_of(spec.mounts(), mounts));
 }
 
 bool is_runtimes_own(std::uint32_t code) {
