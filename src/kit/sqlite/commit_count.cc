@@ -40,11 +40,18 @@ Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                         std::int32_t latest) {
   const std::uint32_t stored = TRY(number_at(main, count_at));
   if (stored == static_cast<std::uint32_t>(latest)) return {};
+  if (!is_before(stored, latest)) {
+    // If the log has rotted during a checkpoint, the main file alone is not whole either.
+    return fail(EIO,
+                "{0}-wal is older than {0}, or damaged. If it is left from an earlier copy of the "
+                "folder, move it and {1}-redo away",
+                path.string(), path.filename().string());
+  }
   // A log starts over only once the main file has all that came before.
-  if (is_before(stored, latest) && !is_before(stored, TRY(first_count_in(log)) - 1)) return {};
+  if (!is_before(stored, TRY(first_count_in(log)) - 1)) return {};
   return fail(EIO,
-              "{}-wal is damaged, or is from another time than {}. If a backup was put back, empty "
-              "the folder and put it back again",
+              "{}-wal is from another time than {}. If a backup was put back, move the folder "
+              "away, and put the backup into an empty one",
               path.string(), path.filename().string());
 }
 
