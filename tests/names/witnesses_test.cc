@@ -92,8 +92,8 @@ class FakeNode {
 };
 
 struct Asker {
-  Asker(sim::Machine& machine, Witnesses::Options options)
-      : witnesses(machine.loop(), machine.network(), std::move(options)) {}
+  Asker(sim::Machine& machine, const Witnesses::Options& options)
+      : witnesses(machine.loop(), machine.network(), options) {}
 
   Witnesses witnesses;
   std::vector<Hold> questions;
@@ -107,7 +107,7 @@ class Inquiries : public ::testing::Test {
       nodes.emplace_back(world, address_of(node).host);
       if (!plan.added.contains(node)) options.nodes[NodeId{node}] = address_of(node);
     }
-    asker = &replica.start<Asker>(std::move(options));
+    asker = &replica.start<Asker>(options);
   }
   void start(std::uint64_t node, bool is_upgraded = true) {
     nodes[node].start<FakeNode>(node, plan, is_upgraded);

@@ -27,7 +27,7 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
     : loop_(loop),
       network_(network),
       control_(control),
-      witnesses_(loop, network, std::move(options.witnesses)),
+      witnesses_(loop, network, options.witnesses),
       registry_(loop, port, control, table_, witnesses_, std::bind_front(&Replica::may_judge, this),
                 std::bind_front(&Replica::on_local_change, this)),
       subscribers_(loop, port, table_service, table_, ~0U),

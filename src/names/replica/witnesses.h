@@ -29,7 +29,7 @@ class Witnesses {
     std::function<void(const std::string& reason)> on_waiting;
   };
 
-  Witnesses(io::Loop& loop, io::Network& network, Options options);
+  Witnesses(io::Loop& loop, io::Network& network, const Options& options);
 
   /// Nodes have been added or moved.
   void set_nodes(const std::map<NodeId, io::Address>& nodes);
