@@ -10,14 +10,16 @@ copy arrived, it purged or killed the next process of that name, or started a re
 **Fix.** Each request that changes a process carries the ballot and the count of changes that its sender last saw. The owner refuses one
 that was sent before the name's latest change (`node/change_order.h`), and a caller that is still there asks again. Each also carries the origin of the process that
 it means. An owner remembers at least the last 4,096 IDs that have gone, so a repeat of a `run` whose process has been removed starts nothing.
+Those IDs are in memory. So each `run` also carries the log's index when its first doubtful copy left, which its process keeps, and the log keeps the highest
+of those of any process that has gone. An owner that may have forgotten the process refuses a `run` at or below that mark, and says that it may have run.
 
 **Test.** `tests/e2e/test_late_commands.py`, all of which failed before, and `ChangeOrder`.
 
-**Cost.** One more round trip for each change but `run`. Not measured. No stored format changes.
-The IDs are kept in memory. So a `run` still starts twice if its reply is lost, and before it asks again the job exits, another command removes it, and the shard then changes owner.
+**Cost.** One more round trip for each change but `run`. Not measured. Two new fields in the log, which older releases ignore, and a small record at each trim of a shard that has lost a process.
+A `run` that never arrived is refused too, if a later one has come and gone in its shard while it was cut off, and the shard has then changed owner.
 
-**Failed attempt.** At first a signal also voided earlier requests. A command on a slow link then starved behind a stream of signals.
+**Failed attempts.** With only the IDs in memory, a `run` started twice if the shard changed owner before it asked again. At first a signal also voided earlier requests. A command on a slow link then starved behind a stream of signals.
 
-**Second reader.** Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
+**Second reader.** None yet of the mark in the log. Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
 and the ledger were killed or frozen 15 times. No job paid twice, leaving out 35 whose command was killed after it had
 printed the name. No late copy of a request was forced.

@@ -91,6 +91,12 @@ void CommandHandler::serve(Request request, Responder responder) {
   act(std::move(job));
 }
 
+remote::View CommandHandler::view() const {
+  remote::View view = order_.view();
+  view.set_next_record(shard_.log().committed().next().value());
+  return view;
+}
+
 void CommandHandler::end_if_lost(JobPtr job) {
   const Request::Taker& taker = job->request.taker();
   const std::optional<ProcessId> id = ProcessId::parse(taker.process());
@@ -189,7 +195,16 @@ void CommandHandler::create(JobPtr job) {
     reply.mutable_process()->set_state(remote::ProcessInfo::removed);
     return confirm(std::move(job), std::move(reply));
   }
+  if (shard_.may_have_forgotten(process::LogIndex{spawn.asked_at()})) {
+    return confirm(std::move(job),
+                   fail(ESTALE,
+                        "{} may have run and been removed while this command was cut off, so it "
+                        "is not started again; `perdure events` shows whether it did",
+                        name));
+  }
   process::Base base = first_base_for(spawn, earlier == nullptr ? nullptr : &earlier->history());
+  // One from before an accepted loss may be beyond the log.
+  base.set_asked_at(std::min(spawn.asked_at(), shard_.log().appended().next().value()));
   if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
     if (is_repeat(spawn, earlier->history()) && !earlier->is_killed())
       return confirm_start(*earlier);
@@ -484,7 +499,7 @@ void CommandHandler::confirm_when_settled(JobPtr job, Reply reply, std::string_v
 }
 
 void CommandHandler::confirm(JobPtr job, Result<Reply> reply) {
-  if (reply) *reply->mutable_view() = order_.view();
+  if (reply) *reply->mutable_view() = view();
   shard_.log().when_confirmed([job = std::move(job), reply = std::move(reply)]() mutable {
     if (!reply) return job->responder.refuse(reply.error());
     job->responder.reply(std::move(*reply));

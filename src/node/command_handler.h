@@ -18,7 +18,7 @@ class CommandHandler {
       : facilities_(facilities), shard_(shard) {}
 
   void serve(remote::Request request, Responder responder);
-  [[nodiscard]] const remote::View& view() const { return order_.view(); }
+  [[nodiscard]] remote::View view() const;
 
  private:
   struct Job {

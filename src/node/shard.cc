@@ -47,6 +47,7 @@ Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admi
   shard->log_.clock().start(facilities.loop.now(),
                             log.clock().value_or(facilities.loop.wall_time()));
   auto histories = TRY(log.finish(shard->log_));
+  shard->gone_before_.fill(shard->log_.gone_through());
   for (auto& history : histories) shard->adopt(std::move(history));
   for (const auto& [name, process] : shard->named_) shard->upgrades_.review(name);
   return shard;
@@ -67,6 +68,10 @@ Process* Shard::with_id(ProcessId id) const {
 
 bool Shard::has_had(ProcessId id) const {
   return processes_.contains(id) || gone_[0].contains(id) || gone_[1].contains(id);
+}
+
+bool Shard::may_have_forgotten(LogIndex asked_at) const {
+  return asked_at > LogIndex{} && asked_at <= gone_before_[1];
 }
 
 void Shard::create(ProcessId id, process::Base base) {
@@ -265,7 +270,11 @@ void Shard::forget_gone() {
     const auto named = named_.find(process->history().spec().name());
     if (named != named_.end() && named->second == process) named_.erase(named);
     const ProcessId id = process->history().id();
-    if (gone_[0].size() >= gone_max) gone_[1] = std::exchange(gone_[0], {});
+    if (gone_[0].size() >= gone_max) {
+      gone_[1] = std::exchange(gone_[0], {});
+      gone_before_[1] = std::exchange(gone_before_[0], log_.gone_through());
+    }
+    log_.note_gone(process->history().asked_at());
     gone_[0].insert({id, process::stored_id<ProcessId>(process->history().origin())});
     erasing_.erase(id);
     processes_.erase(id);

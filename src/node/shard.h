@@ -37,6 +37,8 @@ class Shard {
 
   /// It is here, or was until lately.
   [[nodiscard]] bool has_had(ProcessId id) const;
+  /// Whether `has_had` could miss a process with this History::asked_at, if that is not 0.
+  [[nodiscard]] bool may_have_forgotten(process::LogIndex asked_at) const;
 
   /// Looks after a process that is in the log. Of two with one name, the later generation has it.
   void adopt(std::unique_ptr<process::History> history);
@@ -96,6 +98,8 @@ class Shard {
   /// The IDs and origins of those that have gone: the latest, and as many before them. A command
   /// whose reply was lost must not start one again.
   std::array<std::set<ProcessId>, 2> gone_;
+  /// ShardLog::gone_through, as it was when each of those was begun.
+  std::array<process::LogIndex, 2> gone_before_;
   /// When the log last had the running times of the idle sleepers.
   Instant sleepers_logged_at_;
   /// As of the last general change: the wall clock less the steady one, and Room::is_tight.

@@ -125,10 +125,18 @@ void Client::send(Pending pending, const Owner& owner) {
     });
   }
   if (changes_a_process(pending.request)) *pending.request.mutable_view() = owner.view;
+  if (pending.request.has_spawn()) {
+    Request::Spawn& spawn = *pending.request.mutable_spawn();
+    const auto first = spawns_in_doubt_.find(spawn.process());
+    spawn.set_asked_at(first == spawns_in_doubt_.end() ? owner.view.next_record() : first->second);
+  }
   const auto shared = std::make_shared<Pending>(std::move(pending));
   peers_.at(owner.node).ask(shared->request, [this, shared](Result<Reply> reply) {
     const ShardId shard = shard_of(shared->request.name(), shard_count_);
     if (!reply || reply->error() == EAGAIN) {
+      if (const Request::Spawn& spawn = shared->request.spawn(); shared->request.has_spawn()) {
+        spawns_in_doubt_.try_emplace(spawn.process(), spawn.asked_at());
+      }
       owners_.erase(shard);
       unrouted_.push_back(std::move(*shared));
       return find_owners(search_pause);
@@ -137,6 +145,7 @@ void Client::send(Pending pending, const Owner& owner) {
       View& view = known->second.view;
       if (view.ballot() == reply->view().ballot()) {
         view.set_changes(std::max(view.changes(), reply->view().changes()));
+        view.set_next_record(std::max(view.next_record(), reply->view().next_record()));
       }
     }
     if (reply->error() == 0) return shared->done(std::move(reply));
@@ -260,6 +269,7 @@ void Client::finish(Round& round) {
     owner.is_first_release = claim.is_first_release;
     owner.view.set_ballot(claim.shard.ballot());
     owner.view.set_changes(claim.shard.changes());
+    owner.view.set_next_record(claim.shard.next_record());
     census.running += claim.shard.tally().running();
     census.resuming += claim.shard.tally().resuming();
     std::ranges::move(*claim.shard.mutable_processes(), std::back_inserter(census.processes));

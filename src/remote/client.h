@@ -83,6 +83,8 @@ class Client {
   Patience patience_;
   std::map<NodeId, Peer> peers_;
   std::map<ShardId, Owner> owners_;
+  /// By process: the `asked_at` of the spawns that had a copy with no sure outcome.
+  std::map<std::string, std::uint64_t> spawns_in_doubt_;
   std::vector<Pending> unrouted_;
   std::optional<Instant> searching_since_;
   Hold search_;

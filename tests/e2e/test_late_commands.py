@@ -7,7 +7,7 @@ import select
 import socket
 import socketserver
 
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, eventually
 from test_network import serving
 
 
@@ -120,6 +120,29 @@ def test_a_run_that_asks_again_after_its_process_was_removed_starts_nothing(lone
     with faulty_link(lone, loses_reply=remove_if_started) as (options, _):
         lone.run("run", *options, "--detach", "--name", "job", "--", *noting("paid"))
     assert lone.processes() == {}
+
+
+def test_nor_does_one_that_finds_a_new_owner_which_never_knew_that_process(lone):
+    def is_in_the_log():
+        return any(b"/perdure/journal/notes" in file.read_bytes()
+                   for file in (lone.dir / "node-0/store").glob("log-*"))
+
+    def forget_if_started(_):
+        if "job" not in lone.processes():
+            return False
+        lone.run("wait", "job")
+        lone.run("rm", "--purge", "job")
+        eventually(lambda: not is_in_the_log())
+        for _ in range(2):
+            lone.run("down")
+            lone.run("up")
+        return True
+
+    with faulty_link(lone, loses_reply=forget_if_started) as (options, _):
+        refusal = lone.refusal("run", *options, "--detach", "--name", "job", "--", *noting("paid"))
+    assert "may have run and been removed" in refusal
+    assert lone.processes() == {}
+    lone.run("run", "--name", "job", "--", *noting("paid"))
 
 
 def test_a_kill_that_asks_again_spares_the_next_process(lone):

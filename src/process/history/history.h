@@ -48,6 +48,7 @@ class History {
   [[nodiscard]] std::uint64_t generation() const { return base_.generation(); }
   [[nodiscard]] const Standing& standing() const { return base_.standing(); }
   [[nodiscard]] const Checkpoint& checkpoint() const { return base_.checkpoint(); }
+  [[nodiscard]] LogIndex asked_at() const { return LogIndex{base_.asked_at()}; }
   [[nodiscard]] const Launch& launch() const { return base_.launch(); }
   [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }

@@ -27,6 +27,7 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
   TRY(check_format("its log", record.version(), record_version));
   positions_.read(payload);
   clock_s_ = std::max(clock_s_, record.clock_s());
+  gone_through_ = std::max(gone_through_, LogIndex{record.gone_through()});
   for (const auto& sleeper : record.tick().sleepers()) {
     gathered_[stored_id<ProcessId>(sleeper.process())].ticked = Duration(sleeper.running_ns());
   }
@@ -99,6 +100,7 @@ Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& lo
   TRY(outcome_);
   INVARIANT(gathered_.empty());
   log.positions() = std::move(positions_);
+  log.note_gone(gone_through_);
   std::vector<std::unique_ptr<History>> histories;
   histories.reserve(digested_.size());
   for (History::Saved& saved : digested_) histories.push_back(History::load(log, std::move(saved)));

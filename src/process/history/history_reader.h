@@ -43,6 +43,7 @@ class HistoryReader {
   Result<> outcome_;
   LogIndex last_index_;
   std::int64_t clock_s_ = 0;
+  LogIndex gone_through_;
   Positions positions_;
   /// Processes move from one to the other. The last to arrive may still lack batches.
   std::map<ProcessId, Gathered> gathered_;

@@ -30,6 +30,7 @@ class ShardLog {
   [[nodiscard]] ShardId shard() const { return shard_; }
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] LogIndex appended() const { return appended_; }
+  [[nodiscard]] LogIndex committed() const { return committed_; }
 
   [[nodiscard]] ShardRoom& room() { return room_; }
 
@@ -44,6 +45,11 @@ class ShardLog {
 
   [[nodiscard]] Positions& positions() { return positions_; }
   [[nodiscard]] Farewells& farewells() { return farewells_; }
+
+  /// The latest History::asked_at of any process that has gone. It outlasts trims and owners.
+  [[nodiscard]] LogIndex gone_through() const { return gone_through_; }
+  /// Call it before the trim that drops the process.
+  void note_gone(LogIndex asked_at);
 
   /// The record takes along what has changed in `positions`.
   LogIndex append(Record& record, const std::vector<BlobId>& blobs);
@@ -70,7 +76,7 @@ class ShardLog {
     Task done;
   };
 
-  void summarise_positions(LogIndex keep_from);
+  void summarise(LogIndex keep_from);
 
   store::Store& store_;
   ShardId shard_;
@@ -78,6 +84,9 @@ class ShardLog {
   LogIndex appended_;
   LogIndex committed_;
   LogIndex summary_;
+  LogIndex gone_through_;
+  /// The latest summary has that.
+  bool is_gone_summarised_ = true;
   Positions positions_;
   Farewells farewells_;
   RetentionClock clock_;
