@@ -12,6 +12,7 @@
 #include "net/network.h"
 #include "site/cpu_match.h"
 #include "site/foreign_names.h"
+#include "site/mount_watch.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
 
@@ -71,6 +72,8 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   if (const auto closed = guard_passwords(site); !closed)
     spdlog::warn("{}", closed.error().message);
   Fd lock = TRY(lock_folder(part));
+  // A member of etcd forks its keeper, and then becomes etcd.
+  if (part.kind != Kind::etcd) TRY(exit_if_folder_is_remounted(part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
   context.part = std::move(part);
   context.lock = std::move(lock);

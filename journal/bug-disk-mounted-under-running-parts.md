@@ -1,0 +1,18 @@
+# A disk that was mounted under running parts was overwritten
+
+**How it showed.** `up` ran before the site's disk was mounted, and the mount then arrived. The running nodes overwrote the real logs, and the servers their real files.
+
+**Found by.** A tester of the core promises.
+
+**Cause.** Parts reach their files by path, and the path had come to lead to another folder.
+
+**Fix.** A node's store holds its folder open, and reaches every file through that. Each part but etcd also watches the table of mounts, and exits at once if its folder has become another.
+
+**Test.** `tests/e2e/test_late_mounts.py`, which failed without the fix.
+
+**Cost.** A sleeping thread and two descriptors in each part. Outside the store, a write by path in the instant between the mount and the exit still lands on the new disk.
+etcd is not watched, nor is a mount over `control/` alone or below a part's folder.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
