@@ -22,6 +22,8 @@ using remote::Request;
 constexpr std::size_t read_bytes_max = 4 << 20;
 constexpr Duration room_check_every = 1s;
 constexpr Duration room_wait_max = 5s;
+/// A feeder's question is looked at again once in `wait_max`.
+constexpr Duration feeder_silence_max = Watchers::wait_max + 2s;
 /// Long enough for a node to give up a silent connection, and to make another.
 constexpr Duration farewell_wait_max = 9s;
 /// The same for a server that is connected, and so only busy.
@@ -41,8 +43,30 @@ remote::Extent extent_of(const process::Stream& stream) {
   return extent;
 }
 
+remote::InputSoFar input_of(const Process& process) {
+  const outside::Spec& spec = process.history().spec();
+  const process::Checkpoint& checkpoint = process.history().checkpoint();
+  remote::InputSoFar input;
+  if (spec.has_stored_input()) {
+    input.set_kind(remote::InputSoFar::stored);
+    input.set_bytes(spec.stored_input().size());
+    input.set_digest(spec.stored_input().file());
+  } else if (spec.has_input()) {
+    input.set_kind(spec.input_is_typed() ? remote::InputSoFar::typed : remote::InputSoFar::fed);
+    input.set_bytes(checkpoint.input_bytes());
+    input.set_digest(checkpoint.input_digest());
+  }
+  input.set_has_ended(spec.has_stored_input() || !spec.has_input() || checkpoint.input_has_ended());
+  const Instant seen_at = process.feeder_seen_at();
+  if (process.facilities().loop.now() - seen_at < feeder_silence_max) {
+    input.set_feeder_seen_ns(seen_at.time_since_epoch().count());
+  }
+  return input;
+}
+
 Reply reply_with_journals(const Process& process) {
   Reply reply = reply_about(process);
+  *reply.mutable_input() = input_of(process);
   for (const auto& [name, stream] : process.history().streams().all()) {
     if (outside::is_journal(name)) *reply.add_journals() = extent_of(stream);
   }
@@ -366,7 +390,9 @@ void CommandHandler::command(JobPtr job, Process& process) {
 }
 
 void CommandHandler::signal(JobPtr job, Process& process) {
-  if (process.has_ended()) return confirm(std::move(job), {});
+  const bool is_repeat =
+      std::ranges::count(process.history().earlier_signals(), job->request.nonce()) > 0;
+  if (process.has_ended() || is_repeat) return confirm(std::move(job), {});
   if (process.state() != Standing::RUNNING) {
     const std::string name = job->request.name();
     return confirm(
@@ -424,6 +450,7 @@ void CommandHandler::follow(JobPtr job, Process& process) {
 
   *reply.mutable_process() = describe(process);
   reply.mutable_process()->set_input_bytes(process.history().checkpoint().input_bytes());
+  if (follow.feeds() && process.has_ended()) *reply.mutable_input() = input_of(process);
   const std::uint64_t offset = follow.output_offset();
   send_stream(std::move(job), std::move(reply), has_output ? output : nullptr, offset);
 }

@@ -36,7 +36,7 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
     if (std::ranges::count(one.environment(), variable) == 0) return false;
   }
   if (spawn.keeps_disk_limit()) other.set_disk_bytes_max(one.disk_bytes_max());
-  // An input that is fed is checked as it is fed.
+  // The command checks an input that is fed, since only it can read its own.
   const bool is_fed = one.has_input() && !one.has_stored_input();
   if (other.has_stored_input() && !is_fed &&
       outside::stored_input(one) != outside::stored_input(other)) {

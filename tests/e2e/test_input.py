@@ -1,5 +1,6 @@
 """Standard input reaches a program whole and once, whatever becomes of the command that had it."""
 
+import contextlib
 import hashlib
 import os
 import pty
@@ -151,6 +152,78 @@ def test_an_input_is_used_up_only_by_a_program_that_reads_it(lone):
     assert lone.run("run", "--", "cat", stdin=reading).stdout == "list\n"
     assert os.read(reading, 10) == b""
     os.close(reading)
+
+
+LOADER = ["--mount", "/m=storage-0", "--", "sh", "-c",
+          "cat; echo read; until [ -e /m/go ]; do sleep 0.05; done"]
+
+
+@contextlib.contextmanager
+def open_pipe(text):
+    """A pipe that holds `text` and is not finished, so that `run` cannot store it."""
+    reading, writing = os.pipe()
+    os.write(writing, text.encode())
+    with open(reading) as reader, open(writing, "w") as writer:
+        yield reader, writer
+
+
+def load_from_a_pipe(site, *options):
+    with open_pipe("monday\n") as (reader, writer):
+        site.run("run", "--detach", "--name", "p", *options, *LOADER, stdin=reader)
+        writer.close()
+    eventually(lambda: site.run("logs", "p").stdout == "monday\nread\n")
+
+
+def test_a_repeated_run_is_refused_another_input_than_the_one_that_has_ended(lone):
+    load_from_a_pipe(lone)
+    again = ["run", "--detach", "--name", "p", *LOADER]
+
+    with open_pipe("tuesday\n") as (reader, _):
+        assert "another standard input" in lone.refusal(*again, stdin=reader)
+    for text in ("sunday\n", "monday\nand more\n", "mon"):
+        assert "another standard input" in lone.refusal(*again, input=text)
+    lone.run(*again, input="monday\n")
+
+
+def test_a_pipe_is_compared_with_a_stored_input(lone):
+    again = ["run", "--detach", "--name", "p", *LOADER]
+    (lone.work / "input").write_text("monday\n")
+    with (lone.work / "input").open() as file:
+        lone.run(*again, stdin=file)
+
+    with open_pipe("sunday\n") as (reader, _):
+        assert "another standard input" in lone.refusal(*again, stdin=reader)
+
+
+@pytest.mark.parametrize("command", ["resume", "feed"])
+def test_no_later_command_gives_0_for_an_input_that_was_not_taken(lone, command):
+    load_from_a_pipe(lone)
+    lone.run("storage", "put", "-", "go", input="")
+
+    assert "another standard input" in lone.refusal(command, "p", input="sunday\n")
+    assert "nothing can follow" in lone.refusal(command, "--rest", "p", input="tuesday\n")
+    lone.run(command, "p", input="monday\n")
+    with open_pipe("") as (reader, _):
+        lone.run(command, "p", stdin=reader)
+
+
+def test_a_detached_repeat_checks_what_was_had_and_feeds_the_rest(lone):
+    start_on_a_pipe(lone)
+    again = ["run", "--detach", "--name", "p", *READER]
+
+    assert "another standard input" in lone.refusal(*again, input=TEXT[1000:5000])
+    lone.run(*again, input=TEXT)
+
+    lone.run("wait", "p")
+    assert lone.run("logs", "p").stdout == result_for(TEXT)
+
+
+def test_a_repeat_does_not_feed_beside_the_first_command(lone):
+    again = ["run", "--detach", "--name", "p", *LOADER]
+    with open_pipe("header\n") as (reader, _):
+        lone.run(*again, stdin=reader)
+        lone.wait_for_lines("p", 1)
+        assert "another command feeds" in lone.refusal(*again, input="header\ntuesday\n")
 
 
 def test_a_repeated_run_with_another_file_is_refused(lone):

@@ -4,10 +4,11 @@ import contextlib
 import itertools
 import re
 import select
+import shutil
 import socket
 import socketserver
 
-from conftest import PATIENCE_S, eventually
+from conftest import BUILD, PATIENCE_S, eventually
 from test_network import serving
 
 
@@ -154,6 +155,40 @@ def test_a_kill_that_asks_again_spares_the_next_process(lone):
     with faulty_link(lone, loses_reply=replace_if_killed) as (options, _):
         lone.run("kill", *options, "job")
     assert lone.processes()["job"]["state"] != "exited"
+
+
+WORKER = """import perdure, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+print("ready", flush=True)
+while signal.sigwait([signal.SIGUSR1, signal.SIGUSR2]) == signal.SIGUSR1:
+    print("paid", flush=True)
+    perdure.upgrade_point()
+"""
+
+
+def test_a_signal_that_asks_again_spares_the_program_that_has_taken_over(lone):
+    def await_new_program(_):
+        # The checkpoint follows whatever signal the node has been given.
+        lone.run("checkpoint", "w")
+        if "paid" not in lone.run("logs", "w").stdout:
+            return False
+        lone.wait_for_lines("w", 3)
+        return True
+
+    shutil.copytree(BUILD / "python/perdure", lone.work / "app/perdure")
+    (lone.work / "app/w.py").write_text(WORKER)
+    program = ["--", "/usr/bin/python3", lone.work / "app/w.py"]
+    lone.run("run", "--detach", "--name", "w", "--bundle", "app", *program)
+    lone.wait_for_lines("w", 1)
+    with lone.start("upgrade", "w", "--watch", 0, *program) as upgrade:
+        eventually(lambda: '"asked"' in lone.run("ps", "--json").stdout)
+        with faulty_link(lone, loses_reply=await_new_program) as (options, _):
+            lone.run("kill", *options, "--signal", "USR1", "w")
+        assert upgrade.wait(PATIENCE_S) == 0
+    lone.run("kill", "--signal", "USR2", "w")
+
+    lone.run("wait", "w")
+    assert lone.run("logs", "w").stdout == "ready\npaid\nready\n"
 
 
 def test_a_wait_that_asks_again_does_not_report_the_next_process(lone):

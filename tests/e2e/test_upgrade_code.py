@@ -5,7 +5,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import BUILD
+from conftest import BUILD, eventually
 
 SCRIPT = """import perdure, time
 print("{}", flush=True)
@@ -48,6 +48,28 @@ def test_an_upgrade_packs_the_same_bundles_again(lone, script):
     shutil.rmtree(script.parent)
     assert "--keep-bundles" in lone.refusal("upgrade", "p", "--env", "A=1", *command(script))
     assert upgraded(lone, "--keep-bundles", "--env", "A=1", *command(script)) == "v2\n"
+
+
+def test_skip_same_skips_only_those_that_the_repeated_command_has_upgraded(lone, script):
+    def release(version):
+        lone.run("storage", "put", "-", "pay.py", input=SCRIPT.format(version))
+
+    words = command("/m/pay.py")
+    release("v1")
+    lone.run("run", "--detach", "--name", "p", "--count", 2, "--bundle", "app", "--env",
+             f"PYTHONPATH={script.parent}", "--mount", "/m=storage-0", *words)
+    for name in ("p-0", "p-1"):
+        lone.wait_for_lines(name, 1)
+    for version in ("v2", "v3"):
+        release(version)
+        lone.run("pause", "p-1")
+        assert "--skip-same" in lone.refusal("upgrade", "p-*", "--watch", 0, *words)
+        lone.run("resume", "--detach", "p-1")
+
+        repeat = lone.run("upgrade", "p-*", "--watch", 0, "--skip-same", *words)
+
+        assert repeat.stdout == "1 upgraded, 1 had this program already\n"
+        eventually(lambda: lone.run("logs", "p-1").stdout.endswith(f"{version}\n"))
 
 
 def test_a_script_in_tmp_is_uploaded_again(lone, script):

@@ -42,6 +42,8 @@ Result<ProcessInfo> Follower::run() {
   const Hold watching = fleet_.watch(name_);
   ask();
   while (!result_) fleet_.loop().run();
+  interrupts = {};
+  if (*result_ && had_) TRY(input_.check_at_exit(name_, *had_, mode_ == Mode::input_only));
   return *result_;
 }
 
@@ -109,6 +111,7 @@ Result<bool> Follower::take(const remote::Reply& reply) {
     ++reports_;
     fmt::print(stderr, "perdure: {}: {}\n", name_, report);
   }
+  if (reply.has_input()) had_ = reply.input();
   if (reply.has_wanted_input_offset()) {
     want_ = reply;
     is_feeding_ = true;

@@ -59,6 +59,8 @@ class Follower {
   InputFeed input_;
   /// The latest reply that asked for input.
   std::optional<remote::Reply> want_;
+  /// Once it has exited.
+  std::optional<remote::InputSoFar> had_;
   bool is_feeding_ = false;
   Duration pause_ = 10ms;
   Hold pause_timer_;

@@ -1,7 +1,11 @@
 #include "cli/processes/input_feed.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
 
 #include "cli/processes/standard_input.h"
 #include "outside/input_digest.h"
@@ -10,6 +14,8 @@ namespace perdure::cli {
 namespace {
 
 constexpr std::size_t piece_bytes = 512 << 10;
+/// A pipe that stays empty for so long is taken for one that the command has merely inherited.
+constexpr Duration idle_pipe_patience = 1s;
 
 std::unexpected<Error> refuse(const remote::Reply& want, std::string_view cause) {
   return fail(
@@ -20,7 +26,72 @@ std::unexpected<Error> refuse(const remote::Reply& want, std::string_view cause)
       want.process().name(), want.wanted_input_offset(), cause);
 }
 
+std::unexpected<Error> refuse_as_other(const std::string& name) {
+  return fail(EEXIST,
+              "{0} has had another standard input, so it does not get this one. Give it to a "
+              "process of another --name, or first `perdure kill {0}` and `perdure rm {0}`",
+              name);
+}
+
+/// True also at its end.
+bool is_readable_within(int patience_ms) {
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&input, 1, patience_ms)) != 0;
+}
+
 }  // namespace
+
+InputFeed InputFeed::resumed_at(const std::string& place) {
+  InputFeed feed;
+  const std::size_t colon = place.find(':');
+  if (colon == std::string::npos) return feed;
+  std::from_chars(place.data(), &place[colon], feed.position_);
+  feed.digest_ = boost::algorithm::unhex(place.substr(colon + 1));
+  feed.has_read_ = feed.position_ > 0;
+  return feed;
+}
+
+std::string InputFeed::place() const { return fmt::format("{}:{}", position_, to_hex(digest_)); }
+
+bool InputFeed::has_bytes(Duration patience) const {
+  int bytes = 0;
+  // For a file of over 2 GiB the count wraps.
+  return has_read_ ||
+         (::isatty(STDIN_FILENO) == 0 && is_readable_within(static_cast<int>(patience / 1ms)) &&
+          ::ioctl(STDIN_FILENO, FIONREAD, &bytes) == 0 && bytes != 0);
+}
+
+Result<> InputFeed::check(const std::string& name, const remote::InputSoFar& had) {
+  // A process that was killed may have had more than its checkpoint says.
+  if (position_ > had.bytes() || (had.bytes() > 0 && had.digest().empty())) return {};
+  const bool is_stored = had.kind() == remote::InputSoFar::stored;
+  const Fd copy = is_stored ? TRY(make_input_copy()) : Fd();
+  while (position_ < had.bytes()) {
+    TRY(await_and_fill(had.bytes() - position_));
+    if (buffer_.empty()) return refuse_as_other(name);
+    const std::size_t bytes = std::min<std::uint64_t>(buffer_.size(), had.bytes() - position_);
+    if (is_stored) TRY(write_all(copy.get(), std::string_view(buffer_).substr(0, bytes)));
+    pass(bytes);
+  }
+  const std::string digest = is_stored ? TRY(id_of_input(copy)) : digest_;
+  if (had.bytes() > 0 && digest != had.digest()) return refuse_as_other(name);
+  if (!had.has_ended()) return {};
+  TRY(await_and_fill(1));
+  if (!buffer_.empty()) return refuse_as_other(name);
+  return {};
+}
+
+Result<> InputFeed::check_at_exit(const std::string& name, const remote::InputSoFar& had,
+                                  bool is_meant) {
+  if (role_ == Role::starter || has_ended_ || follows_on_) return {};
+  if (role_ == Role::rest) {
+    if (!had.has_ended() || !has_bytes(idle_pipe_patience)) return {};
+    return fail(EEXIST, "the standard input of {} had ended, so nothing can follow", name);
+  }
+  const bool is_fed = had.kind() == remote::InputSoFar::fed && (had.bytes() > 0 || had.has_ended());
+  if (!is_fed && !(is_meant && had.has_ended())) return {};
+  return has_bytes(idle_pipe_patience) ? check(name, had) : Result<>{};
+}
 
 Result<> InputFeed::begin(const remote::Reply& want) {
   const bool is_terminal = ::isatty(STDIN_FILENO) == 1;
@@ -41,7 +112,7 @@ Result<std::optional<remote::Request::Feed>> InputFeed::piece_for(const remote::
   if (follows_on_ && offset == position_ + buffer_.size()) pass(buffer_.size());
   if (follows_on_) position_ = offset;
   while (position_ < offset) {
-    if (!TRY(fill())) return std::nullopt;
+    if (!TRY(fill(piece_bytes))) return std::nullopt;
     if (buffer_.empty()) return refuse(want, "this input is shorter than that");
     pass(std::min<std::uint64_t>(buffer_.size(), offset - position_));
   }
@@ -49,7 +120,7 @@ Result<std::optional<remote::Request::Feed>> InputFeed::piece_for(const remote::
   if (position_ != offset || (is_checkable && want.input_digest() != digest_)) {
     return refuse(want, "this input begins with other bytes");
   }
-  if (!TRY(fill())) return std::nullopt;
+  if (!TRY(fill(piece_bytes))) return std::nullopt;
   if (!has_read_ && role_ == Role::whole && ::isatty(STDIN_FILENO) == 0) {
     return refuse(want, "this command has none");
   }
@@ -59,17 +130,22 @@ Result<std::optional<remote::Request::Feed>> InputFeed::piece_for(const remote::
   return piece;
 }
 
-Result<bool> InputFeed::fill() {
+Result<bool> InputFeed::fill(std::uint64_t bytes_max) {
   if (!buffer_.empty()) return true;
-  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
-  if (TEMP_FAILURE_RETRY(::poll(&input, 1, 0)) == 0) return false;
-  buffer_.resize(piece_bytes);
+  if (!is_readable_within(0)) return false;
+  buffer_.resize(std::min<std::uint64_t>(bytes_max, piece_bytes));
   const ssize_t got = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer_.data(), buffer_.size()));
   buffer_.resize(std::max<ssize_t>(got, 0));
   if (got < 0 && errno == EAGAIN) return false;
   if (got < 0) return fail_errno("cannot read standard input");
   has_read_ = has_read_ || got > 0;
+  has_ended_ = got == 0;
   return true;
+}
+
+Result<> InputFeed::await_and_fill(std::uint64_t bytes_max) {
+  while (!TRY(fill(bytes_max))) is_readable_within(-1);
+  return {};
 }
 
 void InputFeed::pass(std::size_t bytes) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "remote/remote.pb.h"
 
 namespace perdure::cli {
@@ -25,18 +26,34 @@ class InputFeed {
 
   explicit InputFeed(Role role = Role::whole) : role_(role) {}
 
+  /// Goes on from another command's `place`, with the same standard input.
+  static InputFeed resumed_at(const std::string& place);
+  /// Only while nothing has been read but by `check`.
+  [[nodiscard]] std::string place() const;
+
+  /// Whether standard input is a file or a pipe that has bytes, or gets some within `patience`.
+  [[nodiscard]] bool has_bytes(Duration patience) const;
+  /// Fails unless this input begins with what the process has had, and ends there if that one has.
+  /// It blocks, and reads no further.
+  Result<> check(const std::string& name, const remote::InputSoFar& had);
+  /// For a process that has exited: fails if it has left this input unread for having had another.
+  Result<> check_at_exit(const std::string& name, const remote::InputSoFar& had, bool is_meant);
+
   /// For a reply with a wanted offset. Empty if standard input must first become readable.
   Result<std::optional<remote::Request::Feed>> piece_for(const remote::Reply& want);
 
  private:
   Result<> begin(const remote::Reply& want);
   /// False if that would wait. At the end of the input it leaves the buffer empty.
-  Result<bool> fill();
+  Result<bool> fill(std::uint64_t bytes_max);
+  Result<> await_and_fill(std::uint64_t bytes_max);
   void pass(std::size_t bytes);
 
   Role role_;
   bool has_begun_ = false;
   bool has_read_ = false;
+  /// The last read met the end.
+  bool has_ended_ = false;
   /// Its bytes go wherever the process has got to.
   bool follows_on_ = false;
   /// How much of the input is behind the buffer, and the digest of that.

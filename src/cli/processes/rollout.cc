@@ -46,7 +46,27 @@ Rollout::Rollout(Fleet& fleet, const Program& program, Pace pace,
       waiting_(names.begin(), names.end()),
       explain_at_(fleet.loop().now() + explain_after) {}
 
+Request Rollout::request_to_upgrade(const std::string& name) const {
+  Request request = request_for(name);
+  Request::Upgrade& upgrade = *request.mutable_upgrade();
+  upgrade.set_process(ProcessId::random().bytes());
+  upgrade.set_even_if_same(pace_.even_if_same);
+  upgrade.set_watch_ns(pace_.watch.count());
+  *upgrade.mutable_program() = program_.spec;
+  return request;
+}
+
+void Rollout::announce() {
+  std::vector<Request> requests;
+  for (const std::string& name : waiting_) {
+    requests.emplace_back(request_to_upgrade(name)).mutable_upgrade()->set_only_announces(true);
+  }
+  // Each one's own turn meets any failure again.
+  std::ignore = fleet_.ask_all(std::move(requests));
+}
+
 Result<Rollout::Tally> Rollout::run() {
+  if (pace_.even_if_same) announce();
   while (true) {
     while (tally_.failed == 0 && !waiting_.empty() && turns_.size() < pace_.batch) TRY(ask_more());
     if (turns_.empty()) break;
@@ -63,12 +83,7 @@ Result<Rollout::Tally> Rollout::run() {
 Result<> Rollout::ask_more() {
   std::vector<Request> requests;
   for (; !waiting_.empty() && turns_.size() + requests.size() < pace_.batch; waiting_.pop_front()) {
-    Request::Upgrade& upgrade =
-        *requests.emplace_back(request_for(waiting_.front())).mutable_upgrade();
-    upgrade.set_process(ProcessId::random().bytes());
-    upgrade.set_even_if_same(pace_.even_if_same);
-    upgrade.set_watch_ns(pace_.watch.count());
-    *upgrade.mutable_program() = program_.spec;
+    requests.push_back(request_to_upgrade(waiting_.front()));
   }
   auto replies = ask_with_program(fleet_, program_, requests);
   for (std::size_t i = 0; i < replies.size(); ++i) {

@@ -51,6 +51,10 @@ class Rollout {
     bool is_withdrawn = false;
   };
 
+  [[nodiscard]] remote::Request request_to_upgrade(const std::string& name) const;
+  /// A script may have changed unseen, so this is all that tells a repeat with --skip-same which
+  /// processes have yet to load it.
+  void announce();
   Result<> ask_more();
   void begin_turn(const remote::Reply& reply, const std::string& successor);
   Result<> look_again();

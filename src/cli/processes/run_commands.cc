@@ -10,6 +10,7 @@
 #include "cli/option_checks.h"
 #include "cli/processes/folder_checks.h"
 #include "cli/processes/follower.h"
+#include "cli/processes/repeated_input.h"
 #include "cli/processes/retention.h"
 #include "cli/processes/run_spec.h"
 #include "cli/processes/selection.h"
@@ -78,8 +79,8 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
   return requests;
 }
 
-Result<ProcessInfo> stay_with(Fleet& fleet, const ProcessInfo& process, Role role) {
-  Follower follower(fleet, process.name(), Follower::Mode::foreground, InputFeed(role));
+Result<ProcessInfo> stay_with(Fleet& fleet, const ProcessInfo& process, InputFeed input) {
+  Follower follower(fleet, process.name(), Follower::Mode::foreground, std::move(input));
   follower.expect(process.origin());
   return follower.run();
 }
@@ -145,12 +146,18 @@ Result<int> run(const RunOptions& options) {
   // A repeat finds the process that an earlier command started.
   const bool is_starter = origin == requests.back().spawn().process();
   const bool is_fed = program.spec.has_input() && !program.input;
+  InputFeed input(is_starter ? Role::starter : Role::whole);
+  bool needs_feeder = is_fed;
+  if (!is_starter && requests.size() == 1 && program.spec.has_input() &&
+      !program.spec.input_is_typed()) {
+    needs_feeder = TRY(check_repeated_input(fleet, started, !is_fed, input));
+  }
 
   const std::string& name = requests.front().name();
   if (options.detach) {
-    if (requests.size() == 1 && (is_fed || (program.input && !is_starter))) {
-      TRY(feed_in_background(fleet.site(), name, is_starter ? origin : ""));
-    } else if (is_fed) {
+    if (requests.size() == 1 && needs_feeder) {
+      TRY(feed_in_background(fleet.site(), name, is_starter ? origin : "", input.place()));
+    } else if (needs_feeder) {
       fmt::print(stderr,
                  "perdure: many processes cannot share this standard input, so any that reads it "
                  "waits for `perdure feed`. Redirect it from a file, or from /dev/null\n");
@@ -164,7 +171,7 @@ Result<int> run(const RunOptions& options) {
   if (options.name.empty() && ::isatty(STDERR_FILENO) == 1) {
     fmt::print(stderr, "perdure: running as {}\n", name);
   }
-  const ProcessInfo last = TRY(stay_with(fleet, started, is_starter ? Role::starter : Role::whole));
+  const ProcessInfo last = TRY(stay_with(fleet, started, std::move(input)));
   if (program.input && is_starter) consume_input(last.input_bytes());
   acknowledge(fleet, replies);
   return exit_status_of(last);
@@ -205,16 +212,18 @@ Result<int> resume(const ResumeOptions& options) {
   Request request = request_for(names.front());
   request.set_command(Request::RESUME);
   const ProcessInfo resumed = TRY(fleet.ask(std::move(request))).process();
-  return exit_status_of(TRY(stay_with(fleet, resumed, options.rest ? Role::rest : Role::whole)));
+  return exit_status_of(
+      TRY(stay_with(fleet, resumed, InputFeed(options.rest ? Role::rest : Role::whole))));
 }
 
 Result<int> feed(const FeedOptions& options) {
   const std::string origin = std::getenv(starter_variable) ? std::getenv(starter_variable) : "";
+  const std::string place = std::getenv(place_variable) ? std::getenv(place_variable) : "";
   Fleet fleet(TRY(open_site(options.location)));
   Follower follower(fleet, options.name, Follower::Mode::input_only,
-                    InputFeed(options.rest     ? Role::rest
-                              : origin.empty() ? Role::whole
-                                               : Role::starter));
+                    options.rest     ? InputFeed(Role::rest)
+                    : origin.empty() ? InputFeed::resumed_at(place)
+                                     : InputFeed(Role::starter));
   follower.expect(boost::algorithm::unhex(origin));
   TRY(follower.run());
   return 0;

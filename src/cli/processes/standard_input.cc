@@ -61,6 +61,16 @@ bool input_is_null() {
          S_ISCHR(input.st_mode) && input.st_rdev == null.st_rdev;
 }
 
+Result<Fd> make_input_copy() {
+  Fd copy(::memfd_create("input", MFD_CLOEXEC));
+  if (!copy) return fail_errno("cannot keep standard input");
+  return copy;
+}
+
+Result<std::string> id_of_input(const Fd& copy) {
+  return std::string(TRY(process::identify(copy.get())).bytes());
+}
+
 Result<> add_input(Program& program, bool is_detached) {
   outside::Spec& spec = program.spec;
   const bool is_terminal = ::isatty(STDIN_FILENO) == 1;
@@ -69,8 +79,8 @@ Result<> add_input(Program& program, bool is_detached) {
   spec.set_input_is_typed(is_terminal);
 
   struct stat status{};
-  Fd copy(::memfd_create("input", MFD_CLOEXEC));
-  if (!copy || ::fstat(STDIN_FILENO, &status) != 0) return fail_errno("cannot keep standard input");
+  Fd copy = TRY(make_input_copy());
+  if (::fstat(STDIN_FILENO, &status) != 0) return fail_errno("cannot keep standard input");
   const bool is_whole =
       (S_ISREG(status.st_mode) && TRY(copy_file(status, copy.get()))) ||
       (S_ISFIFO(status.st_mode) && TRY(copy_pipe(is_detached ? pipe_patience_ms : 0, copy.get())));
@@ -78,7 +88,7 @@ Result<> add_input(Program& program, bool is_detached) {
   const off_t size = ::lseek(copy.get(), 0, SEEK_END);
   spec.set_has_input(size > 0);
   if (size == 0) return {};
-  spec.mutable_stored_input()->set_file(TRY(process::identify(copy.get())).bytes());
+  spec.mutable_stored_input()->set_file(TRY(id_of_input(copy)));
   spec.mutable_stored_input()->set_size(size);
   program.input = std::move(copy);
   return {};
@@ -91,10 +101,11 @@ void consume_input(std::uint64_t bytes) {
 }
 
 Result<> feed_in_background(const site::Site& site, const std::string& name,
-                            const std::string& origin) {
+                            const std::string& origin, const std::string& place) {
   const Fd null = TRY(open_file("/dev/null", O_WRONLY));
   const bool is_file = ::lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
   ::setenv(starter_variable, to_hex(origin).c_str(), 1);
+  ::setenv(place_variable, place.c_str(), 1);
   TRY(site::spawn_detached({TRY(site::own_path()), "feed", "--site", site.file, "--", name}, null,
                            is_file ? site::Input::inherited : site::Input::piped));
   return {};

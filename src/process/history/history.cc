@@ -133,6 +133,8 @@ Checkpoint History::remains() const {
   *remains.mutable_servers() = checkpoint().servers();
   *remains.mutable_parting() = checkpoint().parting();
   remains.set_input_bytes(checkpoint().input_bytes());
+  remains.set_input_digest(checkpoint().input_digest());
+  remains.set_input_has_ended(checkpoint().input_has_ended());
   calls::Claims& claims = *remains.mutable_parting()->mutable_claims();
   bool is_tracked = checkpoint().has_parting();
   for (const LoggedBatch& logged : batches_) {
@@ -162,6 +164,9 @@ Base History::successor() const {
   base.set_generation(generation() + 1);
   base.set_running_ns(base_.running_ns());
   base.set_origin(origin());
+  auto& signals = *base.mutable_earlier_signals() = earlier_signals();
+  signals.MergeFrom(checkpoint().signals());
+  signals.erase(signals.begin(), signals.end() - std::min(signals.size(), signals_remembered));
   base.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
   if (has_retention()) *base.mutable_retention() = retention();
   if (retention().has_disk_bytes_max()) {
@@ -181,6 +186,11 @@ LogIndex History::append(const outside::Retention& retention) {
 
 LogIndex History::append(const Launch& launch) {
   *base_.mutable_launch() = launch;
+  return append(standing());
+}
+
+LogIndex History::mark_outdated() {
+  base_.set_is_outdated(true);
   return append(standing());
 }
 

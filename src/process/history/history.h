@@ -13,6 +13,9 @@
 
 namespace perdure::process {
 
+/// So many nonces tell a repeat of a command's signal.
+inline constexpr int signals_remembered = 256;
+
 /// Of a process that has yet to run.
 [[nodiscard]] Base first_base(const outside::Spec& spec);
 
@@ -49,6 +52,9 @@ class History {
   [[nodiscard]] const Standing& standing() const { return base_.standing(); }
   [[nodiscard]] const Checkpoint& checkpoint() const { return base_.checkpoint(); }
   [[nodiscard]] LogIndex asked_at() const { return LogIndex{base_.asked_at()}; }
+  [[nodiscard]] bool is_outdated() const { return base_.is_outdated(); }
+  /// The nonces of signals that the programs before it have had.
+  [[nodiscard]] const auto& earlier_signals() const { return base_.earlier_signals(); }
   [[nodiscard]] const Launch& launch() const { return base_.launch(); }
   [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
@@ -96,6 +102,7 @@ class History {
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
   LogIndex append(const outside::Retention& retention);
   LogIndex append(const Launch& launch);
+  LogIndex mark_outdated();
   LogIndex limit_memory(std::uint64_t bytes);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);

@@ -86,7 +86,8 @@ CallTable::CallTable(ProcessId process, KnownServers& servers, const SavedCalls&
       last_handle_(saved.last_handle()),
       servers_(servers),
       input_offset_(saved.input_offset()),
-      input_digest_(saved.input_digest()) {
+      input_digest_(saved.input_digest()),
+      input_has_ended_(saved.input_has_ended()) {
   std::vector<std::pair<HandleId, Handle>> unsorted;
   for (const auto& [id, handle] : saved.handles()) {
     unsorted.emplace_back(id, Handle{.server = &servers[handle.server()],
@@ -138,6 +139,7 @@ SavedCalls CallTable::save() const {
   saved.set_last_handle(last_handle_.value());
   saved.set_input_offset(input_offset_);
   saved.set_input_digest(input_digest_);
+  saved.set_input_has_ended(input_has_ended_);
   for (const auto& [id, handle] : handles_) {
     SavedHandle& entry = (*saved.mutable_handles())[id.value()];
     entry.set_server(handle.server->name);
@@ -304,6 +306,7 @@ void CallTable::answer(Call& call, const Entry::Answered& answered) {
       input_digest_ = outside::extend_digest(input_digest_, outcome.strings(0));
     }
     input_offset_ += outcome.strings(0).size();
+    input_has_ended_ = outcome.strings(0).empty();
   }
   INVARIANT(call.payload_bytes <= unanswered_bytes_);
   unanswered_bytes_ -= std::exchange(call.payload_bytes, 0);

@@ -101,6 +101,7 @@ class CallTable {
   KnownServers& servers_;
   std::uint64_t input_offset_;
   std::string input_digest_;
+  bool input_has_ended_;
 };
 
 }  // namespace perdure::process

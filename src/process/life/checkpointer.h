@@ -84,6 +84,8 @@ class Checkpointer {
   [[nodiscard]] bool is_abandoned() const;
   [[nodiscard]] std::set<BlobId> find_lost_blobs() const;
   void add_lost_chunks(CheckpointWriter::Draft& draft) const;
+  /// Copies from the image what shows whether a command is a repeat.
+  void tell_commands(const Image& image, Checkpoint& checkpoint) const;
   void save_outside(Image image, CheckpointWriter::Draft& draft);
   void write(CheckpointWriter::Draft draft);
 

@@ -1,0 +1,20 @@
+# A `run` with other piped input was taken for a repeat
+
+**How it showed.** `zcat day2.gz | perdure run -d --name load` gave 0 while the job of day 1 ran, and day 2 was never loaded. So did a foreground `run`, `resume` and `feed`.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A fed input was compared only when the process wanted more, and with `--detach` only by a feeder whose refusal nobody saw.
+
+**Fix.** A checkpoint says how much input the process has had, its digest, and whether it has ended. A repeated `run` takes one, and compares before it gives 0.
+It is refused while another command feeds the process. `resume` and `feed` compare when the process exits.
+
+**Test.** Five tests in `tests/e2e/test_input.py`, from `test_a_repeated_run_is_refused_another_input_than_the_one_that_has_ended` on, which failed without the fix.
+
+**Cost.** Such a repeat takes a checkpoint, and waits up to 7 s to see whether the last feeder is dead. It is refused beside a live feeder even with the same input.
+An idle pipe delays a repeat or a `resume` by a second, and then counts as no input, unless a checkpoint shows that the repeated `run` had some.
+`resume` still ignores its input if the process's is stored or empty, since a shell's loop may be reading that.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.

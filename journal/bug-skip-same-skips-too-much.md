@@ -1,0 +1,18 @@
+# The advised repeat of an upgrade left the old script running
+
+**How it showed.** A script on a mount was edited, and its upgrade was interrupted. The repeat with `--skip-same` gave 0, and skipped those that had never been asked.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** An equal Spec counted as "upgraded already", though it holds nothing of mounted or host files.
+
+**Fix.** An upgrade without `--skip-same` first marks, in the log, each named process whose Spec would stay the same. A successor has no mark, and `--skip-same` skips no marked process.
+
+**Test.** `test_skip_same_skips_only_those_that_the_repeated_command_has_upgraded`, which failed without the fix.
+
+**Cost.** One more request for each process, and a record for each that is marked. A command that fails before its marks are made leaves nothing to repeat, so
+`--skip-same` then goes by the Spec alone. After `--cancel` the marks stay, and cost a later `--skip-same` a needless restart.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
