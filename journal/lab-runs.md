@@ -164,6 +164,22 @@ say little about speed. "Load" is the range of its load average.
   and all its cores were busy. We did not show that this was the cause.
 - The sanitizer's build did not link at first, since the lab's noise program is static (`83075a1`).
 
+## What the fixes cost, at `e9d58e8`
+
+`site-restart` at `small`, in turn with release 0.1.0, each under its own lab. The host had 32 cores and nothing else to do, and the disks were in memory.
+Every promise held, with no false timeout and no failover. The figures include the rebuilt call path, so they do not show the cost of any one fix.
+
+| Commit | Seed | Resumed, s | p50, p99, ms | Nodes' CPU a call, µs | Servers' cores | Added KiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.1.0 | 4921 | 1.13 | 4.03, 13.9 | 960 | 1.53 | 521 |
+| | 29180 | 1.08 | 3.85, 12.2 | 953 | 1.55 | 502 |
+| | 9832 | 1.06 | 3.89, 12.1 | 965 | 1.56 | 515 |
+| `e9d58e8` | 29286 | 0.87 | 2.93, 8.60 | 805 | 1.12 | 611 |
+| | 31534 | 0.88 | 2.80, 8.11 | 762 | 1.04 | 597 |
+| | 17157 | 0.87 | 2.99, 8.94 | 831 | 1.15 | 589 |
+
+An hour of `random` at `small` on that commit (seed 29990) was stopped after 270 s, with no verdict, since it starved other work on its host.
+
 ## Open
 
 - **P10 in that hour.** The late calls were in the `slow-disk` episodes that kept one rack at 5 MiB/s and 20 ms for 48 to 74 s. The longest took 78 s.

@@ -41,6 +41,10 @@ constexpr std::array symptoms{
     Symptom{"disk-failing", true,
             [](const Page& page) { return page.value("perdure_disk_failing"); }, "disk",
             "full or failing", "perdure_disk_failing", "Make room, or replace the disk."},
+    Symptom{"data-lost", true,
+            [](const Page& page) -> double { return page.value("perdure_blobs_lost") > 0; }, "node",
+            "with damaged data that no replica can supply", "",
+            "A journal or checkpoint has no sound copy, and fails by name when it is read."},
     Symptom{"server-waiting", true,
             [](const Page& page) -> double {
               return page.has("perdure_server_ready") && page.value("perdure_server_ready") == 0;

@@ -53,6 +53,9 @@ class NodeStore final : public Store {
   [[nodiscard]] bool lacks(BlobId id) const override {
     return blobs_.local().retains(id) && !blobs_.local().has(id);
   }
+  [[nodiscard]] std::size_t count_lost_blobs() const override {
+    return blobs_.local().count_lost(options_.self);
+  }
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
   void set_checkpoint_delay(Duration delay) override {

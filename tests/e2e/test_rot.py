@@ -1,5 +1,6 @@
 """Checkpoints and journals that were damaged on the disk."""
 
+import json
 import os
 import re
 import struct
@@ -131,3 +132,24 @@ def test_a_journal_with_no_sound_copy_fails_by_name_and_the_others_are_saved(lon
     assert "journal plans of job-0 is damaged" in refusal
     saved = (lone.work / "saved/job-1/plans").read_text().split()
     assert saved == [texts["job-1"], *map(str, range(1, 20_001))]
+
+
+def test_data_with_no_sound_copy_on_any_node_is_a_problem_until_it_is_removed(site):
+    site.run("run", "--name", "job", "--", "/bin/sh", "-c",
+             "(echo abcdefghijklmnopqrstuvwxyz; seq 20000) >> /perdure/journal/plans")
+    pattern = b"mnopqrstuvwxyz\n1\n"
+    files = list(site.dir.glob("node-*/store/blobs-1.data"))
+    eventually(lambda: all(pattern in file.read_bytes() for file in files), "a copy on every node")
+    site.run("down")
+    for file in files:
+        rot_blobs_with(file.parents[1], pattern)
+    site.run("up")
+    assert "is damaged" in site.refusal("journal", "job", "plans")
+
+    def is_reported():
+        status = json.loads(site.run("status", "--json", check=False).stdout)
+        return "data-lost" in [one["problem"] for one in status["problems"]]
+
+    eventually(is_reported, "the problem")
+    site.run("rm", "--purge", "job")
+    eventually(lambda: not is_reported(), "the end of the problem")

@@ -52,6 +52,8 @@ class BlobStore {
   /// That node was asked for a blob that is missed here, and had no sound copy.
   void note_denial(BlobId id, NodeId node);
   [[nodiscard]] bool has_denied(BlobId id, NodeId node) const;
+  /// How many retained blobs could not be read here, and were denied by every other source.
+  [[nodiscard]] std::size_t count_lost(NodeId self) const;
   /// A replica is far behind. The entries that it has yet to see may name what was pushed here, or
   /// what its old entries named, so for now those blobs linger for up to a minute, if there is
   /// room. Old blobs linger until it has caught up.
