@@ -73,7 +73,7 @@ Reply map_anonymous(const Syscall& call, guest::Mapping mapping, int flags) {
   return file ? map_shared(call, mapping, *file) : fail(ENOMEM);
 }
 
-Reply map_unpinned(const Syscall& call, guest::Mapping mapping, const files::FileRef& file,
+Reply map_unpinned(const Syscall& call, const guest::Mapping& mapping, const files::FileRef& file,
                    int flags) {
   if (is_shared(flags)) {
     Reply reply = map_shared(call, mapping, file);
@@ -110,7 +110,8 @@ Reply map_pinned(const Syscall& call, guest::Mapping mapping, files::File& file,
   return start;
 }
 
-Reply map_file(const Syscall& call, guest::Mapping mapping, const files::FileRef& file, int flags) {
+Reply map_file(const Syscall& call, const guest::Mapping& mapping, const files::FileRef& file,
+               int flags) {
   const files::Mapping source = file->mapping();
   const bool writes_through = is_shared(flags) && (mapping.protection & PROT_WRITE) != 0;
   if (!file->readable() || (writes_through && !file->writable())) return fail(EACCES);
