@@ -9,6 +9,7 @@
 
 #include "files/mounts/mounted_file.h"
 #include "files/private/leftovers.h"
+#include "files/private/private_file.h"
 #include "files/systems/devices.h"
 #include "files/systems/kernel_file.h"
 #include "files/systems/streams.h"
@@ -192,6 +193,18 @@ bool Vfs::is_releasing_locks() const {
                              [](const auto& entry) { return entry.second.is_releasing(); });
 }
 
+Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
+  const auto* own = dynamic_cast<PrivateFile*>(&file);
+  if (own == nullptr || !own->inode().is_to_move_out) return {};
+  if (memo.first(Key("is last close"), is_last && own->inode().opens == 1 ? 1 : 0) == 0) return {};
+  for (const auto& folder : parts_->shared_tmps) {
+    // One that cannot go now goes at the end.
+    Result<> moved = folder->move_out_closed(memo, own->inode());
+    if (!moved && must_run_again(moved.error())) return moved;
+  }
+  return {};
+}
+
 Result<> Vfs::drain(Memo& memo) {
   set_author({});
   TRY(parts_->writes.wait_for_all(memo));
@@ -217,6 +230,7 @@ SavedFiles Vfs::save(Saver& saver) {
   SavedVfs state;
   for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();
   for (const auto& [server, locks] : parts_->locks) *state.add_locks() = locks.save();
+  for (const auto& folder : parts_->shared_tmps) *state.add_misses() = folder->save();
   *state.mutable_writes() = parts_->writes.save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -242,6 +256,9 @@ Result<> Vfs::restore(Restorer& restorer) {
   }
   for (const auto& mount : parts_->mounts) mount->restore(state.mounts(mount->index()));
   for (int index = 0; auto& [server, locks] : parts_->locks) locks.restore(state.locks(index++));
+  for (int index = 0; const auto& folder : parts_->shared_tmps) {
+    if (index < state.misses_size()) folder->restore(state.misses(index++));
+  }
   parts_->writes.restore(state.writes());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});

@@ -96,6 +96,8 @@ class Vfs {
   /// A `tidy` after an answer may bring a lock nearer to being free.
   [[nodiscard]] bool is_releasing_locks() const;
 
+  /// For close(2). `is_last` if nothing else holds that open file.
+  Result<> before_close(Memo& memo, File& file, bool is_last);
   /// Call before an image ends. It blocks until the writes on mounts are answered, and fails
   /// if one of them did and the program was never told. Temporary files that belong on a mount go
   /// there.

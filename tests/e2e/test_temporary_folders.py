@@ -33,6 +33,40 @@ def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix
     assert (prefix / "data").read_text() == "precious"
 
 
+@pytest.mark.parametrize("move", [
+    "mv orders $0", "cp -a orders $0 && rm -r orders",
+    "draft=$(mktemp -d $0.XXXXXX) && mv orders/* $draft && mv $draft $0"])
+def test_a_folder_that_is_moved_there_is_the_hosts_at_once(empty_site, prefix, move):
+    (empty_site.work / "orders/may").mkdir(parents=True)
+    for name in "first", "may/second", "third":
+        (empty_site.work / "orders" / name).write_text(name)
+    archive = Path(f"{prefix}-archive")
+
+    empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-c",
+                   f"{move}; echo $? $0*; sleep 1000", archive)
+    empty_site.wait_for_lines("job", 1)
+
+    assert empty_site.run("logs", "job").stdout == f"0 {archive}\n"
+    for name in "first", "may/second", "third":
+        assert (archive / name).read_text() == name
+
+
+def test_a_temporary_file_that_is_renamed_while_open_is_the_hosts_once_closed(empty_site, prefix):
+    program = f"""if True:
+        import os, tempfile, time
+        with tempfile.NamedTemporaryFile("w", dir="{prefix.parent}", delete=False) as draft:
+            print("early", file=draft, flush=True)
+            os.replace(draft.name, "{prefix}.saved")
+            print("late", file=draft)
+        print(open("{prefix}.saved").read().split(), flush=True); time.sleep(1000)"""
+
+    empty_site.run("run", "--detach", "--name", "job", "--", "python3", "-c", program)
+    empty_site.wait_for_lines("job", 1)
+
+    assert empty_site.run("logs", "job").stdout == "['early', 'late']\n"
+    assert Path(f"{prefix}.saved").read_text() == "early\nlate\n"
+
+
 def test_temporary_files_outlast_a_crash_and_those_that_are_left_reach_the_host(empty_site, prefix):
     script = f"""set -e
         file=$(mktemp {prefix}.XXXXXX); folder=$(mktemp -d {prefix}.XXXXXX)

@@ -17,6 +17,20 @@ constexpr int names_tried_max = 1000;
 Key copy_key(const Inode& inode) { return Key("copy", inode.status.inode); }
 /// Notes how many of a file's bytes have been written.
 Key written_key(const Inode& inode) { return Key("written", inode.status.inode); }
+/// Notes the last of a folder's names that has been copied, and has stayed.
+Key passed_key(const Inode& folder) { return Key("passed", folder.status.inode); }
+
+/// The first of its names that has yet to be copied, or null.
+const std::string* next_name(const Memo& memo, const Inode& folder) {
+  const std::string* passed = memo.note(passed_key(folder));
+  const auto next = folder.names.upper_bound(passed == nullptr ? "" : *passed);
+  return next == folder.names.end() ? nullptr : &next->first;
+}
+
+void forget_copy(Memo& memo, const Inode& inode) {
+  for (const Key key : {copy_key(inode), written_key(inode), passed_key(inode)}) memo.drop(key);
+  memo.forget_calls();
+}
 
 Result<> begin_copy(Memo& memo, Mount& mount, Inodes& inodes, const Inode& inode,
                     const std::string& path) {
@@ -68,15 +82,20 @@ Result<> complete_copy(Memo& memo, Mount& mount, Inodes& inodes, Inode& inode) {
   return {};
 }
 
-/// Moves the first thing below `top` that holds no others.
-Result<> move_first_leaf(Memo& memo, Mount& mount, Inodes& inodes, Inode& top) {
+/// Copies the next thing below `top` that holds no more.
+Result<> copy_next_leaf(Memo& memo, Mount& mount, Inodes& inodes, Inode& top, Original original) {
   for (Inode* folder = &top;;) {
-    const std::string name = folder->names.begin()->first;
+    const std::string name = *next_name(memo, *folder);
     Inode& inode = *inodes.child(*folder, name);
     TRY(begin_copy(memo, mount, inodes, inode, *memo.note(copy_key(*folder)) + "/" + name));
-    if (inode.names.empty()) {
+    if (next_name(memo, inode) == nullptr) {
       TRY(complete_copy(memo, mount, inodes, inode));
-      finish_moving_out(memo, inodes, *folder, name);
+      if (original == Original::goes) {
+        finish_moving_out(memo, inodes, *folder, name);
+      } else {
+        forget_copy(memo, inode);
+        memo.set_note(passed_key(*folder), name);
+      }
       return {};
     }
     folder = &inode;
@@ -86,7 +105,7 @@ Result<> move_first_leaf(Memo& memo, Mount& mount, Inodes& inodes, Inode& top) {
 }  // namespace
 
 Result<std::string> copy_out_to_free_name(Memo& memo, Mount& mount, Inodes& inodes, Inode& inode,
-                                          std::string_view name) {
+                                          std::string_view name, Original original) {
   for (int attempt = 0;; ++attempt) {
     const std::string path = attempt == 0
                                  ? std::string(name)
@@ -96,16 +115,15 @@ Result<std::string> copy_out_to_free_name(Memo& memo, Mount& mount, Inodes& inod
     if (begun.error().code != EEXIST || attempt == names_tried_max)
       return std::unexpected(begun.error());
   }
-  while (!inode.names.empty()) TRY(move_first_leaf(memo, mount, inodes, inode));
+  while (next_name(memo, inode) != nullptr)
+    TRY(copy_next_leaf(memo, mount, inodes, inode, original));
   TRY(complete_copy(memo, mount, inodes, inode));
   return *memo.note(copy_key(inode));
 }
 
 void finish_moving_out(Memo& memo, Inodes& inodes, Inode& folder, const std::string& name) {
   Inode& inode = *inodes.child(folder, name);
-  memo.drop(copy_key(inode));
-  memo.drop(written_key(inode));
-  memo.forget_calls();
+  forget_copy(memo, inode);
   // The folder keeps its time, for its own copy.
   inodes.unlink(folder, name, folder.status.modified);
   inodes.collect(inode);

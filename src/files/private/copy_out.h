@@ -8,13 +8,15 @@
 
 namespace perdure::files {
 
+/// What becomes of a folder's entries as they are copied.
+enum class Original : std::uint8_t { goes, stays };
+
 /// Copies a private file, link or folder into the mount's own folder, and returns its name there:
 /// `name`, or that with a number if it is taken. It overwrites nothing, and follows no link.
-///
-/// A folder is emptied as it is copied, which is how a later run knows where to go on. Named pipes
-/// and sockets are passed over.
+/// Named pipes and sockets are passed over.
 Result<std::string> copy_out_to_free_name(Memo& memo, Mount& mount, Inodes& inodes, Inode& inode,
-                                          std::string_view name);
+                                          std::string_view name,
+                                          Original original = Original::goes);
 
 /// Takes away the name of what has been copied, and forgets all that the copying noted.
 void finish_moving_out(Memo& memo, Inodes& inodes, Inode& folder, const std::string& name);

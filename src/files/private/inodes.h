@@ -31,6 +31,8 @@ struct Inode {
   /// A rename that Linux would have made gave EXDEV. If it loses its name it has been moved by
   /// copying, and further writes would never reach the copy.
   bool could_not_move = false;
+  /// While it was open, it was renamed to what should be a name of the host's.
+  bool is_to_move_out = false;
 
   // The open files keep these, so they are not saved.
   std::size_t opens = 0;

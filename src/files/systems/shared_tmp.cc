@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <ranges>
 
 #include "files/mounts/mounted_file.h"
 #include "files/private/copy_out.h"
 #include "files/private/private_file.h"
+#include "perdure/ops.h"
 
 namespace perdure::files {
 namespace {
@@ -22,6 +24,28 @@ bool is_always_private(std::string_view name) { return name.starts_with("hsperfd
 bool names_a_lock(std::string_view name) {
   constexpr std::array words{"lock", "Lock", "LOCK", ".lck", ".pid", "mutex"};
   return std::ranges::any_of(words, [&](const char* word) { return name.contains(word); });
+}
+
+constexpr std::size_t misses_max = 64;
+
+/// A folder and all that it holds, each before its entries.
+std::vector<Inode*> tree_of(Inodes& inodes, Inode& folder) {
+  std::vector<Inode*> tree{&folder};
+  for (std::size_t next = 0; next < tree.size(); ++next) {
+    for (const auto& [name, number] : tree[next]->names) tree.push_back(inodes.find(number));
+  }
+  return tree;
+}
+
+/// Changes with anything in the folder. 0 if something there is in use, or cannot be copied.
+std::uint64_t fingerprint(Inodes& inodes, Inode& folder) {
+  std::uint64_t hash = 1;
+  for (const Inode* inode : tree_of(inodes, folder)) {
+    const Status& status = inode->status;
+    if (inode->opens > 0 || S_ISFIFO(status.mode) || S_ISSOCK(status.mode)) return 0;
+    hash = Key("tree", hash, status.inode, status.size, status.changed.count()).value();
+  }
+  return hash;
 }
 
 }  // namespace
@@ -61,7 +85,29 @@ Result<FileSystem*> SharedTmp::system_to_make(Place& place) const {
   return &system_for(place);
 }
 
-Result<Status> SharedTmp::stat(Place& place) { return system_for(place).stat(place); }
+std::uint64_t SharedTmp::miss_of(const Place& place) const {
+  return Key("miss", mount_.writes().author().thread, rest_of(place)).value();
+}
+
+Result<Status> SharedTmp::stat(Place& place) {
+  Result<Status> status = system_for(place).stat(place);
+  if (!status && status.error().code == ENOENT && !rest_of(place).contains('/')) {
+    std::erase(misses_, miss_of(place));
+    misses_.push_back(miss_of(place));
+    if (misses_.size() > misses_max) misses_.pop_front();
+  }
+  return status;
+}
+
+SavedVfs::Misses SharedTmp::save() const {
+  SavedVfs::Misses saved;
+  saved.mutable_hashes()->Assign(misses_.begin(), misses_.end());
+  return saved;
+}
+
+void SharedTmp::restore(const SavedVfs::Misses& saved) {
+  misses_.assign(saved.hashes().begin(), saved.hashes().end());
+}
 
 Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
   if ((flags & O_TMPFILE) == O_TMPFILE && place.path == path())
@@ -90,6 +136,10 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
 }
 
 Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
+  // mv(1) and cp(1) ask as mkdtemp(3) does, but that never looks first: it has drawn its name.
+  const auto misses = std::ranges::count(misses_, miss_of(place));
+  if (place.caller.memo.first(Key("was sought", place.path), misses) != 0)
+    place.is_temporary = false;
   return TRY(system_to_make(place))->make_folder(place, mode);
 }
 
@@ -119,8 +169,20 @@ Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
   if (from.caller.memo.first(Key("moves out"), is_closed_file ? 1 : 0) != 0) {
     return move_out(from, inode, to, flags);
   }
+  if (S_ISDIR(source.mode)) {
+    Memo& memo = from.caller.memo;
+    const Key key("folder moves out");
+    const std::uint64_t found =
+        memo.first(key, memo.note(key) ? 0 : fingerprint(own_.inodes(), inode));
+    if (found != 0 && TRY(is_free_at_top(to)))
+      return move_folder_out(from, inode, found, to, flags);
+  }
   // A copy would not get what is written through its descriptors.
-  if (TRY(is_free_at_top(to))) return own_.rename(from, to, flags);
+  if (TRY(is_free_at_top(to))) {
+    TRY(own_.rename(from, to, flags));
+    inode.is_to_move_out = S_ISREG(source.mode);
+    return {};
+  }
   own_.inodes().note_could_not_move(inode);
   return fail(EXDEV);
 }
@@ -129,11 +191,62 @@ Result<> SharedTmp::move_out(Place& from, Inode& file, Place& to, unsigned flags
   Memo& memo = from.caller.memo;
   const std::string name =
       TRY(copy_out_to_free_name(memo, mount_, own_.inodes(), file, ".perdure"));
+  TRY(rename_draft(from, name, to, flags));
+  return own_.remove(from, false);
+}
+
+Result<> SharedTmp::move_folder_out(Place& from, Inode& folder, std::uint64_t found, Place& to,
+                                    unsigned flags) {
+  Memo& memo = from.caller.memo;
+  Inodes& inodes = own_.inodes();
+  const std::string name =
+      TRY(copy_out_to_free_name(memo, mount_, inodes, folder, ".perdure", Original::stays));
+  if (memo.first(Key("is unchanged"), fingerprint(inodes, folder) == found ? 1 : 0) == 0) {
+    return fail(EBUSY);
+  }
+  TRY(rename_draft(from, name, to, flags));
+  // What has come there during that last call is not in the copy.
+  if (fingerprint(inodes, folder) != found) return {};
+  std::vector<Inode*> folders = tree_of(inodes, folder);
+  std::erase_if(folders, [](const Inode* inode) { return inode->names.empty(); });
+  for (Inode* next : std::views::reverse(folders)) {
+    while (!next->names.empty())
+      finish_moving_out(memo, inodes, *next, std::string(next->names.begin()->first));
+  }
+  return own_.remove(from, true);
+}
+
+Result<> SharedTmp::rename_draft(Place& from, const std::string& name, Place& to, unsigned flags) {
   Place draft{from.caller, from.walk, *this, fmt::format("{}/{}", path(), name), false};
-  const Result<> renamed = mount_.rename(draft, to, flags);
-  if (renamed) return own_.remove(from, false);
-  if (!must_run_again(renamed.error())) TRY(mount_.remove(draft, false));
+  Result<> renamed = mount_.rename(draft, to, flags);
+  if (!renamed && !must_run_again(renamed.error())) {
+    const Result<> removed = mount_.remove(draft, false);
+    if (!removed && must_run_again(removed.error())) return removed;
+  }
   return renamed;
+}
+
+Result<> SharedTmp::move_out_closed(Memo& memo, Inode& file) {
+  Inodes& inodes = own_.inodes();
+  const auto entry = std::ranges::find(top().names, file.status.inode,
+                                       [](const auto& named) { return named.second; });
+  // A mapping may still write to it.
+  if (entry == top().names.end() || file.status.links != 1 || file.window) return {};
+  const std::string name = entry->first;
+  const std::uint64_t state =
+      Key("file", name, file.opens, file.status.size, file.status.changed.count()).value();
+  const bool is_unchanged = memo.first(Key("state at close"), state) == state;
+  const std::string draft = TRY(copy_out_to_free_name(memo, mount_, inodes, file, ".perdure"));
+  const auto rename = make_operation(PERDURE_OP_RENAME, {RENAME_NOREPLACE}, {draft, name});
+  const auto renamed = is_unchanged ? mount_.ask_folder(memo, rename) : fail(EBUSY);
+  if (renamed) {
+    finish_moving_out(memo, inodes, top(), name);
+  } else if (must_run_again(renamed.error())) {
+    return std::unexpected(renamed.error());
+  } else {
+    TRY(mount_.ask_folder(memo, make_operation(PERDURE_OP_REMOVE, {0}, {draft})));
+  }
+  return {};
 }
 
 Result<> SharedTmp::link(Place& from, Place& to) {

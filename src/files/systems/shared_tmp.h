@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "files/mounts/mount.h"
 #include "files/private/private_system.h"
 
@@ -16,6 +18,12 @@ class SharedTmp final : public FileSystem {
 
   /// For an image that ends: moves to the server the temporary files that are left.
   Result<> hand_over(Memo& memo, outside::Outside& outside);
+
+  /// At the last close of a file that `is_to_move_out`. Nothing happens if it is not right here.
+  Result<> move_out_closed(Memo& memo, Inode& file);
+
+  [[nodiscard]] SavedVfs::Misses save() const;
+  void restore(const SavedVfs::Misses& saved);
 
   Result<Status> stat(Place& place) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
@@ -46,11 +54,19 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] Result<FileSystem*> system_to_add(Place& place) const;
   /// The same for a file or folder, which is private only if it is temporary.
   [[nodiscard]] Result<FileSystem*> system_to_make(Place& place) const;
+  /// Stands for the calling thread and the name.
+  [[nodiscard]] std::uint64_t miss_of(const Place& place) const;
   /// Renames a private file to a name of the server's, as one step to those who watch that name.
   Result<> move_out(Place& from, Inode& file, Place& to, unsigned flags);
+  /// The same for a folder, whose `fingerprint` that was at the start.
+  Result<> move_folder_out(Place& from, Inode& folder, std::uint64_t found, Place& to,
+                           unsigned flags);
+  Result<> rename_draft(Place& from, const std::string& name, Place& to, unsigned flags);
 
   Mount& mount_;
   PrivateSystem& own_;
+  /// The latest names right in this folder that were looked for in vain.
+  std::deque<std::uint64_t> misses_;
 };
 
 }  // namespace perdure::files

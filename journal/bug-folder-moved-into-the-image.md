@@ -1,0 +1,21 @@
+# `mv` of a folder to `/var/tmp` left the only copy in the image
+
+**How it showed.** On a personal site a script moved a folder right into `/var/tmp`, and synced. The host lost the originals and got no copy, and `perdure kill` then destroyed nearly all the files.
+A temporary folder, or a temporary file that was open, also stayed private when it was renamed to a name of the user's choice.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Every `mkdir` with mode 0700 was taken for `mkdtemp`'s, and `mv` and `cp -a` make their folders so. A rename moved only closed files to the host.
+
+**Fix.** A folder is not temporary if its thread has just looked for that name, as `mv` and `cp` do and `mkdtemp` never does. A temporary folder with nothing in use is copied to the host by a rename to a free name.
+A file that is renamed while open goes at its last `close`.
+
+**Test.** `test_a_folder_that_is_moved_there_is_the_hosts_at_once` and `test_a_temporary_file_that_is_renamed_while_open_is_the_hosts_once_closed`, which failed without the fix.
+
+**Cost.** Such a move now runs at the speed of a mount: on a machine with a load of 140, 3,000 files took over 90 s, as they did into an existing folder. A folder that has gone to the host takes no sockets,
+named pipes or shared mappings. If the host's disk fills during a folder's rename, that fails, the folder stays whole, and a partial `.perdure` is left there.
+What `mkdir -m 700` makes is still private, and so is a renamed folder in which something is open, or a renamed file that is not yet closed.
+
+**Failed attempts.** Dropped on paper: asking for a name that looks random, since `archive` does.
+
+**Second reader.** Nobody has tried to break it yet.
