@@ -117,7 +117,8 @@ def test_a_newer_database_is_refused_and_its_server_not_fenced(
         for kind, option, database in [("ledger", "--postgres", postgres),
                                        ("queue", "--redis", redis)]:
             refusal = site.refusal("serve", kind, "--name", f"{kind}-0", option, database.url)
-            assert f"format {2 if owner else 3} of the {owner or kind} data" in refusal
+            newer = {"kit": 2, "ledger": 3, "queue": 4}[owner or kind]
+            assert f"format {newer} of the {owner or kind} data" in refusal
         assert owners() == before
         shift(owner, -1)
     site.run("ledger", "transfer", "customer", "carrier", 1)
