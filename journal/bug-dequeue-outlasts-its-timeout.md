@@ -20,4 +20,5 @@ to wait until the one before was known to have arrived, and one consumer that wa
 
 **Failed attempts.** None. Abandoning the call and returning its message, [as a take does](bug-take-outlasts-its-timeout.md), was rejected for that reason of order.
 
-**Second reader.** None yet.
+**Second reader.** A tester shared a queue among threads. The removal, now a later call, stood behind another thread's wait for good. It is now made on a
+second handle, which a queue opens at its first such removal (`test_a_dequeue_is_not_held_up_by_a_later_wait_on_its_queue`). A cancel would not have done, since a cancelled write keeps its place.

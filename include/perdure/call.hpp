@@ -94,6 +94,9 @@ class Handle {
     return guarded;
   }
 
+  /// 0 unless it is under a lease.
+  [[nodiscard]] std::uint64_t lease_token() const { return lease_token_; }
+
   /// Polls as readable while a result waits.
   [[nodiscard]] int descriptor() const { return descriptor_->number(); }
 

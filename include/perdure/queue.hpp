@@ -4,6 +4,9 @@
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -103,7 +106,9 @@ class Queue {
         if (found.error().code == EOPNOTSUPP) return start_dequeue().wait_or_cancel(timeout);
         return std::unexpected(found.error());
       }
-      Expected<Message> got = try_dequeue();
+      const Expected<Queue> spare = free_of_waits();
+      if (!spare) return std::unexpected(spare.error());
+      Expected<Message> got = spare->try_dequeue();
       if (got || got.error().code != EAGAIN) return got;
       waited = std::chrono::steady_clock::now() - start;
       if (waited >= *timeout) return detail::failure(ETIMEDOUT);
@@ -155,14 +160,31 @@ class Queue {
   }
 
   [[nodiscard]] Queue under(const Lease& lease) const {
-    return {handle_.under(lease.token()), server_, name_};
+    Queue guarded = *this;
+    guarded.handle_ = handle_.under(lease.token());
+    return guarded;
   }
   [[nodiscard]] const Handle& handle() const { return handle_; }
 
  private:
+  /// Once it is needed: another handle to the queue, on which no call waits for a message.
+  struct Spare {
+    std::mutex mutex;
+    std::optional<Handle> handle;
+  };
+
   Queue(Handle handle, std::string server, std::string name)
       : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
+  Expected<Queue> free_of_waits() const {
+    const std::scoped_lock lock(spare_->mutex);
+    if (!spare_->handle) {
+      const Expected<Queue> again = open(server_, name_);
+      if (!again) return again;
+      spare_->handle = again->handle_;
+    }
+    return Queue(spare_->handle->under(handle_.lease_token()), server_, name_);
+  }
   Expected<Reply> await_message(Nanoseconds timeout) const {
     Expected<Reply> found = handle_.start({PERDURE_OP_AWAIT_MESSAGE}).wait_or_cancel(timeout);
     if (found || found.error().code != ETIMEDOUT) return found;
@@ -194,6 +216,7 @@ class Queue {
   Handle handle_;
   std::string server_;
   std::string name_;
+  std::shared_ptr<Spare> spare_ = std::make_shared<Spare>();
 };
 
 }  // namespace v1

@@ -309,6 +309,11 @@ class Handle:
         guarded._descriptor, guarded._lease_token = self._descriptor, lease_token
         return guarded
 
+    @property
+    def lease_token(self) -> int:
+        """0 unless it is under a lease."""
+        return self._lease_token
+
     def fileno(self) -> int:
         """Polls as readable while a result waits."""
         return self._descriptor.number

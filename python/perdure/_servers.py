@@ -102,6 +102,8 @@ class Queue(_Client):
     """
 
     _server_and_name: tuple[str, str] | None = field(default=None, repr=False, compare=False)
+    # Once it is needed: another handle to the queue, on which no call waits for a message.
+    _spare: list[Handle] = field(default_factory=list, repr=False, compare=False)
 
     @classmethod
     def open(cls, server: str, name: str) -> Self:
@@ -132,7 +134,7 @@ class Queue(_Client):
                     return self.start_dequeue().wait_or_cancel(timeout)
                 raise
             try:
-                return self.try_dequeue()
+                return self._free_of_waits().try_dequeue()
             except CallError as error:
                 if error.errno != errno.EAGAIN:
                     raise
@@ -189,6 +191,13 @@ class Queue(_Client):
             if error.errno != errno.ENOENT:
                 raise
         return None
+
+    def _free_of_waits(self) -> Self:
+        if self._server_and_name is None:
+            return self
+        if not self._spare:
+            self._spare.append(Queue.open(*self._server_and_name).handle)
+        return replace(self, handle=self._spare[0].under(self.handle.lease_token))
 
     def _await_message(self, timeout: float) -> None:
         try:

@@ -43,3 +43,23 @@ print(jobs.dequeue(3600))
 
     assert last_words(lone) == "Message(id=1, body=b'tour')"
     assert lone.run("logs", "program").stdout.split()[1:3] == ["ETIMEDOUT"] * 2
+
+
+def test_a_dequeue_is_not_held_up_by_a_later_wait_on_its_queue(lone):
+    # The handler runs once the dequeue is waiting. Of the two waits that it starts, one stays.
+    start(lone, """
+import contextlib
+later = []
+def go_on(*_):
+    later.extend(jobs.start_dequeue() for _ in range(2))
+    perdure.Queue.open("queue-0", "jobs").enqueue("tour")
+signal.signal(signal.SIGALRM, go_on)
+hold()
+signal.setitimer(signal.ITIMER_REAL, 0.2)
+with contextlib.suppress(perdure.CallError): jobs.dequeue(1)
+print("ended", flush=True)
+hold()
+""")
+    lone.run("kill", "--signal", "USR1", "program")
+
+    lone.wait_for_lines("program", 3)
