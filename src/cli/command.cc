@@ -56,7 +56,7 @@ void add_site_options(CLI::App& command, site::Location& location) {
 
 Result<site::Context> open_site(const site::Location& location) {
   site::Site site = TRY(site::find_site(location));
-  TRY(site::check_no_twin_runs(site));
+  TRY(site::check_no_twin_runs(site, site::Purpose::command));
   return site::Context::open(std::move(site));
 }
 

@@ -94,7 +94,10 @@ Result<> serve(const Options& options, Kind kind) {
   spdlog::set_level(spdlog::level::info);
   site::Site site = TRY(site::find_site(options.choice.location));
   const site::Part part = TRY(choose_server(site, options, kind));
-  TRY(site::check_no_twin_runs(site));
+  // One whose data is in a database may be started from anywhere, and needs no folder of the
+  // site's.
+  TRY(site::check_no_twin_runs(
+      site, part.database.empty() ? site::Purpose::start : site::Purpose::command));
   // One that `up` has launched twice must not fence its twin.
   if (!options.database.empty() && site::holder_of(part)) return take_over(site, part);
 

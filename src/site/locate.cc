@@ -65,7 +65,7 @@ Result<Site> ensure_site(const Location& location) {
   Site site = TRY(may_make ? read_or_make_site(TRY(location.site_file()), personal_shape)
                            : find_site(location));
   if (site.personal) TRY(start_parts(site, site.parts, {}));
-  TRY(check_no_twin_runs(site));
+  TRY(check_no_twin_runs(site, Purpose::command));
   return site;
 }
 

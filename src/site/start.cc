@@ -274,7 +274,7 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options) {
   TRY(net::make_key_file(site.key_file));
   TRY(await_dying(parts, options.patience));
-  TRY(check_no_twin_runs(site));
+  TRY(check_no_twin_runs(site, Purpose::start));
   Starter starter(site, std::move(parts));
   TRY(starter.look());
   if (options.await != Await::nothing) {

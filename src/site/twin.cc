@@ -18,14 +18,14 @@ bool may_run_from_its_folder(const Part& part) {
 
 }  // namespace
 
-Result<> check_no_twin_runs(const Site& site) {
+Result<> check_no_twin_runs(const Site& site, Purpose purpose) {
   LocalHosts local;
   std::vector<Attendee> idle;
   for (const Part& part : site.parts) {
     if (part.kind != Kind::node && part.kind != Kind::names) continue;
-    // Where only site.toml and the key were copied, they are meant to reach the site.
     std::error_code ignored;
-    if (!exists(part.dir(), ignored) || !local.contains(part.machine->host)) continue;
+    if (purpose == Purpose::command && !exists(part.dir(), ignored)) continue;
+    if (!local.contains(part.machine->host)) continue;
     if (may_run_from_its_folder(part)) return {};
     idle.push_back({part, part.address});
   }

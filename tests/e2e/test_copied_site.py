@@ -1,5 +1,6 @@
 """A copy of a running site has its addresses and its key, and must leave it alone."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -17,7 +18,10 @@ def copy(lone):
     lone.run("down", "--dir", lone.work / "copy", check=False)
 
 
-def test_no_part_of_a_copy_starts_beside_the_original(lone, copy):
+@pytest.mark.parametrize("left_out", [[], ["node-0", "names-0"]], ids=["whole", "servers"])
+def test_no_part_of_a_copy_starts_beside_the_original(lone, copy, left_out):
+    for name in left_out:
+        shutil.rmtree(copy / name)
     logs = {log: log.read_bytes() for log in copy.glob("*/log")}
 
     for command in (["up"], ["up", "--only", "ledger-0"], ["serve", "ledger"]):
