@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
 
 TEXT = "".join(f"{number}\n" for number in range(300_000))
 # It stops after its first line, until it is told to go on.
@@ -139,6 +139,16 @@ def test_a_signal_to_the_pipeline_does_not_end_a_detached_input(lone, number):
         os.killpg(job.pid, number)
 
     assert lone.run("resume", "p", input="one\ntwo\n").stdout == "one\ntwo\n"
+
+
+def test_nor_does_it_take_the_rest_of_an_input_whose_writer_had_finished(lone):
+    script = 'seq 20000 | "$0" run --detach --name p "$@"; kill -HUP 0'
+    subprocess.run(["env", "--default-signal", "sh", "-c", script, *lone.command, *READER],
+                   env=lone.env, cwd=lone.work, start_new_session=True, timeout=PATIENCE_S)
+    lone.run("storage", "put", "-", "go", input="")
+
+    text = "".join(f"{number}\n" for number in range(1, 20001))
+    eventually(lambda: lone.run("logs", "p").stdout == result_for(text))
 
 
 def test_an_input_is_used_up_only_by_a_program_that_reads_it(lone):

@@ -140,6 +140,7 @@ Result<bool> InputFeed::fill(std::uint64_t bytes_max) {
   if (got < 0) return fail_errno("cannot read standard input");
   has_read_ = has_read_ || got > 0;
   has_ended_ = got == 0;
+  if (has_ended_ && at_end_) at_end_();
   return true;
 }
 

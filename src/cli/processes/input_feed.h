@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -39,6 +40,9 @@ class InputFeed {
   /// For a process that has exited: fails if it has left this input unread for having had another.
   Result<> check_at_exit(const std::string& name, const remote::InputSoFar& had, bool is_meant);
 
+  /// It is called before the end of standard input is believed.
+  void at_end(std::function<void()> check) { at_end_ = std::move(check); }
+
   /// For a reply with a wanted offset. Empty if standard input must first become readable.
   Result<std::optional<remote::Request::Feed>> piece_for(const remote::Reply& want);
 
@@ -50,6 +54,7 @@ class InputFeed {
   void pass(std::size_t bytes);
 
   Role role_;
+  std::function<void()> at_end_;
   bool has_begun_ = false;
   bool has_read_ = false;
   /// The last read met the end.

@@ -10,6 +10,7 @@
 #include "cli/option_checks.h"
 #include "cli/processes/folder_checks.h"
 #include "cli/processes/follower.h"
+#include "cli/processes/pipeline_watch.h"
 #include "cli/processes/repeated_input.h"
 #include "cli/processes/retention.h"
 #include "cli/processes/run_spec.h"
@@ -219,11 +220,24 @@ Result<int> resume(const ResumeOptions& options) {
 Result<int> feed(const FeedOptions& options) {
   const std::string origin = std::getenv(starter_variable) ? std::getenv(starter_variable) : "";
   const std::string place = std::getenv(place_variable) ? std::getenv(place_variable) : "";
-  Fleet fleet(TRY(open_site(options.location)));
-  Follower follower(fleet, options.name, Follower::Mode::input_only,
-                    options.rest     ? InputFeed(Role::rest)
+  InputFeed input = options.rest     ? InputFeed(Role::rest)
                     : origin.empty() ? InputFeed::resumed_at(place)
-                                     : InputFeed(Role::starter));
+                                     : InputFeed(Role::starter);
+  std::optional<PipelineWatch> pipeline;
+  if (!place.empty()) {
+    pipeline.emplace();
+    input.at_end([&] { pipeline->settle(); });
+    TRY(let_starter_go());
+  }
+  Fleet fleet(TRY(open_site(options.location)));
+  Hold watching;
+  if (pipeline && pipeline->fd() >= 0) {
+    watching = fleet.loop().watch(pipeline->fd(), [&] {
+      pipeline->settle();
+      watching = {};
+    });
+  }
+  Follower follower(fleet, options.name, Follower::Mode::input_only, std::move(input));
   follower.expect(boost::algorithm::unhex(origin));
   TRY(follower.run());
   return 0;

@@ -19,6 +19,13 @@ constexpr std::size_t piece_bytes = 1 << 20;
 /// Time for the writer of a short pipeline to finish, which spares a feeder.
 constexpr int pipe_patience_ms = 100;
 
+/// Its reading end, and its writing end.
+Result<std::pair<Fd, Fd>> make_pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
+  return std::pair(Fd(ends[0]), Fd(ends[1]));
+}
+
 /// These two give false if the input cannot be had whole.
 Result<bool> copy_file(const struct stat& status, int copy) {
   const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
@@ -41,10 +48,7 @@ Result<bool> copy_pipe(int patience_ms, int copy) {
     return false;
   }
   if (size == 0) return true;
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
-  const Fd reader(ends[0]);
-  Fd writer(ends[1]);
+  auto [reader, writer] = TRY(make_pipe());
   ::fcntl(writer.get(), F_SETPIPE_SZ, ::fcntl(STDIN_FILENO, F_GETPIPE_SZ));
   if (::tee(STDIN_FILENO, writer.get(), size, SPLICE_F_NONBLOCK) != size) return false;
   writer = Fd();
@@ -102,12 +106,20 @@ void consume_input(std::uint64_t bytes) {
 
 Result<> feed_in_background(const site::Site& site, const std::string& name,
                             const std::string& origin, const std::string& place) {
-  const Fd null = TRY(open_file("/dev/null", O_WRONLY));
+  auto [reader, writer] = TRY(make_pipe());
   const bool is_file = ::lseek(STDIN_FILENO, 0, SEEK_CUR) >= 0;
   ::setenv(starter_variable, to_hex(origin).c_str(), 1);
   ::setenv(place_variable, place.c_str(), 1);
-  TRY(site::spawn_detached({TRY(site::own_path()), "feed", "--site", site.file, "--", name}, null,
+  TRY(site::spawn_detached({TRY(site::own_path()), "feed", "--site", site.file, "--", name}, writer,
                            is_file ? site::Input::inherited : site::Input::piped));
+  writer = Fd();
+  TRY(read_all(reader.get()));
+  return {};
+}
+
+Result<> let_starter_go() {
+  const Fd null = TRY(open_file("/dev/null", O_WRONLY));
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(null.get(), stream);
   return {};
 }
 

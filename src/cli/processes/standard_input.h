@@ -31,5 +31,7 @@ void consume_input(std::uint64_t bytes);
 /// has started the process.
 Result<> feed_in_background(const site::Site& site, const std::string& name,
                             const std::string& origin, const std::string& place);
+/// That call returns once its feeder has made this one, which ends the feeder's output.
+Result<> let_starter_go();
 
 }  // namespace perdure::cli
