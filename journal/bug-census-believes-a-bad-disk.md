@@ -16,4 +16,6 @@ answered counts as away, and a round that had believed it starts again.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Restarted a ledger on four nodes with one down, one frozen, one emptied and one down, three just restarted, and one with another
+site's disk. It served within a second each time, and so it did in rolling upgrades from 0.1.0 on two and four nodes. No old ledger was tried. The
+changed tests are stricter about two replicas. The simulated ones now start four nodes, so only the unit test shows that three suffice with no owner.

@@ -19,4 +19,6 @@ That was so already wherever one of the writes survived.
 
 **Failed attempts.** Two runs with stalls of 4 s, which is less than a term, gave no false report.
 
-**Second reader.** None yet.
+**Second reader.** Read the change and its tests, and ran neither. It is looser as the cost says: an undone write to an idle server now excuses its
+own wait, and the grace before it, with no proof that the server hung. It excuses nothing earlier, and the test for a second holder does not use these
+spans.

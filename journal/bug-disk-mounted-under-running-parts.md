@@ -15,4 +15,6 @@ etcd is not watched, nor is a mount over `control/` alone or below a part's fold
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Thirty unrelated mounts, a remount and a bind of the site over itself stopped no part. When the real folder was mounted under a
+busy site of three nodes, every part but etcd ended, and none of its files had changed after 3 s. The members of etcd ran on, and `up` then failed on
+their ports.

@@ -19,4 +19,5 @@ command begins, would still be reported.
 
 **Failed attempts.** None. Going by the client's own time of the resume was not tried: an old clock would then excuse an old checkpoint.
 
-**Second reader.** None yet.
+**Second reader.** Read the change, and found it as strict. Both times are from the recorder's clock. A client that has told of a resume before the
+command tells of no other, so no lost checkpoint could show in it before either. The check was not run.

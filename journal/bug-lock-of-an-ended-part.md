@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Read the change. Twelve rounds of three `up` commands at once, each just after a `down`, refused nothing, nor did restarts after
+kills under load. No child was made to hold the lock.

@@ -19,4 +19,6 @@ A node of 0.1.0 counts as having answered once it has sent anything.
 **Failed attempts.** A fixed wait delayed sound restarts for nothing. A wait of up to 2 s for each node's first packet believed the disk if the others were away, and
 also if one was up and had yet to sync its first batch, since its reports come only after that.
 
-**Second reader.** Read only the wait of 2 s.
+**Second reader.** Moved a site from its only node to another and back, emptied the retired node, grew the site and accepted a loss, and killed every
+part after each step. It went on within a second each time with whole output, also when 0.1.0 had made the first move. Two runs of 150 s added,
+retired and emptied nodes under load through 83 faults, and lost nothing. No old disk was tried while its peers were away.

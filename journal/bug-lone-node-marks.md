@@ -22,3 +22,6 @@ A foreign folder is not noticed at the first start after release 0.1.0. A refill
 
 **Second reader.** Unpacked a backup over a folder that had started empty, and it was believed, since the highest of its two
 counts was taken. Now the lowest is: `test_an_old_copy_is_refused_though_it_is_unpacked_over_a_folder_that_has_started`.
+With the count for each node, an only node was refused a copy that had missed one start, and took the current folder back. No sound folder was refused
+in moves, growth or rolling upgrades from 0.1.0. A backup from 0.1.0 has no count: unpacked over a folder that had started empty, it was refused only
+because its log then looked damaged.

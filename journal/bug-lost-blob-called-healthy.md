@@ -14,3 +14,6 @@ While a replica is away nothing is called lost, since it may have a sound copy. 
 Its script reads only the last four lines of `status`, and passes once it reads them all.
 
 **Cost.** None that we measured. The count is in memory, so after a restart it waits for a read or the scrub.
+
+**Second reader.** The problem never showed while the owner's blobs were overwritten under it, nor when those of three nodes in four were while the
+site was down. The journal was read whole each time. Nor did it show in 90 s of drains and kills amid short jobs.

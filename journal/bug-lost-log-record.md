@@ -20,3 +20,5 @@ whole newest file, or of all but its first batch.
 
 **Second reader.** Of the first fix only. Ran the case again, and the node refused its damaged log. A site that 0.1.0 had made was not refused in 81
 rounds that each killed two of its node and servers, and its job's output was whole.
+With the second fix, an only node refused an emptied, a zeroed and a removed record. Over a log of 0.1.0 it was killed three times in a row as it
+wrote its first record, and then started with its job's output.

@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Sent one signal before each of two upgrades, and one after a crash. Each arrived once, so the kept nonces swallowed no new one. No
+reply was made to get lost.

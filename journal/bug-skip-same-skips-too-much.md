@@ -15,4 +15,6 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Edited a mounted script, upgraded four processes of which one was paused, and killed the site. The repeat with `--skip-same`
+upgraded just that one, and a third command none. It was the same for processes that 0.1.0 had started, and a node of 0.1.0 was refused with nothing
+changed.

@@ -15,4 +15,6 @@ A write that has reached a frozen server, or is held in the network, can still b
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Counted the resets of 70 commands that ended in order, among them `run`, `ledger transfer` and `queue dequeue`: there were none,
+and no message stayed taken. Programs' own sockets are not dialled by this code. Under load with kills and dropped packets no command paid twice. The
+late transfer itself was not tried again.
