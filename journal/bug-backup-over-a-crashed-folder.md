@@ -18,4 +18,5 @@ noticed once another SQLite has opened it for writing, which merges the two.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the finder's script again, and it passed. No sound folder was refused in the power cuts that
+[tried the seals](bug-rot-in-a-servers-pages.md), in some of which another SQLite checkpointed the running servers' files. Each of 17 flipped bits in a crashed ledger's log was refused.

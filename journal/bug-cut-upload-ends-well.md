@@ -16,4 +16,5 @@ counts as having dropped bytes: there is a report, and status 74.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the finder's script again, which now ends with 74. Clients that repeat failed uploads, with `urllib`, `http.client`, `asyncio` and `curl`,
+went through five crashes and five pauses, and each ended with 0.

@@ -24,3 +24,4 @@ To ask the control store at every start would make each restart wait for it.
 **Second reader.** Rotated the key three times on three nodes, with restarts between. No table was dropped. Found that
 `last-key` is written only at a start: after a rotation, every restart of a node took 15 s for as long as etcd had no quorum,
 and not only the first. Tried no foreign folder. Another ran that case again once it was mended, and both restarts took 1 s or less.
+A third started a site of 0.1.0 with no quorum of etcd, which took 16 s, and under 2 s before the check of unmarked tables.

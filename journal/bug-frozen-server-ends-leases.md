@@ -32,3 +32,5 @@ After a stop, a gap of over 200 ms is left out. Linux is not told of a virtual m
 **Failed attempt.** The count of context switches alone missed 1 stop in 240, probably one that came as the sleep began.
 
 **Cost.** Twenty wake-ups a second for each server. A call that comes while the watch is over 200 ms late waits for it.
+
+**Second reader.** Ran the tester's script again, and it passed. On a machine with four times as much work as cores, eight leases of 2 s that nobody renewed ended within 2.06 s.

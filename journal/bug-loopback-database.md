@@ -22,4 +22,5 @@ server's first start, and a node that has lost its table, until it has one again
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester moved PostgreSQL to the second port of a ledger's URL. A program with no grant was refused there too. A queue on a Redis with a
+password worked through crashes. But a ledger on a Unix socket, in trying loopback, sent `PGPASSWORD` in the clear to another listener there. TLS was not tried.

@@ -15,4 +15,5 @@ after its replay, and checkpoints keep it. An upgrade passes it on. A node of re
 
 **Failed attempts.** The first changed the life's Spec, of which the kernel has a copy. The process was no longer parked, but got `ENOMEM`.
 
-**Second reader.** None yet.
+**Second reader.** A tester raised the limit of parked and of running processes, with and without `--parallel`, and of some that 0.1.0 had started or parked.
+Each then grew past its old limit, in memory or in `/tmp`, and ended well after crashes before and after a checkpoint. An upgrade and a lower limit were not tried.

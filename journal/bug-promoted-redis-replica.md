@@ -16,3 +16,4 @@
 
 **Second reader.** Killed an ordinary rewrite, which Redis never tried again, and a restarted queue server waited for good. That was mended, and
 `PromotedRedis.ButNotAnOrdinaryOneThatHasFailed` covers it.
+Another tester ran both finders' scripts after that, and they passed.

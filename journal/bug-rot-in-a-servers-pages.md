@@ -19,4 +19,9 @@ A change by hand needs that too. The first start on data of 0.1.0 reads and writ
 
 **Failed attempts.** None. A new file could not be renamed into place, since a storage server takes that for a moved folder.
 
-**Second reader.** None yet.
+**Second reader.** A tester started data of 0.1.0 on an ext4 image and killed it or cut its power during and after the rewrite, in over 100 rounds, and
+as often with a disk that was or became full. There were also over 80 rounds of such faults under load, 100 cuts of a first start, and six rounds with failed writes beneath the file system.
+No folder was called damaged, and no confirmed transfer was lost. Another SQLite's backup, `VACUUM` and `VACUUM INTO` were accepted. A file of 1.2 GB started in 23 s, and
+a reader that held a transaction delayed the rewrite by 10 s. Of 109 flipped bits in a crashed ledger's three files, each was refused or left the balance right.
+One flipped bit in a message stopped the queue's server with "a record cannot be parsed", where it had served its other queues before.
+`QueueRot` no longer shows what such a bit does, since no disk seals a page again.

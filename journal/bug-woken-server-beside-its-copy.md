@@ -19,4 +19,5 @@ but not from the original, may call that until it has next heard from the others
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester restarted all nodes with the name service down: sites of one, two and three nodes, and sites of four and five with one node away.
+Their programs wrote to a mount again within 3 s. A replaced server was not tried.
