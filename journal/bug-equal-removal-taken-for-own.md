@@ -18,4 +18,5 @@ An equal change within those limits is still taken for the server's own: a file 
 
 **Failed attempts.** Dropped on paper: going through a hidden name would prove who removed a file, but makes a rename two steps that other programs can see.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the files had six processes make, link, rename and remove names in one folder, with no other program. None of these calls failed in 338 kills of the server.
+Of those, 153 were aimed at the system calls, and 168 were followed by a start in a new mount namespace. Six kinds of change that release 0.1.0 had left unanswered each succeeded once. No real power cut was tried.

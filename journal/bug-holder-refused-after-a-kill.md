@@ -15,4 +15,5 @@ another's write in place would look the same. The tester also saw `EIO` in 3 of 
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the files saw no `EIO` after the emptying of a large file in 248 kills, against 9 in 50 before the fix. But 7 writes to a file that had just been cut from one byte failed.
+A kill between the reserving of room and the setting back of the file's time does that, if the reserving took over 5 ms.

@@ -17,4 +17,4 @@ mapped so. Past that the old shortage returns.
 
 **Failed attempts.** None. Making idle neighbours take checkpoints was rejected, since it does nothing for a restore.
 
-**Second reader.** None yet.
+**Second reader.** A tester of the files mapped 90 host files on a node with 512 descriptors, crashed the site and removed the files. The bytes were the same after the resume. Many processes at once were not tried.

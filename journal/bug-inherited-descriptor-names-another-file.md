@@ -15,4 +15,4 @@ or replaces them. So each use fails.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester of the files ran Bash, Python's `subprocess` and `make` with inherited descriptors, also under `make -j4`. All worked, and a number stayed reserved through a crash.

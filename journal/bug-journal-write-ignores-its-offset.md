@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester of the files wrote journals with `cp`, `cat`, `dd`, `tar`, `tee`, `gzip`, `awk`, `sed`, Perl, Python's `copyfile` and `tarfile`, `pwritev` of 1.4 MB, and two openers at once. None was refused.
+`xz -d` of a sparse file seeks over its holes, and gets `EPERM`.

@@ -17,3 +17,5 @@
 **Second reader.** A tester connected to a quiet database in WAL mode, which the host then checkpointed. The first query laid the new log over the old copy, and gave a
 sum that never was. So a lock now also asks the host whether the file has been written since its `open`, which costs a call
 (`test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written`). By reading, a checkpoint between SQLite's lock and its `open` of the log can still do that.
+A tester of the files got locks, after a crash, on files that were quiet, replaced, removed or had a new mode, and found three faults in the first fix. A shared lock on a separate lock file excluded no writer of the host.
+A SQLite reader that connected during a transaction which had written nothing was refused for good. And a program that only opened a file in a loop failed 50 of 13,938 tries of the host's `flock -n`.

@@ -20,4 +20,5 @@ has not changed. A place from another `opendir`, of which POSIX promises nothing
 
 **Second reader.** Found that a seek in `/proc` or `/dev` now began again, since those folders give all their entries
 whatever name is asked for. The listing drops the earlier ones itself.
-After that, seeks were right in 18 folders, among them one of 20,000 entries and some with mount points. Nobody has yet tried the larger limit.
+After that, seeks were right in 18 folders, among them one of 20,000 entries and some with mount points.
+With the larger limit, a tester of the files read 40,000 long names, crashed the site and removed 4,901 files. Five seeks, up to 40,000 places back, were right. The 32 MiB limit was not reached.

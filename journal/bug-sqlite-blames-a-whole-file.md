@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the files read the change and ran the case again, which passed. SQLite on a full disk, in four journal modes, never said "malformed".
+With a write-ahead log and `synchronous=off` it said "file is not a database" there, before this fix too. No other way to lose a lock was tried.

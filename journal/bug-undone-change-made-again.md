@@ -24,4 +24,5 @@ there would fail calls that only a power cut had touched.
 **Failed attempts.** The note afterwards was not enough: a kill takes effect as the system call returns. Dropped on paper: a synced hidden name for every new file would leave no doubt,
 but a program that empties a spool would take those drafts.
 
-**Second reader.** A tester of the clients ran a spool's consumer through 1,355 kills, and found that: 16 entries came twice. Nobody has yet tried the rule for power cuts.
+**Second reader.** A tester of the clients ran a spool's consumer through 1,355 kills, and found that: 16 entries came twice.
+A tester of the files got no false `EIO` from the rule for power cuts in [168 starts in a new mount namespace](bug-equal-removal-taken-for-own.md), nor from a batch that died between a folder's draft and its name.

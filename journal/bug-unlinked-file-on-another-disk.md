@@ -16,4 +16,5 @@ A root that the server cannot write to, and a disk that is mounted below the roo
 
 **Failed attempts.** None.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the files kept five unlinked files open through 113 kills, half of them followed by a new mount namespace, and a move of the root by `cp -a`.
+Bytes, inode numbers and their counts of links stayed right, and nothing was left after a clean stop. A full root was not tried.
