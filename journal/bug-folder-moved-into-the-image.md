@@ -18,4 +18,5 @@ What `mkdir -m 700` makes is still private, and so is a renamed folder in which 
 
 **Failed attempts.** Dropped on paper: asking for a name that looks random, since `archive` does.
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** A tester of the files renamed temporary folders and open files through 23 crashes of the site, and lost nothing. A working folder, a mapping, modes and times came through a rename.
+But two hard links in a renamed folder became two files, with no error. And two programs that worked before met the cost above: one looked for a folder before it made it for a socket, and one used SQLite's write-ahead log in a renamed folder.
