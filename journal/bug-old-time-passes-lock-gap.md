@@ -18,4 +18,6 @@ rename of a folder above an unchanged file.
 
 **Failed attempts.** The time of change alone, as [before](bug-lock-gap-too-short.md).
 
-**Second reader.** Nobody has tried to break it yet.
+**Second reader.** Found that a `chmod -R` on a cleanly stopped site failed a holder, if the survey had not reached its file in a tree of 101,000. The survey now begins with the files
+that holders have opened since the server started. One that it does not reach still gives `EIO`. Also found an older fault: a time in the gap that the holder itself set, as `mv` from `/tmp` does, was taken for another program's write.
+Such times are now recorded. `NorIsATimeThatACallerHasSet` failed without that.

@@ -205,6 +205,21 @@ TEST_F(HostsLocks, ButWhatTheServerItselfTouchedAsItDiedIsNoChange) {
   EXPECT_EQ(call(count, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
 }
 
+TEST_F(HostsLocks, NorIsATimeThatACallerHasSet) {
+  put("state", "5");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  stop();
+  wait_for_file_clock();
+  const Duration meanwhile = std::chrono::system_clock::now().time_since_epoch();
+  wait_for_file_clock();
+  restart();
+  ASSERT_EQ(ask(PERDURE_OP_SET_TIMES, {1, INT64_MIN, meanwhile.count()}, {"state"}), 0);
+  stop();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state"}), 0);
+}
+
 TEST_F(HostsLocks, NorIsABackupAtAnEarlierStop) {
   put("folder/count", "5");
   ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
@@ -311,12 +326,12 @@ TEST_F(HoldersChange, ThatHadSetOnlyTheFilesTimeIsMadeUnlessThatTimeIsLater) {
 TEST_F(HoldersChange, ThatEmptiedALargeFileAsTheServerDiedIsNotTakenForAnothers) {
   put("plan", std::string(8 << 20, 'x'));
   const Handle plan = open("plan");
+  const auto soon_after_the_call = std::chrono::file_clock::now() + 300ms;
   die_in(plan, PERDURE_OP_TRUNCATE, {0}, {""});
+  std::this_thread::sleep_until(soon_after_the_call);
+  wait_for_file_clock();
   put("plan", "");
-  // However long that took here.
-  std::filesystem::last_write_time(files() / "plan",
-                                   std::filesystem::last_write_time(folder() / "applied") + 20ms);
-  std::this_thread::sleep_for(20ms);
+  std::filesystem::last_write_time(files() / "plan", soon_after_the_call);
   wait_for_file_clock();
   restart();
 

@@ -140,6 +140,7 @@ Result<Outcome> open(Request& request) {
 
   const bool follows = (flags & O_NOFOLLOW) == 0 || request.call.string(0).ends_with('/');
   const Place place = TRY(request.place(0, last_link(follows && !must_create)));
+  if (request.call.operation.lease_token() != 0) request.lock_gaps.note_opened(place);
   if (!place.entry) return creates ? create(request, place, flags) : fail(ENOENT);
   if (must_create) return fail(EEXIST);
   TRY(may_open(request, place, flags));
@@ -267,6 +268,7 @@ Result<Outcome> set_times(Request& request) {
   intent.set_atime_ns(request.call.number(1));
   intent.set_mtime_ns(request.call.number(2));
   TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
+  request.lock_gaps.note_time_set(target.identity(), request.call.number(2));
   return kit::success();
 }
 

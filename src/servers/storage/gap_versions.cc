@@ -29,7 +29,7 @@ std::uint64_t version_of(std::string_view identity, const Stamp& stamp, std::str
   return hash64(stamp.size, hash64(stamp.modified_ns, hash64(path, hash64(identity))));
 }
 
-void GapVersions::survey(const std::vector<std::string>& folders,
+void GapVersions::survey(const std::vector<std::string>& paths,
                          const std::function<bool(const Inode& file)>& is_wanted) {
   const auto deadline = std::chrono::steady_clock::now() + survey_time_max;
   std::set<std::string> seen;
@@ -45,10 +45,12 @@ void GapVersions::survey(const std::vector<std::string>& folders,
     }
     return is_over();
   };
-  for (std::set<std::string> walked; const std::string& path : folders) {
+  for (std::set<std::string> walked; const std::string& path : paths) {
     if (is_over() || !walked.insert(path).second) continue;
     const Result<Place> place = tree_.find(path);
     if (!place || !place->entry) continue;
+    if (place->entry->is_file()) visit(*place->entry);
+    if (!place->entry->is_folder()) continue;
     std::ignore = find_file_below(*place->entry, {.entries_max = surveyed_max, .matches = visit});
   }
   database_.run("DELETE FROM gap_versions WHERE since = 0");

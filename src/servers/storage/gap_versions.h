@@ -19,9 +19,9 @@ class GapVersions {
   GapVersions(kit::sqlite::Database& database, const Tree& tree, Objects& objects)
       : database_(database), tree_(tree), objects_(objects) {}
 
-  /// At a clean stop: notes the files that `is_wanted` picks, in and below `folders`, for as long
-  /// as a stop can wait.
-  void survey(const std::vector<std::string>& folders,
+  /// At a clean stop: notes the files that `is_wanted` picks, at and below `paths` in turn, for as
+  /// long as a stop can wait.
+  void survey(const std::vector<std::string>& paths,
               const std::function<bool(const Inode& file)>& is_wanted);
   /// At the start after it: the survey says nothing of later changes.
   void end_survey(std::int64_t ended_ns);

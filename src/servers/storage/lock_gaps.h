@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -32,6 +33,10 @@ class LockGaps {
   void note_read(ProcessId process, const Inode& file, std::int64_t offset, std::int64_t count);
   /// Call it in the transaction that gives a file a new time, which would hide one from a gap.
   void before_change(const Inode& file, const Status& status);
+  /// Call it in the transaction in which a caller sets that time of modification.
+  void note_time_set(const std::string& identity, std::int64_t modified_ns);
+  /// A lock's holder has opened this file, so the next survey begins with it.
+  void note_opened(const Place& place);
   /// EIO if that may undo what another holder of the lock did.
   Result<> may_overwrite(ProcessId process, const Inode& file, const Status& status);
 
@@ -51,14 +56,18 @@ class LockGaps {
     std::set<std::string> marked;
 
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
-    [[nodiscard]] bool was_away_at(const statx_timestamp& time) const;
+    [[nodiscard]] bool was_away_at(std::int64_t time_ns) const;
+    [[nodiscard]] bool was_away_at(const statx_timestamp& time) const {
+      return was_away_at(to_ns(time));
+    }
     [[nodiscard]] bool is_marked(const Inode& file) const {
       return !marked.empty() && marked.contains(file.identity());
     }
-    /// Whether the file is known to be from a gap, without a look at its time of change.
-    [[nodiscard]] bool has_surely_missed(const Inode& file, const Status& status) const;
   };
 
+  /// Whether the file is known to be from a gap, whatever its versions say.
+  [[nodiscard]] bool has_surely_missed(const Holder& holder, const Inode& file,
+                                       const Status& status) const;
   [[nodiscard]] bool has_missed(const Holder& holder, const Inode& file,
                                 const Status& status) const;
   void mark(ProcessId process, Holder& holder, const Inode& file);
@@ -72,6 +81,10 @@ class LockGaps {
   Objects& objects_;
   GapVersions versions_;
   std::map<ProcessId, Holder> holders_;
+  /// By identity, the time in a gap that a caller has last given each file.
+  std::map<std::string, std::int64_t> set_times_;
+  /// The paths that holders have opened: the latest, and those before them.
+  std::array<std::set<std::string>, 2> opened_;
 };
 
 }  // namespace perdure::servers::storage
