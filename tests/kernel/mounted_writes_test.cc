@@ -150,6 +150,32 @@ except OSError as error: print(error.strerror)
   EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "No space left on device\n"}));
 }
 
+TEST(MountedWrites, NorByABufferedWriterThatTriesAgainAsItCloses) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import time
+def update(pause):
+    with open("old", "r+") as old, open("copy", "w") as copy:
+        try:
+            copy.write(old.read()), copy.flush()
+            old.seek(0), old.write("next"), old.flush()
+        finally: time.sleep(pause)
+try: update(1)
+except OSError: print(open("old").read())
+update(0)
+)"});
+  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.crash_every = 97;
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.outside.storage.fail_writes_with(0);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "plan\n"})) << run.stream(outside::standard_error);
+  EXPECT_EQ(read_file(run.folder.path() / "old").value(), "next");
+}
+
 TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
   Process run(shell("$bulk > new; echo more >> new || rm old; ls"));
   ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));

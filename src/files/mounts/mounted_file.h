@@ -49,6 +49,8 @@ class MountedFile final : public NamedFile {
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
   Result<> settle_cursor(Memo& memo) override;
   Result<std::string> fetch(Memo& memo, std::uint64_t offset, std::size_t size);
+  /// A buffered writer tries a refused write again as it closes, which must not pass either.
+  Result<> allow_overwriting(Memo& memo, std::uint64_t offset, std::string_view bytes);
   /// For what the program did earlier through other handles, and this one's calls must follow.
   Result<> wait_for_turn(Memo& memo);
   /// Waits for the file's writes, and fails if it is spoiled. With no asker that tells nobody.
@@ -67,6 +69,8 @@ class MountedFile final : public NamedFile {
   std::uint64_t object_;
   /// As far as it has seen the file to go. A write below that is taken to replace bytes.
   std::uint64_t known_size_ = first_status().size;
+  /// Until the next read, or another write.
+  std::optional<SavedNamedFile::Mounted::Refused> refused_;
   /// From its first flock(2) on.
   std::optional<LockOwner> lock_owner_;
 };
