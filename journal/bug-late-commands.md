@@ -20,6 +20,6 @@ A `run` that never arrived is refused too, if a later one has come and gone in i
 
 **Failed attempts.** With only the IDs in memory, a `run` started twice if the shard changed owner before it asked again. At first a signal also voided earlier requests. A command on a slow link then starved behind a stream of signals.
 
-**Second reader.** None yet of the mark in the log. Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
+**Second reader.** Found that a drain could refuse a `run` with a large bundle, since every "ask again" counted as doubt. Now one counts only if its copy had made the process. Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
 and the ledger were killed or frozen 15 times. No job paid twice, leaving out 35 whose command was killed after it had
 printed the name. No late copy of a request was forced.

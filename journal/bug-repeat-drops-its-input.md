@@ -7,14 +7,15 @@
 **Cause.** A fed input was compared only when the process wanted more, and with `--detach` only by a feeder whose refusal nobody saw.
 
 **Fix.** A checkpoint says how much input the process has had, its digest, and whether it has ended. A repeated `run` takes one, and compares before it gives 0.
-It is refused while another command feeds the process. `resume` and `feed` compare when the process exits.
+It is refused while another command feeds the process. `feed` compares when the process exits.
 
 **Test.** Five tests in `tests/e2e/test_input.py`, from `test_a_repeated_run_is_refused_another_input_than_the_one_that_has_ended` on, which failed without the fix.
 
 **Cost.** Such a repeat takes a checkpoint, and waits up to 7 s to see whether the last feeder is dead. It is refused beside a live feeder even with the same input.
-An idle pipe delays a repeat or a `resume` by a second, and then counts as no input, unless a checkpoint shows that the repeated `run` had some.
-`resume` still ignores its input if the process's is stored or empty, since a shell's loop may be reading that.
+An idle pipe delays a repeat or a `feed` by a second, and then counts as no input, unless a checkpoint shows that the repeated `run` had some.
+A repeat that has merely inherited a busy pipe is refused too, and needs `< /dev/null`. `resume` still ignores an input that its process never asks for, and gives the program's status.
 
-**Failed attempts.** None.
+**Failed attempts.** At first `resume` compared at the exit too. In `while read name; do perdure resume $name; done < names` it swallowed the list, and gave 1 for a job that had succeeded.
+Nothing tells such a list from another day's input. `test_resume_leaves_alone_an_input_that_its_process_never_asks_for` keeps that out.
 
-**Second reader.** None yet.
+**Second reader.** Found that loop, and the refusal of a repeat in another.

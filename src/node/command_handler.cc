@@ -253,6 +253,7 @@ void CommandHandler::create(JobPtr job) {
   if (shard_.log().room().reported().bytes == 0) {
     return job->responder.refuse(no_room(shard_, "another process"));
   }
+  job->responder.note_start();
   shard_.create(id, std::move(base));
   confirm_start(*shard_.find(name));
 }

@@ -18,7 +18,8 @@ class Responder {
   };
 
   explicit Responder(Caller caller) : caller_(std::move(caller)) {}
-  Responder(Responder&& other) noexcept : caller_(std::exchange(other.caller_, {})) {}
+  Responder(Responder&& other) noexcept
+      : caller_(std::exchange(other.caller_, {})), has_started_(other.has_started_) {}
   Responder& operator=(Responder&&) = delete;
   ~Responder() {
     if (caller_.send) refuse({EAGAIN, "this node does not own that shard"});
@@ -27,17 +28,22 @@ class Responder {
   [[nodiscard]] bool is_wanted() const { return caller_.is_there(); }
   [[nodiscard]] bool is_answered() const { return !caller_.send; }
 
+  /// The request has made a process, which may outlast a refusal.
+  void note_start() { has_started_ = true; }
+
   void reply(remote::Reply reply) { std::exchange(caller_, {}).send(std::move(reply)); }
 
   void refuse(const Error& error) {
     remote::Reply refusal;
     refusal.set_error(error.code);
     refusal.set_message(error.message);
+    refusal.set_has_started_nothing(!has_started_);
     reply(std::move(refusal));
   }
 
  private:
   Caller caller_;
+  bool has_started_ = false;
 };
 
 }  // namespace perdure::node

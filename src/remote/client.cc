@@ -134,7 +134,8 @@ void Client::send(Pending pending, const Owner& owner) {
   peers_.at(owner.node).ask(shared->request, [this, shared](Result<Reply> reply) {
     const ShardId shard = shard_of(shared->request.name(), shard_count_);
     if (!reply || reply->error() == EAGAIN) {
-      if (const Request::Spawn& spawn = shared->request.spawn(); shared->request.has_spawn()) {
+      if (shared->request.has_spawn() && !(reply && reply->has_started_nothing())) {
+        const Request::Spawn& spawn = shared->request.spawn();
         spawns_in_doubt_.try_emplace(spawn.process(), spawn.asked_at());
       }
       owners_.erase(shard);

@@ -205,16 +205,25 @@ def test_a_pipe_is_compared_with_a_stored_input(lone):
         assert "another standard input" in lone.refusal(*again, stdin=reader)
 
 
-@pytest.mark.parametrize("command", ["resume", "feed"])
-def test_no_later_command_gives_0_for_an_input_that_was_not_taken(lone, command):
+def test_no_later_command_gives_0_for_an_input_that_was_not_taken(lone):
     load_from_a_pipe(lone)
     lone.run("storage", "put", "-", "go", input="")
 
-    assert "another standard input" in lone.refusal(command, "p", input="sunday\n")
-    assert "nothing can follow" in lone.refusal(command, "--rest", "p", input="tuesday\n")
-    lone.run(command, "p", input="monday\n")
+    assert "another standard input" in lone.refusal("feed", "p", input="sunday\n")
+    for command in ("resume", "feed"):
+        assert "nothing can follow" in lone.refusal(command, "--rest", "p", input="tuesday\n")
+    lone.run("feed", "p", input="monday\n")
     with open_pipe("") as (reader, _):
-        lone.run(command, "p", stdin=reader)
+        lone.run("feed", "p", stdin=reader)
+
+
+def test_resume_leaves_alone_an_input_that_its_process_never_asks_for(lone):
+    load_from_a_pipe(lone)
+    lone.run("storage", "put", "-", "go", input="")
+
+    with open_pipe("the list of a loop\n") as (reader, _):
+        lone.run("resume", "p", stdin=reader)
+        assert reader.readline() == "the list of a loop\n"
 
 
 def test_a_detached_repeat_checks_what_was_had_and_feeds_the_rest(lone):

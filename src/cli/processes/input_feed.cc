@@ -88,8 +88,9 @@ Result<> InputFeed::check_at_exit(const std::string& name, const remote::InputSo
     if (!had.has_ended() || !has_bytes(idle_pipe_patience)) return {};
     return fail(EEXIST, "the standard input of {} had ended, so nothing can follow", name);
   }
+  if (!is_meant && !has_read_) return {};
   const bool is_fed = had.kind() == remote::InputSoFar::fed && (had.bytes() > 0 || had.has_ended());
-  if (!is_fed && !(is_meant && had.has_ended())) return {};
+  if (!is_fed && !had.has_ended()) return {};
   return has_bytes(idle_pipe_patience) ? check(name, had) : Result<>{};
 }
 

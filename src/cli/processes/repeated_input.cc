@@ -25,7 +25,9 @@ Result<> await_last_feeder(Fleet& fleet, const remote::ProcessInfo& process, std
         TRY(ask(fleet, process, Request::DESCRIBE)).input().feeder_seen_ns();
     if (now_ns == 0) return {};
     if (now_ns == seen_ns) continue;
-    return fail(EEXIST, "{} is already running, and another command feeds its standard input",
+    return fail(EEXIST,
+                "{} is already running, and another command feeds its standard input; if this "
+                "one's is not meant for it, add `< /dev/null`",
                 process.name());
   }
 }
