@@ -16,5 +16,5 @@ as is one on another machine. A copy that is started while the original is stopp
 
 **Failed attempts.** The first version compared a `Result<optional>` with an empty `optional`, which is never equal, and so refused nothing. See [the same mistake](bug-lock-of-an-ended-part.md).
 
-**Second reader.** Started a copy without the nodes' folders, which passed for a bare site.toml. `up` and `serve` now count a missing folder too.
+**Second reader.** Started a copy without the nodes' folders, which passed for a bare site.toml. `up` and `serve` now count a missing folder too, but only for a machine that has some folder there: counting all refused a second machine on the same host.
 The refusal at first advised other ports. A copy that has them still joins the original's etcd, whose members' addresses are in its data: `copy-with-other-ports-wrecks-etcd.sh` in the known issues.

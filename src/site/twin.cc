@@ -1,6 +1,7 @@
 #include "site/twin.h"
 
 #include <algorithm>
+#include <set>
 
 #include "site/part_folder.h"
 #include "site/ports.h"
@@ -11,6 +12,11 @@ namespace {
 
 constexpr Duration answer_patience = 2s;
 
+bool has_folder(const Part& part) {
+  std::error_code ignored;
+  return exists(part.dir(), ignored);
+}
+
 bool may_run_from_its_folder(const Part& part) {
   const auto holder = find_holder(part);
   return !holder || holder->has_value();
@@ -19,12 +25,15 @@ bool may_run_from_its_folder(const Part& part) {
 }  // namespace
 
 Result<> check_no_twin_runs(const Site& site, Purpose purpose) {
+  std::set<std::string_view> used_machines;
+  for (const Part& part : site.parts) {
+    if (purpose == Purpose::start && has_folder(part)) used_machines.insert(part.machine->name);
+  }
   LocalHosts local;
   std::vector<Attendee> idle;
   for (const Part& part : site.parts) {
     if (part.kind != Kind::node && part.kind != Kind::names) continue;
-    std::error_code ignored;
-    if (purpose == Purpose::command && !exists(part.dir(), ignored)) continue;
+    if (!used_machines.contains(part.machine->name) && !has_folder(part)) continue;
     if (!local.contains(part.machine->host)) continue;
     if (may_run_from_its_folder(part)) return {};
     idle.push_back({part, part.address});
@@ -36,7 +45,7 @@ Result<> check_no_twin_runs(const Site& site, Purpose purpose) {
   if (twin == idle.end()) return {};
   return fail(EADDRINUSE,
               "{} runs at {}, but not from {}, so this is a copy of a running site. Name the "
-              "original with --dir, or stop it, or give the copy other ports in its site.toml",
+              "original with --dir, or stop it",
               twin->part.name, twin->address.text(), twin->part.dir().string());
 }
 

@@ -11,7 +11,7 @@ enum class Purpose : std::uint8_t { command, start };
 /// would change the original, and its servers would take the original's places.
 ///
 /// A command may have only site.toml and the key, which are then meant to reach the site. So a
-/// missing folder counts only where parts are to be started.
+/// missing folder counts only where parts are to be started, and its machine has another here.
 Result<> check_no_twin_runs(const Site& site, Purpose purpose);
 
 }  // namespace perdure::site

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import pytest
+from conftest import eventually
 
 
 @pytest.fixture
@@ -37,6 +38,20 @@ def test_a_command_for_a_copy_leaves_the_original_alone(lone, copy):
 
     assert lone.run("journal", "job", "notes").stdout == "kept\n"
     assert lone.run("ledger", "balance", "carrier").stdout == "0\n"
+
+
+def test_another_machine_starts_from_its_own_site_file_on_the_same_host(empty_site):
+    site, second = empty_site, empty_site.work / "second"
+    site.run("up", "--nodes", 2, "--only", "names-0")
+    site.run("up", "--machine", "machine-0", "--no-wait")
+    eventually((site.dir / "node-0/part.json").exists)
+    second.mkdir()
+    subprocess.run(["cp", "-a", site.dir / "site.toml", site.dir / "key", second], check=True)
+    try:
+        site.run("up", "--dir", second, "--only", "node-1", "--no-wait")
+        eventually((second / "node-1/part.json").exists)
+    finally:
+        site.run("down", "--dir", second, "--only", "node-1")
 
 
 def test_the_site_file_and_key_alone_still_reach_the_site(lone):
