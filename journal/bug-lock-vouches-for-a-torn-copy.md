@@ -1,21 +1,23 @@
 # A shared lock was granted on a half-written host file
 
 **How it showed.** A program of the host was amid an update, under its lock. A durable program took a shared lock and read. SQLite gave rows that were later rolled back.
+With a database in WAL mode, it laid a later log over the old copy. A lock on an empty lock file let it read other files amid a write.
 
-**Found by.** A tester of the clients.
+**Found by.** Testers of the clients and of the files.
 
 **Cause.** A host file is copied at its `open`, with no regard to the host's locks, and every shared lock on the copy succeeded.
 
-**Fix.** The node looks for a writer's lock before and after the copy, and for a change during it. If it finds any, locks on that open file give `ENOLCK`.
+**Fix.** A lock asks the host. If the file has been written since its `open`, it gives `ENOLCK`. If a writer's lock is in its way, it gives `EAGAIN`, or `ENOLCK` in place of a wait.
+A lock on a folder or an empty file can only be meant to guard other files, and is refused by name.
 
-**Test.** `test_no_lock_vouches_for_a_copy_made_under_a_writers_lock`.
+**Test.** In `tests/e2e/test_host_files.py`: the two named `test_no_lock_vouches`, `test_a_writers_lock_excludes_only_its_own_bytes` and `test_a_lock_that_could_only_guard_other_files`.
 
-**Cost.** Eight more system calls in the node for each `open`. It holds a shared `flock` for an instant, so a `flock -n` of the host can fail just then.
+**Cost.** A call to the host for each lock. For a `flock`, the node holds the same lock for an instant.
 
-**Failed attempts.** None.
+**Still open.** By reading: a lock file that is not empty guards nothing else, and a checkpoint between SQLite's lock and its `open` of the log can still tear a database in WAL mode.
 
-**Second reader.** A tester connected to a quiet database in WAL mode, which the host then checkpointed. The first query laid the new log over the old copy, and gave a
-sum that never was. So a lock now also asks the host whether the file has been written since its `open`, which costs a call
-(`test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written`). By reading, a checkpoint between SQLite's lock and its `open` of the log can still do that.
-A tester of the files got locks, after a crash, on files that were quiet, replaced, removed or had a new mode, and found three faults in the first fix. A shared lock on a separate lock file excluded no writer of the host.
-A SQLite reader that connected during a transaction which had written nothing was refused for good. And a program that only opened a file in a loop failed 50 of 13,938 tries of the host's `flock -n`.
+**Failed attempts.** The first fix looked for a writer's lock at each `open`. Its shared `flock` made the host's own `flock -n` fail, 50 times in 13,938. And a lock on any byte
+refused the copy for good, so a transaction that had written nothing locked a SQLite reader out.
+
+**Second reader.** Testers found those two, the WAL case and the lock file. Under the first fix, one got locks, after a crash, on files that were quiet, replaced, removed or had a new mode.
+Nobody has yet read the present fix.

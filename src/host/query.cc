@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <sstream>
 
 #include "host/entries.h"
 #include "host/identity.h"
@@ -75,6 +76,25 @@ Result<> add_page(calls::Outcome& outcome, const Found& found, std::string_view 
   return {};
 }
 
+/// Any lock that it takes ends when the file is closed.
+bool excludes_reader(const Fd& file, const std::string& range) {
+  if (range.empty()) return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  struct flock lock{.l_type = F_RDLCK};
+  std::istringstream(range) >> lock.l_start >> lock.l_len;
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+Result<> add_lock_test(calls::Outcome& outcome, const Found& found, const std::string& range) {
+  const Fd file = TRY(open_found(found));
+  outcome.add_numbers(excludes_reader(file, range) ? 1 : 0);
+  struct stat status{};
+  if (::fstat(file.get(), &status) != 0) return fail(errno);
+  outcome.add_numbers(static_cast<std::int64_t>(status.st_ino));
+  outcome.add_numbers(static_cast<std::int64_t>(status.st_dev));
+  outcome.add_numbers(nanoseconds(status.st_mtim));
+  return {};
+}
+
 Result<> describe(const calls::Operation& query, const Found& found, Reply& reply) {
   switch (query.code()) {
     case query_open: {
@@ -98,6 +118,8 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
       return {};
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
+    case query_test_lock:
+      return add_lock_test(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
     default:
       return fail(ENOSYS, "unknown host query {}", query.code());
   }
@@ -139,14 +161,6 @@ Reply answer(const calls::Operation& query, const Viewer& viewer) {
   refusal.outcome.set_error(reply.error().code);
   refusal.outcome.set_message(reply.error().message);
   return refusal;
-}
-
-bool is_locked_for_writing(int fd) {
-  struct flock range{.l_type = F_RDLCK};
-  if (::fcntl(fd, F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) return true;
-  if (::flock(fd, LOCK_SH | LOCK_NB) != 0) return errno == EWOULDBLOCK;
-  ::flock(fd, LOCK_UN);
-  return false;
 }
 
 }  // namespace perdure::host

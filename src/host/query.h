@@ -29,7 +29,7 @@ namespace perdure::host {
 enum Query : std::uint32_t {
   /// -> (STAT)
   query_stat = 1,
-  /// -> (STAT), and pins a regular file. One more number is 1 if the copy may be torn.
+  /// -> (STAT), and pins a regular file.
   query_open = 2,
   /// The argument is the mode of access(2).
   query_access = 3,
@@ -38,6 +38,11 @@ enum Query : std::uint32_t {
   /// A third string is the name to start after. -> (1 if more follow; path, entries), with the
   /// entries as in PERDURE_OP_LIST.
   query_list = 5,
+  /// Whether a writer's lock excludes a shared one: of flock(2) if the third string is empty, or
+  /// else
+  /// of fcntl(2) on the bytes "START LENGTH". For the first it holds that lock for an instant.
+  /// -> (1 if so; and as they are afterwards: inode, device, mtime in ns)
+  query_test_lock = 6,
 };
 
 /// Whose eyes the host is seen with.
@@ -58,9 +63,5 @@ struct Reply {
 /// Blocks, changes nothing on the host, and may run on many threads at once. It opens only regular
 /// files and folders, and never enters the host's /proc, /sys or /dev.
 [[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer);
-
-/// Whether some program has locked this file for writing, with flock(2) or fcntl(2). Only a shared
-/// flock can tell of the first, so it holds one for an instant.
-[[nodiscard]] bool is_locked_for_writing(int fd);
 
 }  // namespace perdure::host

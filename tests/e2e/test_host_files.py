@@ -103,9 +103,31 @@ def test_no_lock_vouches_for_a_copy_made_under_a_writers_lock(lone, host_folder,
               f"import fcntl; fcntl.{way}(open('{host_folder}/prices'), fcntl.LOCK_SH)")
     with open(host_folder / "prices", "w+") as prices:
         getattr(fcntl, way)(prices, fcntl.LOCK_EX)
+        print("half", file=prices, flush=True)
         assert "No locks available" in lone.refusal(*reader)
         getattr(fcntl, way)(prices, fcntl.LOCK_SH)
         lone.run(*reader)
+
+
+def test_a_writers_lock_excludes_only_its_own_bytes(lone, host_folder):
+    make_files(host_folder, 1, 8)
+    with open(host_folder / "0", "r+") as books:
+        fcntl.lockf(books, fcntl.LOCK_EX, 1, 4)
+        done = lone.run("run", "--", "python3", "-Sc", f"""
+from fcntl import *
+books = open("{host_folder}/0")
+lockf(books, LOCK_SH, 4, 0)
+try: lockf(books, LOCK_SH | LOCK_NB, 0, 4)
+except BlockingIOError: print("busy")
+""")
+    assert done.stdout == "busy\n"
+
+
+def test_a_lock_that_could_only_guard_other_files_is_refused(lone, host_folder):
+    (host_folder / "lock").touch()
+
+    for path in host_folder, host_folder / "lock":
+        assert "would exclude nobody" in lone.refusal("run", "--", "flock", "-s", path, "true")
 
 
 LATE_LOCKER = """

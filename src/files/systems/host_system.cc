@@ -58,10 +58,6 @@ Identity identity_in(const calls::Outcome& outcome) {
           static_cast<std::uint64_t>(outcome.numbers(11))};
 }
 
-bool may_be_torn(const calls::Outcome& outcome) {
-  return outcome.numbers_size() > 12 && outcome.numbers(12) != 0;
-}
-
 Result<Status> parse_host_status(const calls::Outcome& outcome) {
   if (outcome.numbers_size() < 10) return fail(EIO);
   Status status = TRY(parse_status(outcome));
@@ -84,24 +80,20 @@ std::string preface_of(const Services& services, std::string_view path, const St
 /// A pinned file, or else a folder of the host or whatever was opened there with O_PATH.
 class HostFile final : public NamedFile {
  public:
-  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {},
-           bool may_be_torn = false)
-      : NamedFile(std::move(opening)),
-        pinned_(pinned),
-        identity_(pinned ? Identity{} : identity),
-        may_be_torn_(may_be_torn) {}
+  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {})
+      : NamedFile(std::move(opening)), pinned_(pinned), identity_(pinned ? Identity{} : identity) {}
 
   [[nodiscard]] Identity identity() const { return identity_; }
   [[nodiscard]] bool anchors_paths() const override { return identity_.file != 0; }
 
-  /// A shared lock would vouch for the copy.
-  [[nodiscard]] bool lockable() const override { return !may_be_torn_; }
-
   Result<> lock(Memo& memo, int operation) override {
-    return (operation & LOCK_UN) != 0 ? Result<>{} : check_unchanged(memo);
+    if ((operation & LOCK_UN) != 0) return {};
+    return check_shared_lock(memo, "", (operation & LOCK_NB) == 0);
   }
-  Result<> lock_records(const Caller& caller, LockRange range, bool) override {
-    return range.type == F_UNLCK ? Result<>{} : check_unchanged(caller.memo);
+  Result<> lock_records(const Caller& caller, LockRange range, bool waits) override {
+    if (range.type == F_UNLCK) return {};
+    const std::uint64_t length = range.end == LockRange::no_end ? 0 : range.end - range.start;
+    return check_shared_lock(caller.memo, fmt::format("{} {}", range.start, length), waits);
   }
 
   Result<> refresh_path(Memo& memo) override {
@@ -119,7 +111,7 @@ class HostFile final : public NamedFile {
     TRY(check_existing(first_status(), flags));
     if ((access_needed(flags) & W_OK) != 0) return fail(is_uploaded() ? ETXTBSY : EROFS);
     return std::make_shared<HostFile>(Opening{services(), flags, path().text(), first_status()},
-                                      pinned_, Identity{}, may_be_torn_);
+                                      pinned_);
   }
   [[nodiscard]] Mapping mapping() const override {
     return pinned_ ? Mapping{Mapping::Kind::pinned, *pinned_} : Mapping{};
@@ -141,21 +133,29 @@ class HostFile final : public NamedFile {
     return ask_host(services(), memo, query, text, is_folder(), 0, after, {text.size(), identity_});
   }
 
-  /// ENOLCK if the host's file has been written since it was pinned. One that has been replaced,
-  /// or that is on another machine, is another file.
-  Result<> check_unchanged(Memo& memo) {
-    if (!pinned_ || is_uploaded() || services().is_old_emulation()) return {};
-    const calls::Outcome& outcome = TRY(ask(memo, host::query_stat, ""))->outcome;
-    if (outcome.error() != 0) return {};
-    const Status now = TRY(parse_host_status(outcome));
-    const bool has_changed = now.modified != first_status().modified;
-    return is(now) && has_changed ? fail(ENOLCK) : Result<>{};
+  /// The lock is held nowhere, so it can vouch only for the copy: that is what the host's file
+  /// holds, while no writer has it locked. One that has been replaced is another file.
+  Result<> check_shared_lock(Memo& memo, std::string_view range, bool waits) {
+    if (is_uploaded() || services().is_old_emulation()) return {};
+    if (is_folder() || first_status().size == 0) {
+      services().outside.report(
+          "unsupported lock on a host's folder or empty file, which would exclude nobody");
+      return fail(ENOLCK);
+    }
+    const calls::Outcome& now = TRY(ask(memo, host::query_test_lock, range))->outcome;
+    if (now.error() != 0 || now.numbers_size() < 4) return {};
+    const Status& then = first_status();
+    if (static_cast<std::uint64_t>(now.numbers(1)) != then.inode ||
+        static_cast<std::uint64_t>(now.numbers(2)) != then.device) {
+      return {};
+    }
+    if (Duration(now.numbers(3)) != then.modified) return fail(ENOLCK);
+    return now.numbers(0) == 0 ? Result<>{} : fail(waits ? ENOLCK : EAGAIN);
   }
 
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
     saved.set_identity(identity_.file);
     saved.set_machine(identity_.machine);
-    saved.set_may_be_torn(may_be_torn_);
     if (!pinned_) return;
     saved.set_pinned(pinned_->bytes());
     saver.snapshot().keep_file(*pinned_);
@@ -163,7 +163,6 @@ class HostFile final : public NamedFile {
 
   std::optional<FileId> pinned_;
   Identity identity_;
-  bool may_be_torn_;
 };
 
 }  // namespace
@@ -171,8 +170,7 @@ class HostFile final : public NamedFile {
 void HostSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, host_kind, [](Opening opening, const auto& saved) {
     return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()),
-                                      Identity{saved.identity(), saved.machine()},
-                                      saved.may_be_torn());
+                                      Identity{saved.identity(), saved.machine()});
   });
 }
 
@@ -219,8 +217,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
     }
   }
   return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, pinned,
-                                    identity_in((*answer)->outcome),
-                                    may_be_torn((*answer)->outcome));
+                                    identity_in((*answer)->outcome));
 }
 
 Result<Space> HostSystem::space(Memo&) { return read_only_space; }

@@ -25,20 +25,12 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
                         std::uint64_t bytes_max) {
   host::Reply reply = host::answer(query, viewer);
   if (!reply.to_pin) return {std::move(reply.outcome)};
-  const int fd = reply.to_pin.get();
-  struct stat before{};
-  struct stat after{};
-  if (::fstat(fd, &before) != 0) return {outcome_of(Error{errno})};
-  const bool was_locked = host::is_locked_for_writing(fd);
-  auto pin = pins.pin(fd, bytes_max);
+  auto pin = pins.pin(reply.to_pin.get(), bytes_max);
   if (!pin) return {outcome_of(pin.error())};
-  if (!*pin) return {{}, before.st_size};
-  const bool may_be_torn = was_locked || host::is_locked_for_writing(fd) ||
-                           ::fstat(fd, &after) != 0 ||
-                           after.st_mtim.tv_sec != before.st_mtim.tv_sec ||
-                           after.st_mtim.tv_nsec != before.st_mtim.tv_nsec;
-  if (may_be_torn) reply.outcome.add_numbers(1);
-  return {std::move(reply.outcome), (*pin)->size, *pin};
+  if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
+  struct stat status{};
+  if (::fstat(reply.to_pin.get(), &status) != 0) return {outcome_of(Error{errno})};
+  return {{}, status.st_size};
 }
 
 bool names_all(const Stream& stream, const std::vector<std::string>& blobs) {
