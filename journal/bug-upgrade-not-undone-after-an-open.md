@@ -20,3 +20,4 @@ Any other write that its server refuses, such as a rename or a transfer, still c
 **Second reader.** A tester made 150 opens, `mkdir`s, `symlink`s and removals, on links, folders and missing paths, in an upgraded program and in a plain one. The results were
 the same. A failed upgrade was undone after two crashes during its watch, and new programs got the old one's `flock`, record lock and lease. But `F_GETLK` after an open with `O_CREAT`
 showed the old program's lock, so a program that checks its pid file failed each upgrade, which had passed before. A `link` to a name that exists still counted as a change.
+The query now ends the trial (`test_the_new_program_does_not_find_the_old_ones_lock`).

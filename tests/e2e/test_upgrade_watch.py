@@ -117,6 +117,22 @@ def test_a_taken_job_is_back_before_the_new_program_counts_its_queue(lone):
     assert lone.run("logs", "p").stdout.split() == ["v1", "v2", "1", "0"]
 
 
+def test_the_new_program_does_not_find_the_old_ones_lock(lone):
+    code = f"""
+import fcntl, struct
+file = open("/d/pid", "a+")
+query = struct.pack("hhqqi", fcntl.F_WRLCK, 0, 0, 0, 0)
+print(fcntl.fcntl(file, fcntl.F_GETLK, query)[0] == fcntl.F_UNLCK)
+fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+print("locked")
+{IDLE}"""
+    start(lone, code)
+    printed(lone, "locked")
+    with upgrading(lone, "v2", code):
+        lone.wait_for_lines("p", 6)
+    assert lone.run("logs", "p").stdout.split() == ["v1", "True", "locked", "v2", "True", "locked"]
+
+
 def test_a_take_is_no_change_if_the_old_program_holds_no_job(lone):
     for body in "ab":
         lone.run("queue", "enqueue", "jobs", body)

@@ -38,6 +38,8 @@ bool UpgradePoint::counts_messages(const Call& call) {
          (call.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
 }
 
+bool UpgradePoint::asks_about_a_lock(const Call& call) { return call.code == PERDURE_OP_TEST_LOCK; }
+
 void UpgradePoint::end_trial() {
   if (std::exchange(is_on_trial_, false)) on_first_change_();
 }

@@ -33,9 +33,10 @@ class UpgradePoint {
     if (is_on_trial_ && is_take_a_change_ && call.is_take()) end_trial();
   }
   /// Before a read starts. A count of a queue would miss the old program's messages, as a take
-  /// would.
+  /// would, and a query of a lock would find the old program's.
   void on_read(const Call& call) {
     if (is_on_trial_ && is_take_a_change_ && counts_messages(call)) end_trial();
+    if (is_on_trial_ && asks_about_a_lock(call)) end_trial();
   }
   /// Before any other change is recorded.
   void on_change();
@@ -67,6 +68,7 @@ class UpgradePoint {
 
  private:
   [[nodiscard]] static bool counts_messages(const Call& call);
+  [[nodiscard]] static bool asks_about_a_lock(const Call& call);
   void end_trial();
 
   bool is_held_ = false;
