@@ -64,8 +64,10 @@ def status() -> Status:
 class _Descriptor:
     def __init__(self, number: int) -> None:
         self.number = number
+        self.spare: Handle | None = None
 
     def close(self) -> None:
+        self.spare = None
         number, self.number = self.number, -1
         if number >= 0:
             os.close(number)
@@ -309,10 +311,10 @@ class Handle:
         guarded._descriptor, guarded._lease_token = self._descriptor, lease_token
         return guarded
 
-    @property
-    def lease_token(self) -> int:
-        """0 unless it is under a lease."""
-        return self._lease_token
+    def spare(self, reopen: Callable[[], "Handle"]) -> "Handle":
+        """A second handle under the same lease. It is opened once, and closes with this one."""
+        self._descriptor.spare = self._descriptor.spare or reopen()
+        return self._descriptor.spare.under(self._lease_token)
 
     def fileno(self) -> int:
         """Polls as readable while a result waits."""

@@ -102,8 +102,6 @@ class Queue(_Client):
     """
 
     _server_and_name: tuple[str, str] | None = field(default=None, repr=False, compare=False)
-    # Once it is needed: another handle to the queue, on which no call waits for a message.
-    _spare: list[Handle] = field(default_factory=list, repr=False, compare=False)
 
     @classmethod
     def open(cls, server: str, name: str) -> Self:
@@ -193,11 +191,11 @@ class Queue(_Client):
         return None
 
     def _free_of_waits(self) -> Self:
+        """The same queue, by a handle on which no call waits for a message."""
         if self._server_and_name is None:
             return self
-        if not self._spare:
-            self._spare.append(Queue.open(*self._server_and_name).handle)
-        return replace(self, handle=self._spare[0].under(self.handle.lease_token))
+        server, name = self._server_and_name
+        return replace(self, handle=self.handle.spare(lambda: Queue.open(server, name).handle))
 
     def _await_message(self, timeout: float) -> None:
         try:

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import gc
+import os
 import signal
 import threading
 import unittest
@@ -106,6 +107,13 @@ class Cases(unittest.TestCase):
         self.assertEqual(queue.dequeue(0).body, b"there")
         threading.Timer(0.1, open_queue("timed").enqueue, ["in time"]).start()
         self.assertEqual(queue.dequeue(3600).body, b"in time")
+
+    def test_a_queue_that_is_closed_after_such_a_dequeue_keeps_no_descriptor(self):
+        before = os.listdir("/proc/self/fd")
+        with open_queue("closed") as queue:
+            queue.enqueue("job")
+            queue.dequeue(3600)
+        self.assertLessEqual(len(os.listdir("/proc/self/fd")), len(before))
 
     def test_other_threads_run_while_one_waits_after_a_timeout(self):
         call = open_queue("slow").start_dequeue()
