@@ -18,3 +18,4 @@ as is one on another machine. A copy that is started while the original is stopp
 
 **Second reader.** Started a copy without the nodes' folders, which passed for a bare site.toml. `up` and `serve` now count a missing folder too, but only for a machine that has some folder there: counting all refused a second machine on the same host.
 The refusal at first advised other ports. A copy that has them still joins the original's etcd, whose members' addresses are in its data: `copy-with-other-ports-wrecks-etcd.sh` in the known issues.
+A sound site was never taken for a copy in twelve rounds of racing `up`, `down` and `status`, nor under load with kills, added nodes and emptied ones.

@@ -16,3 +16,4 @@ Once the writer has finished, it leaves the job. One epoll set gives the order o
 **Failed attempts.** At first any such signal killed the feeder, which lost the tail of a pipeline that had ended well.
 
 **Second reader.** Found that loss, with a pipeline under `script`, whose terminal closed as it ended.
+That case passes now. After SIGINT, SIGHUP or SIGTERM to a pipeline whose writer still ran, none of seven programs was told that its input had ended.

@@ -19,3 +19,4 @@ A repeat that has merely inherited a busy pipe is refused too, and needs `< /dev
 Nothing tells such a list from another day's input. `test_resume_leaves_alone_an_input_that_its_process_never_asks_for` keeps that out.
 
 **Second reader.** Found that loop, and the refusal of a repeat in another.
+A repeat with the same input went on after a pause and after a crash, with the right count of lines. The first loop passes now.
