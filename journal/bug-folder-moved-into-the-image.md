@@ -20,3 +20,5 @@ What `mkdir -m 700` makes is still private, and so is a renamed folder in which 
 
 **Second reader.** A tester of the files renamed temporary folders and open files through 23 crashes of the site, and lost nothing. A working folder, a mapping, modes and times came through a rename.
 But two hard links in a renamed folder became two files, with no error. And two programs that worked before met the cost above: one looked for a folder before it made it for a socket, and one used SQLite's write-ahead log in a renamed folder.
+Found that a rename split a folder's hard links, and that a folder which was looked for and then made for a socket gave `EPERM`. The first now stays private,
+and the second becomes so at the `bind` if it is still empty. `test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole` failed without that. SQLite's WAL still fails in a folder that a rename has put on the host.

@@ -67,6 +67,19 @@ def test_a_temporary_file_that_is_renamed_while_open_is_the_hosts_once_closed(em
     assert Path(f"{prefix}.saved").read_text() == "early\nlate\n"
 
 
+def test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole(empty_site, prefix):
+    program = f"""if True:
+        import os, socket, tempfile
+        if not os.path.exists("{prefix}.run"): os.mkdir("{prefix}.run", 0o700)
+        socket.socket(socket.AF_UNIX).bind("{prefix}.run/socket")
+        draft = tempfile.mkdtemp(prefix="{prefix}.")
+        open(draft + "/one", "w").close(); os.link(draft + "/one", draft + "/other")
+        os.rename(draft, "{prefix}.built")
+        print(os.listdir("{prefix}.run"), os.stat("{prefix}.built/one").st_nlink)"""
+
+    assert empty_site.run("run", "--", "python3", "-c", program).stdout == "['socket'] 2\n"
+
+
 def test_temporary_files_outlast_a_crash_and_those_that_are_left_reach_the_host(empty_site, prefix):
     script = f"""set -e
         file=$(mktemp {prefix}.XXXXXX); folder=$(mktemp -d {prefix}.XXXXXX)

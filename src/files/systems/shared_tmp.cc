@@ -43,6 +43,7 @@ std::uint64_t fingerprint(Inodes& inodes, Inode& folder) {
   for (const Inode* inode : tree_of(inodes, folder)) {
     const Status& status = inode->status;
     if (inode->opens > 0 || S_ISFIFO(status.mode) || S_ISSOCK(status.mode)) return 0;
+    if (!S_ISDIR(status.mode) && status.links > 1) return 0;
     hash = Key("tree", hash, status.inode, status.size, status.changed.count()).value();
   }
   return hash;
@@ -92,11 +93,15 @@ std::uint64_t SharedTmp::miss_of(const Place& place) const {
 Result<Status> SharedTmp::stat(Place& place) {
   Result<Status> status = system_for(place).stat(place);
   if (!status && status.error().code == ENOENT && !rest_of(place).contains('/')) {
-    std::erase(misses_, miss_of(place));
-    misses_.push_back(miss_of(place));
-    if (misses_.size() > misses_max) misses_.pop_front();
+    remember(miss_of(place));
   }
   return status;
+}
+
+void SharedTmp::remember(std::uint64_t miss) {
+  std::erase(misses_, miss);
+  misses_.push_back(miss);
+  if (misses_.size() > misses_max) misses_.pop_front();
 }
 
 SavedVfs::Misses SharedTmp::save() const {
@@ -138,9 +143,12 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
 Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
   // mv(1) and cp(1) ask as mkdtemp(3) does, but that never looks first: it has drawn its name.
   const auto misses = std::ranges::count(misses_, miss_of(place));
-  if (place.caller.memo.first(Key("was sought", place.path), misses) != 0)
-    place.is_temporary = false;
-  return TRY(system_to_make(place))->make_folder(place, mode);
+  const bool was_sought = place.caller.memo.first(Key("was sought", place.path), misses) != 0;
+  const bool is_spared = was_sought && place.is_temporary && !names_a_lock(rest_of(place));
+  if (is_spared) place.is_temporary = false;
+  TRY(TRY(system_to_make(place))->make_folder(place, mode));
+  if (is_spared) remember(Key("spared", place.path).value());
+  return {};
 }
 
 Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
@@ -148,6 +156,17 @@ Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
 }
 
 Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
+  // A folder that looked like one of mv(1)'s was made for a socket, which only a private one takes.
+  Place folder{place.caller, place.walk, *this, place.path.substr(0, place.path.rfind('/')), false};
+  const auto spared = std::ranges::count(misses_, Key("spared", folder.path).value());
+  if (S_ISSOCK(mode) && !place.anchor && !is_own(place) &&
+      place.caller.memo.first(Key("was spared", folder.path), spared) != 0) {
+    const Result<> removed = mount_.remove(folder, true);
+    if (!removed)
+      return must_run_again(removed.error()) ? std::unexpected(removed.error()) : fail(EPERM);
+    TRY(own_.make_folder(folder, S_IRWXU));
+    return own_.make_special(place, mode);
+  }
   return TRY(system_to_add(place))->make_special(place, mode);
 }
 

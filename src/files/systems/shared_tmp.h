@@ -56,6 +56,7 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] Result<FileSystem*> system_to_make(Place& place) const;
   /// Stands for the calling thread and the name.
   [[nodiscard]] std::uint64_t miss_of(const Place& place) const;
+  void remember(std::uint64_t miss);
   /// Renames a private file to a name of the server's, as one step to those who watch that name.
   Result<> move_out(Place& from, Inode& file, Place& to, unsigned flags);
   /// The same for a folder, whose `fingerprint` that was at the start.
@@ -65,7 +66,8 @@ class SharedTmp final : public FileSystem {
 
   Mount& mount_;
   PrivateSystem& own_;
-  /// The latest names right in this folder that were looked for in vain.
+  /// The latest names right in this folder that were looked for in vain, and the folders that
+  /// became the server's only for that.
   std::deque<std::uint64_t> misses_;
 };
 
