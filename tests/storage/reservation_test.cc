@@ -31,6 +31,15 @@ TEST_F(Reservation, IsNotTakenForAnotherProgramsWrite) {
   EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {"ours"}).error(), 0);
 }
 
+TEST_F(Reservation, ThatTookLongIsKnownByTheFilesBytes) {
+  const Handle file = open("file");
+  die_in_write(file, file);
+  std::filesystem::last_write_time(files() / "file", std::chrono::file_clock::now() + 20ms);
+  restart();
+
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+}
+
 TEST_F(Reservation, HidesNoLaterWrite) {
   const Handle file = open("file");
   die_in_write(open("lock"), file);

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/time.h"
+#include "servers/storage/edits.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -88,7 +89,8 @@ void Traces::undo_reserving(Objects& objects) {
   if (last.object == 0) return;
   const Result<Inode> file = objects.open(ObjectId{last.object});
   if (file && file->cache_epoch() == last.cache_epoch && file->stamp().size == last.found.size &&
-      file->stamp().modified_ns <= last.began_ns + delay_ns_max) {
+      (file->stamp().modified_ns <= last.began_ns + delay_ns_max ||
+       digest_if_small(*file, last.found.size) == last.digest)) {
     std::ignore = file->set_times(INT64_MIN, last.found.modified_ns);
   }
   note_reserving({});

@@ -39,6 +39,8 @@ class Traces {
     /// By the host's clock.
     std::int64_t began_ns = 0;
     std::uint64_t cache_epoch = 0;
+    /// Of a small file's bytes, or 0.
+    std::uint64_t digest = 0;
   };
   void note_reserving(const Reservation& reservation);
   /// Sets that time again if the last incarnation died before it could.
