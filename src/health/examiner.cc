@@ -10,7 +10,8 @@ namespace {
 
 using site::Kind;
 
-constexpr Duration names_patience = 1s;
+/// A replica has as long for its table as for its own reading.
+constexpr Duration names_patience = Probe::patience;
 /// A shard that is being handed over has no owner for a moment.
 constexpr Duration hand_over_time = 100ms;
 
@@ -92,6 +93,7 @@ void Examiner::ask_stores(bool is_second_look) {
 
 void Examiner::ask_servers() {
   has_asked_servers_ = true;
+  knew_names_ = table_->complete();
   names_deadline_ = {};
   const auto ask_server = [&](const std::string& name, Kind kind, Result<io::Address> address) {
     const names::Entry* entry = table_->find(name);
@@ -100,7 +102,7 @@ void Examiner::ask_servers() {
     if (entry != nullptr) address = io::Address::parse(entry->address());
     if (address && address->port != 0) return ask(name, kind, std::move(address));
     // Without the name service nothing is known of it.
-    if (table_->complete()) ask(name, kind, fail(ENOTCONN, "it is not running"));
+    if (knew_names_) ask(name, kind, fail(ENOTCONN, "it is not running"));
   };
   std::set<std::string> unlisted = registered_;
   for (const site::Part& part : site_.parts) {
@@ -151,7 +153,7 @@ void Examiner::advance() {
   }
   if (!awaited_.empty() || !stores_) return;
   etcd_deadline_ = {};
-  const Findings findings{judge(site_, *stores_, readings_), stores_->drained};
+  const Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
   for (Done& done : std::exchange(waiting_, {})) {
     context_.loop->post(lifetime_.guard([done = std::move(done), findings] { done(findings); }));
   }

@@ -25,7 +25,7 @@ class Examiner {
   /// `self` names the part that this process is, if it is one.
   Examiner(const site::Context& context, site::Site site, std::string self = {});
 
-  /// Starts a round, or joins the one under way. It takes 3 s at most.
+  /// Starts a round, or joins the one under way. It takes 4 s at most.
   void examine(Done done);
 
   /// Null if that part has not been asked.
@@ -60,6 +60,8 @@ class Examiner {
   std::set<std::size_t> awaited_;
   std::optional<coordinator::Survey> stores_;
   bool has_asked_servers_ = false;
+  /// Whether the table was complete when they were asked.
+  bool knew_names_ = false;
   Hold names_deadline_;
   Hold etcd_deadline_;
   Hold second_look_;

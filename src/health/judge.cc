@@ -90,7 +90,7 @@ class Judge {
         const std::vector<Reading>& readings)
       : site_(site), stores_(stores), readings_(readings) {}
 
-  Problems judge() && {
+  Problems judge(bool knew_names) && {
     if (stores_.answered.empty()) {
       add("site-down", true, "No node answers", silent(is_kind(Kind::node)),
           "`perdure up` starts the site.");
@@ -98,6 +98,7 @@ class Judge {
     }
     judge_shards();
     judge_silent_parts();
+    if (!knew_names) judge_missing_table();
     for (const Symptom& symptom : symptoms) judge(symptom);
     judge_coordinators();
     std::ranges::stable_partition(problems_, &Problem::is_urgent);
@@ -186,6 +187,17 @@ class Judge {
     add_silent("coordinator-down", false, "coordinator", "down", is_kind(Kind::coordinator));
   }
 
+  /// If no replica answers at all, that is listed already.
+  void judge_missing_table() {
+    Causes causes;
+    for (const Reading& one : readings_) {
+      if (one.kind != Kind::names || !one.page) continue;
+      causes.push_back({one.part, "it has not given its table of names"});
+    }
+    add("names-down", true, "Cannot tell which servers are running", std::move(causes),
+        "The replica is slow, or cannot read the bindings in the control store.");
+  }
+
   void judge(const Symptom& symptom) {
     Causes causes;
     double total = 0;
@@ -226,8 +238,8 @@ class Judge {
 }  // namespace
 
 Problems judge(const site::Site& site, const coordinator::Survey& stores,
-               const std::vector<Reading>& readings) {
-  return Judge(site, stores, readings).judge();
+               const std::vector<Reading>& readings, bool knew_names) {
+  return Judge(site, stores, readings).judge(knew_names);
 }
 
 }  // namespace perdure::health

@@ -15,7 +15,8 @@ struct Reading {
 };
 
 /// The one judgement of health, which `status`, `ps --stuck`, the dashboard and the alerts share.
+/// Unless the table of names was known, `readings` may lack servers.
 [[nodiscard]] Problems judge(const site::Site& site, const coordinator::Survey& stores,
-                             const std::vector<Reading>& readings);
+                             const std::vector<Reading>& readings, bool knew_names = true);
 
 }  // namespace perdure::health

@@ -70,6 +70,15 @@ def test_a_retired_server_is_not_down(site, expect):
     expect()
 
 
+def test_a_names_replica_without_its_table_does_not_hide_a_stopped_server(lone):
+    lone.kill("ledger-0", "names-0")
+    (lone.dir / "names-0/cache").unlink(missing_ok=True)
+    (lone.dir / "control/bindings/ledger-0.item").write_text("junk")
+    lone.run("up", "--only", "names-0")
+
+    assert ("names-down", "names-0") in pairs(lone.json("status")["problems"])
+
+
 def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expect):
     site.run("queue", "enqueue", "jobs", "bad")
     site.refusal("run", "--grant", "queue-0", PROGRAMS / "quitter", "/perdure/journal/j")
