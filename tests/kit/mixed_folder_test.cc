@@ -1,4 +1,5 @@
-// A backup of a stopped server has no write-ahead log, and is put back over a crashed one's folder.
+// A backup without a write-ahead log, as release 0.1.0 or another SQLite leaves one, is put back
+// over a crashed server's folder.
 
 #include "tests/kit/support/world.h"
 
@@ -15,6 +16,7 @@ struct MixedFolder : LedgerTest {
   MixedFolder() {
     ledger.stop();
     copy(ledger.folder, backup.path());
+    fs::remove(backup.path() / "server.db-wal");
     ledger.restart();
   }
 
@@ -57,6 +59,22 @@ TEST_F(MixedFolder, ButNotTheCrashedFolderItself) {
   crash();
   ledger.restart();
   EXPECT_THAT(life.call(root, balance("b")), HasNumbers(5));
+}
+
+TEST_F(MixedFolder, NorACopyThatWasMadeAgainOnceTheServerHadStopped) {
+  const ScratchFolder moved;
+  for (int pass = 0; pass < 3; ++pass) {
+    EXPECT_THAT(life.call(root, transfer(5)), Succeeds());
+    world.run_for(10s);
+    if (pass == 0) copy(ledger.folder, moved.path());
+  }
+  ledger.stop();
+  copy(ledger.folder, moved.path());
+  copy(moved.path(), ledger.folder);
+
+  ASSERT_TRUE(ledger.try_start());
+  ledger.restart();
+  EXPECT_THAT(life.call(root, balance("b")), HasNumbers(15));
 }
 
 }  // namespace

@@ -165,9 +165,12 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   }
   file->pMethods = nullptr;
   const int code = default_vfs->xOpen(default_vfs, path, Log::of(file).inner(), flags, flags_used);
-  if (code == SQLITE_OK)
-    (new (file) Log(sqlite3_database_file_object(path)))->pMethods = &log_methods;
-  return code;
+  if (code != SQLITE_OK) return code;
+  sqlite3_file* main = sqlite3_database_file_object(path);
+  (new (file) Log(main))->pMethods = &log_methods;
+  int persists = 1;
+  main->pMethods->xFileControl(main, SQLITE_FCNTL_PERSIST_WAL, &persists);
+  return SQLITE_OK;
 }
 
 }  // namespace

@@ -11,6 +11,9 @@ namespace perdure::kit::sqlite {
 ///
 /// Also, a commit first takes the space that its pages will need in the main file. So a checkpoint
 /// succeeds on a full disk, and the log can start over.
+///
+/// The last close does not remove the log, and empties it if `journal_size_limit` is set. So a copy
+/// of a stopped server's folder replaces whatever log an earlier copy has left in its place.
 [[nodiscard]] const char* log_vfs();
 
 }  // namespace perdure::kit::sqlite
