@@ -35,7 +35,7 @@ Result<site::Context> open_site(const site::Location& location);
 template <typename T>
 Result<T> ask_control_store(const site::Context& context, auto ask) {
   Result<T> answer = context.wait_for<T>(ask);
-  if (answer) return answer;
+  if (answer || answer.error().code == EPERM) return answer;
   return fail(answer.error().code, "{}; once the site's etcd is running, repeat this command",
               answer.error().message);
 }

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/formats.h"
+#include "base/ownership.h"
 #include "control/local.pb.h"
 
 namespace perdure::control {
@@ -76,6 +77,7 @@ class Folder {
 
  private:
   [[nodiscard]] Result<Fd> open_lock(const std::string& name) const {
+    TRY(check_root_may_write(path_));
     TRY(make_folders((path_ / name).parent_path()));
     return open_file(path_ / name, O_RDWR | O_CREAT);
   }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/formats.h"
+#include "base/ownership.h"
 #include "base/version.h"
 
 namespace perdure::site {
@@ -111,7 +112,10 @@ bool take_locks(const Part& part, int file) {
 
 }  // namespace
 
+Result<> check_user(const Part& part) { return check_root_may_write(lock_file(part)); }
+
 Result<Fd> lock_folder(const Part& part) {
+  TRY(check_user(part));
   TRY(make_folders(part.dir()));
   Fd file = TRY(open_file(lock_file(part), O_RDWR | O_CREAT));
   if (take_locks(part, file.get())) {

@@ -11,6 +11,9 @@
 
 namespace perdure::site {
 
+/// Refuses root the folder of a part that runs as another user. `lock_folder` does so too.
+Result<> check_user(const Part& part);
+
 /// Makes the folder and locks it, for as long as this process keeps the descriptor open. The lock
 /// passes through exec, and a child must close the descriptor. A folder in a newer format is
 /// refused.

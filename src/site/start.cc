@@ -274,6 +274,9 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options) {
   TRY(net::make_key_file(site.key_file));
   TRY(await_dying(parts, options.patience));
+  for (const Part& part : parts) {
+    if (!holder_of(part)) TRY(check_user(part));
+  }
   TRY(check_no_twin_runs(site, Purpose::start));
   Starter starter(site, std::move(parts));
   TRY(starter.look());

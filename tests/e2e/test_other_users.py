@@ -3,6 +3,7 @@
 import os
 import resource
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -22,6 +23,20 @@ def test_up_refuses_a_key_or_a_folder_of_another_user(empty_site, theirs):
 
     os.chown(empty_site.dir / theirs, 0, 0)
     empty_site.run("up")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+@pytest.mark.parametrize("command",
+                         ["server retire ledger-0 --yes", "server rebind ledger-0", "up"])
+def test_root_saves_nothing_in_the_site_of_another_user(lone, command):
+    lone.run("down")
+    subprocess.run(["chown", "-R", str(STRANGER), lone.dir], check=True)
+
+    said = lone.refusal(*command.split(), env={**lone.env, "SUDO_UID": str(STRANGER)})
+
+    assert f"belongs to user {STRANGER}" in said
+    assert "etcd" not in said
+    assert [path for path in lone.dir.rglob("*") if path.lstat().st_uid != STRANGER] == []
 
 
 @pytest.mark.parametrize("holder", ["site.toml", "url"])

@@ -1,0 +1,20 @@
+# Root's commands left files that a user's site could not read
+
+**How it showed.** On a user's site without etcd, root's `server retire` saved a binding as root, with mode 0600. The retired server ran on, and the owner's
+`server retire` of any server failed. Root's `server rebind` and `sudo perdure up` were let into such a site too.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** Commands write the local control store and parts' folders as whoever runs them.
+
+**Fix.** Root is refused, before any change, a write to a `control` folder of another user's, and the folder of a part whose `lock` is another user's. The message
+says how to run the command as that user.
+
+**Test.** `test_root_saves_nothing_in_the_site_of_another_user`, whose three commands all succeeded without the fix.
+
+**Cost.** To hand a site to root takes a `chown -R`. A part that has never run has no `lock`, so `sudo perdure up` still starts it as root if no other part
+is to be started. Files that root has left already need a `chown`.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
