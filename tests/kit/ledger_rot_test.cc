@@ -1,5 +1,7 @@
 // One bit of a stopped ledger's database flips. It must give the true answer, or none.
 
+#include <cstring>
+
 #include "kit/sqlite/database.h"
 #include "tests/kit/support/world.h"
 
@@ -56,6 +58,33 @@ struct LedgerRot : LedgerTest {
       make_operation(PERDURE_OP_TRANSFER_ONCE, {7}, {"customer", "b", "for the tour", "invoice-9"});
 };
 
+TEST_F(LedgerRot, ABitThatFlipsOnTheDiskChangesNoAnswerAndStopsNothing) {
+  const Path file = ledger.folder / "server.db";
+  for (const auto& [text, question] :
+       {std::pair("ABCDE", balance("customer")), std::pair("customer", balance("customer")),
+        std::pair("for the tour", make_operation(PERDURE_OP_ENTRIES, {0, 10})),
+        std::pair("invoice-9", payment)}) {
+    ledger.restart();
+    const std::string truth = life.call(root, question).SerializeAsString();
+    ledger.stop();
+    const std::string sound = read_file(file).value();
+    for (std::size_t at = 0; (at = sound.find(text, at)) != std::string::npos; ++at) {
+      std::string bytes = read_file(file).value();
+      if (bytes.compare(at, std::strlen(text), text) != 0) continue;
+      bytes[at] ^= 0x10;
+      ASSERT_TRUE(replace_file(file, bytes));
+      ledger.restart();
+      EXPECT_EQ(life.call(root, question).SerializeAsString(), truth);
+      ledger.stop();
+      // A page that has not been written since still has it.
+      if (std::string now = read_file(file).value(); now[at] == bytes[at]) {
+        now[at] ^= 0x10;
+        ASSERT_TRUE(replace_file(file, now));
+      }
+    }
+  }
+}
+
 TEST_F(LedgerRot, InABalance) { expect_no_wrong_answer("ABCDE", balance("customer")); }
 
 TEST_F(LedgerRot, InTheNameOfAnAccount) { expect_no_wrong_answer("customer", balance("customer")); }
@@ -74,6 +103,7 @@ TEST_F(LedgerRot, InThePagesCountOfRows) {
                              "pragma_page_size WHERE name = 'entries_by_key'");
   std::string bytes = read_file(file).value();
   ASSERT_EQ(std::exchange(bytes.at(start.value() + 4), 0), 1);
+  bytes.at(start.value() + 100) ^= 1;  // One bit alone would be put right.
   ASSERT_TRUE(replace_file(file, bytes));
 
   const auto started = ledger.try_start();

@@ -40,9 +40,9 @@ struct PageRot : LedgerTest {
     return all;
   }
 
-  static void flip(const Path& file, std::size_t at) {
+  static void flip(const Path& file, std::size_t at, char bits = 0b11) {
     std::string bytes = read_file(file).value();
-    bytes.at(at) ^= 1;
+    bytes.at(at) = static_cast<char>(bytes.at(at) ^ bits);
     ASSERT_TRUE(write_at(open_file(file, O_WRONLY)->get(), at, bytes.substr(at, 1)));
   }
 
@@ -67,7 +67,9 @@ struct PageRot : LedgerTest {
 
 TEST_F(PageRot, AKeyThatVanishesFromALargeLedgerDoesNotPayAgain) {
   add_notes(40, 1 << 20);
-  flip(file, start_of("entries_by_key") + 4);
+  const std::size_t start = start_of("entries_by_key");
+  flip(file, start + 4, 1);
+  flip(file, start + 100, 1);
 
   ledger.restart();
   const CallId call = life.start(root, payment);
@@ -78,7 +80,20 @@ TEST_F(PageRot, AKeyThatVanishesFromALargeLedgerDoesNotPayAgain) {
   EXPECT_THAT(ledger.fatal->message, HasSubstr("is damaged"));
 }
 
-TEST_F(PageRot, NoFlippedBitChangesARow) {
+TEST_F(PageRot, OneFlippedBitIsPutRight) {
+  add_notes(4, 1500);
+  const std::string truth = notes_in(file).value();
+  const std::size_t start = start_of("notes");
+
+  for (std::size_t at = start; at < start + 6 * page_bytes; at += 29) {
+    const auto bit = static_cast<char>(1 << at % 8);
+    flip(file, at, bit);
+    ASSERT_TRUE(notes_in(file).value_or("") == truth) << at;
+    flip(file, at, bit);
+  }
+}
+
+TEST_F(PageRot, NoDamagedByteChangesARow) {
   add_notes(4, 1500);
   const std::string truth = notes_in(file).value();
   const std::size_t start = start_of("notes");
@@ -154,7 +169,7 @@ TEST_F(PageRot, AVacuumAcceptsAChangeByHandAndTheNextStartSealsIt) {
 TEST_F(PageRot, ADatabaseWithNoSealsIsCheckedWholeBeforeItGetsThem) {
   add_notes(40, 1 << 20);
   run_in_plain_sqlite(file, "VACUUM");
-  flip(file, start_of("entries_by_key") + 4);
+  flip(file, start_of("entries_by_key") + 4, 1);
 
   const auto started = ledger.try_start();
 

@@ -166,6 +166,7 @@ class Database {
   Result<std::unique_ptr<Database>> copy_to_memory();
   Result<> copy_pages(sqlite3* from, sqlite3* to);
   Result<> check_log();
+  void report_unsound_page();
   std::int32_t commit_count();
   std::int64_t size_bytes();
   sqlite3_file* main_file();

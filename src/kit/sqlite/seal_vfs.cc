@@ -1,10 +1,12 @@
 #include "kit/sqlite/seal_vfs.h"
 
+#include <spdlog/spdlog.h>
 #include <sqlite3.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <climits>
 #include <cstring>
 #include <optional>
 #include <utility>
@@ -56,6 +58,22 @@ struct Page {
     balance[1] -= x + y;
   }
 
+  [[nodiscard]] bool passes_as(std::uint32_t number) const {
+    return checksum == checksum_as(number);
+  }
+
+  /// Finds a lone flipped bit by trying each. A wrong one would pass once in 2^50 pages.
+  bool mend(std::uint32_t number) {
+    auto* bytes = reinterpret_cast<unsigned char*>(this);
+    for (std::size_t bit = 0; bit < offsetof(Page, balance) * CHAR_BIT; ++bit) {
+      const auto flip = [&] { bytes[bit / CHAR_BIT] ^= 1U << bit % CHAR_BIT; };
+      flip();
+      if (passes_as(number)) return true;
+      flip();
+    }
+    return false;
+  }
+
   /// Of a first page.
   [[nodiscard]] bool has_seal() const { return body[reserved_bytes_at] != 0 && checksum[0] != 0; }
 };
@@ -77,17 +95,19 @@ class alignas(8) File : public sqlite3_file {
     if (is_log()) {
       if (code != SQLITE_OK || size != sealed_page_bytes) return code;
       const auto number = number_in_frame(offset);
-      return number ? check(Page::of(bytes), *number) : SQLITE_IOERR_READ;
+      return number ? check(bytes, *number) : SQLITE_IOERR_READ;
     }
     // The header is read with no lock, and again as part of its page.
     if (offset + size <= header_bytes) return code;
     const Offset start = offset - offset % sealed_page_bytes;
     int checked = SQLITE_OK;
     if (offset == start && size >= sealed_page_bytes) {
-      checked = check(Page::of(bytes), number_at(start));
-    } else if (Page page; is_sealed()) {
-      checked = get(&page, sizeof page, start);
-      if (checked == SQLITE_OK) checked = check(page, number_at(start));
+      checked = check(bytes, number_at(start));
+    } else if (std::array<char, sealed_page_bytes> page{}; is_sealed()) {
+      checked = get(page.data(), page.size(), start);
+      if (checked == SQLITE_OK) checked = check(page.data(), number_at(start));
+      std::memcpy(bytes, &page[offset - start],
+                  std::min<Offset>(size, start + sealed_page_bytes - offset));
     }
     return checked == SQLITE_OK ? code : checked;
   }
@@ -122,11 +142,20 @@ class alignas(8) File : public sqlite3_file {
     return number_in(number.data());
   }
 
-  int check(const Page& page, std::uint32_t number) {
+  int check(void* bytes, std::uint32_t number) {
+    Page page = Page::of(bytes);
     // SQLite reads it before any other, whenever the database may have changed.
     if (number == 1) main_->is_sealed_ = page.has_seal();
-    return !is_sealed() || page.checksum == page.checksum_as(number) ? SQLITE_OK
-                                                                     : SQLITE_IOERR_DATA;
+    if (!is_sealed() || page.passes_as(number)) return SQLITE_OK;
+    if (!page.mend(number)) return SQLITE_IOERR_DATA;
+    std::memcpy(bytes, &page, sizeof page);
+    if (!std::exchange(has_warned_, true)) {
+      spdlog::warn(
+          "page {} of the database has a flipped bit, which is put right as it is read. "
+          "Check the disk",
+          number);
+    }
+    return SQLITE_OK;
   }
 
   int get(void* bytes, int size, Offset offset) {
@@ -140,6 +169,7 @@ class alignas(8) File : public sqlite3_file {
   File* main_;
   /// An empty database is.
   bool is_sealed_ = true;
+  bool has_warned_ = false;
   /// The page number in the last write, if that was a frame's header.
   std::optional<std::uint32_t> announced_;
   Offset end_of_write_ = 0;

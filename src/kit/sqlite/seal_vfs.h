@@ -10,7 +10,8 @@ inline constexpr int sealed_page_bytes = 1024;
 inline constexpr int seal_bytes = 16;
 
 /// The name of a VFS over `log_vfs` that ends each page with a **seal**: a checksum of its bytes
-/// and its number. A read of a page that fails it gives SQLITE_IOERR_DATA.
+/// and its number. A read puts one flipped bit right, and gives SQLITE_IOERR_DATA for
+/// any more.
 ///
 /// Pages are sealed on their way into the write-ahead log, so any SQLite may read, recover,
 /// checkpoint or back up the database. A change that it makes is taken for damage. A database whose
