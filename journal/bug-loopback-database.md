@@ -24,3 +24,5 @@ server's first start, and a node that has lost its table, until it has one again
 
 **Second reader.** A tester moved PostgreSQL to the second port of a ledger's URL. A program with no grant was refused there too. A queue on a Redis with a
 password worked through crashes. But a ledger on a Unix socket, in trying loopback, sent `PGPASSWORD` in the clear to another listener there. TLS was not tried.
+The trial now has a wrong password of its own, which PostgreSQL logs at each
+start of a ledger that uses its Unix socket. `test_a_ledger_on_a_socket_tries_loopback` covers it.

@@ -40,7 +40,9 @@ def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):  # n
 
 
 @pytest.mark.parametrize("method, result", [("trust", "EACCES"), ("scram-sha-256", "connected")])
-def test_a_ledger_on_a_socket_tries_loopback(empty_site, postgres, method, result):  # noqa: F811
+def test_a_ledger_on_a_socket_tries_loopback(
+        empty_site, postgres, monkeypatch, method, result):  # noqa: F811
+    monkeypatch.setenv("PGPASSWORD", postgres.password)
     with tempfile.TemporaryDirectory(dir="/tmp") as sockets:  # A socket's path must be short.
         os.chmod(sockets, 0o777)
         port = urlsplit(admit_by(postgres, method, "-k", sockets).url).port
@@ -48,6 +50,9 @@ def test_a_ledger_on_a_socket_tries_loopback(empty_site, postgres, method, resul
             nodes=1, postgres=f"postgresql://perdure@/postgres?host={sockets}&port={port}")
 
         assert connect(site, postgres) == [result]
+        # The trial has not shown the real password.
+        log = (postgres.folder / "log").read_text()
+        assert ("password authentication failed" in log) == (method != "trust")
 
 
 def test_a_redis_with_no_password_needs_the_queue_servers_grant(empty_site, redis):  # noqa: F811

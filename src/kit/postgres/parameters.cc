@@ -154,7 +154,8 @@ Parameters Parameters::as_stranger(const std::string& host, const io::Address& a
   values["host"] = host;
   values["hostaddr"] = at.host;
   values["port"] = std::to_string(at.port);
-  values.erase("password");
+  // With none, libpq would send the environment's or a service's, to whoever listens there.
+  values["password"] = "none";
   values["passfile"] = values["sslcert"] = no_file;
   values["gssencmode"] = "disable";
   return {pq_, std::move(values)};

@@ -20,7 +20,7 @@ class Parameters {
   [[nodiscard]] PGconn* connect(const char* wanted) const;
   [[nodiscard]] bool is_up() const;
   /// The same role and database on `host`, whose numeric address is `at`. It shows no certificate,
-  /// and has a password only if the environment gives one.
+  /// and if it is asked for a password, a wrong one.
   [[nodiscard]] Parameters as_stranger(const std::string& host, const io::Address& at) const;
 
  private:
