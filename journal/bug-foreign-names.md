@@ -14,7 +14,7 @@ At first only the keys that the site still held counted, so a part that was stop
 **Test.** `test_another_sites_table_of_names_is_not_believed`, which failed without the fix, and `test_nor_does_one_that_was_stopped_during_the_rotation`. For the two later
 changes, scripts with the same steps failed before and passed after.
 
-**Cost.** One more file in a folder, and one for each key beside the key file. After an upgrade from 0.1.0, a part waits up to 15 s for the control store, at each start until one has reached it.
+**Cost.** One more file in a folder, and one for each key beside the key file. After an upgrade from 0.1.0, a part asks the control store for up to 3 s, at each start until one has reached it. That was 15 s at first, which a second reader found to hold up a start without etcd.
 
 **Still open.** A foreign table is believed if the control store stays away or is empty, or if the other site has the same key, which `tests/known_issues/same-key-foreign-names-believed.sh` shows.
 To ask the control store at every start would make each restart wait for it.

@@ -16,6 +16,8 @@ using Entries = std::vector<names::Entry>;
 
 /// Enough for etcd to start beside this part. No restart may depend on it.
 constexpr Duration control_patience = 15s;
+/// A folder with no mark is nearly always the site's own, from release 0.1.0.
+constexpr Duration unmarked_patience = 3s;
 
 bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
@@ -43,9 +45,9 @@ std::set<std::string> volumes_in(const Entries& entries) {
   return volumes;
 }
 
-Result<Entries> read_bindings(const Context& context) {
+Result<Entries> read_bindings(const Context& context, Duration patience) {
   const auto control = context.control_store();
-  for (const Instant deadline = context.loop->now() + control_patience;; context.run_for(100ms)) {
+  for (const Instant deadline = context.loop->now() + patience;; context.run_for(100ms)) {
     auto bindings = context.wait_for<Entries>(
         [&](auto done) { names::list_bindings(*control, std::move(done)); });
     if (bindings || context.loop->now() >= deadline) return bindings;
@@ -74,7 +76,8 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   const Entries table = TRY(names::open_cache(file)).entries;
   const bool is_ours = !last.empty() && (keys.holds(last) || was_used(context.site, last));
   if (!is_ours && !table.empty()) {
-    const Result<Entries> bindings = read_bindings(context);
+    const Result<Entries> bindings =
+        read_bindings(context, last.empty() ? unmarked_patience : control_patience);
     if (!bindings) {
       spdlog::warn("{} may be another site's, and cannot be checked: {}", file.string(),
                    bindings.error().message);
