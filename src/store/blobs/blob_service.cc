@@ -27,7 +27,9 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                    },
                .on_refused = [this](NodeId peer) { replicator_.on_push_refused(peer); }}),
       replicator_(mesh, blob_store_, pusher_, events_.wake),
-      puts_{{{loop, events_.wake}, {loop, events_.wake}, {loop, events_.wake}}} {}
+      puts_{{{loop, Urgency::urgent, events_.wake},
+             {loop, Urgency::background, events_.wake},
+             {loop, Urgency::bulk, events_.wake}}} {}
 
 void BlobService::abandon(ShardId shard) {
   for (PutQueue& queue : puts_) queue.abandon(shard);

@@ -14,8 +14,9 @@ constexpr double doublings_max = 3;
 
 }  // namespace
 
-PutQueue::PutQueue(const io::Loop& loop, std::function<void()> wake)
-    : wake_(std::move(wake)),
+PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake)
+    : is_bulk_(urgency == Urgency::bulk),
+      wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
 Hold PutQueue::add(ShardId shard, std::size_t bytes, Start start, Task done) {
@@ -43,10 +44,22 @@ void PutQueue::abandon(ShardId shard) {
   std::erase_if(waiting_, [&](const auto& entry) { return entry.second.shard == shard; });
 }
 
+bool PutQueue::is_full() const {
+  return is_bulk_ ? window_.charged_bytes() >= pushed_bytes_max : !window_.has_room();
+}
+
+// On a slow disk the window is smaller than one blob of bulk, so what counts there is the number
+// of puts under way. One for each shard gives a node with more checkpoints a greater share.
+bool PutQueue::may_begin(const Waiting& put) const {
+  if (window_.is_stuck(put.shard)) return false;
+  return !is_bulk_ || window_.charged_bytes() + put.bytes <= window_.size() ||
+         !window_.has_charge(put.shard);
+}
+
 void PutQueue::step() {
   group_bytes_ = 0;
-  for (auto next = waiting_.begin(); next != waiting_.end() && window_.has_room();) {
-    if (window_.is_stuck(next->second.shard)) {
+  for (auto next = waiting_.begin(); next != waiting_.end() && !is_full();) {
+    if (!may_begin(next->second)) {
       ++next;
     } else {
       const auto entry = waiting_.extract(next++);

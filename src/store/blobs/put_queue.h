@@ -5,6 +5,7 @@
 
 #include "base/id.h"
 #include "base/lifetime.h"
+#include "store/blobs/types.h"
 #include "store/blobs/window.h"
 
 namespace perdure::store {
@@ -18,7 +19,7 @@ class PutQueue {
   using Start = std::move_only_function<Hold(Task done)>;
 
   /// `wake` asks for a `step` soon.
-  PutQueue(const io::Loop& loop, std::function<void()> wake);
+  PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake);
   ~PutQueue() { lifetime_.renew(); }
 
   /// The Hold keeps the one that `start` gives.
@@ -43,8 +44,11 @@ class PutQueue {
     Task done;
   };
 
+  [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool may_begin(const Waiting& put) const;
   void begin(Place place, Waiting put);
 
+  bool is_bulk_;
   std::function<void()> wake_;
   Window window_;
   std::uint64_t added_ = 0;

@@ -1,0 +1,72 @@
+#include "store/blobs/put_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "sim/machine.h"
+
+namespace perdure::store {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr std::size_t blob_bytes = 4 << 20;
+
+struct Owner {
+  explicit Owner(sim::Machine& machine) : queue(machine.loop(), Urgency::bulk, [] {}) {}
+
+  void add_checkpoint(std::uint64_t shard) {
+    const auto start = [this, shard](Task done) {
+      begun.push_back(shard);
+      under_way.push_back(std::move(done));
+      return Hold();
+    };
+    for (int i = 0; i < 5; ++i)
+      holds.push_back(queue.add(ShardId{shard}, blob_bytes, start, [] {}));
+    queue.step();
+  }
+  void finish_one() {
+    std::exchange(under_way.front(), nullptr)();
+    under_way.pop_front();
+    queue.step();
+  }
+
+  PutQueue queue;
+  std::vector<std::uint64_t> begun;
+  std::deque<Task> under_way;
+  std::vector<Hold> holds;
+};
+
+struct BulkPuts : ::testing::Test {
+  sim::World world{1};
+  sim::Machine machine{world, "node"};
+  Owner& owner = machine.start<Owner>();
+};
+
+TEST_F(BulkPuts, EachCheckpointHasOneBlobUnderWayOnASlowDisk) {
+  owner.add_checkpoint(1);
+  owner.add_checkpoint(2);
+  EXPECT_THAT(owner.begun, ElementsAre(1, 2));
+
+  owner.finish_one();
+
+  EXPECT_THAT(owner.begun, ElementsAre(1, 2, 1));
+}
+
+TEST_F(BulkPuts, OnAQuickOneItSoonHasMore) {
+  owner.add_checkpoint(1);
+  owner.finish_one();
+  owner.finish_one();
+
+  EXPECT_EQ(owner.under_way.size(), 2);
+}
+
+TEST_F(BulkPuts, ManyCheckpointsStayWithinWhatCanBePushed) {
+  for (std::uint64_t shard = 0; shard < 8; ++shard) owner.add_checkpoint(shard);
+
+  EXPECT_EQ(owner.under_way.size(), 4);
+}
+
+}  // namespace
+}  // namespace perdure::store
