@@ -54,6 +54,14 @@ TEST_F(BulkPuts, EachCheckpointHasOneBlobUnderWayOnASlowDisk) {
   EXPECT_THAT(owner.begun, ElementsAre(1, 2, 1));
 }
 
+TEST_F(BulkPuts, OneThatHasWaitedLongHasMore) {
+  owner.add_checkpoint(1);
+  world.clock.run_for(8s);
+  owner.finish_one();
+
+  EXPECT_EQ(owner.under_way.size(), 2);
+}
+
 TEST_F(BulkPuts, OnAQuickOneItSoonHasMore) {
   owner.add_checkpoint(1);
   owner.finish_one();

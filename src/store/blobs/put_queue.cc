@@ -11,18 +11,21 @@ namespace {
 
 constexpr Duration weight_doubles_in = 6s;
 constexpr double doublings_max = 3;
+/// A shard may have this much bulk under way for each second that its next put has waited.
+constexpr std::size_t bytes_per_waited_second = 1 << 20;
 
 }  // namespace
 
 PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake)
-    : is_bulk_(urgency == Urgency::bulk),
+    : loop_(loop),
+      is_bulk_(urgency == Urgency::bulk),
       wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
 Hold PutQueue::add(ShardId shard, std::size_t bytes, Start start, Task done) {
   group_bytes_ += bytes;
   const Place place{progress_ + group_bytes_, ++added_};
-  waiting_[place] = {shard, bytes, std::move(start), std::move(done)};
+  waiting_[place] = {shard, bytes, std::move(start), std::move(done), loop_.now()};
   wake_();
   return Hold(lifetime_.guard([this, place] {
     // Destroyed outside the maps, since a callback may own other Holds.
@@ -49,11 +52,14 @@ bool PutQueue::is_full() const {
 }
 
 // On a slow disk the window is smaller than one blob of bulk, so what counts there is the number
-// of puts under way. One for each shard gives a node with more checkpoints a greater share.
+// of puts under way. One for each shard gives a node with more checkpoints a greater share. One
+// that falls behind all the same, as when a shard has several, gets more.
 bool PutQueue::may_begin(const Waiting& put) const {
   if (window_.is_stuck(put.shard)) return false;
-  return !is_bulk_ || window_.charged_bytes() + put.bytes <= window_.size() ||
-         !window_.has_charge(put.shard);
+  if (!is_bulk_ || window_.charged_bytes() + put.bytes <= window_.size()) return true;
+  const std::size_t charged = window_.charged_to(put.shard);
+  const auto waited_s = static_cast<std::size_t>((loop_.now() - put.since) / 1s);
+  return charged == 0 || charged + put.bytes <= waited_s * bytes_per_waited_second;
 }
 
 void PutQueue::step() {

@@ -42,12 +42,14 @@ class PutQueue {
     std::size_t bytes = 0;
     Start start;
     Task done;
+    Instant since;
   };
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool may_begin(const Waiting& put) const;
   void begin(Place place, Waiting put);
 
+  const io::Loop& loop_;
   bool is_bulk_;
   std::function<void()> wake_;
   Window window_;
