@@ -1,4 +1,7 @@
-# Large checkpoints grew too old on a slow disk
+# Large checkpoints grow too old on a slow disk
+
+**Still open, but rarer.** With the changes below, three of four turns of the check's `slow_disks` kept the promise, with 25 to 27 s. The fourth had 36 s, for no known cause.
+`tests/check/check.py 100 8 slow_disks` showed that. No script in `tests/known_issues` does, since none would fail each time.
 
 **How it showed.** With each node's disk held to 16 MiB/s, five processes that keep dirtying 16 MiB had checkpoints up to 41 s old, where
 the outside check allows 30 s. Calls went on, and nothing was lost.
@@ -10,15 +13,15 @@ Of about 570 MiB that the busiest disks wrote in 41 s, 260 were urgent, 125 smal
 It was not: they took 9 to 29 s. Bulk comes in blobs of 4 MiB, and a node's window was smaller than one. So a node had one or two under way by chance, and its checkpoints
 shared those.
 
-**Fix.** Each shard has one blob of bulk under way, and more only if they fit the window. Bulk has twenty parts of the disk where it had three.
+**Fix.** Each shard has one blob of bulk under way, and more if they fit the window or have waited long. Bulk has twenty parts of the disk where it had three.
 
-**Test.** `BulkPuts`, and the check's `slow_disks`. That was broken in both runs without the fix, with ages of 38 and 40 s. With it the promise held, and the
-oldest large checkpoint was 27 s, so the margin is small.
+**Test.** `BulkPuts` pins the new rule, and was not run against the old. The check's `slow_disks` was broken in both turns without the changes, with ages of 38 and 40 s. All turns ran on a busy machine.
 
-**Cost.** Small checkpoints get three parts in 23 while bulk waits, where they had half. Their greatest age in that run was 14 s, as without the fix.
+**Cost.** Small checkpoints get three parts in 23 while bulk waits, where they had half. Their greatest age was 16 to 17 s, against 14 to 15 s.
 A node may have 16 MiB of bulk under way on a slow disk.
 
-**Failed attempts.** Three or four times the part for bulk, alone, left the promise broken, and with a window of 16 MiB for each node the age was 34 s. With the blob for each
-shard, nine parts gave 29 s. A larger floor for blobs that are not urgent gained nothing.
+**Failed attempts.** Three or four times the part for bulk, alone, left the promise broken, and with a window of 16 MiB for each node the age was 34 s. With one blob for each
+shard, nine parts gave 29 s, and twenty gave 27, 25 and 33 s. A larger floor for blobs that are not urgent gained nothing. Not tried: in the turns that failed, some
+processes stored a checkpoint in 8 s and began the next at once, where they could have waited for the others.
 
 **Second reader.** None yet.
