@@ -7,18 +7,17 @@ A temporary folder, or a temporary file that was open, also stayed private when 
 
 **Cause.** Every `mkdir` with mode 0700 was taken for `mkdtemp`'s, and `mv` and `cp -a` make their folders so. A rename moved only closed files to the host.
 
-**Fix.** A folder is not temporary if its thread has just looked for that name, as `mv` and `cp` do and `mkdtemp` never does. A temporary folder with nothing in use is copied to the host by a rename to a free name.
+**Fix.** A folder is not temporary if its thread has just failed to rename something to that name, as `mv` has. One whose name was looked for first goes to the host when its time is set, as by `cp -a`. A temporary folder with nothing in use is copied to the host by a rename to a free name.
 A file that is renamed while open goes at its last `close`.
 
 **Test.** `test_a_folder_that_is_moved_there_is_the_hosts_at_once` and `test_a_temporary_file_that_is_renamed_while_open_is_the_hosts_once_closed`, which failed without the fix.
 
 **Cost.** Such a move now runs at the speed of a mount: on a machine with a load of 140, 3,000 files took over 90 s, as they did into an existing folder. A folder that has gone to the host takes no sockets,
 named pipes or shared mappings. If the host's disk fills during a folder's rename, that fails, the folder stays whole, and a partial `.perdure` is left there.
-What `mkdir -m 700` makes is still private, and so is a renamed folder in which something is open, or a renamed file that is not yet closed.
+What `mkdir -m 700` makes is still private, and so is a copied or renamed folder that holds an open file, a hard link, a socket or a named pipe, or a renamed file that is not yet closed.
 
-**Failed attempts.** Dropped on paper: asking for a name that looks random, since `archive` does.
+**Failed attempts.** Putting every folder that was looked for first on the host failed programs that make one for a socket or a named pipe. Dropped on paper: asking for a name that looks random, since `archive` does.
 
 **Second reader.** A tester of the files renamed temporary folders and open files through 23 crashes of the site, and lost nothing. A working folder, a mapping, modes and times came through a rename.
 But two hard links in a renamed folder became two files, with no error. And two programs that worked before met the cost above: one looked for a folder before it made it for a socket, and one used SQLite's write-ahead log in a renamed folder.
-Found that a rename split a folder's hard links, and that a folder which was looked for and then made for a socket gave `EPERM`. The first now stays private,
-and the second becomes so at the `bind` if it is still empty. `test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole` failed without that. SQLite's WAL still fails in a folder that a rename has put on the host.
+The first two are mended, and `test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole` failed without that. The log still fails there, as on any mount.

@@ -264,7 +264,10 @@ Result<> Vfs::rename(const Caller& caller, PathAt from, PathAt to, unsigned flag
         is_fixed(services.mounts, source) || is_fixed(services.mounts, target)) {
       return fail(EBUSY);
     }
-    if (&source.system != &target.system) return fail(EXDEV);
+    if (&source.system != &target.system) {
+      if (auto* tmp = dynamic_cast<SharedTmp*>(&target.system)) tmp->note_cross_rename(target);
+      return fail(EXDEV);
+    }
     if (source_walk.wants_folder()) TRY(checked_stat(source_walk, source));
     if (target_walk.wants_folder()) {
       TRY(checked_stat(target_walk, flags == RENAME_EXCHANGE ? target : source));

@@ -34,7 +34,8 @@ def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix
 
 
 @pytest.mark.parametrize("move", [
-    "mv orders $0", "cp -a orders $0 && rm -r orders",
+    "mv orders $0", "ln orders/first orders/twin && mv orders $0",
+    "cp -a orders $0 && rm -r orders",
     "draft=$(mktemp -d $0.XXXXXX) && mv orders/* $draft && mv $draft $0"])
 def test_a_folder_that_is_moved_there_is_the_hosts_at_once(empty_site, prefix, move):
     (empty_site.work / "orders/may").mkdir(parents=True)
@@ -71,13 +72,14 @@ def test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole(empty_site, p
     program = f"""if True:
         import os, socket, tempfile
         if not os.path.exists("{prefix}.run"): os.mkdir("{prefix}.run", 0o700)
+        open("{prefix}.run/log", "w").close(); os.mkfifo("{prefix}.run/pipe")
         socket.socket(socket.AF_UNIX).bind("{prefix}.run/socket")
         draft = tempfile.mkdtemp(prefix="{prefix}.")
         open(draft + "/one", "w").close(); os.link(draft + "/one", draft + "/other")
         os.rename(draft, "{prefix}.built")
-        print(os.listdir("{prefix}.run"), os.stat("{prefix}.built/one").st_nlink)"""
+        print(len(os.listdir("{prefix}.run")), os.stat("{prefix}.built/one").st_nlink)"""
 
-    assert empty_site.run("run", "--", "python3", "-c", program).stdout == "['socket'] 2\n"
+    assert empty_site.run("run", "--", "python3", "-c", program).stdout == "3 2\n"
 
 
 def test_temporary_files_outlast_a_crash_and_those_that_are_left_reach_the_host(empty_site, prefix):

@@ -86,22 +86,26 @@ Result<FileSystem*> SharedTmp::system_to_make(Place& place) const {
   return &system_for(place);
 }
 
-std::uint64_t SharedTmp::miss_of(const Place& place) const {
-  return Key("miss", mount_.writes().author().thread, rest_of(place)).value();
+std::uint64_t SharedTmp::miss_of(const Place& place, std::string_view call) const {
+  return Key(call, mount_.writes().author().thread, rest_of(place)).value();
+}
+
+void SharedTmp::note_miss(const Place& place, std::string_view call) {
+  if (rest_of(place).contains('/')) return;
+  std::erase(misses_, miss_of(place, call));
+  misses_.push_back(miss_of(place, call));
+  if (misses_.size() > misses_max) misses_.pop_front();
+}
+
+bool SharedTmp::has_missed(const Place& place, std::string_view call) const {
+  const auto count = std::ranges::count(misses_, miss_of(place, call));
+  return place.caller.memo.first(Key("has missed", call, place.path), count) != 0;
 }
 
 Result<Status> SharedTmp::stat(Place& place) {
   Result<Status> status = system_for(place).stat(place);
-  if (!status && status.error().code == ENOENT && !rest_of(place).contains('/')) {
-    remember(miss_of(place));
-  }
+  if (!status && status.error().code == ENOENT) note_miss(place, "stat");
   return status;
-}
-
-void SharedTmp::remember(std::uint64_t miss) {
-  std::erase(misses_, miss);
-  misses_.push_back(miss);
-  if (misses_.size() > misses_max) misses_.pop_front();
 }
 
 SavedVfs::Misses SharedTmp::save() const {
@@ -137,18 +141,27 @@ Result<std::string> SharedTmp::read_link(Place& place) {
 }
 
 Result<> SharedTmp::change(Place& place, const Change& change) {
-  return system_for(place).change(place, change);
+  // `cp -a` looks for a name first, which mkdtemp(3) never does, and ends by setting its time.
+  if (!change.modified || !is_own(place) || !has_missed(place, "stat")) {
+    return system_for(place).change(place, change);
+  }
+  Memo& memo = place.caller.memo;
+  Inode& inode = *own_.inodes().find(TRY(own_.stat(place)).inode);
+  const Key key("copy moves out");
+  if (memo.note(key) == nullptr) {
+    TRY(own_.change(place, change));
+    const bool is_copy = S_ISDIR(inode.status.mode) && !inode.names.empty();
+    std::ignore = memo.first(key, is_copy ? fingerprint(own_.inodes(), inode) : 0);
+  }
+  const std::uint64_t found = memo.first(key, 0);
+  if (found == 0 || !TRY(is_free_at_top(place))) return {};
+  return move_folder_out(place, inode, found, place, RENAME_NOREPLACE);
 }
 
 Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
-  // mv(1) and cp(1) ask as mkdtemp(3) does, but that never looks first: it has drawn its name.
-  const auto misses = std::ranges::count(misses_, miss_of(place));
-  const bool was_sought = place.caller.memo.first(Key("was sought", place.path), misses) != 0;
-  const bool is_spared = was_sought && place.is_temporary && !names_a_lock(rest_of(place));
-  if (is_spared) place.is_temporary = false;
-  TRY(TRY(system_to_make(place))->make_folder(place, mode));
-  if (is_spared) remember(Key("spared", place.path).value());
-  return {};
+  // mv(1) asks as mkdtemp(3) does.
+  if (has_missed(place, "rename")) place.is_temporary = false;
+  return TRY(system_to_make(place))->make_folder(place, mode);
 }
 
 Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
@@ -156,17 +169,6 @@ Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
 }
 
 Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
-  // A folder that looked like one of mv(1)'s was made for a socket, which only a private one takes.
-  Place folder{place.caller, place.walk, *this, place.path.substr(0, place.path.rfind('/')), false};
-  const auto spared = std::ranges::count(misses_, Key("spared", folder.path).value());
-  if (S_ISSOCK(mode) && !place.anchor && !is_own(place) &&
-      place.caller.memo.first(Key("was spared", folder.path), spared) != 0) {
-    const Result<> removed = mount_.remove(folder, true);
-    if (!removed)
-      return must_run_again(removed.error()) ? std::unexpected(removed.error()) : fail(EPERM);
-    TRY(own_.make_folder(folder, S_IRWXU));
-    return own_.make_special(place, mode);
-  }
   return TRY(system_to_add(place))->make_special(place, mode);
 }
 

@@ -22,6 +22,9 @@ class SharedTmp final : public FileSystem {
   /// At the last close of a file that `is_to_move_out`. Nothing happens if it is not right here.
   Result<> move_out_closed(Memo& memo, Inode& file);
 
+  /// A rename to this place from another file system has failed, so a copy may follow.
+  void note_cross_rename(const Place& to) { note_miss(to, "rename"); }
+
   [[nodiscard]] SavedVfs::Misses save() const;
   void restore(const SavedVfs::Misses& saved);
 
@@ -54,9 +57,10 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] Result<FileSystem*> system_to_add(Place& place) const;
   /// The same for a file or folder, which is private only if it is temporary.
   [[nodiscard]] Result<FileSystem*> system_to_make(Place& place) const;
-  /// Stands for the calling thread and the name.
-  [[nodiscard]] std::uint64_t miss_of(const Place& place) const;
-  void remember(std::uint64_t miss);
+  /// Stands for the calling thread, the name, and the call that failed for it.
+  [[nodiscard]] std::uint64_t miss_of(const Place& place, std::string_view call) const;
+  void note_miss(const Place& place, std::string_view call);
+  [[nodiscard]] bool has_missed(const Place& place, std::string_view call) const;
   /// Renames a private file to a name of the server's, as one step to those who watch that name.
   Result<> move_out(Place& from, Inode& file, Place& to, unsigned flags);
   /// The same for a folder, whose `fingerprint` that was at the start.
@@ -66,8 +70,7 @@ class SharedTmp final : public FileSystem {
 
   Mount& mount_;
   PrivateSystem& own_;
-  /// The latest names right in this folder that were looked for in vain, and the folders that
-  /// became the server's only for that.
+  /// For names right in this folder, the latest calls that failed.
   std::deque<std::uint64_t> misses_;
 };
 
