@@ -1,7 +1,7 @@
 # Large checkpoints grow too old on a slow disk
 
 **Still open, but rarer.** With the changes below, three of four turns of the check's `slow_disks` kept the promise, with 25 to 27 s. The fourth had 36 s, for no known cause.
-`tests/check/check.py 100 8 slow_disks` showed that. No script in `tests/known_issues` does, since none would fail each time.
+`tests/known_issues/large-checkpoints-starve.sh` runs three turns, and so may pass by luck.
 
 **How it showed.** With each node's disk held to 16 MiB/s, five processes that keep dirtying 16 MiB had checkpoints up to 41 s old, where
 the outside check allows 30 s. Calls went on, and nothing was lost.

@@ -21,8 +21,6 @@ constexpr Duration unmarked_patience = 3s;
 
 bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
-/// It has an empty file for each key that a part on this machine has run under.
-Path used_keys_of(const Site& site) { return Path(site.key_file) += "-ids"; }
 
 bool was_used(const Site& site, const std::string& id) {
   return !id.empty() && std::ranges::all_of(id, ::isxdigit) &&

@@ -4,6 +4,9 @@
 
 namespace perdure::site {
 
+/// A folder with an empty file for each key that a part on this machine has run under.
+[[nodiscard]] inline Path used_keys_of(const Site& site) { return Path(site.key_file) += "-ids"; }
+
 /// Deletes a node's or a names replica's saved table if it is another site's, since a table that is
 /// merged once spreads for good. Call it before the part listens.
 ///

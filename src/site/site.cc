@@ -5,6 +5,7 @@
 #include <set>
 
 #include "host/private_links.h"
+#include "site/foreign_names.h"
 
 namespace perdure::site {
 namespace {
@@ -68,7 +69,7 @@ std::optional<Path> Site::url_file_of(const Part& part) const {
 
 std::vector<Path> Site::private_paths(const Machine& machine) const {
   std::vector<Path> paths{file, key_file, control_folder()};
-  std::set<Path> others;
+  std::set<Path> others{used_keys_of(*this)};
   for (const Part& part : parts) {
     if (part.machine->host == machine.host) paths.push_back(part.dir());
     if (const auto url_file = url_file_of(part)) others.insert(*url_file);
