@@ -17,6 +17,6 @@ is what the interpreter gets. Two runs or upgrades that differ only there are st
 **Failed attempts.** None.
 
 **Second reader.** A tester found that `run LINK/../plan` started another program than Linux does, since the dots were dropped before the link was followed. That is mended for
-the program, `PATH`, `--bundle` and `--dir` (`test_dots_after_a_link_lead_where_they_do_on_linux`).
+the program, `PATH`, `--bundle`, `--dir` and a personal site's `--workdir` (`test_dots_after_a_link_lead_where_they_do_on_linux`).
 A tester of the files ran scripts of six modes, and by links in `PATH`, `/tmp`, a bundle, a mount and a closed folder. A linked script that release 0.1.0 had begun carried on through crashes.
 One small difference is left: where no bundle has the link, its folder's listing calls it a regular file, so `find -type l` misses it.

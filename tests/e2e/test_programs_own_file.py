@@ -41,6 +41,17 @@ def test_dots_after_a_link_lead_where_they_do_on_linux(lone):
     assert lone.run("run", "current/../plan").stdout == "new\n"
 
 
+def test_dots_after_a_link_in_a_working_folder_follow_that_link(empty_site):
+    work = empty_site.work
+    (work / "release" / "etc").mkdir(parents=True)
+    (work / "current").symlink_to("release/etc")
+    del empty_site.env["PERDURE_DIR"]
+    empty_site.env["XDG_STATE_HOME"] = str(empty_site.dir.parent)
+    empty_site.dir = empty_site.dir.parent / "perdure"
+
+    assert empty_site.run("run", "--workdir", "current/..", "pwd").stdout == f"{work}/release\n"
+
+
 OPENER = """
 import os, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

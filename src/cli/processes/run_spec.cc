@@ -120,7 +120,9 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
     here.set_server("storage-0");
     here.set_folder(working_folder.substr(1));
   }
-  spec.set_working_folder(normal(Path(working_folder) / options.working_folder));
+  // Only on a personal site are this machine's links the program's too.
+  const Path folder = Path(working_folder) / options.working_folder;
+  spec.set_working_folder(is_personal ? host::without_dots(folder).string() : normal(folder));
   return {};
 }
 
