@@ -20,4 +20,4 @@ A lock on a folder or an empty file can only be meant to guard other files, and 
 refused the copy for good, so a transaction that had written nothing locked a SQLite reader out.
 
 **Second reader.** Testers found those two, the WAL case and the lock file. Under the first fix, one got locks, after a crash, on files that were quiet, replaced, removed or had a new mode.
-Nobody has yet read the present fix.
+Another showed that a store through a mapping changes no time, so an open file's first lock now compares its bytes too.

@@ -84,7 +84,9 @@ bool excludes_reader(const Fd& file, const std::string& range) {
   return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
-Result<> add_lock_test(calls::Outcome& outcome, const Found& found, const std::string& range) {
+Result<> add_lock_test(const calls::Operation& query, const Found& found, Reply& reply) {
+  calls::Outcome& outcome = reply.outcome;
+  const std::string range = query.strings_size() > 2 ? query.strings(2) : "";
   const Fd file = TRY(open_found(found));
   outcome.add_numbers(excludes_reader(file, range) ? 1 : 0);
   struct stat status{};
@@ -92,6 +94,7 @@ Result<> add_lock_test(calls::Outcome& outcome, const Found& found, const std::s
   outcome.add_numbers(static_cast<std::int64_t>(status.st_ino));
   outcome.add_numbers(static_cast<std::int64_t>(status.st_dev));
   outcome.add_numbers(nanoseconds(status.st_mtim));
+  if (query.numbers(1) == 1 && S_ISREG(status.st_mode)) reply.to_pin = TRY(open_found(found));
   return {};
 }
 
@@ -119,7 +122,7 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
     case query_test_lock:
-      return add_lock_test(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
+      return add_lock_test(query, found, reply);
     default:
       return fail(ENOSYS, "unknown host query {}", query.code());
   }

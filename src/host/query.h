@@ -41,7 +41,8 @@ enum Query : std::uint32_t {
   /// Whether a writer's lock excludes a shared one: of flock(2) if the third string is empty, or
   /// else
   /// of fcntl(2) on the bytes "START LENGTH". For the first it holds that lock for an instant.
-  /// -> (1 if so; and as they are afterwards: inode, device, mtime in ns)
+  /// -> (1 if so; and as they are afterwards: inode, device, mtime in ns). With the argument 1, the
+  /// node adds a string: the FileId of its bytes if it has pinned those, or else an empty one.
   query_test_lock = 6,
 };
 
@@ -56,7 +57,8 @@ struct Viewer {
 
 struct Reply {
   calls::Outcome outcome;
-  /// After a successful `query_open` of a regular file: that file, open for reading.
+  /// After a successful `query_open` of a regular file, or a `query_test_lock` with 1: that file,
+  /// open for reading.
   Fd to_pin;
 };
 

@@ -143,7 +143,9 @@ for lock in fcntl.flock, fcntl.lockf:
 """
 
 
-def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, host_folder):
+@pytest.mark.parametrize("keeps_its_time", [False, True])
+def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, host_folder,
+                                                                          keeps_its_time):
     make_files(host_folder, 4, 8)
     os.utime(host_folder / "0", (0, 0))
     lone.run("run", "--detach", "--name", "reader", "--", "python3", "-Sc", LATE_LOCKER,
@@ -151,6 +153,8 @@ def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, 
     lone.wait_for_lines("reader", 1)
 
     (host_folder / "0").write_text("written.")
+    if keeps_its_time:
+        os.utime(host_folder / "0", (0, 0))
     (host_folder / "3").rename(host_folder / "1")
     lone.run("kill", "--signal", "USR1", "reader")
 

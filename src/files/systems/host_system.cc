@@ -80,8 +80,12 @@ std::string preface_of(const Services& services, std::string_view path, const St
 /// A pinned file, or else a folder of the host or whatever was opened there with O_PATH.
 class HostFile final : public NamedFile {
  public:
-  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {})
-      : NamedFile(std::move(opening)), pinned_(pinned), identity_(pinned ? Identity{} : identity) {}
+  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {},
+           bool is_vouched_for = false)
+      : NamedFile(std::move(opening)),
+        pinned_(pinned),
+        identity_(pinned ? Identity{} : identity),
+        is_vouched_for_(is_vouched_for) {}
 
   [[nodiscard]] Identity identity() const { return identity_; }
   [[nodiscard]] bool anchors_paths() const override { return identity_.file != 0; }
@@ -128,9 +132,11 @@ class HostFile final : public NamedFile {
     return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
   }
 
-  Result<const outside::Answer*> ask(Memo& memo, std::uint32_t query, std::string_view after) {
+  Result<const outside::Answer*> ask(Memo& memo, std::uint32_t query, std::string_view after,
+                                     int argument = 0) {
     const std::string& text = path().text();
-    return ask_host(services(), memo, query, text, is_folder(), 0, after, {text.size(), identity_});
+    return ask_host(services(), memo, query, text, is_folder(), argument, after,
+                    {text.size(), identity_});
   }
 
   /// The lock is held nowhere, so it can vouch only for the copy: that is what the host's file
@@ -142,7 +148,10 @@ class HostFile final : public NamedFile {
           "unsupported lock on a host's folder or empty file, which would exclude nobody");
       return fail(ENOLCK);
     }
-    const calls::Outcome& now = TRY(ask(memo, host::query_test_lock, range))->outcome;
+    // A store through a mapping may set no time, so the first lock also compares the bytes.
+    const bool compares = memo.first(Key("compares"), is_vouched_for_ ? 0 : 1) != 0;
+    const calls::Outcome& now =
+        TRY(ask(memo, host::query_test_lock, range, compares ? 1 : 0))->outcome;
     if (now.error() != 0 || now.numbers_size() < 4) return {};
     const Status& then = first_status();
     if (static_cast<std::uint64_t>(now.numbers(1)) != then.inode ||
@@ -150,12 +159,16 @@ class HostFile final : public NamedFile {
       return {};
     }
     if (Duration(now.numbers(3)) != then.modified) return fail(ENOLCK);
-    return now.numbers(0) == 0 ? Result<>{} : fail(waits ? ENOLCK : EAGAIN);
+    if (now.numbers(0) != 0) return fail(waits ? ENOLCK : EAGAIN);
+    if (now.strings_size() > 1 && FileId::parse(now.strings(1)) != pinned_) return fail(ENOLCK);
+    is_vouched_for_ = true;
+    return {};
   }
 
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
     saved.set_identity(identity_.file);
     saved.set_machine(identity_.machine);
+    saved.set_is_vouched_for(is_vouched_for_);
     if (!pinned_) return;
     saved.set_pinned(pinned_->bytes());
     saver.snapshot().keep_file(*pinned_);
@@ -163,6 +176,7 @@ class HostFile final : public NamedFile {
 
   std::optional<FileId> pinned_;
   Identity identity_;
+  bool is_vouched_for_;
 };
 
 }  // namespace
@@ -170,7 +184,8 @@ class HostFile final : public NamedFile {
 void HostSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, host_kind, [](Opening opening, const auto& saved) {
     return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()),
-                                      Identity{saved.identity(), saved.machine()});
+                                      Identity{saved.identity(), saved.machine()},
+                                      saved.is_vouched_for());
   });
 }
 

@@ -25,6 +25,11 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
                         std::uint64_t bytes_max) {
   host::Reply reply = host::answer(query, viewer);
   if (!reply.to_pin) return {std::move(reply.outcome)};
+  if (query.code() == host::query_test_lock) {
+    const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
+    reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
+    return {std::move(reply.outcome)};
+  }
   auto pin = pins.pin(reply.to_pin.get(), bytes_max);
   if (!pin) return {outcome_of(pin.error())};
   if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
