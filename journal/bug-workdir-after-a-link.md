@@ -4,14 +4,15 @@
 
 **Found by.** A tester of the fixes to paths.
 
-**Cause.** `cli/processes/run_spec.cc` drops `..` from the working folder as text.
+**Cause.** `cli/processes/run_spec.cc` dropped `..` from the working folder as text.
 
-**Fix.** None yet. Resolving the dots where the path is the host's, or refusing them after a link, should do. `env -C FOLDER` inside the process is right.
+**Fix.** On a personal site, a link is followed before the dots after it. On any other the command cannot see the program's tree, and still drops them as text.
+`env -C FOLDER` inside the process is right there.
 
-**Test.** `tests/known_issues/workdir-after-link-is-another-folder.sh`.
+**Test.** `test_dots_after_a_link_in_a_working_folder_follow_that_link`.
 
 **Cost.** None.
 
-**Failed attempts.** None was made.
+**Failed attempts.** None.
 
 **Second reader.** None yet.
