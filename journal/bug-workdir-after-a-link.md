@@ -9,7 +9,7 @@
 **Fix.** On a personal site, a link is followed before the dots after it. On any other the command cannot see the program's tree, and still drops them as text.
 `env -C FOLDER` inside the process is right there.
 
-**Test.** `test_dots_after_a_link_in_a_working_folder_follow_that_link`.
+**Test.** `test_dots_after_a_link_in_a_working_folder_follow_that_link`. What is still open has `tests/known_issues/workdir-after-link-on-a-mount.sh`.
 
 **Cost.** None.
 
