@@ -27,3 +27,5 @@ with `perdure_give_back` (`test_a_kill_returns_a_message_that_was_being_given_ba
 A kill just then loses it, and no library can prevent that. Python may run a handler after any call, so also after the one that claims the message, or once `dequeue` has
 returned and before its value is stored. A program that must survive that uses `take`.
 Another ran three consumers that mix timed, pipelined and unread dequeues and unread takes through crashes, pauses and upgrades. On SQLite and on Redis, each of 900 messages was given once.
+A third did so with the C++ client, on SQLite: six threads under a timer's signals, with calls that were destroyed or assigned over unread. In two runs, with 20 crashes, pauses
+and checkpoints in all, each of 900 messages was given once.

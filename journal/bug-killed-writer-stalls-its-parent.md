@@ -16,4 +16,6 @@ oneself tells nobody, unless it stops the process. An operator's `kill` does not
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Nine children wrote to an absent server, and then aborted, faulted or were killed: asleep, spinning, stopped, with threads, in a `read`, in a `dequeue`, or twice.
+The queue kept a later message. After a checkpoint and a crash of the node, each status was its first signal's and each write had landed once, also with `--parallel`.
+The parent was not tried on a second mount.

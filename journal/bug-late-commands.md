@@ -23,3 +23,4 @@ A `run` that never arrived is refused too, if a later one has come and gone in i
 **Second reader.** Found that a drain could refuse a `run` with a large bundle, since every "ask again" counted as doubt. Now one counts only if its copy had made the process. Read the order of changes. For 70 s three names were replaced 142 times on four nodes, while nodes
 and the ledger were killed or frozen 15 times. No job paid twice, leaving out 35 whose command was killed after it had
 printed the name. No late copy of a request was forced.
+Another cut the connection of `run` and of `kill --signal` after a request and before its reply, 16 times, and in some killed the node meanwhile. Each job ran once, and each signal came once.

@@ -21,3 +21,5 @@ refused the copy for good, so a transaction that had written nothing locked a SQ
 
 **Second reader.** Testers found those two, the WAL case and the lock file. Under the first fix, one got locks, after a crash, on files that were quiet, replaced, removed or had a new mode.
 Another showed that a store through a mapping changes no time, so an open file's first lock now compares its bytes too.
+Its script then passed, and locks on a quiet file of 150 MiB were granted through two crashes. SQLite now says "database is locked" of a host's empty database, and of one that was only
+touched since its `open`. Both could be read before.

@@ -16,4 +16,6 @@ scripts failed without the fix, and passed with it.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Under four writers, grew a site from one replica to four, moved a machine with a node and a replica, removed a replica, and cut, garbled and removed `site.toml`
+for 2 s each. Then rotated the key with a node stopped. After each step the storage server was killed twice, and was admitted again. Three of four nodes then restarted with no replica up,
+and went on. No line was lost or repeated.

@@ -17,4 +17,5 @@ is to be started. Files that root has left already need a `chown`.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** On a user's site without etcd, root ran `status`, `ps`, `run`, `ledger open`, `undrain`, a rotation of the key and `down`. All worked as before and left no file of root's,
+and the user started the site again. The three refusals were not tried.

@@ -25,3 +25,5 @@ No folder was called damaged, and no confirmed transfer was lost. Another SQLite
 a reader that held a transaction delayed the rewrite by 10 s. Of 109 flipped bits in a crashed ledger's three files, each was refused or left the balance right.
 One flipped bit in a message stopped the queue's server with "a record cannot be parsed", where it had served its other queues before.
 Lone bits are put right since. `QueueRot` and `LedgerRot` flip one on the disk and demand the true answer, and `QueueRot` follows worse damage through the refusal and the `VACUUM`.
+Another flipped one bit in each of 60 pages of a queue's file, one at each start, and every message was right. Of 150 flips in the first 100 bytes, 30 stopped the start with an error,
+and none changed a message.

@@ -16,4 +16,5 @@ one of those is refused as before, with advice to move the old log away.
 
 **Failed attempts.** None. An old log is not simply set aside, since one that rotted during a checkpoint looks the same, and the main file is then not whole.
 
-**Second reader.** None yet.
+**Second reader.** Copied the folders of a ledger, a queue and a storage server in two passes, three times, with writes between the passes and once with `sqlite3` holding the ledger's file open.
+Each copy started, with every transfer, message and line.

@@ -16,4 +16,5 @@ had longer than its table, and succeeds whether or not it has one.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** The problem did not show on three machines after a first start, after restarts, or with one or two of three replicas frozen. It does show, as urgent, when the
+whole site has restarted without etcd, though calls are served. A slow replica was not tried.
