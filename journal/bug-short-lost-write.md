@@ -17,5 +17,6 @@ An overwrite waits one round trip if a write to another file is in flight, and f
 
 **Failed attempts.** None were built. Waiting for each short write, as on descriptors 1 and 2, would cost every burst of them a commit each.
 
-**Second reader.** Found that Python kept the refused bytes in its buffer and wrote them again as it closed the file, which passed. The same overwrite is now refused until that open file
-is read or is given another, so a loop that only repeats it never succeeds. `NorByABufferedWriterThatTriesAgainAsItCloses` failed without that.
+**Second reader.** Found that Python kept the refused bytes in its buffer and wrote them again as it closed the file, which passed. The same overwrite is now refused eight more times, unless that open file
+is read or is given another. `NorByABufferedWriterThatTriesAgainAsItCloses` failed without that.
+With no limit, a loop that waited for room never got through, which another tester found and `ButALoopThatKeepsTryingGetsThrough` shows. Such a loop can still overwrite a file whose copy was lost, after nine errors.

@@ -176,6 +176,24 @@ update(0)
   EXPECT_EQ(read_file(run.folder.path() / "old").value(), "next");
 }
 
+TEST(MountedWrites, ButALoopThatKeepsTryingGetsThrough) {
+  Process run(after_a_write(R"(
+old = os.open("old", os.O_WRONLY)
+print(sum(fails(os.pwrite, old, b"next", 0) for _ in range(9)), flush=True); time.sleep(1)
+os.pwrite(old, b"next", 0))"));
+  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.crash_every = 7;
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.outside.storage.fail_writes_with(0);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "9\n"}));
+  EXPECT_EQ(read_file(run.folder.path() / "old").value(), "next");
+}
+
 TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
   Process run(shell("$bulk > new; echo more >> new || rm old; ls"));
   ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));

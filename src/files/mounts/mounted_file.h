@@ -69,7 +69,7 @@ class MountedFile final : public NamedFile {
   std::uint64_t object_;
   /// As far as it has seen the file to go. A write below that is taken to replace bytes.
   std::uint64_t known_size_ = first_status().size;
-  /// Until the next read, or another write.
+  /// Until the next read, another write, or too many repeats.
   std::optional<SavedNamedFile::Mounted::Refused> refused_;
   /// From its first flock(2) on.
   std::optional<LockOwner> lock_owner_;
