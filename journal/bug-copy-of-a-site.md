@@ -17,5 +17,6 @@ as is one on another machine. A copy that is started while the original is stopp
 **Failed attempts.** The first version compared a `Result<optional>` with an empty `optional`, which is never equal, and so refused nothing. See [the same mistake](bug-lock-of-an-ended-part.md).
 
 **Second reader.** Started a copy without the nodes' folders, which passed for a bare site.toml. `up` and `serve` now count a missing folder too, but only for a machine that has some folder there: counting all refused a second machine on the same host.
-The refusal at first advised other ports. A copy that has them still joins the original's etcd, whose members' addresses are in its data: `copy-with-other-ports-wrecks-etcd.sh` in the known issues.
-A sound site was never taken for a copy in twelve rounds of racing `up`, `down` and `status`, nor under load with kills, added nodes and emptied ones.
+The refusal at first advised other ports. A copy that had them joined the original's etcd, whose members' addresses are in its data, and made sound members set their data aside.
+Now a member notes its address in its folder, and refuses to start elsewhere while that member still answers there: `test_a_copy_with_other_ports_stays_out_of_the_originals_etcd`.
+A copy that starts while the original is stopped, or that was made under 0.1.0, is not caught.

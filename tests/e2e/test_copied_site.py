@@ -54,6 +54,19 @@ def test_another_machine_starts_from_its_own_site_file_on_the_same_host(empty_si
         site.run("down", "--dir", second, "--only", "node-1")
 
 
+def test_a_copy_with_other_ports_stays_out_of_the_originals_etcd(site, make_site):
+    eventually(lambda: len(list(site.dir.glob("etcd-*/data/member/wal"))) == 3)
+    site.run("down")
+    copy = make_site()
+    copy.run("up", "--nodes", 4, "--only", "names-0")
+    copy.run("down")
+    subprocess.run(["cp", "-a", site.dir / "etcd-0", site.dir / "key", copy.dir], check=True)
+    site.run("up")
+    eventually(lambda: site.run("status", check=False).returncode == 0)
+
+    assert "is a copy" in copy.refusal("etcd", "--name", "etcd-0")
+
+
 def test_the_site_file_and_key_alone_still_reach_the_site(lone):
     remote = lone.work / "remote"
     remote.mkdir()

@@ -10,6 +10,7 @@
 #include "site/etcd/admission.h"
 #include "site/etcd/keeper.h"
 #include "site/launch.h"
+#include "site/roll_call.h"
 
 namespace perdure::site {
 namespace {
@@ -116,6 +117,28 @@ Result<> await_room(const PartContext& context) {
   }
 }
 
+/// etcd's data names its peers' addresses, whatever site.toml says. So a copy of a site that has
+/// been given other addresses would take part in the original's elections, under a member's ID.
+Result<> check_is_no_copy(const PartContext& context) {
+  const Part& self = context.part;
+  const Path file = self.dir() / "address";
+  const Result<io::Address> first = io::Address::parse(read_file(file).value_or(""));
+  if (!first || !has_log(self)) {
+    // A member must start on a full disk.
+    std::ignore = replace_file(file, self.address.text());
+    return {};
+  }
+  if (*first == self.address) return {};
+  std::vector<Attendee> original{{self, address_of(*first, Door::keeper)}};
+  // A dial may start a thread that lasts as long as its loop, and the caller is about to fork.
+  call_roll(TRY(Context::open(context.site, net::KeyRing::Rereads::never)), original, {}, 2s);
+  if (!original.front().reply) return {};
+  return fail(EADDRINUSE,
+              "the data of {} is a copy of that of the member which runs at {}; stop that one, or "
+              "give this site a key of its own and empty its etcd folders",
+              self.name, first->text());
+}
+
 }  // namespace
 
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
@@ -132,6 +155,7 @@ void check_health(control::Gateway& gateway, control::Done<std::string> done) {
 }
 
 Error become_etcd(const PartContext& context) {
+  if (const Result<> own = check_is_no_copy(context); !own) return own.error();
   if (const Result<> room = await_room(context); !room) return room.error();
   auto words = command_for(context);
   if (!words) return words.error();
