@@ -6,12 +6,11 @@
 
 **Cause.** `cli/processes/run_spec.cc` dropped `..` from the working folder as text.
 
-**Fix.** On a personal site, a link is followed before the dots after it. On any other the command cannot see the program's tree, and still drops them as text.
-`env -C FOLDER` inside the process is right there.
+**Fix.** A link of the host is followed before the dots after it. Within a `--mount`, whose links the command cannot see, dots are refused.
 
-**Test.** `test_dots_after_a_link_in_a_working_folder_follow_that_link`. What is still open has `tests/known_issues/workdir-after-link-on-a-mount.sh`.
+**Test.** `test_dots_after_a_link_in_a_working_folder_follow_that_link`, and `test_on_any_site_they_do_so_or_are_refused_within_a_mount`, which failed without the fix.
 
-**Cost.** None.
+**Cost.** That refusal. On a site of several machines, the host's links are those of the command's machine.
 
 **Failed attempts.** None.
 

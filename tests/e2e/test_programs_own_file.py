@@ -52,6 +52,18 @@ def test_dots_after_a_link_in_a_working_folder_follow_that_link(empty_site):
     assert empty_site.run("run", "--workdir", "current/..", "pwd").stdout == f"{work}/release\n"
 
 
+def test_on_any_site_they_do_so_or_are_refused_within_a_mount(lone):
+    (lone.work / "release" / "etc").mkdir(parents=True)
+    (lone.work / "current").symlink_to("release/etc")
+
+    shown = lone.run("run", "--bundle", "release", "--workdir", lone.work / "current/..", "--",
+                     "pwd")
+
+    assert shown.stdout == f"{lone.work}/release\n"
+    assert "within the mount" in lone.refusal("run", "--mount", "/m=storage-0", "--workdir",
+                                              "/m/current/..", "--", "pwd")
+
+
 OPENER = """
 import os, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

@@ -98,6 +98,21 @@ Result<outside::Mount> parse_mount(const std::string& text) {
   return mount;
 }
 
+/// A ".." after a link leaves the link's target, and only the host's links can be seen from here.
+Result<std::string> resolve_working_folder(const Path& wanted, const RunSpecOptions& options) {
+  Path before;
+  for (const Path& part : wanted) {
+    for (const std::string& text : options.mounts) {
+      const std::string point = TRY(parse_mount(text)).path();
+      if (part != ".." || !host::without_dots(before).string().starts_with(point + "/")) continue;
+      return fail(EINVAL, "--workdir {} has '..' within the mount {}; name the folder without it",
+                  options.working_folder, point);
+    }
+    before /= part;
+  }
+  return host::without_dots(wanted).string();
+}
+
 Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
   std::string working_folder = "/tmp";
   if (is_personal) {
@@ -120,9 +135,8 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
     here.set_server("storage-0");
     here.set_folder(working_folder.substr(1));
   }
-  // Only on a personal site are this machine's links the program's too.
   const Path folder = Path(working_folder) / options.working_folder;
-  spec.set_working_folder(is_personal ? host::without_dots(folder).string() : normal(folder));
+  spec.set_working_folder(TRY(resolve_working_folder(folder, options)));
   return {};
 }
 
