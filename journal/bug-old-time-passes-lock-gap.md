@@ -14,8 +14,9 @@ Before the server gives a changed file a new time, it records that the holder ha
 
 **Cost.** While a lock is held, a clean stop reads files for up to 2 s. After a crash, a `chmod -R` or `cp -al` before the restart gives a holder `EIO` when it overwrites or removes a file that was not open,
 until it has read that file or let go. A change is still missed if it keeps the size and the time to the nanosecond, in an open file after a crash or in the middle of one of over 128 KiB. So is the
-rename of a folder above an unchanged file, which stays open as `swapped-folder-passes-lock-gap`.
-No fix for that was tried. It needs the same versions for each folder on a file's path.
+rename of a folder above an unchanged file, if the host then changes that folder's entries too. Its times are then those of any busy folder, so that stays open, as
+`swapped-and-added-to-passes-lock-gap`. Any other such rename shows in the folder's time of change, and its older files then count as changed unless they are known
+under that path. `AFileInAFolderThatWasSwappedInIsAChange` failed without that. It costs a walk down the path at a holder's first read or change of an old file, and a `chmod` of a folder after a crash counts like one of its files.
 
 **Failed attempts.** The time of change alone, as [before](bug-lock-gap-too-short.md).
 

@@ -205,6 +205,31 @@ TEST_F(HostsLocks, ButWhatTheServerItselfTouchedAsItDiedIsNoChange) {
   EXPECT_EQ(call(count, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
 }
 
+TEST_F(HostsLocks, AFileInAFolderThatWasSwappedInIsAChange) {
+  for (const char* name : {"state/deep/count", "next/deep/count", "next/read", "other/count"})
+    put(name, "5");
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cd server/files && mv state old && mv next state && chmod u+w other"));
+  wait_for_file_clock();
+  restart();
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/deep/count"}), EIO);
+  const Handle draft = open("state/draft");
+  ASSERT_EQ(append(draft, "6"), 0);
+  close(open("other/own"));
+  restart();
+  EXPECT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"other/own"}), 0);
+  stop();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"state/draft", "state/deep/count"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"other/count"}), 0);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/draft"}), 0);
+  ASSERT_EQ(read(open("state/read")), "5");
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/read"}), 0);
+}
+
 TEST_F(HostsLocks, NorIsATimeThatACallerHasSet) {
   put("state", "5");
   ASSERT_EQ(lock_whole(1, F_WRLCK), 0);

@@ -100,15 +100,26 @@ void GapVersions::load() {
       });
 }
 
-bool GapVersions::has(const Inode& file, const Status& status) const {
+bool GapVersions::is_among(const Versions& known, const Inode& file, const Status& status) const {
   const Result<std::string> path = tree_.path_of(file);
+  if (!path) return false;
+  return std::ranges::binary_search(known.hashes,
+                                    known.since_ns == 0 && file.is_file()
+                                        ? sampled_version_of(file, *path)
+                                        : version_of(file.identity(), Stamp::of(status), *path));
+}
+
+bool GapVersions::has(const Inode& file, const Status& status) const {
   const std::int64_t changed_ns = to_ns(status.stx_ctime);
   return std::ranges::any_of(known_, [&](const Versions& known) {
-    if (!path || changed_ns <= known.since_ns || changed_ns >= known.until_ns) return false;
-    return std::ranges::binary_search(
-        known.hashes, known.since_ns == 0 ? sampled_version_of(file, *path)
-                                          : version_of(file.identity(), Stamp::of(status), *path));
+    return known.since_ns < changed_ns && changed_ns < known.until_ns &&
+           is_among(known, file, status);
   });
+}
+
+bool GapVersions::has_had(const Inode& file, const Status& status) const {
+  return std::ranges::any_of(known_,
+                             [&](const Versions& known) { return is_among(known, file, status); });
 }
 
 }  // namespace perdure::servers::storage

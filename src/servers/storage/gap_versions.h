@@ -33,6 +33,8 @@ class GapVersions {
 
   /// Whether the file is as it was before its last change of status.
   [[nodiscard]] bool has(const Inode& file, const Status& status) const;
+  /// Whether it has been as it is, under this path, as any gap began.
+  [[nodiscard]] bool has_had(const Inode& file, const Status& status) const;
 
  private:
   struct Versions {
@@ -44,6 +46,7 @@ class GapVersions {
   };
 
   void save(Versions versions);
+  [[nodiscard]] bool is_among(const Versions& known, const Inode& file, const Status& status) const;
 
   kit::sqlite::Database& database_;
   const Tree& tree_;

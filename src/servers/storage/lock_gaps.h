@@ -31,7 +31,8 @@ class LockGaps {
   void forget_if_unlocked(ProcessId process);
 
   void note_read(ProcessId process, const Inode& file, std::int64_t offset, std::int64_t count);
-  /// Call it in the transaction that gives a file a new time, which would hide one from a gap.
+  /// Call it in the transaction that gives a file or folder a new time, which would hide one from a
+  /// gap.
   void before_change(const Inode& file, const Status& status);
   /// Call it in the transaction in which a caller sets that time of modification.
   void note_time_set(const std::string& identity, std::int64_t modified_ns);
@@ -52,7 +53,8 @@ class LockGaps {
     /// since this start.
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> read;
 
-    /// The identities of files from those gaps whose times no longer show that.
+    /// The identities of files from those gaps whose times no longer show that. A folder's has
+    /// the end of its gap added.
     std::set<std::string> marked;
 
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
@@ -70,7 +72,13 @@ class LockGaps {
                                        const Status& status) const;
   [[nodiscard]] bool has_missed(const Holder& holder, const Inode& file,
                                 const Status& status) const;
-  void mark(ProcessId process, Holder& holder, const Inode& file);
+  /// Whether the folder may have been renamed in that gap, which leaves no time in its files.
+  [[nodiscard]] bool may_have_moved(const Holder& holder, const Gap& gap, const Inode& folder,
+                                    const Status& status) const;
+  /// Whether a file that has not changed since a gap may have come to its path that way.
+  [[nodiscard]] bool may_have_arrived(const Holder& holder, const Inode& file,
+                                      const Status& status) const;
+  void mark(ProcessId process, Holder& holder, const std::string& identity);
 
   /// Whether it has a lock on this file, or on one whose name this continues, as a database's
   /// journal does. That lock is later than the gap, or a start has found its file unchanged.

@@ -85,6 +85,7 @@ Result<Outcome> rename(Request& request) {
 
   intent.set_identity(from.entry->identity());
   request.touch(*from.entry, intent);
+  request.lock_gaps.before_change(from.folder, TRY(from.folder.status()));
   if (intent.flags() == RENAME_EXCHANGE) return exchange(request, std::move(intent), from, to);
   if (to.entry) TRY(request.may_overwrite(*to.entry, TRY(to.entry->status())));
   if (!has_one_path(*from.entry)) request.change_any_path();
