@@ -24,4 +24,5 @@ A node may have 16 MiB of bulk under way on a slow disk.
 shard, nine parts gave 29 s, and twenty gave 27, 25 and 33 s. A larger floor for blobs that are not urgent gained nothing. Not tried: in the turns that failed, some
 processes stored a checkpoint in 8 s and began the next at once, where they could have waited for the others.
 
-**Second reader.** None yet.
+**Second reader.** Ran three processes of 40 MiB and three small ones on four nodes, through three kills and three freezes. Every `checkpoint` succeeded, no output was lost, and none ended over 4 s old.
+A slow disk was not tried.

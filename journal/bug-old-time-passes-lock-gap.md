@@ -23,3 +23,5 @@ under that path. `AFileInAFolderThatWasSwappedInIsAChange` failed without that. 
 **Second reader.** Found that a `chmod -R` on a cleanly stopped site failed a holder, if the survey had not reached its file in a tree of 101,000. The survey now begins with the files
 that holders have opened since the server started. One that it does not reach still gives `EIO`. Also found an older fault: a time in the gap that the holder itself set, as `mv` from `/tmp` does, was taken for another program's write.
 Such times are now recorded. `NorIsATimeThatACallerHasSet` failed without that.
+Another saw no `EIO` in 100 kills under a holder that itself renamed a folder or changed its mode, nor after the host had added files with `touch`. But after a crash, `cp -a` of a new file into
+a folder above gave a holder `EIO` for a file that nobody had touched, since it sets that folder's time back. Release 0.1.0 let that pass, and so does a clean stop.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** On a personal site, the script that showed it now passes. Other sites and mounts were not tried.
