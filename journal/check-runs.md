@@ -14,6 +14,8 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 6 | `e4d56ba` | 25167 | 420, 20 kinds, on one site | 40 at the start, 76 at the end | 276,933 | 31 | 769 | 177 | 35, 1, 34 | 1 |
 | 7 | `1973444` | 342645 | 600, all | 96 to 220 | 913,244 | 116 | 2,059 | 369 | 68, 2, 0 | 1 |
 | 8 | `e9d58e8` | 914901 | 600, all | 111 to 317 | 850,700 | 104 | 1,665 | 311 | 69, 1, 0 | 1 |
+| 9 | `6d211a6` | 760893 | 600, all | 105 to 240 | 806,368 | 105 | 1,682 | 315 | 69, 1, 0 | 1 |
+| 10 | `7db4d89` | 164325 | 600, all | 122 to 227 | 780,755 | 101 | 1,629 | 315 | 69, 1, 0 | 1, and one site's final data could not be read |
 
 ## What broke
 
@@ -37,6 +39,15 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [still open](bug-large-checkpoints-starve.md) |
 | `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, [since mended](bug-judge-blames-down-for-a-move.md). That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge did not ask whether that came after `down` |
 | `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
+| `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, but it is still open |
+| `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | Probably the check's own fault, and not mended. An `fdatasync` that races with the shutdown of ext4 can give 0 for a write that is lost: without Perdure or Redis, 138 of 1,762 shutdowns did that. The refusal is then right. We did not prove it for this event |
+
+## The cases of 0.1.0's bugs
+
+| Commit | Passed | The others |
+|---|---|---|
+| `6d211a6` | 181 of 183 | `ledger-entries-memory.sh` gave 2: its program could not import the library from a prefix in `/var/tmp`. It passed with the same build elsewhere. `timeout-behind-other-nodes.py` gave 2 twice: it waits 100 s for work that takes about 101 s, on `e9d58e8` too. A copy that waits longer passed on both |
+| `7db4d89` | 182 of 183 | `orphan-stubs.sh` gave 1 with a traceback of its own, when it signalled a child that had ended. It then passed 3 times of 3 |
 
 ## How the check was adapted
 
