@@ -22,8 +22,10 @@ class ChannelClient final : public Client {
   }
 
   Channel& channel_to(const std::string& server) override {
-    const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server,
-                                                       [this] { return table_->is_current(); });
+    // A link that drops every packet stays open for seconds, in which an admission would be missed.
+    const auto hears_names = [this] { return table_->is_current() && !table_->may_be_behind(); };
+    const auto [found, is_new] =
+        channels_.try_emplace(server, loop_, network_, server, hears_names);
     if (is_new) on_change({server});
     return found->second;
   }

@@ -185,6 +185,25 @@ TEST(OldCopies, AReplyThatIsOnItsWayWhenItsNodeIsAskedIsNeverTaken) {
   EXPECT_GT(admitted_without_the_write, 0);
 }
 
+TEST(OldCopies, ANodeThatCannotHearWhetherACopyWasAdmittedStaysAwayFromTheOriginal) {
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    Site site(1);
+    site.load.shards = 1;
+    site.world.clock.run_for(5s + phase);
+    calls::Client& owner = *site.clients[0];
+    const calls::Sighting seen = owner.last_seen("ledger-0");
+
+    for (const sim::Machine& names : site.names) {
+      site.world.fabric.cut(names.host(), site.nodes[0].host());
+    }
+    owner.expect("ledger-0", seen.volume(), seen.incarnation() + 1);
+    EXPECT_FALSE(site.await_exposed(5));
+
+    site.mend();
+    EXPECT_TRUE(site.await_exposed(5));
+  }
+}
+
 TEST(OldCopies, ANodeWhoseDiskIsAsOldAsTheCopyIsOutvoted) {
   Site site(1);
   site.world.fabric.isolate(site.nodes[2].host());

@@ -137,6 +137,7 @@ class NodeProgram final : public store::WholeLogOwner {
   void on_quiesce(Task) override {}
   void on_hand_over(ShardId, Task) override {}
   [[nodiscard]] bool is_recovering() const override { return false; }
+  calls::Client& client() { return *client_; }
 
  private:
   io::Loop& loop_;
@@ -228,7 +229,7 @@ void Site::create_shards() {
 }
 
 void Site::start_node(std::size_t number) {
-  nodes[number].start<NodeProgram>(NodeId{number}, load);
+  clients[number] = &nodes[number].start<NodeProgram>(NodeId{number}, load).client();
 }
 
 void Site::start_names(std::size_t number) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 #include <set>
 #include <string>
 
+#include "calls/client.h"
 #include "names/names.pb.h"
 #include "sim/machine.h"
 #include "tests/base/scratch_folder.h"
@@ -54,6 +56,8 @@ class Site {
   sim::World world;
   std::deque<sim::Machine> nodes;
   std::deque<sim::Machine> names;
+  /// Each lasts while its node runs.
+  std::array<calls::Client*, node_count> clients{};
   sim::Machine ledger{world, "ledger"};
   Load load;
   Fate fate;
