@@ -25,3 +25,5 @@ that holders have opened since the server started. One that it does not reach st
 Such times are now recorded. `NorIsATimeThatACallerHasSet` failed without that.
 Another saw no `EIO` in 100 kills under a holder that itself renamed a folder or changed its mode, nor after the host had added files with `touch`. But after a crash, `cp -a` of a new file into
 a folder above gave a holder `EIO` for a file that nobody had touched, since it sets that folder's time back. Release 0.1.0 let that pass, and so does a clean stop.
+
+**Still open.** A second reader found that `cp -a` into a folder above, after a crash, also gives that `EIO` (`copy-into-a-folder-fails-a-holder`). The rule stays, since the overwrite was worse.

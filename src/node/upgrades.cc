@@ -27,8 +27,9 @@ std::string reason_for_failure(const Process& process) {
 std::string failure_of(const Process& process) {
   const Standing& standing = process.history().standing();
   const std::string& reason = standing.reason();
-  if (early_status_of(process) != 0)
-    return "the new program failed: " + reason_for_failure(process);
+  if (const int status = early_status_of(process); status != 0) {
+    return fmt::format("the new program exited with status {}", status);
+  }
   if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
   return fmt::format("the new program exited with status {}{}", standing.exit_status(),
                      reason.empty() ? "" : fmt::format(" ({})", reason));

@@ -149,6 +149,13 @@ def test_a_program_fails_its_watch_though_a_helper_outlives_it(lone, options):
     assert "status 3" in refusal and "so the old one carries on" in refusal
 
 
+def test_a_late_failure_is_told_in_the_same_words_while_the_job_has_yet_to_end(lone):
+    start(lone, IDLE)
+    script = "echo x > /d/new; sleep 1d & exit 3"
+    refusal = lone.refusal("upgrade", "p", "--watch", 3600, "--", "sh", "-c", script)
+    assert "the new program exited with status 3, too late to go back" in refusal
+
+
 def test_a_program_that_failed_its_watch_leaves_no_files_among_the_old_ones(lone):
     start(lone, "while not os.path.exists('/d/stop'): perdure.upgrade_point(); time.sleep(0.01)\n"
                 "open('/tmp/result', 'w').write('the plan')")
