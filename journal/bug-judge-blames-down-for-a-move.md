@@ -21,3 +21,4 @@ command begins, would still be reported.
 
 **Second reader.** Read the change, and found it as strict. Both times are from the recorder's clock. A client that has told of a resume before the
 command tells of no other, so no lost checkpoint could show in it before either. The check was not run.
+Another found `tests/check/test_judge.py` as strict now that it loads the judge by its path. No assertion changed, and its five tests passed.

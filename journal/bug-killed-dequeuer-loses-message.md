@@ -29,3 +29,6 @@ returned and before its value is stored. A program that must survive that uses `
 Another ran three consumers that mix timed, pipelined and unread dequeues and unread takes through crashes, pauses and upgrades. On SQLite and on Redis, each of 900 messages was given once.
 A third did so with the C++ client, on SQLite: six threads under a timer's signals, with calls that were destroyed or assigned over unread. In two runs, with 20 crashes, pauses
 and checkpoints in all, each of 900 messages was given once.
+A fourth read the change to the lab's reader, which now skips kept messages, and found it as strict for what programs see. The lab was not run. Its model still replays every dequeue,
+so a second delivery fails, and so does a kept message that nobody dequeued. It does not see a kept row that is never erased, nor one that is also still waiting until that is
+delivered. It has no rule for a message that goes back. `test_formats` still demands the exact format, now 4 for a queue in Redis, one above the current.

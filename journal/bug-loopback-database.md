@@ -26,3 +26,5 @@ server's first start, and a node that has lost its table, until it has one again
 password worked through crashes. But a ledger on a Unix socket, in trying loopback, sent `PGPASSWORD` in the clear to another listener there. TLS was not tried.
 The trial now has a wrong password of its own, which PostgreSQL logs at each
 start of a ledger that uses its Unix socket. `test_a_ledger_on_a_socket_tries_loopback` covers it.
+Another ran the listener again, and it was not sent the password. A ledger on a socket with `PGPASSWORD` and SCRAM kept its transfers through three crashes, and PostgreSQL logged
+one failed login for each start. Once loopback was trusted and the site restarted, a program with no grant got `EACCES`. A server that locks a role after failed logins was not tried.

@@ -27,3 +27,6 @@ One flipped bit in a message stopped the queue's server with "a record cannot be
 Lone bits are put right since. `QueueRot` and `LedgerRot` flip one on the disk and demand the true answer, and `QueueRot` follows worse damage through the refusal and the `VACUUM`.
 Another flipped one bit in each of 60 pages of a queue's file, one at each start, and every message was right. Of 150 flips in the first 100 bytes, 30 stopped the start with an error,
 and none changed a message.
+A third read the changed tests, without running them, and found them as strict. `LedgerRot` and `QueueRot` reseal the damaged page, so the rows' own checksums must still catch it,
+and new tests demand the true answer after a raw flip. `InThePagesCountOfRows` now flips two bits, which the seal can catch alone. `ADatabaseWithNoSealsIsCheckedWholeBeforeItGetsThem`
+keeps the one-bit case. The `VACUUM` in `test_formats` only lets its edit reach the same check of versions.

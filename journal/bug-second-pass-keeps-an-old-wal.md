@@ -18,3 +18,5 @@ one of those is refused as before, with advice to move the old log away.
 
 **Second reader.** Copied the folders of a ledger, a queue and a storage server in two passes, three times, with writes between the passes and once with `sqlite3` holding the ledger's file open.
 Each copy started, with every transfer, message and line.
+Another found `MixedFolder` as strict: its fixture removes the backup's empty log, and so builds the same mix as before, with the same assertions.
+It does not put a backup with its empty log over a crashed folder. The script that showed [that bug](bug-backup-over-a-crashed-folder.md) still passed on a real site.

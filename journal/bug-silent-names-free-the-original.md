@@ -16,4 +16,7 @@ An open link counted as in touch, though it carried nothing.
 
 **Still open.** A node that was never asked. Three scripts cut such a node off both ways, and none showed a second payment.
 
-**Second reader.** None yet.
+**Second reader.** The case paid once in three runs of three. In one the name service was then started again, and the waiting transfer was refused at once for lack of funds.
+A payer also ran beside a copy that was refused, once in each setting. It went back to the original after about 3 s, also with one of three names replicas frozen.
+With the only replica frozen or dead, it waited for all 12 s of that, and went on 3 to 5 s after the replica's return. With no copy, a dead or frozen replica held up no call.
+Each final balance matched the payer's count.

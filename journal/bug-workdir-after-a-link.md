@@ -15,3 +15,5 @@
 **Failed attempts.** None.
 
 **Second reader.** On a personal site, the script that showed it now passes. Other sites and mounts were not tried.
+Another tried 23 folders and mounts on a site that is not personal. Dots within a mount were refused, also behind `//`, `/./` or a relative path, and plain folders and `/m/..` worked.
+`/nope/../m` is accepted though `/nope` does not exist. If a mount's own path is a link on the host, `..` straight after it follows the host's link.
