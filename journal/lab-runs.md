@@ -180,6 +180,9 @@ Every promise held, with no false timeout and no failover. The figures include t
 
 An hour of `random` at `small` on that commit (seed 29990) was stopped after 270 s, with no verdict, since it starved other work on its host.
 
+Twelve minutes of `random` at `tiny` on `b796cd4` (seed 12084, 613,341 calls, 845 failovers) kept every promise. 916 of its 16,707 timeouts were false.
+The host's load was up to 170, and we did not show that this caused them.
+
 ## Open
 
 - **P10 in that hour.** The late calls were in the `slow-disk` episodes that kept one rack at 5 MiB/s and 20 ms for 48 to 74 s. The longest took 78 s.

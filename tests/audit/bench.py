@@ -67,6 +67,7 @@ class Bench:
         self.recorder = Recorder(folder / "trace")
         # The name of each process, and of its present run.
         self.runs = {}
+        self.retiring = None
         self.record = {"faults": [], "commands": [], "samples": [], "final": {}, "exits": {},
                        "signals": [], "outside": [], "troubles": [], "money": MONEY,
                        "operations": [], "relays": [], "limits": [], "kept": [], "vacancies": [],
@@ -174,9 +175,12 @@ class Bench:
         self.disk.power_on()
 
     def look_at_health(self, dead):
-        problems = self.json("status")["problems"]
-        self.record["health"].append({"dead": dead, "named": [
-            part for problem in problems for part in problem["parts"]]})
+        """A node that was asked to retire, and is listed as retired, is no problem when dead."""
+        status = self.json("status")
+        retired = [part["name"] for part in status["parts"]
+                   if part["retired"] and part["name"] == self.retiring]
+        self.record["health"].append({"dead": dead, "named": retired + [
+            part for problem in status["problems"] for part in problem["parts"]]})
 
     def files_with(self, texts):
         """Those of the nodes' files that hold any of them."""

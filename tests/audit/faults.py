@@ -293,10 +293,12 @@ class Faults:
         """Other faults strike while its replicas move."""
         node = self.chance.choice(NODES)
         self.bench.await_whole_shards()
+        self.bench.retiring = node
         self.bench.attempt("node", "retire", node, "--timeout", 1)
         self.chance.choice([self.kill_site, self.kill_parts, self.freeze_parts])()
         self.bench.perdure("node", "retire", node)
         self.bench.perdure("node", "retire", node, "--undo")
+        self.bench.retiring = None
         return [node]
 
     def lose_node(self):
