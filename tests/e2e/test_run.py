@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -171,7 +172,10 @@ def test_clocks_never_go_back_and_replay_the_same_through_crashes(site):
             kill_and_wait([pid])
     output, errors = front.communicate()
 
-    assert (front.returncode, errors, output.count("\n")) == (0, "", 400)
+    # A command that has waited for 5 s tells of these kills, and must say nothing else.
+    told = "perdure: watch: it has been lost [3-8] times in a row: the host killed the process\n"
+    assert re.fullmatch(f"({told})*", errors)
+    assert (front.returncode, output.count("\n")) == (0, 400)
     assert site.processes()["watch"]["resumes"] >= 1
 
 
