@@ -40,7 +40,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, [since mended](bug-judge-blames-down-for-a-move.md). That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge did not ask whether that came after `down` |
 | `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
 | `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, but it is still open |
-| `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | Probably the check's own fault, and not mended. An `fdatasync` that races with the shutdown of ext4 can give 0 for a write that is lost: without Perdure or Redis, 138 of 1,762 shutdowns did that. The refusal is then right. We did not prove it for this event |
+| `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](bug-check-disk-confirms-a-lost-write.md) |
 
 ## The cases of 0.1.0's bugs
 

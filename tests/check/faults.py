@@ -177,7 +177,9 @@ class Faults:
     def disk_fails(self):
         """Every read and write fails under running parts, and what was not synced is gone."""
         machines = self.pick(self.nodes) + self.pick(self.stores, 2)
-        together(lambda machine: machine.disk.lose_power(), machines)
+        together(
+            lambda machine: machine.disk.lose_power()
+            if machine in self.nodes else machine.fail_disk_between_syncs(), machines)
         self.wait(1, 5)
         self.cycle(machines, 0)
 

@@ -69,6 +69,18 @@ def fill(folder, leave=0):
             filler.truncate(max(end - leave, 0))
 
 
+def all_stop(pids):
+    """Whether every thread of those processes has stopped or ended, within a second."""
+    deadline = time.time() + 1
+    for stat in (path for pid in pids for path in glob.glob(f"/proc/{pid}/task/*/stat")):
+        with contextlib.suppress(OSError, IndexError):
+            while Path(stat).read_text().rsplit(")")[-1].split()[0] not in "TtZX":
+                if time.time() > deadline:
+                    return False
+                time.sleep(0.001)
+    return True
+
+
 def control_loop_mount(folder, request, argument=0):
     """An ioctl on a file system, which must be a loop mount at exactly that folder."""
     fd = os.open(folder, os.O_RDONLY)
@@ -274,6 +286,15 @@ class Machine:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
         return found
+
+    def fail_disk_between_syncs(self):
+        """ext4 may report success for a sync that its shutdown overtakes, and so lose a confirmed
+        write. A disk that fails does not, so every thread stands still at that instant."""
+        while not all_stop(self.signal_all(signal.SIGSTOP)):  # One may wait for a stopped child.
+            self.signal_all(signal.SIGCONT)
+            time.sleep(0.05)
+        self.disk.lose_power()
+        self.signal_all(signal.SIGCONT)
 
     def power_off(self):
         with self.lock:
