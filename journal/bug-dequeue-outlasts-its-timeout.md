@@ -17,6 +17,7 @@ A C++ program must be built again. `start_dequeue().wait_or_cancel()` is still o
 **What no fix can do.** A dequeue still waits if its server fails during the removal itself. Say that the server has removed message 1 and the reply is lost.
 Another consumer then gets message 2. If the first call now timed out, message 1 would be lost, or would leave after message 2. To prevent both, each dequeue would have
 to wait until the one before was known to have arrived, and one consumer that was paused or cut off would stop all the others.
+`tests/known_issues/dequeue-waits-for-a-removal.py` shows the wait.
 
 **Failed attempts.** None. Abandoning the call and returning its message, [as a take does](bug-take-outlasts-its-timeout.md), was rejected for that reason of order.
 

@@ -23,9 +23,7 @@ earlier writes too, and a parked process's log does not say which calls were deq
 
 **Second reader.** A tester ended collected, uncollected and passed-over dequeues by a kill, a pause and a kill, `--replace`, a crash, upgrades and a purge, on SQLite
 and Redis. Those held. But a call that was closed unread lost its message to a kill, since the libraries collected it in order to enqueue it again. They now leave it to the node,
-with `perdure_give_back` (`test_a_kill_returns_a_message_that_was_being_given_back`). Python still enqueues it if a handler raises in the instant between its collecting a result and returning it.
-A kill just then loses it, and no library can prevent that. Python may run a handler after any call, so also after the one that claims the message, or once `dequeue` has
-returned and before its value is stored. A program that must survive that uses `take`.
+with `perdure_give_back` (`test_a_kill_returns_a_message_that_was_being_given_back`). Python's signal handlers were [a bug of their own](bug-handler-at-a-dequeues-return.md).
 Another ran three consumers that mix timed, pipelined and unread dequeues and unread takes through crashes, pauses and upgrades. On SQLite and on Redis, each of 900 messages was given once.
 A third did so with the C++ client, on SQLite: six threads under a timer's signals, with calls that were destroyed or assigned over unread. In two runs, with 20 crashes, pauses
 and checkpoints in all, each of 900 messages was given once.

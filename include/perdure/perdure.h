@@ -88,6 +88,10 @@ int perdure_start(const struct perdure_request* requests, size_t count, int64_t*
 int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* result, void* buffer,
                    size_t buffer_size);
 
+/* Copies the result of a call that has succeeded, and keeps it, so that a message can still be
+ * given back. -ENOMSG if there is no such result, or if it opens a handle. -ERANGE as above. */
+int perdure_peek(int64_t call, struct perdure_result* result, void* buffer, size_t buffer_size);
+
 /* Starts one call and waits for it, which is quicker than those two in turn. If it returns -ERANGE
  * or the result is PERDURE_TIMED_OUT, go on with perdure_finish(result->call, ...). */
 int perdure_call(const struct perdure_request* request, struct perdure_result* result, void* buffer,

@@ -1,11 +1,14 @@
 """Handles, and calls on them, for any kind of server."""
 
+import copy
 import ctypes
 import errno
 import functools
+import itertools
+import operator
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Generic, NamedTuple, Self, TypeVar
 
 from . import _library
@@ -16,6 +19,8 @@ Data = bytes | str
 
 _USUAL_REPLY_BYTES = 4096
 _NUMBER_LIMIT = 2**63
+# It does nothing, and runs no Python code.
+_NOTHING: Callable[[], object] = tuple
 
 
 class CallError(OSError):
@@ -107,6 +112,21 @@ class _Receiver:
                                      len(self._buffer))
         checked(ending)
 
+    def peek(self, number: ctypes.c_int64) -> bool:
+        """Copies a successful result, which the runtime keeps. False if that cannot be done."""
+        while (ending := _library.peek(number, self.result, self._buffer,
+                                       len(self._buffer))) == -errno.ERANGE:
+            self._buffer = ctypes.create_string_buffer(self.result.message.size)
+        return bool(ending == 0)
+
+    def claim(self, number: ctypes.c_int64) -> Iterator[int]:
+        """Takes the result from the runtime when it is unpacked.
+
+        Python runs signals' handlers after a call of C code, but not after an unpacking.
+        """
+        return itertools.starmap(_library.finish,
+                                 [(number, 0, self.result, self._buffer, len(self._buffer))])
+
 
 def _error_of(result: _library.Result) -> CallError:
     return CallError(result.error, result.message.copy().decode(errors="replace"),
@@ -133,7 +153,6 @@ class Call(Generic[T]):
                  may_wait_for_ever: bool = False,
                  give_back: Callable[[T], object] | None = None) -> None:
         self._number = ctypes.c_int64(number)
-        self._is_given = False
         self._decode = decode
         # It must stay open.
         self._handle = handle
@@ -144,7 +163,7 @@ class Call(Generic[T]):
 
     @property
     def in_flight(self) -> bool:
-        return self._number.value > 0 and not self._is_given
+        return self._number.value > 0 and self._on_drop is not _NOTHING
 
     def wait(self, timeout: float | None = None) -> T:
         """The outcome, which is given once.
@@ -157,17 +176,20 @@ class Call(Generic[T]):
         # A handler that raises should find a message still with the runtime.
         self._collect(timeout, self._may_wait_for_ever or self._give_back is not None)
         result = self._receiver.result
-        # No handler runs between the mark and the raise or the return.
+        # No handler runs between the claim or the mark and the raise or the return.
         if result.error != 0:
             # In a variable, the error would keep this call alive in a cycle.
             try:
                 raise _error_of(result)
             except CallError:
-                self._is_given = not result.flags & _library.TIMED_OUT
+                if not result.flags & _library.TIMED_OUT:
+                    self._on_drop = _NOTHING
                 raise
         self._reply = self._reply or _reply_of(result)
         value = self._decode(self._reply)
-        self._reply, self._is_given = None, True
+        if self._give_back is not None:
+            (_,) = self._receiver.claim(self._number)
+        self._reply, self._on_drop = None, _NOTHING
         return value
 
     def wait_or_cancel(self, timeout: float | None) -> T:
@@ -205,7 +227,7 @@ class Call(Generic[T]):
             if self._may_wait_for_ever:
                 self.cancel()
             if self._give_back is not None and _library.give_back(self._number) == 0:
-                self._is_given = True
+                self._on_drop = _NOTHING
                 return
             self._collect(None, False)
         except CallError:
@@ -215,7 +237,9 @@ class Call(Generic[T]):
             if self._receiver.has_outcome():
                 self._discard()
 
-    __del__ = close
+    # What a handler raises in a finalizer is lost, so a call that has ended runs no Python there.
+    _on_drop: Callable[..., object] = close
+    __del__ = property(operator.attrgetter("_on_drop"))
 
     def __enter__(self) -> Self:
         return self
@@ -240,6 +264,8 @@ class Call(Generic[T]):
             while _library.finish(self._number, timeout_ns, None, None, 0) == -errno.EINTR:
                 timeout_ns = 0
             timeout_ns = 0
+        if self._give_back is not None and self._receiver.peek(self._number):
+            return
         self._receiver.receive(functools.partial(_library.finish, self._number, timeout_ns))
 
     def _discard(self) -> None:
@@ -307,8 +333,8 @@ class Handle:
 
     def under(self, lease_token: int) -> "Handle":
         """The same handle, but the server refuses its calls with ENOLCK once the lease ends."""
-        guarded = Handle(-1)
-        guarded._descriptor, guarded._lease_token = self._descriptor, lease_token
+        guarded = copy.copy(self)
+        guarded._lease_token = lease_token
         return guarded
 
     def spare(self, reopen: Callable[[], "Handle"]) -> "Handle":

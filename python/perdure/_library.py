@@ -84,6 +84,7 @@ def _function(name: str, result: Any, *arguments: Any) -> Any:
 attach = _function("attach", c_int, c_char_p)
 start = _function("start", c_int, POINTER(Request), c_size_t, POINTER(c_int64))
 finish = _function("finish", c_int, c_int64, c_int64, POINTER(Result), ctypes.c_void_p, c_size_t)
+peek = _function("peek", c_int, c_int64, POINTER(Result), ctypes.c_void_p, c_size_t)
 call = _function("call", c_int, POINTER(Request), POINTER(Result), ctypes.c_void_p, c_size_t)
 cancel = _function("cancel", c_int, c_int64)
 give_back = _function("give_back", c_int, c_int64)

@@ -63,6 +63,10 @@ int perdure_collect(struct perdure_result* results, size_t capacity, void* buffe
                    (long)buffer_size, deadline_ns, (long)status);
 }
 
+int perdure_peek(int64_t call, struct perdure_result* result, void* buffer, size_t buffer_size) {
+  return (int)trap(PERDURE_SYS_PEEK, call, (long)result, (long)buffer, (long)buffer_size, 0, 0);
+}
+
 int perdure_cancel(int64_t call) { return (int)trap(PERDURE_SYS_CANCEL, call, 0, 0, 0, 0, 0); }
 
 int perdure_give_back(int64_t call) {

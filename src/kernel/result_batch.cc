@@ -77,9 +77,13 @@ perdure_bytes ResultBatch::place(const std::string& bytes) {
   return {reinterpret_cast<const void*>(address), bytes.size()};
 }
 
-Result<> ResultBatch::deliver(Address results) {
+Result<> ResultBatch::show(Address results) const {
   TRY(call_.write_bytes(buffer_, bytes_));
-  TRY(call_.write_array(results, results_));
+  return call_.write_array(results, results_);
+}
+
+Result<> ResultBatch::deliver(Address results) {
+  TRY(show(results));
   Requests& requests = call_.system().requests();
   for (const perdure_result& result : results_) {
     const CallId id(result.call);

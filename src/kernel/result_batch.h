@@ -19,6 +19,8 @@ class ResultBatch {
   [[nodiscard]] bool add(CallId id);
   [[nodiscard]] std::size_t size() const { return results_.size(); }
 
+  /// Writes them to the program, and uses none up.
+  Result<> show(Address results) const;
   Result<> deliver(Address results);
   /// After `add` has failed: ERANGE, having told the program what size of buffer it needs.
   [[nodiscard]] std::unexpected<Error> refuse(CallId id, Address result) const;

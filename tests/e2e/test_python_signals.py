@@ -76,6 +76,41 @@ except Rang: print(tuple(jobs.length()), jobs.try_dequeue().body)
     assert last_words(lone) == "(1, 0) b'invoice'"
 
 
+@pytest.mark.parametrize("way", ["dequeue()", "try_dequeue()", "dequeue(60)", "take()"])
+def test_a_handler_may_raise_wherever_python_runs_one(lone, way):
+    """The handler trips itself again, so it runs at each such point, and raises at one of them.
+    A message that went back under a new ID had left the queue, and a kill would have lost it."""
+    start(lone, f"""
+import _thread, itertools
+trip = map(_thread.interrupt_main, itertools.repeat(signal.SIGUSR2))
+def count_down(*_):
+    global left
+    left -= 1
+    if left == 0: raise Rang
+    if left > 0:
+        for _ in trip: break
+signal.signal(signal.SIGUSR2, count_down)
+jobs.enqueue("first")
+jobs.{way}
+hold()
+for point in itertools.count(1):
+    body = b"%d" % point * 3000
+    sent, got, left = jobs.enqueue(body), None, point
+    try:
+        for _ in trip: break
+        got = jobs.{way}
+    except Rang: pass
+    unused, left = left, -1
+    assert (got is None) == (unused <= 0), f"what was raised at point {{point}} was dropped"
+    got = got or jobs.try_dequeue()
+    assert (got.id, got.body) == (sent, body), f"another message after point {{point}}"
+    if unused > 0: break
+print(point > 30, jobs.length().waiting)
+""")
+    lone.run("kill", "--signal", "USR1", "program")
+    assert last_words(lone) == "True 0"
+
+
 def test_a_message_goes_back_after_its_queue_has_closed(lone):
     start(lone, """
 jobs.enqueue("invoice")

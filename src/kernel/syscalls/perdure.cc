@@ -102,6 +102,21 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
   return 0;
 }
 
+Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buffer,
+               std::size_t buffer_size) {
+  if (call.is_old_emulation()) return fail(ENOSYS);
+  const Requests& requests = call.system().requests();
+  const CallId id{number};
+  if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
+  const outside::Answer* answer =
+      requests.ready().contains(id) ? call.outside().answer(id) : nullptr;
+  if (answer == nullptr || answer->outcome.error() != 0 || answer->opened) return fail(ENOMSG);
+  ResultBatch batch(call, buffer, buffer_size);
+  if (!batch.add(id)) return batch.refuse(id, result);
+  TRY(batch.show(result));
+  return 0;
+}
+
 /// The call's number is kept in the program's result too. After a signal's handler the system call
 /// begins again with no memo, and must not start a second call.
 Result<std::uint64_t> start_once(const Syscall& call, Address request_at, Address result) {
@@ -266,6 +281,7 @@ void add_perdure_calls(Table& table) {
   table.add(PERDURE_SYS_ATTACH_START, "perdure_attach_start", sys_attach_start);
   table.add(PERDURE_SYS_START, "perdure_start", sys_start);
   table.add(PERDURE_SYS_FINISH, "perdure_finish", sys_finish);
+  table.add(PERDURE_SYS_PEEK, "perdure_peek", sys_peek);
   table.add(PERDURE_SYS_CALL, "perdure_call", sys_call);
   table.add(PERDURE_SYS_COLLECT, "perdure_collect", sys_collect);
   table.add(PERDURE_SYS_CANCEL, "perdure_cancel", sys_cancel);

@@ -1,0 +1,24 @@
+# A Python handler that raised as `dequeue` returned could lose the message
+
+**How it showed.** A handler was made to raise at each of the 62 points in a `dequeue` where Python runs one. At 16, the message came back under a new ID.
+It had left the queue, and the library had enqueued it again, so a kill in between would have lost it. At two more the message was
+returned, and the handler's exception was dropped, as it would be for Ctrl-C or a `sys.exit` at SIGTERM.
+
+**Found by.** A tester of the clients, by reading. It had been judged that no library could prevent it.
+
+**Cause.** Collecting a result claims its message, and the library then decoded it in Python code. After that the call's finalizer ran Python code too, and
+Python drops what is raised in a finalizer.
+
+**Fix.** The library reads the result with `perdure_peek`, which claims nothing, and builds the message. The claim is the last step. It is made by unpacking an iterator:
+CPython runs handlers after a call of C code, at a function's start and at a loop's end, but not after an unpacking or a return. So the next handler runs in
+the caller, which has the message by then. A call that has ended has a finalizer of C code.
+
+**Test.** `test_a_handler_may_raise_wherever_python_runs_one`. Its handler trips itself again, so it meets every such point.
+
+**Cost.** One more system call for each take or dequeue in Python. It rests on where CPython runs handlers, and was tried on 3.11 only. A node of release 0.1.0 has no
+`perdure_peek`, and the library then works as before. What the caller's own code drops is lost, as in `work(jobs.dequeue())` if the handler raises at the start of `work`.
+If a second handler raises at the start of the clean-up after the first, the message stays hidden until the process ends.
+
+**Failed attempts.** None. Blocking signals around the claim was rejected: another thread may take the signal, and Python still runs the handler in the main one.
+
+**Second reader.** None yet.
