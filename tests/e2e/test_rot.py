@@ -55,7 +55,7 @@ def test_a_process_resumes_though_every_blob_on_its_node_has_rotted(site):
     site.run("up")
 
     assert site.run("wait", "grower", check=False).returncode == 0
-    eventually(lambda: "fails its checksum" in (home / "log").read_text(), "the damage")
+    eventually(lambda: "is damaged; fetching it" in (home / "log").read_text(), "the repair")
 
 
 def test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes(site):
