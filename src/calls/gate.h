@@ -19,6 +19,7 @@ namespace perdure::calls {
 ///   read's result is committed. Otherwise a replay could make the read again, and see that write.
 /// - Nothing follows a call that may wait, until that is answered. So a server holds at most one
 ///   waiting call for each handle, and needs no credit for it. A close cancels such calls.
+/// - Nothing leaves by a route that a call *bars*, until that call is retired.
 ///
 /// Marks must never decrease. Destroying the gate withdraws the calls in flight, whose successors
 /// in the next life carry the same IDs.
@@ -47,6 +48,13 @@ class Gate {
   [[nodiscard]] bool is_held(const Route* route) const {
     return std::ranges::find(held_, route) != held_.end();
   }
+  /// An admitted call bars its route once it has left, and those ahead of it on its handle are
+  /// retired. It must not wait at its server.
+  void bar_once_out(Rpc& rpc);
+  /// An admitted call, the first on its handle, bars its route now, and passes any other bar.
+  void bar_now(Rpc& rpc);
+  /// A call that bars the route and is at its server, or null.
+  [[nodiscard]] const Rpc* bar_at_server(const Route* route) const;
   /// A server has found this life fenced or diverged, so nothing more may leave.
   void shut() { is_shut_ = true; }
 
@@ -80,6 +88,16 @@ class Gate {
     Rpc* rpc = nullptr;
   };
 
+  struct Bar {
+    const Route* route;
+    /// Null once it is retired. The bar lasts for that turn, in which another may take its place.
+    Rpc* rpc;
+  };
+
+  [[nodiscard]] bool is_barred(const Rpc& rpc) const;
+  void raise_bar(Rpc& rpc);
+  void raise_due_bar(Lane& lane);
+  void lift_bars();
   void wait(const Wait& wait);
   void perform(const Wait& wait);
   void drain(Lane& lane);
@@ -94,6 +112,7 @@ class Gate {
   /// In the order of their causes. There are at most three for each call.
   Fifo<Wait, 3> waits_;
   std::vector<const Route*> held_;
+  std::vector<Bar> bars_;
   Caller caller_;
 
   Client& client_;
@@ -101,6 +120,7 @@ class Gate {
   /// Those whose sender has yet to be told.
   Fifo<Rpc*, 1> cancelled_reads_;
   io::Deferred answer_{loop_, [this] { answer_cancelled_read(); }};
+  io::Deferred lift_{loop_, [this] { lift_bars(); }};
 };
 
 }  // namespace perdure::calls

@@ -63,6 +63,8 @@ struct Rpc {
   bool is_cancelling = false;
   /// The server is to be told of it.
   bool is_cancelled = false;
+  /// It is to bar its route when it leaves.
+  bool will_bar = false;
   /// A write leaves once this is committed.
   Mark causes;
   Route* route = nullptr;

@@ -66,6 +66,33 @@ TEST_F(OutputGate, AWriteLeavesOnlyOnceItsCausesAreCommitted) {
   EXPECT_THAT(released(), ElementsAre(1));
 }
 
+TEST_F(OutputGate, ABarPassesFromAnAbandonedTakeToTheReturnOfItsMessage) {
+  Rpc& take = admit(PERDURE_OP_TAKE_WAIT);
+  gate.bar_once_out(take);
+  admit(PERDURE_OP_TAKE);
+  admit(PERDURE_OP_QUEUE_LENGTH, 0, 2);
+
+  answer(take, 5);
+  Rpc& release = admit(PERDURE_OP_RELEASE, 5, 3);
+  gate.bar_now(release);
+  clock.run_for(1s);
+  gate.on_committed(Mark{5});
+  EXPECT_THAT(released(), ElementsAre(1, 4));
+
+  answer(release, 6);
+  clock.run_for(1s);
+  EXPECT_EQ(released().size(), 4);
+}
+
+TEST_F(OutputGate, ACallBehindAWaiterBarsNothingThatMightWakeThat) {
+  admit(PERDURE_OP_TAKE_WAIT);
+  gate.bar_once_out(admit(PERDURE_OP_TAKE_WAIT));
+
+  admit(PERDURE_OP_ENQUEUE, 0, 2);
+
+  EXPECT_THAT(released(), ElementsAre(1, 3));
+}
+
 TEST_F(OutputGate, AHeldRouteLetsNothingOutUntilItIsReleased) {
   gate.hold(*route);
   admit(PERDURE_OP_APPEND, 5);

@@ -27,6 +27,30 @@ print(job.body, job.deliveries)
     assert lone.run("logs", "program").stdout.split()[1:3] == ["ETIMEDOUT"] * 2
 
 
+@pytest.mark.parametrize("queue", ["jobs", "other"])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_the_next_take_gets_that_message_and_not_the_one_behind_it(lone, queue, crashes):
+    start(lone, f"""
+import contextlib
+other = perdure.Queue.open("queue-0", "jobs")
+jobs.enqueue("first"), jobs.enqueue("second")
+hold()
+with contextlib.suppress(OSError): jobs.take(0.1)
+following = {queue}.start_take()
+with contextlib.suppress(OSError): following.wait(0.1)
+print("waiting", flush=True)
+print(following.wait().body)
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 2)
+        if crashes:
+            lone.kill("node-0")
+    lone.run("up")
+
+    assert last_words(lone) == "b'first'"
+
+
 def test_a_dequeue_ends_and_removes_nothing(lone):
     start(lone, """
 import errno

@@ -117,6 +117,29 @@ def test_a_taken_job_is_back_before_the_new_program_counts_its_queue(lone):
     assert lone.run("logs", "p").stdout.split() == ["v1", "v2", "1", "0"]
 
 
+def test_a_message_that_was_dequeued_after_the_point_is_not_left_behind(lone):
+    code = """
+orders, trucks = (perdure.Queue.open("queue-0", name) for name in ("orders", "trucks"))
+while True:
+    coming = orders.start_dequeue()
+    print("ready")
+    perdure.upgrade_point()
+    order = coming.wait()
+    truck = trucks.start_take()
+    print("loading")
+    truck.wait().ack()
+    print(order.body.decode())
+    perdure.upgrade_point()
+"""
+    start(lone, code)
+    printed(lone, "ready")
+    lone.run("queue", "enqueue", "orders", "shipped")
+    printed(lone, "loading")
+    lone.refusal("upgrade", "p", "--timeout", 1, *python("v2", code))
+    lone.run("queue", "enqueue", "trucks", "truck")
+    printed(lone, "shipped")
+
+
 def test_the_new_program_does_not_find_the_old_ones_lock(lone):
     code = f"""
 import fcntl, struct

@@ -22,6 +22,8 @@ struct CallState {
   bool timed_out = false;
   bool cancelled = false;
   bool forgotten = false;
+  /// The node has made it, to return to its place a message that the program was never given.
+  bool gives_back = false;
   /// Its effect is harmless to repeat, or undone when the process ends.
   bool leaves_no_trace = false;
   /// If it gives back what a dequeue has got: that call.

@@ -65,6 +65,7 @@ void save_call(const Call& call, SavedCall& saved) {
   saved.set_timed_out(call.timed_out);
   saved.set_cancelled(call.cancelled);
   saved.set_forgotten(call.forgotten);
+  saved.set_gives_back(call.gives_back);
   if (call.gathered) saved.set_gathered(*call.gathered);
   if (!call.is_answered) return saved.set_request(call.request);
   if (call.has_message()) saved.set_message_request(call.request);
@@ -116,6 +117,7 @@ CallPtr CallTable::restore(const SavedCall& saved) const {
       .timed_out = saved.timed_out(),
       .cancelled = saved.cancelled(),
       .forgotten = saved.forgotten(),
+      .gives_back = saved.gives_back(),
       .server = saved.target() == SavedCall::SERVER ? &servers_[saved.server()] : nullptr,
       .fingerprint = saved.fingerprint(),
       .allowance = Duration(saved.allowance_ns())};

@@ -40,13 +40,17 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
     positions().note(server.seen);
   }
   for (Call& call : view_.table.unanswered()) {
-    if (call.gathered) continue;
+    if (call.gives_back) start(call);
+  }
+  for (Call& call : view_.table.unanswered()) {
+    if (call.gathered || call.gives_back) continue;
     if (call.target == SavedCall::NETWORK) {
       sockets_.reset(call.id);
       continue;
     }
     start(call);
     if (call.cancelled) cancel(call);
+    if (call.forgotten) on_forgotten(call);
     if (call.allowance > Duration{} && !call.timed_out) start_timeout(call);
   }
 }
@@ -118,6 +122,12 @@ void Dispatcher::send(Call& call) {
   }
   if (call.code != PERDURE_OP_ATTACH) await_farewells(*call.server);
   gate_.admit(call, route, recorder_.mark());
+  if (call.gives_back) gate_.bar_now(call);
+}
+
+void Dispatcher::on_forgotten(Call& call) {
+  const bool may_get_message = call.server != nullptr && (call.is_take() || call.is_dequeue());
+  if (may_get_message && (call.cancelled || !call.may_wait())) gate_.bar_once_out(call);
 }
 
 void Dispatcher::await_farewells(const KnownServer& server) {

@@ -48,6 +48,9 @@ class Dispatcher final : private calls::Sender {
   void start(Call& call);
   void start_timeout(Call& call);
   void cancel(Call& call);
+  /// If the call may get a message that must go back, later calls to its server wait for that. They
+  /// would otherwise miss the message, and get the one behind it.
+  void on_forgotten(Call& call);
   /// Closes the socket that this call opened, if it did.
   void hang_up(CallId id) { sockets_.hang_up(id); }
   /// The call's answer has been recorded, and is about to be applied.

@@ -200,6 +200,7 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
   const HandleId spare = table_->add_handle_like(call);
   CallPtr back = table_->prepare(spare, undoing_of(call));
   back->forgotten = !is_awaited;
+  back->gives_back = back->code != PERDURE_OP_ENQUEUE;
   const CallId id = start(std::move(back));
   close(spare);
   return id;
@@ -247,12 +248,14 @@ void LoggedCalls::cancel(CallId id) {
 void LoggedCalls::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
+  if (call->has_message() && call->is_dequeue()) upgrade_point_.on_message_dequeued();
   if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
   call->forgotten = true;
   if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
   if (call->is_answered) return table_->erase(id);
   // It might never end, or take a message that nobody will read.
   if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
+  if (live()) dispatcher_->on_forgotten(*call);
 }
 
 // A process that is killed with no life has only its log to tell of this.

@@ -81,7 +81,11 @@ Timeouts::Lanes Timeouts::lanes() const {
 
 Instant Timeouts::last_delayed(const Call& call, Survey& survey) const {
   if (!survey.lanes) survey.lanes = lanes();
-  const auto found = survey.lanes->find(call.handle);
+  auto found = survey.lanes->find(call.handle);
+  if (const calls::Rpc* bar = gate_.bar_at_server(call.route);
+      bar && found == survey.lanes->end()) {
+    found = survey.lanes->find(bar->handle);
+  }
   // With nothing out on its handle, the gate can only be waiting for a commit.
   if (found == survey.lanes->end()) return survey.now;
   const Lane& lane = found->second;

@@ -42,6 +42,8 @@ class UpgradePoint {
   void on_change();
   [[nodiscard]] bool is_on_trial() const { return is_on_trial_; }
   void on_message_taken() { is_idle_since_point_ = false; }
+  /// The program has been given it, so it is nowhere else. The dequeue may be older than the point.
+  void on_message_dequeued() { is_idle_since_point_ = stands_at_point_ = false; }
 
   /// Another program could take its place, once its writes are answered. `is_waiting` counts a wait
   /// for a message to take, if the program has changed nothing since its upgrade point.
