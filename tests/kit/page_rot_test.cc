@@ -93,6 +93,26 @@ TEST_F(PageRot, OneFlippedBitIsPutRight) {
   }
 }
 
+TEST_F(PageRot, SoIsOneInTheFilesHeader) {
+  add_notes(4, 1500);
+  const std::string truth = notes_in(file).value();
+  const std::string sound = read_file(file).value();
+
+  for (std::size_t bit = 0; bit < 100 * 8; ++bit) {
+    SCOPED_TRACE(fmt::format("bit {} of byte {}", bit % 8, bit / 8));
+    flip(file, bit / 8, static_cast<char>(1 << bit % 8));
+    EXPECT_TRUE(notes_in(file).value_or("") == truth);
+    if (const auto database = Database::open(file, Database::Mode::read_write)) {
+      (*database)->check_pages();
+      (*database)->script("BEGIN; DELETE FROM notes; ROLLBACK");
+      EXPECT_TRUE((*database)->status());
+    } else {
+      ADD_FAILURE() << database.error().message;
+    }
+    ASSERT_TRUE(write_at(open_file(file, O_WRONLY)->get(), 0, sound));
+  }
+}
+
 TEST_F(PageRot, NoDamagedByteChangesARow) {
   add_notes(4, 1500);
   const std::string truth = notes_in(file).value();

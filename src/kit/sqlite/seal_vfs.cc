@@ -22,7 +22,11 @@ using Methods = sqlite3_io_methods;
 
 // These are from SQLite's file format.
 constexpr int header_bytes = 100;
+constexpr int write_version_at = 18;
+constexpr int read_version_at = 19;
 constexpr int reserved_bytes_at = 20;
+constexpr int change_count_at = 24;
+constexpr int size_valid_for_at = 92;
 constexpr int frame_header_bytes = 24;
 /// The header's counters and versions, which a backup rewrites.
 constexpr std::array<std::pair<int, int>, 4> unsealed_ranges{{{18, 2}, {24, 4}, {40, 4}, {92, 8}}};
@@ -76,6 +80,21 @@ struct Page {
 
   /// Of a first page.
   [[nodiscard]] bool has_seal() const { return body[reserved_bytes_at] != 0 && checksum[0] != 0; }
+
+  /// Of a first page: puts right a flipped bit that hides the seal, or that the seal leaves out.
+  void mend_header() {
+    if (body[reserved_bytes_at] == 0) {
+      body[reserved_bytes_at] = seal_bytes;
+      if (!passes_as(1)) body[reserved_bytes_at] = 0;
+    }
+    if (!has_seal()) return;
+    // The two are 1 and 1, or 2 and 2.
+    const auto is_version = [&](int at) { return body[at] == 1 || body[at] == 2; };
+    if (!is_version(write_version_at)) body[write_version_at] = body[read_version_at];
+    if (!is_version(read_version_at)) body[read_version_at] = body[write_version_at];
+    // Unless these agree, SQLite takes the file's spare room for pages.
+    std::copy_n(&body[change_count_at], 4, &body[size_valid_for_at]);
+  }
 };
 static_assert(sizeof(Page) == sealed_page_bytes);
 
@@ -97,8 +116,10 @@ class alignas(8) File : public sqlite3_file {
       const auto number = number_in_frame(offset);
       return number ? check(bytes, *number) : SQLITE_IOERR_READ;
     }
-    // The header is read with no lock, and again as part of its page.
-    if (offset + size <= header_bytes) return code;
+    if (offset + size <= header_bytes) {
+      mend_header_fields(bytes, size, offset);
+      return code;
+    }
     const Offset start = offset - offset % sealed_page_bytes;
     int checked = SQLITE_OK;
     if (offset == start && size >= sealed_page_bytes) {
@@ -142,10 +163,24 @@ class alignas(8) File : public sqlite3_file {
     return number_in(number.data());
   }
 
+  /// The header is read with no lock, and the log may replace its page. So damage is no error yet.
+  void mend_header_fields(void* bytes, int size, Offset offset) {
+    Page page;
+    if (get(&page, sizeof page, 0) != SQLITE_OK) return;
+    page.mend_header();
+    if (page.has_seal() && (page.passes_as(1) || page.mend(1))) {
+      std::memcpy(bytes, &page.body[offset], size);
+    }
+  }
+
   int check(void* bytes, std::uint32_t number) {
     Page page = Page::of(bytes);
     // SQLite reads it before any other, whenever the database may have changed.
-    if (number == 1) main_->is_sealed_ = page.has_seal();
+    if (number == 1) {
+      page.mend_header();
+      std::memcpy(bytes, &page, header_bytes);
+      main_->is_sealed_ = page.has_seal();
+    }
     if (!is_sealed() || page.passes_as(number)) return SQLITE_OK;
     if (!page.mend(number)) return SQLITE_IOERR_DATA;
     std::memcpy(bytes, &page, sizeof page);
