@@ -5,7 +5,10 @@
 #include <deque>
 
 #include "names/protocol.h"
+#include "names/registrar.h"
+#include "names/replica/replica.h"
 #include "sim/machine.h"
+#include "tests/control/memory_store.h"
 
 namespace perdure::names {
 namespace {
@@ -99,15 +102,58 @@ struct Asker {
   std::vector<Hold> questions;
 };
 
+const io::Address replica_address{"names", 1};
+constexpr VolumeId volume{1, 1};
+
+/// It has admitted the first incarnation of "ledger-0".
+struct WholeReplica {
+  WholeReplica(sim::Machine& machine, const Witnesses::Options& witnesses)
+      : port(machine.network().listen(replica_address).value()),
+        control(machine.loop(), data),
+        replica(machine.loop(), machine.network(), *port, control,
+                {.cached = cached(), .witnesses = witnesses}) {}
+
+  static Cached cached() {
+    Entry entry;
+    entry.set_name("ledger-0");
+    entry.set_volume(volume.bytes());
+    entry.set_binding(1);
+    entry.mutable_position()->set_incarnation(1);
+    return {.entries = {entry}, .save = [](const auto&) { return Result<>(); }};
+  }
+
+  testing::ControlData data;
+  std::unique_ptr<io::Port> port;
+  testing::MemoryStore control;
+  Replica replica;
+};
+
+/// The second incarnation, from a copy that was made at commit 9.
+struct Copy {
+  explicit Copy(sim::Machine& machine)
+      : registrar(
+            register_server(machine.loop(), machine.network(), {replica_address},
+                            {"ledger-0", "ledger", volume, 2, 2, {machine.host(), 7}},
+                            {.commit = [] { return 9; },
+                             .on_lineage = [](const Position& at) { return at.commit() <= 9; },
+                             .on_accepted = [this] { is_accepted = true; },
+                             .on_refused = [this](const Error&) { is_refused = true; }})) {}
+
+  bool is_accepted = false;
+  bool is_refused = false;
+  std::unique_ptr<Registrar> registrar;
+};
+
 class Inquiries : public ::testing::Test {
  protected:
-  void begin() {
+  void begin() { asker = &replica.start<Asker>(add_nodes()); }
+  Witnesses::Options add_nodes() {
     Witnesses::Options options{.shard_count = plan.nodes * shards_per_node};
     for (std::uint64_t node = 0; node < plan.nodes; ++node) {
       nodes.emplace_back(world, address_of(node).host);
       if (!plan.added.contains(node)) options.nodes[NodeId{node}] = address_of(node);
     }
-    asker = &replica.start<Asker>(options);
+    return options;
   }
   void start(std::uint64_t node, bool is_upgraded = true) {
     nodes[node].start<FakeNode>(node, plan, is_upgraded);
@@ -116,9 +162,9 @@ class Inquiries : public ::testing::Test {
     Entry server;
     server.set_name(fmt::format("server-{}", asker->questions.size()));
     asker->questions.push_back(asker->witnesses.ask(
-        server,
-        {.on_highest = [this](const Position& highest) { told.push_back(highest.commit()); },
-         .on_waiting = [this](const std::string& why) { reason = why; }}));
+        server, {.on_highest = [this](const Position& highest,
+                                      auto...) { told.push_back(highest.commit()); },
+                 .on_waiting = [this](const std::string& why) { reason = why; }}));
   }
   bool await_all() {
     return world.clock.run_until([&] { return told.size() == asker->questions.size(); }, 10s);
@@ -200,6 +246,66 @@ TEST_F(Inquiries, NorDoesAnOnlyMemberThatIsUnproven) {
   plan.are_proven = true;
 
   EXPECT_TRUE(await_all());
+}
+
+// As when site.toml lists only a node that has since been retired and emptied.
+TEST_F(Inquiries, NorDoNodesThatHoldNoShardAtAll) {
+  plan.members = 0;
+  begin();
+  for (const int node : {0, 1, 2, 3}) start(node);
+  ask();
+  ASSERT_FALSE(await_all());
+  EXPECT_THAT(reason, HasSubstr("site.toml"));
+
+  plan.members = 4;
+
+  EXPECT_TRUE(await_all());
+}
+
+// By then the nodes have gone back to the original.
+TEST_F(Inquiries, NorDoAnswersFromBeforeAStallOfTheReplica) {
+  begin();
+  for (const int node : {0, 1, 2, 3}) start(node);
+  ask();
+  ASSERT_TRUE(world.clock.run_until([&] { return plan.inquiries.size() == 4; }, 1s));
+
+  replica.loop().pause(4s);
+  plan.commits[0] = 10;
+
+  ASSERT_TRUE(await_all());
+  EXPECT_EQ(told[0], 10);
+}
+
+TEST_F(Inquiries, ButNodesThatAreAlwaysSlowSuffice) {
+  begin();
+  for (const int node : {0, 1, 2, 3}) {
+    start(node);
+    world.fabric.delay(replica.host(), nodes[node].host(), 700ms);
+  }
+  ask();
+
+  EXPECT_TRUE(await_all());
+}
+
+TEST_F(Inquiries, ACopyThatStallsBeforeItVouchesMustHaveWhatTheOriginalDidMeanwhile) {
+  replica.start<WholeReplica>(add_nodes());
+  for (const int node : {0, 1, 2, 3}) start(node);
+  for (const bool has_original_gone_on : {true, false}) {
+    plan.commits[0] = 9;
+    plan.inquiries.clear();
+    sim::Machine machine(world, has_original_gone_on ? "old-copy" : "good-copy");
+    const Copy& copy = machine.start<Copy>();
+    ASSERT_TRUE(world.clock.run_until([&] { return !plan.inquiries.empty(); }, 1s));
+
+    machine.loop().pause(4s);
+    world.clock.run_for(3500ms);
+    if (has_original_gone_on) plan.commits[0] = 10;
+    world.clock.run_for(1s);
+
+    ASSERT_EQ(copy.is_refused, has_original_gone_on);
+    EXPECT_NE(copy.is_accepted, has_original_gone_on);
+    machine.kill();
+  }
 }
 
 TEST_F(Inquiries, AnotherSitesDiskCountsAsANodeThatIsAway) {

@@ -29,6 +29,7 @@ void Census::resize(std::uint64_t shard_count) {
 void Census::add(NodeId node, const Inquiry& inquiry, const Testimony& testimony) {
   if (testimony.seen_size() != inquiry.servers_size()) return;
   heard_.insert(node);
+  has_any_replica_ |= testimony.replicas_size() > 0;
   for (int place = 0; place < testimony.seen_size(); ++place) {
     const Position& seen = testimony.seen(place);
     if (seen.incarnation() == 0) continue;
@@ -61,6 +62,10 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
       gap = judge(shard, answers);
     } else if (!terms.all_heard && terms.unable.empty()) {
       gap = {.shard = shard, .lacks_answers = true, .reason = "none of its nodes has answered"};
+    } else if (!has_any_replica_ && terms.unable.empty()) {
+      gap = {.shard = shard,
+             .lacks_answers = true,
+             .reason = "no node in the name service's site.toml holds any shard"};
     }
     // More of a shard that is excused may be heard, so it stays open.
     next = gap || (answers.empty() && !terms.all_heard) ? std::next(next) : open_.erase(next);

@@ -56,6 +56,8 @@ class Census {
 
   std::uint64_t shard_count_ = 0;
   bool is_count_stored_ = false;
+  /// Otherwise the nodes that have answered may all be retired ones, which know of no others.
+  bool has_any_replica_ = false;
   /// The shards that may have more to say.
   std::map<ShardId, Answers> open_;
   std::set<NodeId> heard_;

@@ -39,6 +39,8 @@ class Registry {
     std::vector<Position> vouched;
     /// The highest that any shard has seen, once that is known.
     std::optional<Position> witnessed;
+    /// After this the nodes may have gone back to an earlier incarnation.
+    Instant witnessed_until;
     Hold inquiry;
     /// The control store has been read since it announced itself.
     bool binding_is_fresh = false;

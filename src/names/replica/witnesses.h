@@ -23,8 +23,9 @@ class Witnesses {
   };
   /// Neither is called inside `ask`. They may drop any Hold.
   struct Events {
-    /// No shard has seen a later position of an earlier incarnation, or ever will.
-    std::function<void(const Position& highest)> on_highest;
+    /// No shard has seen a later position of an earlier incarnation, or ever will if the server is
+    /// admitted by `good_until`. Soon after that the nodes go back to the earlier one.
+    std::function<void(const Position& highest, Instant good_until)> on_highest;
     /// Now and then, once it takes long.
     std::function<void(const std::string& reason)> on_waiting;
   };
@@ -42,6 +43,8 @@ class Witnesses {
     Inquiry::Server server;
     Events events;
     bool is_open = true;
+    /// By the round's earlier censuses.
+    Position highest;
   };
   using Questions = std::vector<std::shared_ptr<Question>>;
 
@@ -49,6 +52,10 @@ class Witnesses {
     Questions questions;
     Census census;
     Instant began;
+    /// How long after `census_began` its answers count.
+    Duration shelf_life;
+    Instant census_began = began;
+    bool is_recount = false;
     /// The nodes that owe an answer, and to what.
     std::map<NodeId, std::shared_ptr<const Inquiry>> asked;
     std::vector<Census::Gap> gaps;
@@ -67,6 +74,10 @@ class Witnesses {
 
   void begin_round_soon();
   void begin_round();
+  void ask_all(Round& round);
+  /// Asks afresh, as the answers so far are too old for a verdict.
+  void recount(Round& round);
+  [[nodiscard]] static Position highest_of(const Round& round, const Question& question);
   void dial(NodeId id);
   [[nodiscard]] std::shared_ptr<const Inquiry> compose(const Round& round);
   void send(Round& round, const std::set<NodeId>& nodes);
