@@ -93,7 +93,8 @@ void Examiner::ask_stores(bool is_second_look) {
 
 void Examiner::ask_servers() {
   has_asked_servers_ = true;
-  knew_names_ = table_->complete();
+  // A replica that cannot read the control store still gives the table that it has saved.
+  knew_names_ = table_->complete() || !registered_.empty();
   names_deadline_ = {};
   const auto ask_server = [&](const std::string& name, Kind kind, Result<io::Address> address) {
     const names::Entry* entry = table_->find(name);
@@ -101,8 +102,10 @@ void Examiner::ask_servers() {
     if (!address || address->port != 0) return ask(name, kind, std::move(address));
     if (entry != nullptr) address = io::Address::parse(entry->address());
     if (address && address->port != 0) return ask(name, kind, std::move(address));
-    // Without the name service nothing is known of it.
-    if (knew_names_) ask(name, kind, fail(ENOTCONN, "it is not running"));
+    if (entry != nullptr || table_->complete()) {
+      return ask(name, kind, fail(ENOTCONN, "it is not running"));
+    }
+    knew_names_ = false;
   };
   std::set<std::string> unlisted = registered_;
   for (const site::Part& part : site_.parts) {

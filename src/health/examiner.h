@@ -60,7 +60,7 @@ class Examiner {
   std::set<std::size_t> awaited_;
   std::optional<coordinator::Survey> stores_;
   bool has_asked_servers_ = false;
-  /// Whether the table was complete when they were asked.
+  /// Whether the table had a word on each of them.
   bool knew_names_ = false;
   Hold names_deadline_;
   Hold etcd_deadline_;

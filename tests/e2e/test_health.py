@@ -71,12 +71,23 @@ def test_a_retired_server_is_not_down(site, expect):
 
 
 def test_a_names_replica_without_its_table_does_not_hide_a_stopped_server(lone):
-    lone.kill("ledger-0", "names-0")
-    (lone.dir / "names-0/cache").unlink(missing_ok=True)
+    lone.kill("ledger-0", "names-0", "node-0")
+    for table in ("names-0/cache", "node-0/names"):
+        (lone.dir / table).unlink(missing_ok=True)
     (lone.dir / "control/bindings/ledger-0.item").write_text("junk")
-    lone.run("up", "--only", "names-0")
+    lone.run("up", "--only", "names-0", "--only", "node-0")
 
     assert ("names-down", "names-0") in pairs(lone.json("status")["problems"])
+
+
+def test_a_restart_without_the_control_store_still_tells_which_servers_run(lone):
+    lone.run("down")
+    (lone.dir / "control/bindings/ledger-0.item").write_text("junk")
+
+    lone.run("up", "--except", "queue-0")
+
+    problems = pairs(lone.json("status")["problems"])
+    assert ("server-down", "queue-0") in problems and ("names-down", "names-0") not in problems
 
 
 def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expect):
