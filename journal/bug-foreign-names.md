@@ -16,10 +16,20 @@ changes, scripts with the same steps failed before and passed after.
 
 **Cost.** One more file in a folder, and one for each key beside the key file. After an upgrade from 0.1.0, a part asks the control store for up to 3 s, at each start until one has reached it. That was 15 s at first, which a second reader found to hold up a start without etcd.
 
-**Still open.** A foreign table is believed if the control store stays away or is empty, or if the other site has the same key, which `tests/known_issues/same-key-foreign-names-believed.sh` shows.
-To ask the control store at every start would make each restart wait for it.
+**A second fix.** A table was still believed if the other site had the same key, or if the control store stayed away. `last-key` now has the folder's machine and path too. A folder from
+another place is checked whatever its key. If it cannot be, a node deletes its table, and a replica does not start. The `same-key` case of the first test, and
+`test_nor_while_the_control_store_cannot_be_read`, failed without that. It costs a replica whose folder has been moved its first start, unless etcd answers within 15 s.
 
-**Failed attempts.** None was tried. To drop every table from under another key would make a whole site forget its names when it is rotated while stopped.
+**Still open.** A foreign table is believed if the control store has no bindings, which `tests/known_issues/foreign-names-fill-an-empty-etcd.sh` shows. By reading, so is one of release 0.1.0
+while etcd is away, and one that an earlier site left in the same place under the same key.
+
+**Failed attempts.** None was built, but these were worked through:
+
+| Way | Why not |
+|---|---|
+| Ask the control store at every start | Each restart would wait for etcd |
+| Drop every table that cannot be checked | A site that moves to new machines with a fresh etcd looks the same to each part, and would lose its only record of the bindings |
+| With no bindings, compare with the other parts' tables | They make the same check before they listen, so a site that has moved would wait for itself |
 
 **Second reader.** Rotated the key three times on three nodes, with restarts between. No table was dropped. Found that
 `last-key` is written only at a start: after a rotation, every restart of a node took 15 s for as long as etcd had no quorum,

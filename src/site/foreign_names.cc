@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
+#include "base/hash.h"
 #include "names/bindings.h"
 #include "names/cache.h"
 
@@ -14,13 +16,25 @@ namespace {
 
 using Entries = std::vector<names::Entry>;
 
-/// Enough for etcd to start beside this part. No restart may depend on it.
+/// Enough for etcd to start beside this part. No restart in place may depend on it.
 constexpr Duration control_patience = 15s;
 /// A folder with no mark is nearly always the site's own, from release 0.1.0.
 constexpr Duration unmarked_patience = 3s;
 
 bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
+
+/// Two sites may share a key, but not a folder on one machine.
+std::string place_of(const Part& part) {
+  std::error_code ignored;
+  const Path folder = std::filesystem::canonical(part.dir(), ignored);
+  return fmt::format("{:x}", hash64(read_file("/etc/machine-id").value_or("") + folder.native()));
+}
+
+/// A part must start on a full disk.
+void write_mark(const Path& mark, const std::string& key_id, const std::string& place) {
+  std::ignore = replace_file(mark, fmt::format("{} {}", key_id, place));
+}
 
 bool was_used(const Site& site, const std::string& id) {
   return !id.empty() && std::ranges::all_of(id, ::isxdigit) &&
@@ -45,10 +59,11 @@ std::set<std::string> volumes_in(const Entries& entries) {
 
 Result<Entries> read_bindings(const Context& context, Duration patience) {
   const auto control = context.control_store();
+  const bool has_etcd = !context.site.addresses_of(Kind::etcd).empty();
   for (const Instant deadline = context.loop->now() + patience;; context.run_for(100ms)) {
     auto bindings = context.wait_for<Entries>(
         [&](auto done) { names::list_bindings(*control, std::move(done)); });
-    if (bindings || context.loop->now() >= deadline) return bindings;
+    if (bindings || !has_etcd || context.loop->now() >= deadline) return bindings;
   }
 }
 
@@ -65,40 +80,53 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   if (!has_names(part)) return {};
   const Path mark = mark_of(part);
   const net::KeyIds keys = context.keys.held().ids();
-  const std::string last = read_file(mark).value_or("");
+  const std::string place = place_of(part);
+  std::string last;
+  std::string last_place;
+  std::istringstream(read_file(mark).value_or("")) >> last >> last_place;
   note_use(used_keys_of(context.site), keys.in_use);
-  if (last == keys.in_use) return {};
+  if (last == keys.in_use && last_place == place) return {};
 
   const Path file =
       part.dir() / (part.kind == Kind::node ? names::node_cache_name : names::replica_cache_name);
   const Entries table = TRY(names::open_cache(file)).entries;
-  const bool is_ours = !last.empty() && (keys.holds(last) || was_used(context.site, last));
+  const bool has_moved = !last_place.empty() && last_place != place;
+  const bool is_ours =
+      !last.empty() && !has_moved && (keys.holds(last) || was_used(context.site, last));
   if (!is_ours && !table.empty()) {
     const Result<Entries> bindings =
         read_bindings(context, last.empty() ? unmarked_patience : control_patience);
     if (!bindings) {
-      spdlog::warn("{} may be another site's, and cannot be checked: {}", file.string(),
-                   bindings.error().message);
-      return {};
+      const std::string doubt = fmt::format("{} may be another site's, and cannot be checked: {}",
+                                            file.string(), bindings.error().message);
+      // A node's table is only a copy, but a replica's may be the last record of the bindings.
+      if (has_moved && part.kind == Kind::names) {
+        return fail(EAGAIN,
+                    "{}. The folder has come from elsewhere, so start {} again once the control "
+                    "store is up",
+                    doubt, part.name);
+      }
+      spdlog::warn("{}", doubt);
+      if (!has_moved) return {};
     }
-    if (is_foreign(table, *bindings)) {
-      spdlog::error("{} is another site's table of names; learning this site's", file.string());
+    if (!bindings || is_foreign(table, *bindings)) {
+      spdlog::error("{} is not known to be this site's table of names; learning that",
+                    file.string());
       if (::unlink(file.c_str()) != 0) return fail_errno("cannot remove {}", file.string());
       TRY(sync_folder(part.dir()));
     }
   }
-  // A part must start on a full disk.
-  std::ignore = replace_file(mark, keys.in_use);
+  write_mark(mark, keys.in_use, place);
   return {};
 }
 
 Hold follow_keys(const Context& context, const Part& part) {
   if (!has_names(part)) return {};
-  return context.keys.watch(
-      [keys = context.keys, mark = mark_of(part), used = used_keys_of(context.site)] {
-        note_use(used, keys.held().ids().in_use);
-        std::ignore = replace_file(mark, keys.held().ids().in_use);
-      });
+  return context.keys.watch([keys = context.keys, mark = mark_of(part), place = place_of(part),
+                             used = used_keys_of(context.site)] {
+    note_use(used, keys.held().ids().in_use);
+    write_mark(mark, keys.held().ids().in_use, place);
+  });
 }
 
 }  // namespace perdure::site

@@ -10,9 +10,9 @@ namespace perdure::site {
 /// Deletes a node's or a names replica's saved table if it is another site's, since a table that is
 /// merged once spreads for good. Call it before the part listens.
 ///
-/// The file `last-key` names the key that the folder last ran under. Only if it is missing, or
-/// this machine's key file has never held that key, is the control store asked, and a table that
-/// shares no volume with its bindings goes.
+/// The file `last-key` names the key that the folder last ran under, and where. Only if it is
+/// missing, names another place, or a key that this machine has never held, is the control store
+/// asked, and a table that shares no volume with its bindings goes.
 Result<> drop_foreign_names(const Context& context, const Part& part);
 
 /// Keeps that file current through a rotation.

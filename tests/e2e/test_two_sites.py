@@ -109,8 +109,7 @@ def test_a_folder_of_another_site_serves_only_after_a_rebind(make_site):
     assert read(second, "ledger-0", "one") == "1"
 
 
-@pytest.mark.parametrize("is_marked", [True, False], ids=["marked", "as-in-0.1.0"])
-def test_another_sites_table_of_names_is_not_believed(make_site, is_marked):
+def site_with_foreign_names(make_site, has_same_key=False):
     first, second = make_site().up(nodes=1), make_site().up(nodes=1)
     write(second, "ledger-0", "one")
     second.run("down")
@@ -119,12 +118,33 @@ def test_another_sites_table_of_names_is_not_believed(make_site, is_marked):
     first.run("down")
     shutil.rmtree(second.dir / "names-0")
     shutil.copytree(first.dir / "names-0", second.dir / "names-0")
-    if not is_marked:
-        (second.dir / "names-0/last-key").unlink()
+    if has_same_key:
+        shutil.copy(first.dir / "key", second.dir)
+    return second
 
-    second.run("up")
 
-    assert read(second, "ledger-0", "one") == "1"
+@pytest.mark.parametrize("kind", ["marked", "as-in-0.1.0", "same-key"])
+def test_another_sites_table_of_names_is_not_believed(make_site, kind):
+    site = site_with_foreign_names(make_site, has_same_key=kind == "same-key")
+    if kind == "as-in-0.1.0":
+        (site.dir / "names-0/last-key").unlink()
+
+    site.run("up")
+
+    assert read(site, "ledger-0", "one") == "1"
+
+
+def test_nor_while_the_control_store_cannot_be_read(make_site):
+    site = site_with_foreign_names(make_site)
+    binding = site.dir / "control/bindings/queue-0.item"
+    sound = binding.read_bytes()
+    binding.write_text("junk")
+    assert "cannot be checked" in site.refusal("up")
+
+    binding.write_bytes(sound)
+    site.run("up")
+
+    assert read(site, "ledger-0", "one") == "1"
 
 
 def test_a_part_that_takes_a_new_key_does_not_doubt_its_names_afterwards(lone):
