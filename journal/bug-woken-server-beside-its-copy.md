@@ -3,31 +3,38 @@
 **How it showed.** A node crashed and its ledger hung. The ledger's folder was copied to another machine and admitted there. With the name service down, the
 original woke and the node restarted. Two processes each moved the account's only 100 cents, and both were confirmed.
 
+After the first attempt below, a running node still did so. On a real site of four, packets were dropped between a shard's owner and the name service, and
+so were new connections to nodes. The copy was admitted, the original woke, a process paid there, and a command paid the same 100 cents on the copy.
+
 **Found by.** A tester of the store and the servers.
 
-**Cause.** A node that had missed the admission could learn of it only from the name service. It went by its saved table.
+**Cause.** An admission needs answers from only two of a shard's four members, and they kept it to themselves, in memory. An owner that had not been asked went by its old table.
 
-**Fix.** While no replica answers, a node asks up to nine nodes for their tables, about each second, and takes what follows on its own entries. After a restart
-its table stands in only once most of those have answered.
+**Fix.** A node that is asked keeps a [fence](../docs/design/old-copies.md#fences) on its disk before it answers, and sends it to its peers ahead of any later vote or
+acknowledgement. A write leaves only after a commit, and every quorum has a member that answered. So an owner has the fence before it can send a write.
 
-**Test.** `MissedReplacement`, whose first two tests failed without the fix.
+The plan had been for members to refuse a record that holds a reply of an earlier incarnation. That comes after the original has done the write. And the members that were not asked
+would take the record, so the next owner could adopt a tail that it can neither commit nor drop.
 
-**Cost.** With the name service down, a restarted node reaches no server until most of the nodes that it asks are up, and nodes keep sending each other their tables.
+**Test.** `ReplacedServer` and `AmidFaultsNoWriteIsExposedThatOnlyTheOriginalOfAnAdmittedCopyHas`, in the simulator. Eight of the first ten failed without the fix, the seeded one
+on 5 of its first 20 seeds. The other two guard plain use. The real site above paid twice without the fix, and once with it. The model's `fence_before_ack` and `keep_fence` each break
+`exposed_write_is_served` when removed. No test covers the wait of a change of members for a save.
 
-**Still open.** An admission is in no shard's log, so this narrows the fault and does not rule it out. A running node that owns a shard, and is cut off from every replica
-but not from the original, may call that until it has next heard from the others. That was not reproduced.
+**Cost.** A server's restart waits for one small file to be synced on the nodes that answer. Each node sends each peer about 40 bytes for it, twice, and as much for every
+server that has restarted at the start of a session. After a copy is refused, owners that were not asked also stay away from the original for 3 s.
 
-It needs a copy that is admitted while its original can still run, and a write within about a second of that, or of the node's return from a partition.
+**Still open,** all by reading:
 
-Asking other nodes was the attempt, and it cannot close that second. The original cannot tell that it has been replaced from the name service being down, when it must serve. Nor can the
-node. So the only sure ways are these, and neither was built:
+- A read waits for no commit, so an owner that is cut off from all who know may read from the original until it resigns.
+- If only two members have the fence, one of them loses its disk and the other stays away, the rest do not know of it. To ask for a third would hold back
+  every server that restarts while two nodes of a shard are down.
+- A fence lapses after 3 s unless some node that has it hears of the admission, since a refused copy must not stop the original for good.
 
-| Way | Why not |
-|---|---|
-| Admit no server until each shard's owner has answered | One owner that is cut off from the name service would hold back every server that restarts. And a later owner could still have missed it |
-| Have a shard's members keep each admission on disk, and refuse a record with a reply of an earlier incarnation | Sound, since an admission hears from a member of every quorum. It changes the store's protocol and format |
+**Failed attempts.**
 
-**Failed attempts.** None.
+- While no replica answers, a node asks up to nine nodes for their tables, and after a restart waits for most (`MissedReplacement`). That stays, since it is how a node finds the copy.
+  But it left a second in which a running node had not heard, and longer if it could open no connection.
+- At first every fence lapsed. An owner that heard a name replica which had missed the admission went back to the original after 3 s. So a fence is marked once it is seen admitted.
 
-**Second reader.** A tester restarted all nodes with the name service down: sites of one, two and three nodes, and sites of four and five with one node away.
-Their programs wrote to a mount again within 3 s. A replaced server was not tried.
+**Second reader.** Of the first attempt: a tester restarted all nodes with the name service down, on sites of one, two and three nodes, and of four and five with one node away.
+Their programs wrote to a mount again within 3 s. The fences have had none yet.

@@ -3,7 +3,7 @@
  * replicas is the witness. docs/design/old-copies.md has the rules.
  *
  * Bounds: COMMAND is 1 if a command makes the write, and 0 if a process does. OLD_DISK is 1 if one
- * replica's disk may be old as well.
+ * replica's disk may be old as well. BESIDE is 1 if the original runs on beside the copy.
  */
 
 #include "checking.pml"
@@ -18,7 +18,9 @@ mtype = {
   wait_while_writing,  /* with no owner, a write that has no reply in the log holds the server back */
   outlast_process,     /* the position stays in the log when the process has gone */
   save_before_success, /* a command has its position committed */
-  confirm_after_save   /* and then hears from a server that has the write */
+  confirm_after_save,  /* and then hears from a server that has the write */
+  fence_before_ack,    /* an owner hears of a replica's fence before it counts that replica */
+  keep_fence           /* a replica that has answered has its fence on its disk */
 };
 
 hidden byte exposed_write_is_served;
@@ -38,6 +40,8 @@ byte promise[REPLICAS] = 1;
 byte ballot_of[REPLICAS] = 1;
 byte log_of[REPLICAS];
 byte old = NOBODY;
+/* Its node calls the original no more. */
+bool fenced[REPLICAS];
 
 /* By ballot. An owner may not know that it has been replaced. */
 byte owner[3] = NOBODY;
@@ -75,6 +79,10 @@ inline count_acknowledgements(b) {
 }
 
 inline follow(r, b) {
+  if
+  :: fenced[r] && keeps(fence_before_ack) -> fenced[owner[b]] = true; reply_on_its_way[b] = false
+  :: else
+  fi;
   promise[r] = b;
   ballot_of[r] = b;
   log_of[r] = written[b];
@@ -98,6 +106,7 @@ inline elect(r, absent) {
 
 inline testify(r) {
   answer[r] = rank(ballot_of[r], log_of[r]);
+  fenced[r] = BESIDE;
   old_has_answered = old_has_answered || r == old;
   best = log_of[r];
   each(i, 1, 2) {
@@ -126,24 +135,28 @@ inline judge() {
        (copy_has_write || !position_is_told))
 }
 
+#define copy_runs (copy_is_taken && (BESIDE || !server_runs))
+#define calls_original(b) (server_runs && !fenced[owner[b]])
 #define may_follow(r, b) (owner[b] != NOBODY && promise[r] <= b && r != old)
 #define may_stand(r, absent) (owner[2] == NOBODY && r != absent && (old == NOBODY || old == absent))
 
 #define ballot_steps(b) \
   :: d_step { !COMMAND && owned[b] && written[b] == EMPTY -> written[b] = WRITING } \
-  :: d_step { !COMMAND && committed[b] == WRITING && server_runs -> \
+  :: d_step { !COMMAND && committed[b] == WRITING && calls_original(b) -> \
               server_has_write = true; reply_on_its_way[b] = true } \
   :: d_step { reply_on_its_way[b] -> reply_on_its_way[b] = false; written[b] = REPLY } \
   :: d_step { command_has_reply && owned[b] -> written[b] = REPLY } \
   :: d_step { COMMAND && committed[b] == REPLY && \
-              (server_runs || (is_admitted && copy_has_write)) -> is_exposed = true }
+              (calls_original(b) || (is_admitted && copy_has_write)) -> is_exposed = true }
 
 #define replica_steps(r) \
   :: d_step { may_follow(r, 1) -> follow(r, 1) } \
   :: d_step { may_follow(r, 2) -> follow(r, 2) } \
   :: d_step { may_stand(0, r) -> elect(0, r) } \
   :: d_step { may_stand(1, r) -> elect(1, r) } \
-  :: d_step { !server_runs && !is_admitted && answer[r] == NO_ANSWER -> testify(r) } \
+  :: d_step { copy_runs && !is_admitted && answer[r] == NO_ANSWER -> testify(r) } \
+  :: d_step { !keeps(keep_fence) && fenced[r] && r != owner[1] && r != owner[2] -> \
+              fenced[r] = false } \
   :: d_step { OLD_DISK && old == NOBODY && server_runs && r != owner[1] && r != owner[2] -> \
               old = r; ballot_of[r] = 1; log_of[r] = EMPTY }
 
@@ -163,8 +176,8 @@ end:
   :: d_step { !COMMAND && is_exposed -> is_purged = true }
   :: d_step { server_runs && !copy_is_taken ->
               copy_is_taken = true; copy_has_write = server_has_write }
-  :: d_step { server_runs && copy_is_taken -> server_runs = false }
-  :: d_step { !server_runs && !is_admitted -> judge() }
+  :: d_step { !BESIDE && server_runs && copy_is_taken -> server_runs = false }
+  :: d_step { copy_runs && !is_admitted -> judge() }
   :: d_step { is_admitted && is_exposed -> check(exposed_write_is_served, copy_has_write) }
   od
 }

@@ -57,7 +57,6 @@ class Channel {
  private:
   /// An incarnation that the name service is checking.
   struct Expected {
-    std::string volume;
     std::uint64_t incarnation = 0;
     int ticks_left = 0;
   };
@@ -120,7 +119,8 @@ class Channel {
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
-  Expected expected_;
+  /// By volume.
+  std::map<std::string, Expected> expected_;
   /// A second link, which only says hello, while the first is silent. After an outage of the
   /// network, TCP may wait for seconds before it tries an old link again.
   std::unique_ptr<io::Link> scout_;

@@ -3,14 +3,17 @@
 #include <algorithm>
 #include <set>
 
+#include "calls/channel.h"
 #include "calls/position_saver.h"
 #include "names/protocol.h"
 #include "names/table.h"
+#include "store/fences.h"
 
 namespace perdure::node {
 namespace {
 
 constexpr Duration readings_life = 5s;
+constexpr Duration review_pause = 500ms;
 
 void raise(names::Position& highest, const calls::Sighting* seen) {
   if (seen == nullptr) return;
@@ -21,6 +24,16 @@ void raise(names::Position& highest, const calls::Sighting* seen) {
   if (names::is_later(position, highest)) highest = position;
 }
 
+store::wire::Fence make_fence(const std::string& name, const std::string& volume,
+                              std::uint64_t incarnation, std::uint64_t admitted = 0) {
+  store::wire::Fence fence;
+  fence.set_name(name);
+  fence.set_volume(volume);
+  fence.set_incarnation(incarnation);
+  fence.set_admitted(admitted);
+  return fence;
+}
+
 }  // namespace
 
 Witness::Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
@@ -29,9 +42,10 @@ Witness::Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Cli
       store_(store),
       client_(client),
       owned_(std::move(owned)),
+      watching_(store.fences()->watch(std::bind_front(&Witness::on_fence, this))),
       testifying_(port.serve(std::string(names::witness_service),
                              [this](std::unique_ptr<io::Link> link) {
-                               beat(accept(std::move(link), &Witness::testify));
+                               beat(accept(std::move(link), &Witness::on_inquiry));
                              })),
       saving_(port.serve(std::string(calls::save_service), [this](std::unique_ptr<io::Link> link) {
         accept(std::move(link), &Witness::save);
@@ -60,12 +74,54 @@ void Witness::beat(Caller& caller) {
   caller.heartbeat = loop_.after(names::table_heartbeat, [this, &caller] { beat(caller); });
 }
 
-void Witness::testify(Caller& caller, const names::Inquiry& inquiry) {
+void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
+  store::wire::FenceList list;
+  for (const names::Inquiry::Server& server : inquiry.servers()) {
+    *list.add_fences() = make_fence(server.name(), server.volume(), server.incarnation());
+  }
+  store_.fences()->raise(list);
+  store_.fences()->when_kept(caller.lifetime.guard(
+      [this, &caller, inquiry](bool are_kept) { testify(caller, inquiry, are_kept); }));
+}
+
+void Witness::on_fence(const store::wire::Fence& fence) {
+  client_.expect(fence.name(), fence.volume(), fence.incarnation());
+  Unsettled& known = unsettled_[{fence.name(), fence.volume()}];
+  known = {std::max(known.incarnation, fence.incarnation()),
+           std::max(known.admitted, fence.admitted())};
+  if (!review_.is_set()) review_.set_after(review_pause);
+}
+
+void Witness::review_fences() {
+  store::wire::FenceList admissions;
+  for (const auto& [key, fence] : std::exchange(unsettled_, {})) {
+    const auto& [name, volume] = key;
+    const names::Entry& entry = client_.channel_to(name).entry();
+    if (std::ranges::count(entry.former_volumes(), volume) > 0) {
+      store_.fences()->lower(make_fence(name, volume, 0));
+      continue;
+    }
+    const std::uint64_t announced = entry.volume() == volume ? entry.position().incarnation() : 0;
+    // The replicas that this node hears may have missed the admission too.
+    if (announced < fence.admitted) client_.expect(name, volume, fence.admitted);
+    const std::uint64_t latest = client_.latest_incarnation(name, volume);
+    // One that the client has given up on would otherwise stop it again at each start.
+    if (latest < fence.incarnation) store_.fences()->lower(make_fence(name, volume, latest));
+    if (announced < latest) {
+      unsettled_[key] = {std::min(fence.incarnation, latest), fence.admitted};
+    } else if (announced > fence.admitted) {
+      *admissions.add_fences() = make_fence(name, volume, announced, announced);
+    }
+  }
+  store_.fences()->note(admissions);
+  if (!unsettled_.empty()) review_.set_after(review_pause);
+}
+
+void Witness::testify(Caller& caller, const names::Inquiry& inquiry, bool are_fences_kept) {
   names::Testimony testimony;
   testimony.set_number(inquiry.number());
   if (const auto site = store_.site()) *testimony.mutable_site() = *site;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
-    client_.expect(server.name(), server.volume(), server.incarnation());
     // A reply that no process took is still presented to the server later.
     const calls::Sighting seen = client_.last_seen(server.name());
     raise(*testimony.add_seen(), seen.volume() == server.volume() ? &seen : nullptr);
@@ -89,6 +145,8 @@ void Witness::testify(Caller& caller, const names::Inquiry& inquiry) {
       }
     }
     status.clear_trouble();
+    // It might forget this question, as one that has lost its disk would.
+    if (!are_fences_kept) status.set_whole(false);
     *replica.mutable_status() = std::move(status);
   }
 

@@ -9,13 +9,19 @@
 #include "calls/saving.pb.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "io/timer.h"
 #include "names/witness.pb.h"
 #include "process/history/shard_log.h"
 
+namespace perdure::store::wire {
+class Fence;
+}
+
 namespace perdure::node {
 
-/// Tells the name service what this node's replicas have seen of a server that is starting, and
-/// saves what commands have seen: docs/design/old-copies.md.
+/// Tells the name service what this node's replicas have seen of a server that is starting, keeps
+/// the node away from its earlier incarnations, and saves what commands have seen:
+/// docs/design/old-copies.md.
 class Witness {
  public:
   /// Gives the logs of the shards that this node owns now.
@@ -35,11 +41,19 @@ class Witness {
     std::tuple<std::uint64_t, std::uint64_t, std::uint64_t> head;
     std::unique_ptr<process::Positions> positions;
   };
+  /// As in store::wire::Fence.
+  struct Unsettled {
+    std::uint64_t incarnation = 0;
+    std::uint64_t admitted = 0;
+  };
 
   template <typename Request>
   Caller& accept(std::unique_ptr<io::Link> link, void (Witness::*serve)(Caller&, const Request&));
   void beat(Caller& caller);
-  void testify(Caller& caller, const names::Inquiry& inquiry);
+  void on_inquiry(Caller& caller, const names::Inquiry& inquiry);
+  void on_fence(const store::wire::Fence& fence);
+  void review_fences();
+  void testify(Caller& caller, const names::Inquiry& inquiry, bool are_fences_kept);
   [[nodiscard]] const process::Positions& read(const store::ShardStatus& status);
   void save(Caller& caller, const calls::SaveRequest& request);
 
@@ -51,6 +65,10 @@ class Witness {
   /// Every replica of the name service asks, and more than once.
   std::map<ShardId, Reading> readings_;
   Hold readings_expiry_;
+  /// By name and volume, the fences whose incarnation the client's table may lack.
+  std::map<std::pair<std::string, std::string>, Unsettled> unsettled_;
+  io::Timer review_{loop_, [this] { review_fences(); }};
+  Hold watching_;
   Hold testifying_;
   Hold saving_;
 };

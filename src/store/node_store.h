@@ -7,6 +7,7 @@
 #include "store/blobs/blob_service.h"
 #include "store/blobs/turns.h"
 #include "store/eraser.h"
+#include "store/fences.h"
 #include "store/identity.h"
 #include "store/kept_exclusions.h"
 #include "store/log/group_commit.h"
@@ -68,6 +69,7 @@ class NodeStore final : public Store {
   [[nodiscard]] bool has_peer_of_first_release() const override {
     return mesh_.has_peer_of_first_release();
   }
+  [[nodiscard]] Fences* fences() override { return &fences_; }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
   [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }
 
@@ -92,6 +94,7 @@ class NodeStore final : public Store {
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
   void wake_blobs();
   void turn();
+  [[nodiscard]] bool log_awaits_fences() const;
   void tick();
   void note_disk_trouble();
   void drain_if_due();
@@ -137,6 +140,7 @@ class NodeStore final : public Store {
   DiskRoom room_;
   Turns turns_;
   Mesh mesh_;
+  Fences fences_;
   BlobService blobs_;
   ReplicaContext context_;
   Wal wal_;

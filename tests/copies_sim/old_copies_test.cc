@@ -223,5 +223,187 @@ TEST(OldCopies, ANodeWhoseDiskIsAsOldAsTheCopyIsOutvoted) {
   EXPECT_FALSE(site.fate.is_admitted);
 }
 
+void heal_all_but_names(Site& site) {
+  site.world.fabric.heal();
+  for (const sim::Machine& names : site.names) site.world.fabric.isolate(names.host());
+}
+
+/// A copy starts beside its original, while the processes are between two calls.
+class ReplacedServer : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    site.load.shards = 0;
+    site.world.clock.run_for(2s);
+  }
+
+  void cut_from_names(std::initializer_list<std::size_t> nodes) {
+    for (const std::size_t node : nodes) {
+      for (const sim::Machine& names : site.names) {
+        site.world.fabric.cut(names.host(), site.nodes[node].host());
+        site.world.fabric.cut(site.nodes[node].host(), names.host());
+      }
+    }
+  }
+
+  void admit_twin() {
+    site.start_twin();
+    ASSERT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
+  }
+
+  void restart(std::initializer_list<std::size_t> nodes) {
+    for (const std::size_t node : nodes) site.nodes[node].cut_power();
+    for (const std::size_t node : nodes) site.start_node(node);
+  }
+
+  void expect_no_write_to_the_original() {
+    site.load.shards = 1;
+    site.world.clock.run_for(10s);
+    EXPECT_TRUE(std::ranges::includes(site.read_twin_accounts(), site.load.exposed));
+  }
+
+  Site site{1};
+};
+
+TEST_F(ReplacedServer, AnOwnerThatWasNotAskedLeavesTheOriginalAlone) {
+  cut_from_names({0});
+  admit_twin();
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, AnOwnerThatWasNotAskedGoesOnWithTheCopyOnceItHearsOfIt) {
+  cut_from_names({0});
+  admit_twin();
+  site.load.shards = 1;
+  site.world.clock.run_for(5s);
+
+  site.mend();
+
+  EXPECT_TRUE(site.await_exposed(5));
+  EXPECT_TRUE(std::ranges::includes(site.read_twin_accounts(), site.load.exposed));
+}
+
+TEST_F(ReplacedServer, ALaterOwnerThatWasNotAskedLeavesTheOriginalAlone) {
+  cut_from_names({1});
+  admit_twin();
+  site.nodes[0].cut_power();
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, AnOwnerDoesNotGoBackOnTheWordOfANameReplicaThatMissedIt) {
+  const auto part = [&](const sim::Machine& one, const sim::Machine& other) {
+    site.world.fabric.cut(one.host(), other.host());
+    site.world.fabric.cut(other.host(), one.host());
+  };
+  part(site.names[0], site.names[1]);
+  part(site.names[0], site.nodes[0]);
+  part(site.names[1], site.twin);
+  admit_twin();
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, MembersRememberItThroughAPowerCut) {
+  for (const std::size_t node : {0, 1}) site.world.fabric.isolate(site.nodes[node].host());
+  admit_twin();
+  restart({2, 3, 4});
+  heal_all_but_names(site);
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, MembersThatWereOnlyToldRememberItToo) {
+  site.world.fabric.isolate(site.nodes[0].host());
+  cut_from_names({1});
+  admit_twin();
+  site.world.clock.run_for(1s);
+  for (const std::size_t node : {2, 3, 4}) site.nodes[node].cut_power();
+  restart({1});
+  heal_all_but_names(site);
+  site.world.clock.run_for(1s);
+
+  const calls::Sighting seen = site.clients[0]->last_seen("ledger-0");
+  EXPECT_GT(site.clients[0]->latest_incarnation("ledger-0", seen.volume()), seen.incarnation());
+}
+
+// Nodes 2 and 3 answered. Once node 4 has taken the place of one, a quorum needs neither.
+TEST_F(ReplacedServer, ItOutlastsTheMembersThatAnswered) {
+  cut_from_names({0, 1});
+  admit_twin();
+  site.propose(0, 0, {0, 1, 4, 3});
+  site.world.clock.run_for(3s);
+  for (const std::size_t node : {2, 3}) site.nodes[node].cut_power();
+  restart({1, 4});
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, AMemberThatCannotSaveItDoesNotCount) {
+  for (const std::size_t node : {0, 1}) site.world.fabric.isolate(site.nodes[node].host());
+  site.nodes[3].disk().set_full(true);
+  site.start_twin();
+  site.world.clock.run_for(5s);
+  EXPECT_FALSE(site.twin_fate.is_admitted);
+
+  site.nodes[3].disk().set_full(false);
+
+  EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
+}
+
+TEST_F(ReplacedServer, FullDisksHoldNoServerBackIfAllAnswer) {
+  for (sim::Machine& node : site.nodes) node.disk().set_full(true);
+
+  admit_twin();
+}
+
+TEST_F(ReplacedServer, TheOriginalServesOnAfterItsCopyWasRefused) {
+  site.load.shards = shard_count;
+  site.world.fabric.delay(site.twin.host(), site.names[0].host(), 100ms);
+  site.world.fabric.delay(site.twin.host(), site.names[1].host(), 100ms);
+  site.start_twin();
+  ASSERT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.failure.has_value(); }, 30s));
+  site.mend();
+  site.world.clock.run_for(6s);
+  EXPECT_TRUE(site.await_exposed(5));
+
+  // Nothing is left that would make a node wait again.
+  restart({0, 1, 2, 3, 4});
+
+  const std::size_t before = site.load.exposed.size();
+  site.world.clock.run_for(1500ms);
+  EXPECT_GT(site.load.exposed.size(), before);
+}
+
+TEST(OldCopies, AmidFaultsNoWriteIsExposedThatOnlyTheOriginalOfAnAdmittedCopyHas) {
+  const char* seeds = std::getenv("PERDURE_SIM_COPIES");
+  int admitted = 0;
+  for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoul(seeds) : 20); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Site site(seed);
+    sim::Chance& chance = site.world.chance;
+    const auto strike_some = [&](Duration span) {
+      for (std::uint64_t left = chance.below(3); left > 0; --left) strike(site);
+      site.world.clock.run_for(chance.between({}, span));
+    };
+    site.load.shards = 0;
+    strike_some(1s);
+    site.start_twin();
+    strike_some(10ms);
+    site.load.shards = shard_count;
+    if (!site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 2s)) continue;
+    ++admitted;
+    strike_some(10ms);
+    heal_all_but_names(site);
+    for (std::size_t node = 0; node < node_count; ++node) {
+      if (!site.nodes[node].running()) site.start_node(node);
+    }
+    site.world.clock.run_for(4s);
+
+    EXPECT_TRUE(std::ranges::includes(site.read_twin_accounts(), site.load.exposed));
+  }
+  EXPECT_GT(admitted, 0);
+}
+
 }  // namespace
 }  // namespace perdure::copies_sim

@@ -177,6 +177,26 @@ struct LedgerProgram {
   std::unique_ptr<kit::Server> server;
 };
 
+struct Proposer {
+  Proposer(sim::Machine& machine, const io::Address& node, const store::AdminRequest& request)
+      : link(machine.network().dial(node, "store.admin/1")) {
+    link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
+    link->send(request.SerializeAsString());
+  }
+
+  std::unique_ptr<io::Link> link;
+};
+
+std::set<std::string> stop_and_read(sim::Machine& machine, const Path& folder) {
+  machine.disk().freeze_after(0, nullptr);
+  machine.kill();
+  std::set<std::string> accounts;
+  INVARIANT(kit::sqlite::read_audit(folder, 0, [&](const kit::AuditRow& row) {
+              if (row.code == PERDURE_OP_OPEN_ACCOUNT) accounts.insert(row.process.hex());
+            }).has_value());
+  return accounts;
+}
+
 struct Creator {
   explicit Creator(sim::Machine& machine) {
     for (const auto& [node, address] : node_addresses()) {
@@ -206,7 +226,8 @@ struct Creator {
 Site::Site(std::uint64_t seed, bool asks_shards)
     : world(seed),
       asks_shards_(asks_shards),
-      sqlite_(call_sim::serve_sqlite_from(ledger.disk(), folder_.path())) {
+      sqlite_(call_sim::serve_sqlite_from(ledger.disk(), folder_.path())),
+      twin_sqlite_(call_sim::serve_sqlite_from(twin.disk(), twin_folder_.path())) {
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
   for (const auto& [node, address] : node_addresses()) nodes.emplace_back(world, address.host);
   for (const io::Address& address : names_addresses) names.emplace_back(world, address.host);
@@ -218,6 +239,7 @@ Site::Site(std::uint64_t seed, bool asks_shards)
 
 Site::~Site() {
   stop_ledger();
+  twin.kill();
   for (sim::Machine& machine : nodes) machine.kill();
   for (sim::Machine& machine : names) machine.kill();
 }
@@ -253,6 +275,27 @@ void Site::stop_ledger() {
   ledger.kill();
 }
 
+void Site::start_twin() {
+  for (const sim::Machine& each : names) {
+    world.fabric.cut(each.host(), ledger.host());
+    world.fabric.cut(ledger.host(), each.host());
+  }
+  twin.disk().restore(ledger.disk().image());
+  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate);
+}
+
+void Site::propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members) {
+  store::AdminRequest request;
+  store::ShardConfig& config = *request.add_propose();
+  config.set_shard(shard);
+  config.set_shard_count(shard_count);
+  config.set_version(1);
+  config.mutable_members()->Assign(members.begin(), members.end());
+  sim::Machine coordinator(world, "coordinator");
+  coordinator.start<Proposer>(node_addresses().at(NodeId{node}), request);
+  world.clock.run_for(20ms);
+}
+
 void Site::mend() {
   world.fabric.heal();
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -263,13 +306,10 @@ void Site::mend() {
   }
 }
 
-std::set<std::string> Site::read_accounts() {
-  stop_ledger();
-  std::set<std::string> accounts;
-  INVARIANT(kit::sqlite::read_audit(folder_.path(), 0, [&](const kit::AuditRow& row) {
-              if (row.code == PERDURE_OP_OPEN_ACCOUNT) accounts.insert(row.process.hex());
-            }).has_value());
-  return accounts;
+std::set<std::string> Site::read_accounts() { return stop_and_read(ledger, folder_.path()); }
+
+std::set<std::string> Site::read_twin_accounts() {
+  return stop_and_read(twin, twin_folder_.path());
 }
 
 bool Site::await_exposed(std::size_t more) {

@@ -46,10 +46,16 @@ class Site {
   void start_names(std::size_t number);
   void start_ledger();
   void stop_ledger();
+  /// Starts a copy of the ledger's disk on another machine. The original runs on, and is cut off
+  /// from the name service, so that nothing tells it to stop.
+  void start_twin();
+  /// Asks the node, which must own the shard, to give it these members.
+  void propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members);
   /// Ends every fault, and starts the nodes and name replicas that are stopped.
   void mend();
   /// Stops the ledger, and gives the accounts that its disk has.
   [[nodiscard]] std::set<std::string> read_accounts();
+  [[nodiscard]] std::set<std::string> read_twin_accounts();
   [[nodiscard]] bool await_exposed(std::size_t more);
   [[nodiscard]] bool await_verdict(Duration patience = 30s);
 
@@ -59,8 +65,10 @@ class Site {
   /// Each lasts while its node runs.
   std::array<calls::Client*, node_count> clients{};
   sim::Machine ledger{world, "ledger"};
+  sim::Machine twin{world, "twin"};
   Load load;
   Fate fate;
+  Fate twin_fate;
 
  private:
   void create_shards();
@@ -70,6 +78,8 @@ class Site {
   std::deque<std::vector<names::Entry>> caches_;
   testing::ScratchFolder folder_;
   Hold sqlite_;
+  testing::ScratchFolder twin_folder_;
+  Hold twin_sqlite_;
 };
 
 }  // namespace perdure::copies_sim
