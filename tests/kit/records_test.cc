@@ -119,6 +119,22 @@ TEST_F(Records, ZombieIsFencedEvenAfterTheServerRestarts) {
   EXPECT_EQ(balance_on_disk("b"), 1);
 }
 
+TEST_F(Records, SoIsOneWhoseFarewellChangedNothing) {
+  ledger.audits = false;
+  ledger.restart();
+  Handle fresh = life.attach(ledger.name);
+  Node other(world);
+  Life farewell(other, life.next_life());
+  ASSERT_THAT(farewell.wait(farewell.end(ledger.name)), Succeeds());
+  ledger.restart();
+
+  life.start(fresh, transfer(50));
+  world.run_for(1s);
+
+  EXPECT_TRUE(life.fenced);
+  EXPECT_EQ(balance_on_disk("b"), 0);
+}
+
 TEST_F(Records, StragglerFromAnOldConnectionIsFencedAfterItsMarkIsFreed) {
   Handle fresh = life.attach(ledger.name);
   life.call(fresh, transfer(30));

@@ -125,6 +125,8 @@ Executor::Fate Executor::execute_call(Arrival& arrival) {
   const bool ends_process = call.operation.code() == PERDURE_OP_END_PROCESS;
   if (is_behind(lacking_room_, call.holder, ends_process)) return Fate::lacks_room;
   if (is_behind(put_off_, call.holder, ends_process)) return Fate::behind;
+  // Its answer promises that no write of an earlier life will run, even after a restart.
+  if (ends_process) volume_.records.hasten_fence(header.shard);
   return has_handle(call) ? execute_in_order(call, header) : execute_without_handle(call);
 }
 

@@ -79,6 +79,8 @@ void Records::settle(const Arrival::Header& settle) {
 }
 
 void Records::save_deferred() {
+  // If the commit fails, so does the call that wanted it, and reads must go on without.
+  is_fence_due_ = false;
   for (const ShardId shard : unsaved_fences_) backend_.save(shard, fences_.at(shard));
   for (const auto& [holder, up_to] : unsaved_settles_) backend_.free_completions(holder, up_to);
 }

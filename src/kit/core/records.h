@@ -33,6 +33,8 @@ class Records {
 
   /// Raises the shard's fence to the speaker. False if a newer one has spoken.
   bool pass_fence(const Arrival::Header& speaker);
+  /// Makes the shard's fence, if it has risen, worth a sync.
+  void hasten_fence(ShardId shard) { is_fence_due_ |= unsaved_fences_.contains(shard); }
   /// Whether it would pass, and raise nothing.
   [[nodiscard]] bool is_at_fence(const Arrival::Header& speaker) const;
   [[nodiscard]] Verdict judge(const Call& call);
@@ -44,13 +46,16 @@ class Records {
   /// a mark may go only together with the fence that keeps its old requests out.
   void save_deferred();
   void on_saved();
-  /// So much is waiting for that, that it is worth one.
-  [[nodiscard]] bool is_worth_a_sync() const { return unsaved_settles_.size() >= 4096; }
+  /// What is waiting for that is urgent, or so much that it is worth one.
+  [[nodiscard]] bool is_worth_a_sync() const {
+    return is_fence_due_ || unsaved_settles_.size() >= 4096;
+  }
 
  private:
   Backend& backend_;
   boost::unordered_flat_map<ShardId, Fence, std::hash<ShardId>> fences_;
   std::set<ShardId> unsaved_fences_;
+  bool is_fence_due_ = false;
   /// Handles, and up to which write.
   std::vector<std::pair<Holder, std::uint64_t>> unsaved_settles_;
 };

@@ -67,7 +67,7 @@ Result<> TestServer::try_start() {
   port_ = TRY(world_.network().listen({"host", 0}));
   server_ = TRY(kit::serve(world_.loop(), *port_, TRY(open(folder)),
                            {.name = name,
-                            .audit = true,
+                            .audit = audits,
                             .register_server = world_.names.registrar(),
                             .on_fatal = [this](const Error& error) { fatal = error; }}));
   return {};

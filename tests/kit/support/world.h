@@ -78,6 +78,8 @@ class TestServer {
   const Path folder = scratch_.path();
   std::string name;
   Open open;
+  /// For the next start.
+  bool audits = true;
   std::optional<Error> fatal;
 
  private:
