@@ -19,6 +19,6 @@ as is one on another machine. A copy that is started while the original is stopp
 **Second reader.** Started a copy without the nodes' folders, which passed for a bare site.toml. `up` and `serve` now count a missing folder too, but only for a machine that has some folder there: counting all refused a second machine on the same host.
 The refusal at first advised other ports. A copy that had them joined the original's etcd, whose members' addresses are in its data, and made sound members set their data aside.
 Now a member notes its address in its folder, and refuses to start elsewhere while that member still answers there: `test_a_copy_with_other_ports_stays_out_of_the_originals_etcd`.
-A copy that starts while the original is stopped, or that was made under 0.1.0, is not caught.
+A copy that starts while the original is stopped, or that was made under 0.1.0, [founds an etcd of its own](bug-etcd-at-other-addresses.md).
 Another started a copy with other ports beside the original, also with one of the original's members stopped. It was refused both times. With a key of its own it started. The original stayed healthy in all three.
 A sound site became healthy after a restart, a crash and a move of its folder, and with an empty `address`, a garbled one and an emptied member.

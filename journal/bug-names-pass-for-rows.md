@@ -14,4 +14,5 @@ its escapes reached the terminal.
 **Cost.** One more copy of each cell. Not measured.
 
 **Second reader.** Put a line break and escapes into the names of a program, a journal and a locked file, and into a
-memo. Tables, `inspect` and `events` escaped them. JSON, which `journal --into` also prints, leaves U+009B as it is.
+memo. Tables, `inspect` and `events` escaped them. JSON, which `journal --into` also prints, left U+009B as it was. It now escapes those
+controls and DEL: `test_json_steers_no_terminal`, which failed before.

@@ -24,4 +24,4 @@ Only more evidence on the damaged disks would do. Two kinds would be safe, and n
 
 **Failed attempts.** None beyond this reasoning.
 
-**Second reader.** None yet.
+**Second reader.** Agreed, by reasoning. Three of four commit, so the fourth log need not hold a confirmed record, and the script destroys the header without which the others' frames cannot be checked.

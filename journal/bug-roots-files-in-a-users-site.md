@@ -12,10 +12,10 @@ says how to run the command as that user.
 
 **Test.** `test_root_saves_nothing_in_the_site_of_another_user`, whose three commands all succeeded without the fix.
 
-**Cost.** To hand a site to root takes a `chown -R`. A part that has never run has no `lock`, so `sudo perdure up` still starts it as root if no other part
-is to be started. Files that root has left already need a `chown`.
+**Cost.** To hand a site to root takes a `chown -R`. Files that root has left already need a `chown`.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix looked only at the part's own `lock`, so root still started a part that had never run. That is now refused if the key and another part's `lock` are
+another user's, unless root has made the part's folder: `test_root_starts_no_new_part_in_the_site_of_another_user`, which failed before.
 
 **Second reader.** On a user's site without etcd, root ran `status`, `ps`, `run`, `ledger open`, `undrain`, a rotation of the key and `down`. All worked as before and left no file of root's,
 and the user started the site again. The three refusals were not tried.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <cstring>
 #include <nlohmann/json.hpp>
@@ -52,7 +53,10 @@ void Table::add(Row row) {
 void Table::flush() { print_rows(std::exchange(rows_, {}), widths_); }
 
 std::string json_text(const nlohmann::ordered_json& value) {
-  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  std::string text = value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  // That leaves DEL, which `as_one_line` would spell as JSON cannot, and U+0080 to U+009F.
+  boost::algorithm::replace_all(text, "\x7f", R"(\u007f)");
+  return remote::as_one_line(text);
 }
 
 void print_json(const nlohmann::ordered_json& value) { fmt::print("{}\n", json_text(value)); }

@@ -64,7 +64,7 @@ void Context::run_for(Duration duration) const {
 }
 
 Result<PartContext> PartContext::open(Site site, Part part) {
-  TRY(check_user(part));
+  TRY(check_user(site, part));
   // A part must start on a full disk.
   if (const auto hidden = host::make_private(part.machine->dir, part.dir()); !hidden) {
     spdlog::warn("{}", hidden.error().message);

@@ -5,6 +5,7 @@
 
 #include "coordinator/placement.h"
 #include "site/ports.h"
+#include "site/site_disk.h"
 #include "site/site_file.h"
 
 namespace perdure::site {
@@ -59,6 +60,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
 
 Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
   if (::access(file.c_str(), F_OK) == 0) return read_site(file);
+  TRY(check_disk_is_mounted(file));
   TRY(make_folders(file.parent_path()));
   const Fd folder = TRY(open_file(file.parent_path(), O_RDONLY | O_DIRECTORY));
   if (TEMP_FAILURE_RETRY(::flock(folder.get(), LOCK_EX)) != 0) {

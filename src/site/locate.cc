@@ -1,9 +1,10 @@
 #include "site/locate.h"
 
-#include <pwd.h>
+#include <unistd.h>
 
 #include "host/dots.h"
 #include "site/layout.h"
+#include "site/site_disk.h"
 #include "site/site_file.h"
 #include "site/start.h"
 #include "site/twin.h"
@@ -14,15 +15,6 @@ namespace {
 Path from_environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
-}
-
-Result<Path> personal_folder() {
-  const Path state = from_environment("XDG_STATE_HOME");
-  if (state.is_absolute()) return state / "perdure";
-  Path home = from_environment("HOME");
-  if (const passwd* user = home.empty() ? ::getpwuid(::getuid()) : nullptr) home = user->pw_dir;
-  if (home.empty()) return fail(ENOENT, "HOME is not set; name a site's folder with --dir");
-  return home / ".local/state/perdure";
 }
 
 bool is_missing(const Path& file) { return ::access(file.c_str(), F_OK) != 0 && errno == ENOENT; }
@@ -41,7 +33,7 @@ Result<Path> Location::site_file() const {
       return fail(EINVAL,
                   "PERDURE_DIR is empty; name a site in it, or unset it for your personal site");
     }
-    if (is_personal()) folder = TRY(personal_folder());
+    if (is_personal()) folder = TRY(state_folder()) / "perdure";
     path = folder / site_file_name;
   }
   std::error_code error;
@@ -53,6 +45,7 @@ Result<Path> Location::site_file() const {
 Result<Site> find_site(const Location& location) {
   const Path file = TRY(location.site_file());
   if (is_missing(file)) {
+    TRY(check_disk_is_mounted(file));
     return fail(ENOENT,
                 "there is no site at {}; make one with `perdure up`, or name another with --dir",
                 file.string());

@@ -23,8 +23,6 @@ struct Marks {
 
 bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
 
-Path witness_of(const Site& site, const Part& node) { return site.control_folder() / node.name; }
-
 Path mark_of(const Path& folder, std::string_view prefix, std::uint64_t number) {
   return folder / fmt::format("{}{}", prefix, number);
 }
@@ -49,6 +47,21 @@ Result<Marks> marks_in(const Path& folder) {
   const auto highest = [](const auto& numbers) { return numbers.empty() ? 0 : *numbers.rbegin(); };
   return Marks{.home = highest(TRY(numbers_in(folder, home_prefix))),
                .starts = highest(TRY(numbers_in(folder, starts_prefix)))};
+}
+
+Path witness_of(const Site& site, const Part& node) {
+  Path usual = site.control_folder() / node.name;
+  Path spare = spare_witness_of(node);
+  const auto starts_in = [](const Path& folder) {
+    return marks_in(folder).value_or(Marks{}).starts;
+  };
+  if (starts_in(spare) > starts_in(usual)) return spare;
+  if (starts_in(usual) > 0) return usual;
+  for (const Path& folder : {usual, site.control_folder(), site.file.parent_path()}) {
+    if (::access(folder.c_str(), W_OK) == 0) break;
+    if (errno != ENOENT) return spare;
+  }
+  return usual;
 }
 
 Result<> set_mark(const Path& folder, std::string_view prefix, std::uint64_t number) {
@@ -91,6 +104,8 @@ Result<> compare_marks(const Part& node, const Path& control, const Marks& known
 }
 
 }  // namespace
+
+Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name + ".starts"); }
 
 Result<Vintage> check_starts(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);

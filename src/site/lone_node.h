@@ -17,6 +17,9 @@ enum class Vintage {
   old,
 };
 
+/// Takes the place of `control/NODE` if the node's user cannot write there, as in /etc.
+Path spare_witness_of(const Part& node);
+
 /// Judges the node's folder. A site's only node is refused an old one, whose processes would repeat
 /// what they have done since, while the servers would fence all others.
 Result<Vintage> check_starts(const Site& site, const Part& node);

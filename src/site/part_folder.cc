@@ -112,10 +112,21 @@ bool take_locks(const Part& part, int file) {
 
 }  // namespace
 
-Result<> check_user(const Part& part) { return check_root_may_write(lock_file(part)); }
+Result<> check_user(const Site& site, const Part& part) {
+  TRY(check_root_may_write(lock_file(part)));
+  const auto is_roots = [](const Path& path) {
+    struct stat status{};
+    return ::stat(path.c_str(), &status) == 0 && status.st_uid == 0;
+  };
+  if (check_root_may_write(site.key_file) || is_roots(part.dir()) || is_roots(lock_file(part))) {
+    return {};
+  }
+  for (const Part& other : site.parts) TRY(check_root_may_write(lock_file(other)));
+  return {};
+}
 
 Result<Fd> lock_folder(const Part& part) {
-  TRY(check_user(part));
+  TRY(check_root_may_write(lock_file(part)));
   TRY(make_folders(part.dir()));
   Fd file = TRY(open_file(lock_file(part), O_RDWR | O_CREAT));
   if (take_locks(part, file.get())) {

@@ -11,8 +11,9 @@
 
 namespace perdure::site {
 
-/// Refuses root the folder of a part that runs as another user. `lock_folder` does so too.
-Result<> check_user(const Part& part);
+/// Refuses root the folder of a part that runs as another user, as `lock_folder` does too. A part
+/// with no folder of root's that has never run counts as the user's whose key and parts they are.
+Result<> check_user(const Site& site, const Part& part);
 
 /// Makes the folder and locks it, for as long as this process keeps the descriptor open. The lock
 /// passes through exec, and a child must close the descriptor. A folder in a newer format is

@@ -6,6 +6,7 @@
 
 #include "host/private_links.h"
 #include "site/foreign_names.h"
+#include "site/lone_node.h"
 
 namespace perdure::site {
 namespace {
@@ -72,6 +73,9 @@ std::vector<Path> Site::private_paths(const Machine& machine) const {
   std::set<Path> others{used_keys_of(*this)};
   for (const Part& part : parts) {
     if (part.machine->host == machine.host) paths.push_back(part.dir());
+    if (part.kind == Kind::node && part.machine->name == machine.name) {
+      others.insert(spare_witness_of(part));
+    }
     if (const auto url_file = url_file_of(part)) others.insert(*url_file);
   }
   for (const Machine& other : machines) {

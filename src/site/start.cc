@@ -14,6 +14,7 @@
 #include "site/part_folder.h"
 #include "site/roll_call.h"
 #include "site/shard_health.h"
+#include "site/site_disk.h"
 #include "site/twin.h"
 
 namespace perdure::site {
@@ -48,6 +49,17 @@ class Starter {
   Result<> look() {
     for (Member& member : members_) TRY(look_at(member));
     return {};
+  }
+
+  /// Waits until each launched part holds its folder or has ended. No command can find it before.
+  void await_folders(Duration patience) const {
+    const Instant deadline = Instant::clock::now() + patience;
+    for (const Member& member : members_) {
+      while (member.launched && !member.address && !holder_of(member.part) &&
+             !member.launched->ending() && Instant::clock::now() < deadline) {
+        std::this_thread::sleep_for(2ms);
+      }
+    }
   }
 
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
@@ -268,6 +280,14 @@ Result<> check_key_is_current(const Context& context, const Starter& starter) {
               refuser->part.name, context.site.key_file.string(), refuser->part.machine->name);
 }
 
+Result<> launch_and_await(const Site& site, Starter& starter, const StartOptions& options) {
+  TRY(starter.look());
+  if (options.await == Await::nothing) return {};
+  const Context context = TRY(Context::open(site));
+  TRY(Vigil(context, starter, options).wait());
+  return options.await == Await::started ? check_key_is_current(context, starter) : Result<>();
+}
+
 }  // namespace
 
 Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
@@ -275,16 +295,14 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
   TRY(net::make_key_file(site.key_file));
   TRY(await_dying(parts, options.patience));
   for (const Part& part : parts) {
-    if (!holder_of(part)) TRY(check_user(part));
+    if (!holder_of(part)) TRY(check_user(site, part));
   }
   TRY(check_no_twin_runs(site, Purpose::start));
+  note_disk(site.file);
   Starter starter(site, std::move(parts));
-  TRY(starter.look());
-  if (options.await != Await::nothing) {
-    const Context context = TRY(Context::open(site));
-    TRY(Vigil(context, starter, options).wait());
-    if (options.await == Await::started) TRY(check_key_is_current(context, starter));
-  }
+  const Result<> started = launch_and_await(site, starter, options);
+  starter.await_folders(options.patience);
+  TRY(started);
   return starter.launches();
 }
 

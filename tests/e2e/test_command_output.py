@@ -1,6 +1,7 @@
 """What a command prints or saves is whole and cannot mislead, or else the command fails."""
 
 import fcntl
+import json
 import os
 import subprocess
 
@@ -55,6 +56,16 @@ def test_a_name_makes_no_row_and_steers_no_terminal(lone):
         shown = lone.run(*words.split()).stdout
         assert r"x\n2   2031-01-01  forged\x1b[8m\u009b8m" in shown, words
     assert "\x1b" not in lone.refusal("storage", "mkdir", FORGED)
+
+
+def test_json_steers_no_terminal(lone):
+    text = FORGED + "\x7f"
+    lone.run("ledger", "open", text, 5)
+    lone.run("queue", "enqueue", "jobs", text)
+
+    for words in ("ledger entries --json", "queue dequeue jobs --json"):
+        shown = lone.run(*words.split()).stdout
+        assert json.dumps(text).replace("\x7f", r"\u007f") in shown, words
 
 
 def test_saved_copies_outlive_a_power_cut(lone):

@@ -67,6 +67,51 @@ def test_a_copy_with_other_ports_stays_out_of_the_originals_etcd(site, make_site
     assert "is a copy" in copy.refusal("etcd", "--name", "etcd-0")
 
 
+def await_a_write_to_etcd(site):
+    eventually(lambda: site.run("node", "retire", "node-0", "--undo", check=False).returncode == 0)
+
+
+@pytest.fixture
+def stopped(site):
+    """Its members of etcd have their data."""
+    eventually(lambda: len(list(site.dir.glob("etcd-*/data/member/wal"))) == 3)
+    site.run("down")
+    return site
+
+
+def test_a_copy_with_other_ports_founds_an_etcd_of_its_own(stopped, make_site):
+    copy = make_site()
+    # The original's ports must not pass for free.
+    stopped.run("up", "--only", "node-*")
+    copy.run("up", "--nodes", 4, "--only", "names-0")
+    copy.run("down")
+    stopped.run("down")
+    subprocess.run(["cp", "-a", *stopped.dir.glob("etcd-*"), stopped.dir / "key", copy.dir],
+                   check=True)
+    (copy.dir / "etcd-0/address").unlink()  # As release 0.1.0 left it.
+
+    copy.run("up", "--only", "etcd-*")
+
+    eventually(lambda: len(list(copy.dir.glob("etcd-*/data.old"))) == 3)
+    copy.run("up")
+    await_a_write_to_etcd(copy)
+
+
+def test_etcd_keeps_its_data_when_a_host_is_spelled_otherwise(stopped):
+    file = stopped.dir / "site.toml"
+    file.write_text(file.read_text().replace("127.0.0.1", "localhost"))
+
+    stopped.run("up")
+
+    await_a_write_to_etcd(stopped)
+    assert not list(stopped.dir.glob("etcd-*/data.old"))
+
+    stopped.kill("etcd-2")
+    shutil.rmtree(stopped.dir / "etcd-2")
+    stopped.run("up")
+    eventually((stopped.dir / "etcd-2/data/member/wal").exists, "the emptied member to join")
+
+
 def test_the_site_file_and_key_alone_still_reach_the_site(lone):
     remote = lone.work / "remote"
     remote.mkdir()

@@ -34,3 +34,16 @@ def test_an_audit_reads_ledgers_that_are_not_in_the_site_file(empty_site):
             edit_site(site, lambda text: whole)
         assert [(entry["server"], entry["cents"]) for entry in entries] == [
             ("ledger-0", 100), ("ledger-1", 101)]
+
+
+def test_an_audit_names_a_retired_ledger_that_it_leaves_out(empty_site):
+    site = empty_site.up(nodes=1, ledger=2)
+    site.run("down", "--only", "ledger-1", "--only", "queue-0")
+    for name in ("ledger-1", "queue-0"):
+        site.run("server", "retire", name, "--yes")
+        edit_site(site, lambda text: text.replace(f', "{name}"', ""))
+
+    said = site.run("ledger", "entries", "--process", "*").stderr
+
+    assert "ledger-1 is retired" in said
+    assert "queue-0" not in said

@@ -1,6 +1,8 @@
 """A disk that is mounted under running parts is left as it is."""
 
+import contextlib
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -34,11 +36,11 @@ def test_parts_end_rather_than_write_to_a_disk_that_is_mounted_over_their_folder
     lone.run("up")
     early = [lone.parts()[name]["pid"] for name in names]
 
-    mounted = []
+    done = []
     try:
         for name in names:
             subprocess.run(["mount", "--bind", disks / name, lone.dir / name], check=True)
-            mounted.append(lone.dir / name)
+            done.append(lone.dir / name)
         eventually(lambda: not any(map(is_alive, early)))
         assert contents(disks) == before
         lone.run("down")
@@ -48,5 +50,56 @@ def test_parts_end_rather_than_write_to_a_disk_that_is_mounted_over_their_folder
         assert lone.run("journal", "job", "notes").stdout == "kept\n"
     finally:
         lone.run("down", check=False)
-        for folder in mounted:
+        for folder in done:
             subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@contextlib.contextmanager
+def mounted(disk, folder, *options):
+    subprocess.run(["mount", "--bind", *options, disk, folder], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_no_new_site_takes_the_place_of_one_whose_disk_is_not_mounted(empty_site):
+    site, disk = empty_site, empty_site.work / "disk"
+    disk.mkdir()
+    site.dir.mkdir()
+    job = ("run", "--name", "job", "--", "true")
+    with mounted(disk, site.dir):
+        site.run(*job)
+        site.run("down")
+
+    for command in (job, ["up"], ["ps"]):
+        assert "not mounted" in site.refusal(*command)
+    assert not list(site.dir.iterdir())
+
+    with mounted(disk, site.dir):
+        assert "has already run" in site.refusal(*job)
+        site.run("down")
+        subprocess.run(["find", disk, "-mindepth", "1", "-delete"], check=True)
+        site.run(*job)
+        site.run("down")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_starts_are_counted_though_the_folder_of_the_site_file_cannot_be_written(lone):
+    lone.run("down")
+    etc, file = lone.work / "etc", lone.dir / "site.toml"
+    etc.mkdir()
+    text = re.sub(r"(?m)^dir = .*", f'dir = "{lone.dir}"', file.read_text())
+    (etc / "site.toml").write_text(re.sub(r"(?m)^key = .*", f'key = "{lone.dir}/key"', text))
+    shutil.rmtree(lone.dir / "control")
+    node = ("--only", "node-0", "--dir", etc)
+
+    with mounted(etc, etc, "--read-only"):
+        shutil.copytree(lone.dir / "node-0", lone.work / "old")
+        lone.run("up", *node)
+        lone.run("down", *node)
+        shutil.rmtree(lone.dir / "node-0")
+        (lone.work / "old").rename(lone.dir / "node-0")
+
+        assert "is an old copy" in lone.refusal("up", *node)

@@ -39,6 +39,19 @@ def test_root_saves_nothing_in_the_site_of_another_user(lone, command):
     assert [path for path in lone.dir.rglob("*") if path.lstat().st_uid != STRANGER] == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_root_starts_no_new_part_in_the_site_of_another_user(empty_site):
+    site = empty_site
+    site.run("up", "--nodes=1", "--except", "ledger-0")
+    site.run("down")
+    subprocess.run(["chown", "-R", str(STRANGER), site.dir], check=True)
+
+    said = site.refusal("up", "--only", "ledger-0", env={**site.env, "SUDO_UID": str(STRANGER)})
+
+    assert f"belongs to user {STRANGER}" in said
+    assert not (site.dir / "ledger-0").exists()
+
+
 @pytest.mark.parametrize("holder", ["site.toml", "url"])
 def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database,  # noqa: F811
                                                       holder):

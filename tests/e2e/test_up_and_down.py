@@ -171,3 +171,20 @@ def test_a_part_that_is_dying_is_not_taken_for_running(lone):
         assert "still ending" in lone.refusal(*up, "--timeout", 1)
 
     assert "Started 1 of" in lone.run(*up).stdout
+
+
+@pytest.mark.parametrize("how", ["fails", "does not wait"])
+def test_up_returns_only_once_its_parts_can_be_found(empty_site, how):
+    site = empty_site
+    site.run("up", "--nodes=1", "--queue=30", "--only", "names-0")
+    if how == "fails":
+        # It comes last, and its folder cannot be made.
+        (site.dir / "coordinator-0").touch()
+    one_core = {min(os.sched_getaffinity(0))}
+
+    done = site.run("up", *(["--no-wait"] if how != "fails" else []), check=False,
+                    preexec_fn=lambda: os.sched_setaffinity(0, one_core))
+
+    assert len(list(site.dir.glob("queue-*/lock"))) == 30
+    assert (done.returncode != 0) == (how == "fails")
+    site.run("down")

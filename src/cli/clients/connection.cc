@@ -7,6 +7,7 @@
 
 #include "calls/make_client.h"
 #include "calls/protocol.h"
+#include "cli/output.h"
 #include "cli/wait_notice.h"
 #include "names/subscriber.h"
 
@@ -29,7 +30,7 @@ bool is_lower(const std::string& one, const std::string& other) {
 }
 
 /// A server need not be in site.toml, so only the name service knows them all.
-Result<Names> ask_for_servers(const site::Context& context, site::Kind kind) {
+Result<Names> ask_for_servers(const site::Context& context, site::Kind kind, bool means_all) {
   std::set<std::string> known;
   const auto table =
       names::subscribe(*context.loop, *context.network,
@@ -50,6 +51,10 @@ Result<Names> ask_for_servers(const site::Context& context, site::Kind kind) {
   std::erase_if(known, [&](const std::string& name) {
     const names::Entry& entry = *table->find(name);
     const bool is_retired = entry.volume().empty();
+    const bool may_be_of_kind = entry.kind().empty() || entry.kind() == name_of(kind);
+    if (is_retired && means_all && may_be_of_kind && context.site.find(name) == nullptr) {
+      complain(fmt::format("{} is retired, so this leaves out what was done there", name));
+    }
     return is_retired || entry.kind() != name_of(kind);
   });
   return Names(known.begin(), known.end());
@@ -62,7 +67,7 @@ Result<Names> choose_by_default(const site::Context& context, site::Kind kind, b
   const std::string first = servers.empty() ? "" : servers.front();
   if (!means_all && first == fmt::format("{}-0", name_of(kind))) return Names{first};
   if (means_all || !servers.empty()) {
-    std::ranges::move(TRY(ask_for_servers(context, kind)), std::back_inserter(servers));
+    std::ranges::move(TRY(ask_for_servers(context, kind, means_all)), std::back_inserter(servers));
   }
   if (servers.empty()) {
     return fail(ENOENT, "the site has no {} server; `perdure status` lists its parts",

@@ -52,14 +52,10 @@ Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
   return {};
 }
 
-std::string text_of(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 /// JSON holds only text, so any other body is also given in hex.
 Json with_body(Json fields, const std::string& body) {
   fields["body"] = body;
-  if (Json::parse(text_of(body)) != body) fields["body_hex"] = to_hex(body);
+  if (Json::parse(json_text(body)) != body) fields["body_hex"] = to_hex(body);
   return fields;
 }
 
@@ -67,7 +63,7 @@ Result<> dequeue_one(Connection& server, HandleId queue, const Options& options)
   const Result<> done = dequeue(server, queue, [&](const calls::Outcome& message) {
     const std::string& body = message.strings(0);
     if (!options.json) return ::isatty(STDOUT_FILENO) == 1 ? body + '\n' : body;
-    return text_of(with_body({{"id", message.numbers(0)}}, body)) + '\n';
+    return json_text(with_body({{"id", message.numbers(0)}}, body)) + '\n';
   });
   if (done || done.error().code != EAGAIN) return done;
   return fail(EAGAIN, "the queue '{}' is empty", options.queue);
@@ -103,7 +99,7 @@ Result<std::vector<calls::Outcome>> find_messages(Connection& server, HandleId w
 }
 
 std::string start_of(const std::string& body) {
-  return text_of(body.substr(0, shown_bytes_max)) + (body.size() > shown_bytes_max ? "..." : "");
+  return json_text(body.substr(0, shown_bytes_max)) + (body.size() > shown_bytes_max ? "..." : "");
 }
 
 /// `where` is a queue, or the root for all of them.
@@ -129,7 +125,7 @@ Result<> list(Connection& server, HandleId where, const Options& options) {
         {name, std::to_string(one.numbers(0)), std::to_string(one.numbers(1)), one.strings(0),
          options.taken ? "-"
                        : fmt::format("{:%F %T}", fmt::gmtime(one.numbers(2) / std::nano::den)),
-         options.taken ? "-" : text_of(one.strings(1)), is_damaged ? "-" : start_of(body)});
+         options.taken ? "-" : json_text(one.strings(1)), is_damaged ? "-" : start_of(body)});
   }
   if (options.json) {
     print_json({{"messages", std::move(messages)}});

@@ -9,6 +9,7 @@
 
 #include "base/back_off.h"
 #include "control/etcd/gateway.h"
+#include "site/etcd/peers.h"
 
 namespace perdure::site {
 namespace {
@@ -22,6 +23,10 @@ constexpr Duration answer_patience = 1s;
 constexpr Duration pause_min = 5ms;
 constexpr Duration pause_max = 1s;
 
+std::string url_of(const Json& member) {
+  return member.value(Json::json_pointer("/peerURLs/0"), "");
+}
+
 class Applicant {
  public:
   Applicant(const Context& context, const Part& self, io::Port& port)
@@ -32,7 +37,7 @@ class Applicant {
         serving_(port.serve(empty_service, std::bind_front(&Applicant::accept, this))) {}
 
   /// Nothing while it must still wait.
-  std::optional<std::string_view> try_once() {
+  std::optional<Admission> try_once() {
     // All are asked first: a founder that is alone has no quorum, and its list counts only once the
     // others know of each other.
     std::vector<Part> witnesses = members_;
@@ -45,12 +50,22 @@ class Applicant {
       if (list.is_array()) return follow(other, list);
     }
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (is_founding() && *empty_.begin() == self_.name) return "new";
+    if (is_founding() && *empty_.begin() == self_.name) return as_founder(context_.site);
     return std::nullopt;
   }
 
  private:
   [[nodiscard]] bool is_founding() const { return empty_.size() > members_.size() / 2; }
+
+  /// etcd wants the URLs as the others have them, which site.toml may spell otherwise.
+  [[nodiscard]] Admission as_newcomer(const Json& members, const Json& self) const {
+    Admission admission{.state = "existing"};
+    for (const Json& member : members) {
+      const std::string name = &member == &self ? self_.name : member.at("id").dump();
+      admission.cluster.push_back(name + "=" + url_of(member));
+    }
+    return admission;
+  }
 
   void accept(std::unique_ptr<io::Link> link) {
     const auto caller = callers_.insert(callers_.end(), std::move(link));
@@ -80,7 +95,7 @@ class Applicant {
   }
 
   /// Takes the next step, given the members that `witness` knows of.
-  std::optional<std::string_view> follow(const Part& witness, const Json& members) {
+  std::optional<Admission> follow(const Part& witness, const Json& members) {
     const Json urls = Json::array({etcd_url(self_.address, Door::peers)});
     const auto self = std::find_if(members.begin(), members.end(), [&](const Json& member) {
       return member.value("peerURLs", Json()) == urls;
@@ -100,7 +115,8 @@ class Applicant {
     } else if (self->contains("clientURLs")) {  // A member gains these when it first takes part.
       change_members(witness, "remove", {{"ID", self->at("id").dump()}});
     } else {
-      return self->contains("name") ? "new" : "existing";  // Only founders start with a name.
+      // Only founders start with a name.
+      return self->contains("name") ? as_founder(context_.site) : as_newcomer(members, *self);
     }
     return std::nullopt;
   }
@@ -108,16 +124,12 @@ class Applicant {
   /// Whether site.toml has no member at this one's address, and nothing answers there. etcd admits
   /// no other while it is listed.
   [[nodiscard]] bool is_replaced(const Json& member) const {
-    constexpr std::string_view scheme = "https://";
-    const std::string url = member.value(Json::json_pointer("/peerURLs/0"), "");
+    const std::string url = url_of(member);
     const auto is_listed = [&](const Part& one) {
       return etcd_url(one.address, Door::peers) == url;
     };
-    if (is_founding() || !url.starts_with(scheme) || std::ranges::any_of(members_, is_listed))
-      return false;
-    std::string place = url.substr(scheme.size());
-    std::erase_if(place, [](char letter) { return letter == '[' || letter == ']'; });
-    const Result<io::Address> address = io::Address::parse(place);
+    if (is_founding() || std::ranges::any_of(members_, is_listed)) return false;
+    const Result<io::Address> address = address_in(url);
     return address && !ask(*address, "/members", "");
   }
 
@@ -161,7 +173,15 @@ std::string etcd_url(const io::Address& member, Door door) {
   return fmt::format("https://{}:{}", host.contains(':') ? "[" + host + "]" : host, port);
 }
 
-Result<std::string_view> await_admission(const Site& site, const Part& member) {
+Admission as_founder(const Site& site) {
+  Admission admission{.state = "new"};
+  for (const Part& member : site.parts_of(Kind::etcd)) {
+    admission.cluster.push_back(member.name + "=" + etcd_url(member.address, Door::peers));
+  }
+  return admission;
+}
+
+Result<Admission> await_admission(const Site& site, const Part& member) {
   // A gateway starts a thread that lasts as long as its loop, and the caller is about to fork.
   const Context context = TRY(Context::open(site, net::KeyRing::Rereads::never));
   const auto port = TRY(context.network->listen(member.address));
@@ -170,7 +190,7 @@ Result<std::string_view> await_admission(const Site& site, const Part& member) {
 
   const Instant began = context.loop->now();
   for (;;) {
-    if (const auto state = applicant.try_once()) return *state;
+    if (const auto admission = applicant.try_once()) return *admission;
     context.run_for(back_off(context.loop->now() - began, pause_min, pause_max));
   }
 }

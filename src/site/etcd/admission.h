@@ -13,12 +13,19 @@ enum class Door : std::uint8_t { clients, peers, keeper };
 io::Address address_of(io::Address member, Door door);
 std::string etcd_url(const io::Address& member, Door door);
 
-/// Waits until a member of etcd whose folder is empty may start, and gives its
-/// --initial-cluster-state.
+/// The values of --initial-cluster-state and --initial-cluster. A member with data ignores them.
+struct Admission {
+  std::string_view state;
+  std::vector<std::string> cluster;
+};
+
+Admission as_founder(const Site& site);
+
+/// Waits until a member of etcd whose folder is empty may start.
 ///
 /// An empty folder may be new or wiped, and a wiped member must not vote under its old identity. So
 /// it founds a cluster only once a majority have said that they are empty too. If a running member
 /// remembers it, it first has itself removed and added again.
-Result<std::string_view> await_admission(const Site& site, const Part& member);
+Result<Admission> await_admission(const Site& site, const Part& member);
 
 }  // namespace perdure::site

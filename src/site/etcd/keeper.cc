@@ -21,19 +21,6 @@ namespace {
 constexpr std::string_view rollback_panic = "\npanic: tocommit(";
 constexpr std::uint64_t full_below_bytes = 4 << 20;
 
-Result<> set_data_aside(const Part& member) {
-  const Fd lock = TRY(lock_folder(member));
-  const Path old = member.dir() / "data.old";
-  std::error_code problem;
-  std::filesystem::remove_all(old, problem);
-  if (::rename((member.dir() / "data").c_str(), old.c_str()) != 0) {
-    return fail_errno("cannot set aside the old data of {}", member.name);
-  }
-  TRY(sync_folder(member.dir()));
-  fmt::print(stderr, "perdure: this member's disk is old; its data is now in {}\n", old.string());
-  return {};
-}
-
 class Keeper {
  public:
   /// etcd's messages come on standard input.
@@ -49,7 +36,10 @@ class Keeper {
     if (!saw_rollback_ && !has_killed_ && !has_died_of_full_disk()) return {};
 
     while (holder_of(member_) == etcd_) std::this_thread::sleep_for(2ms);
-    if (saw_rollback_) TRY(set_data_aside(member_));
+    if (saw_rollback_) {
+      const Fd lock = TRY(lock_folder(member_));
+      TRY(set_data_aside(member_, "this member's disk is old"));
+    }
     TRY(Launched::start(context_.site, member_));
     return {};
   }

@@ -4,11 +4,14 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "control/etcd/certificates.h"
 #include "io/disk.h"
 #include "net/socket.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/keeper.h"
+#include "site/etcd/peers.h"
 #include "site/launch.h"
 #include "site/roll_call.h"
 
@@ -33,7 +36,10 @@ std::uint64_t spare_bytes(const Part& member) {
 /// Writes the files, and gives the options that make both doors demand a certificate.
 Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
   const Part& self = context.part;
-  const auto made = control::derive_certificates(context.keys.keys(), {self.address.host});
+  // Its peers dial it by the name that their data has, though site.toml may now spell it otherwise.
+  std::set<std::string> hosts{self.address.host};
+  for (const io::Address& peer : recorded_peers(self)) hosts.insert(peer.host);
+  const auto made = control::derive_certificates(context.keys.keys(), {hosts.begin(), hosts.end()});
   std::vector<std::string> options{
       "--client-cert-auth", "--peer-client-cert-auth",
       // A peer's source address need not be the one that it listens on.
@@ -51,10 +57,6 @@ Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
 
 Result<std::vector<std::string>> command_for(const PartContext& context) {
   const Part& self = context.part;
-  std::vector<std::string> members;
-  for (const Part& member : context.site.parts_of(Kind::etcd)) {
-    members.push_back(member.name + "=" + etcd_url(member.address, Door::peers));
-  }
   // etcd listens only on a numeric address.
   const io::Address local = net::bound_address(TRY(net::open_listener(self.address)).get());
 
@@ -66,7 +68,6 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--advertise-client-urls=" + etcd_url(self.address, Door::clients),
       "--listen-peer-urls=" + etcd_url(local, Door::peers),
       "--initial-advertise-peer-urls=" + etcd_url(self.address, Door::peers),
-      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       "--heartbeat-interval=100",
       "--election-timeout=500",
       "--pre-vote",
@@ -74,15 +75,17 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--logger=zap",
       "--log-level=error",
   };
+  Admission admission = as_founder(context.site);
   if (!has_log(self)) {
     // It has never taken part. etcd makes its database before its log, and panics at a torn one.
     std::error_code error;
     std::filesystem::remove_all(self.dir() / "data", error);
     if (error)
       return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
-    const std::string_view state = TRY(await_admission(context.site, self));
-    words.push_back(fmt::format("--initial-cluster-state={}", state));
+    admission = TRY(await_admission(context.site, self));
   }
+  words.push_back(fmt::format("--initial-cluster={}", fmt::join(admission.cluster, ",")));
+  words.push_back(fmt::format("--initial-cluster-state={}", admission.state));
   // Last, since the keys may have changed during that wait.
   context.keys.reread();
   for (std::string& option : TRY(set_up_tls(context))) words.push_back(std::move(option));
@@ -117,15 +120,20 @@ Result<> await_room(const PartContext& context) {
   }
 }
 
+Path address_file(const Part& member) { return member.dir() / "address"; }
+
+void note_address(const Part& member) {
+  // A member must start on a full disk.
+  std::ignore = replace_file(address_file(member), member.address.text());
+}
+
 /// etcd's data names its peers' addresses, whatever site.toml says. So a copy of a site that has
 /// been given other addresses would take part in the original's elections, under a member's ID.
 Result<> check_is_no_copy(const PartContext& context) {
   const Part& self = context.part;
-  const Path file = self.dir() / "address";
-  const Result<io::Address> first = io::Address::parse(read_file(file).value_or(""));
+  const Result<io::Address> first = io::Address::parse(read_file(address_file(self)).value_or(""));
   if (!first || !has_log(self)) {
-    // A member must start on a full disk.
-    std::ignore = replace_file(file, self.address.text());
+    note_address(self);
     return {};
   }
   if (*first == self.address) return {};
@@ -139,7 +147,28 @@ Result<> check_is_no_copy(const PartContext& context) {
               self.name, first->text());
 }
 
+/// The original may be stopped now, and start later. So such a member starts as an empty one.
+Result<> leave_strangers(const PartContext& context) {
+  const Part& self = context.part;
+  if (!has_log(self) || !are_strangers(recorded_peers(self), context.site)) return {};
+  TRY(set_data_aside(self, "site.toml has none of the addresses in this member's data"));
+  note_address(self);
+  return {};
+}
+
 }  // namespace
+
+Result<> set_data_aside(const Part& member, std::string_view why) {
+  const Path old = member.dir() / "data.old";
+  std::error_code problem;
+  std::filesystem::remove_all(old, problem);
+  if (::rename((member.dir() / "data").c_str(), old.c_str()) != 0) {
+    return fail_errno("cannot set aside the old data of {}", member.name);
+  }
+  TRY(sync_folder(member.dir()));
+  fmt::print(stderr, "perdure: {}; its data is now in {}\n", why, old.string());
+  return {};
+}
 
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
 
@@ -156,6 +185,7 @@ void check_health(control::Gateway& gateway, control::Done<std::string> done) {
 
 Error become_etcd(const PartContext& context) {
   if (const Result<> own = check_is_no_copy(context); !own) return own.error();
+  if (const Result<> left = leave_strangers(context); !left) return left.error();
   if (const Result<> room = await_room(context); !room) return room.error();
   auto words = command_for(context);
   if (!words) return words.error();

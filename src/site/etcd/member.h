@@ -20,4 +20,7 @@ bool is_healthy(const Context& context, const Part& member);
 /// The same question, to the gateway's member, without waiting.
 void check_health(control::Gateway& gateway, control::Done<std::string> done);
 
+/// Moves its data to `data.old`, and says why. The caller holds the member's folder.
+Result<> set_data_aside(const Part& member, std::string_view why);
+
 }  // namespace perdure::site

@@ -1,0 +1,19 @@
+# `run` made a new site where the disk of the old one was not mounted
+
+**How it showed.** With `PERDURE_DIR` on a disk that was not mounted, `run` made a new site on the bare mount point. A job that had already run then ran again. `up` made one too.
+
+**Found by.** A reading of the code after earlier fixes.
+
+**Cause.** Nothing outside a site's folder said that there had been a site.
+
+**Fix.** Whatever starts a site's parts notes its mount point in the user's state folder (`site/site_disk.h`). If site.toml is missing and nothing is mounted there, no site is made.
+
+**Test.** `test_no_new_site_takes_the_place_of_one_whose_disk_is_not_mounted`, which failed before.
+
+**Cost.** One link for each site that is not on the state folder's disk. It stays after the site is deleted. Not caught: another user's first command, another disk at that mount
+point, a state folder that is missing too or cannot be written, and a site that this release has never started.
+
+**Failed attempts.** None. Rejected: to let only `up` make a site in `PERDURE_DIR`, since a start-up script gives `up` too. A note for each mount point would
+refuse every site in `/tmp` after one was made in a service's private `/tmp`.
+
+**Second reader.** None yet.
