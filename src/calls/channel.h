@@ -32,6 +32,7 @@ class Channel {
   void withdraw(Rpc& rpc);
   /// It rides with the next message, or goes alone after a while: a short one if it is urgent.
   void settle(const Outbox::Settlement& settlement, bool is_urgent);
+  [[nodiscard]] const auto& unconfirmed_settles() const { return outbox_.settles(); }
 
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);

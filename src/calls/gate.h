@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,9 @@ class Gate {
   bool retire(Rpc& rpc, Mark result);
   /// Lets the server free the handle's records up to `sequence`, and its mark too if `closed`.
   void settle(Route& route, HandleId handle, std::uint64_t sequence, bool closed, Mark causes);
+  /// The closed handles that the route's server may not have been told to forget, each with the
+  /// sequence of its close.
+  [[nodiscard]] std::map<HandleId, std::uint64_t> unconfirmed_closes(const Route& route);
   /// No further call leaves by this route until it is released.
   void hold(const Route& route) { held_.push_back(&route); }
   void release(const Route& route);

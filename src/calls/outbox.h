@@ -35,6 +35,8 @@ class Outbox {
   void settle(Settlement settlement);
   void drop_settles() { settles_.resize(settles_sent_); }
 
+  /// Those that the server has yet to work through, sent or not.
+  [[nodiscard]] const auto& settles() const { return settles_; }
   /// Null if it has been answered or withdrawn.
   [[nodiscard]] Rpc* find(Ticket ticket) const;
   /// The calls for other volumes than the present one, in order.

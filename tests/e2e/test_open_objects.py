@@ -4,7 +4,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from conftest import ROOT
+from conftest import ROOT, eventually
 
 MOUNTS = ["--mount", "/data=storage-0", "--mount", "/again=storage-0", "--workdir", "/data"]
 
@@ -54,3 +54,32 @@ for service in (16, 8):
     own.sendto(b"x", {peer.getsockname()})""")
 
         assert [peer.recvmsg(1, 64)[1][0][2] for _ in range(2)] == [b"\x10", b"\x08"]
+
+
+def test_a_server_forgets_the_handles_that_were_closed_just_before_a_crash(lone):
+    lone.run("run", "--detach", "--name", "writer", *MOUNTS, "--", "python3", "-uc", """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+kept, *files = [os.open(str(number), os.O_WRONLY | os.O_CREAT) for number in range(50)]
+for file in files:
+    os.write(file, b"x")
+    os.fsync(file)
+for file in files:
+    os.close(file)
+while True:
+    print("waiting")
+    signal.sigwait([signal.SIGUSR1])
+    for _ in range(3):
+        os.write(kept, b"x")
+        os.fsync(kept)""")
+    lone.wait_for_lines("writer", 1)
+    lone.run("checkpoint", "writer")
+    lone.kill("node-0")
+    lone.run("up")
+
+    lone.run("kill", "--signal", "USR1", "writer")
+
+    lone.wait_for_lines("writer", 2)
+    eventually(lambda: len(lone.query("storage-0",
+                                      "SELECT DISTINCT handle FROM kit_completions")) < 5,
+               "the records to go")

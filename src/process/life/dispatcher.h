@@ -57,6 +57,9 @@ class Dispatcher final : private calls::Sender {
   void on_recorded(Call& call);
   /// Lets the server forget a handle whose close an earlier life saw answered.
   void settle_close(KnownServer& server, HandleId handle, std::uint64_t sequence);
+  [[nodiscard]] auto unconfirmed_closes(const calls::Route& route) {
+    return gate_.unconfirmed_closes(route);
+  }
 
   /// Runs `effect` once all that has been recorded so far is committed, which may be at once.
   void after_commit(Task effect);

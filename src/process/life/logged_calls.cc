@@ -43,6 +43,9 @@ calls::Operation undoing_of(const Call& call) {
 void LoggedCalls::restore(const Image& image) {
   servers_.restore(image, history_.checkpoint());
   table_.emplace(history_.id(), servers_, image.calls());
+  for (const SavedClose& close : image.closes()) {
+    closed_.push_back({&servers_[close.server()], HandleId{close.handle()}, close.sequence()});
+  }
   is_old_emulation_ =
       image.emulation() == old_emulation_version || began_under_old_emulation(history_);
 }
@@ -50,10 +53,27 @@ void LoggedCalls::restore(const Image& image) {
 void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {
   is_old_emulation_ = false;
   servers_.save(image, checkpoint);
+  save_closes(image);
   checkpoint.set_input_bytes(table_->input_offset());
   // Requests and answers may be many megabytes. Only the process's own job changes what is saved.
   const io::OffLoop off_loop;
   *image.mutable_calls() = table_->save();
+}
+
+void LoggedCalls::save_closes(Image& image) const {
+  const auto add = [&](const KnownServer& server, HandleId handle, std::uint64_t sequence) {
+    SavedClose& close = *image.add_closes();
+    close.set_server(server.name);
+    close.set_handle(handle.value());
+    close.set_sequence(sequence);
+  };
+  for (const auto& [server, handle, sequence] : closed_) add(*server, handle, sequence);
+  for (const auto& [name, server] : servers_.all()) {
+    if (!dispatcher_ || !server.route) continue;
+    for (const auto& [handle, sequence] : dispatcher_->unconfirmed_closes(*server.route)) {
+      add(server, handle, sequence);
+    }
+  }
 }
 
 void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {

@@ -75,6 +75,7 @@ class LoggedCalls {
     std::uint64_t sequence;
   };
 
+  void save_closes(Image& image) const;
   CallId start(CallPtr prepared);
   void release_held(HandleId handle);
   void log_sending(const Call& call, std::uint64_t fingerprint);
@@ -102,7 +103,7 @@ class LoggedCalls {
   bool has_changed_ = false;
   /// Its log is release 0.1.0's, up to the checkpoint that follows its conversion.
   bool is_old_emulation_ = false;
-  /// Closes that the replay saw answered. Their servers may not have been told to forget them.
+  /// Closes from the image and the replay. Their servers may not have been told to forget them.
   std::vector<Closed> closed_;
   std::unique_ptr<Dispatcher> dispatcher_;
 };
