@@ -71,6 +71,28 @@ def test_a_sleep_ends_although_no_life_lasts_as_long_as_it(lone):
     assert 4 <= clocks["running"] < DAY_S
 
 
+def test_the_time_of_work_that_a_crash_undoes_does_not_count(lone):
+    lone.run("run", "--detach", "--name", "steps", "--parallel=2", "--checkpoint-every", 3600,
+             "--mount", "/m=storage-0", "--", "/usr/bin/python3", "-uc", """
+import os, time
+print("ready")
+longest, last, is_over = 0, time.monotonic(), False
+while not is_over:
+    time.sleep(1)
+    is_over, now = os.path.exists("/m/stop"), time.monotonic()
+    longest, last = max(longest, now - last), now
+print(longest)
+""")
+    lone.wait_for_lines("steps", 1)
+    time.sleep(6)
+    lone.kill("node-0")
+    (lone.dir / "storage-0/files/stop").touch()
+    lone.run("up")
+
+    lone.run("wait", "steps")
+    assert float(lone.run("logs", "steps").stdout.split()[1]) < 4
+
+
 @pytest.mark.parametrize("uptime_goes", ["forward", "back"])
 def test_a_machine_with_another_uptime_neither_ends_nor_stalls_a_sleep(empty_site, uptime_goes):
     site = empty_site

@@ -46,6 +46,7 @@ class Checkpointer {
 
   /// The program is about to execute.
   void on_proceed() { has_run_since_last_ = has_run_since_tick_ = true; }
+  [[nodiscard]] bool has_run_since_last() const { return has_run_since_last_; }
   /// Called a few times a second.
   void tick(const kernel::Kernel& kernel);
   /// One that waits for disk space must not hold up its neighbours'. Called as often.

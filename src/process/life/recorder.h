@@ -40,6 +40,8 @@ class Recorder {
   [[nodiscard]] std::size_t bytes_since_cut() const { return bytes_since_cut_; }
   /// Entries are waiting for the checkpoint that was last cut.
   [[nodiscard]] bool is_holding() const { return is_holding_; }
+  /// Entries are being dropped, so a resume would go back to the last checkpoint.
+  [[nodiscard]] bool is_broken() const { return is_broken_; }
   /// The program should wait for the log to catch up.
   [[nodiscard]] bool is_congested() const;
   /// It stays congested until a checkpoint is taken.
