@@ -108,7 +108,8 @@ int perdure_collect(struct perdure_result* results, size_t capacity, void* buffe
 int perdure_cancel(int64_t call);
 
 /* Waits for the result of a take or a dequeue. If that is a message, it returns to its place in its
- * queue and the call ends. Otherwise -ENOMSG, and the result is kept. */
+ * queue and the call ends. Otherwise -ENOMSG, and the result is kept. One that waits for a message
+ * behind another such on its handle is cancelled, and ends at once. */
 int perdure_give_back(int64_t call);
 
 /* Appends to one of this process's journals, whole or not at all. Returns a call whose result,

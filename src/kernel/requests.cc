@@ -64,6 +64,22 @@ Result<CallId> Requests::give_back(CallId call) {
   return back;
 }
 
+bool Requests::abandon_if_held_up(CallId call) {
+  const HandleId handle = requests_.at(call).handle;
+  const auto waits = [&](const auto& entry) {
+    const auto& [id, request] = entry;
+    return request.handle == handle && (request.is_waiting_take || request.is_waiting_dequeue) &&
+           outside_.answer(id) == nullptr;
+  };
+  const auto own = requests_.find(call);
+  if (!waits(*own) || std::none_of(requests_.begin(), own, waits)) return false;
+  if (!outside_.has_room_to_abandon()) return false;
+  outside_.abandon(call);
+  ready_.erase(call);
+  requests_.erase(call);
+  return true;
+}
+
 void Requests::abandon(int owner) {
   for (const auto& [call, request] : std::exchange(requests_, {})) {
     if (request.owner != owner) {
@@ -130,6 +146,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_awaited(request.awaited);
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
     entry.set_is_waiting_take(request.is_waiting_take);
+    entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
     entry.set_is_giving_up(request.is_giving_up);
   }
 }
@@ -141,6 +158,7 @@ void Requests::restore(const SavedKernel& saved) {
                entry.timing(), entry.awaited()};
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
     request.is_waiting_take = entry.is_waiting_take();
+    request.is_waiting_dequeue = entry.is_waiting_dequeue();
     request.is_giving_up = entry.is_giving_up();
   }
   indexed_ = false;

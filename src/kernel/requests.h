@@ -28,6 +28,7 @@ struct Request {
   /// A journal write's result.
   std::optional<std::uint64_t> journal_end;
   bool is_waiting_take = false;
+  bool is_waiting_dequeue = false;
   /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
   bool is_giving_up = false;
 };
@@ -52,6 +53,9 @@ class Requests {
   void on_reported(CallId call);
   /// As Outside::give_back, and that ends the request.
   Result<CallId> give_back(CallId call);
+  /// Ends a wait for a message that stands behind another on its handle, and so might never be
+  /// answered. False if it is no such wait.
+  bool abandon_if_held_up(CallId call);
   /// Nobody will take these results. The calls themselves still run.
   void abandon(int owner);
 

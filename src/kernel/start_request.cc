@@ -49,10 +49,12 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   if (requests.full()) return fail(EAGAIN);
   const CallId id = TRY(call.outside().call(handle->id(), operation));
   requests.add(
-      id, {.owner = call.process().id,
-           .handle = handle->id(),
-           .timeout = std::max(Duration{request.timeout_ns}, 0ns),
-           .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT && !call.is_old_emulation()});
+      id,
+      {.owner = call.process().id,
+       .handle = handle->id(),
+       .timeout = std::max(Duration{request.timeout_ns}, 0ns),
+       .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT && !call.is_old_emulation(),
+       .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT && !call.is_old_emulation()});
   return id;
 }
 

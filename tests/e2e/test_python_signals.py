@@ -111,6 +111,15 @@ print(point > 30, jobs.length().waiting)
     assert last_words(lone) == "True 0"
 
 
+def test_waits_on_an_empty_queue_can_be_closed_last_first(lone):
+    start(lone, """
+for call in reversed([jobs.start_dequeue() for _ in range(3)]): call.close()
+jobs.enqueue("invoice")
+print(jobs.try_dequeue())
+""")
+    assert last_words(lone) == "Message(id=1, body=b'invoice')"
+
+
 def test_a_message_goes_back_after_its_queue_has_closed(lone):
     start(lone, """
 jobs.enqueue("invoice")

@@ -203,6 +203,7 @@ Reply sys_give_back(Syscall& call, std::uint64_t number) {
   const files::Key key("give back");
   if (!memo.started(key)) {
     if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
+    if (requests.abandon_if_held_up(id)) return 0;
     requests.await(id, -1ns);
     if (!requests.ready().contains(id)) return waiting_through_signals();
     requests.stop_awaiting(id);
