@@ -10,7 +10,7 @@ the records since. The folder of another, one-node site likewise ran that site's
 **Fix.** It reports to every node in site.toml, and waits until each has answered with a report or with "no replica". If one knows of later members,
 it copies their log and is proven by them, or else goes on waiting. A member that has only learned of its shard from a peer waits too. `shard accept-loss` ends any such wait.
 
-**Tests.** `GrownShard.*`, of which four failed before, and `TheDiskOfAOneNodeSiteOwnsNothing`. The models keep two members in each shard, so they do not reach this.
+**Tests.** `GrownShard.*`, of which four failed before, and `TheDiskOfAOneNodeSiteOwnsNothing`. `models/only_member.pml` has the rule, and breaks without any of its parts.
 
 **Cost.** Availability. Such a shard does not restart while any listed node is away: after `accept-loss`, after a retirement, in a site of several nodes
 on one machine, or while added nodes are not yet running. `shard list` names the node, and says to start it or take it out of site.toml. One new message, which 0.1.0 ignores.
