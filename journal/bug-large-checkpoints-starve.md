@@ -15,7 +15,7 @@ shared those.
 
 **Fix.** Each shard has one blob of bulk under way, and more if they fit the window or have waited long. Bulk has twenty parts of the disk where it had three.
 
-**Test.** `BulkPuts` pins the new rule, and was not run against the old. The check's `slow_disks` was broken in both turns without the changes, with ages of 38 and 40 s. All turns ran on a busy machine.
+**Test.** Three of `BulkPuts` fail under the old rule, and `OneThatHasWaitedLongHasMore` fails without the allowance for waiting. The check's `slow_disks` was broken in both turns without the changes, with ages of 38 and 40 s. All turns ran on a busy machine.
 
 **Cost.** Small checkpoints get three parts in 23 while bulk waits, where they had half. Their greatest age was 16 to 17 s, against 14 to 15 s.
 A node may have 16 MiB of bulk under way on a slow disk.

@@ -13,7 +13,7 @@ it means. An owner remembers at least the last 4,096 IDs that have gone, so a re
 Those IDs are in memory. So each `run` also carries the log's index when its first doubtful copy left, which its process keeps, and the log keeps the highest
 of those of any process that has gone. An owner that may have forgotten the process refuses a `run` at or below that mark, and says that it may have run.
 
-**Test.** `tests/e2e/test_late_commands.py`, all of which failed before, and `ChangeOrder`.
+**Test.** `tests/e2e/test_late_commands.py`, all of which failed before, and `ChangeOrder`. Of `SpawnAtAHandOver`, the first fails if every "ask again" counts as doubt, and the second if none does.
 
 **Cost.** One more round trip for each change but `run`. Not measured. Two new fields in the log, which older releases ignore, and a small record at each trim of a shard that has lost a process.
 A `run` that never arrived is refused too, if a later one has come and gone in its shard while it was cut off, and the shard has then changed owner.

@@ -15,7 +15,7 @@ A power cut or a new mount namespace voids those notes, and the change was then 
 moved on, and the batch's earlier changes do not account for that, the caller gets `EIO` too. A start syncs its verdicts before its redo changes any time.
 
 **Test.** `LookAlike.AChangeThatAnotherProgramHasUndoneIsNotMadeAgain` and `NorOneThatTheServerDiedInMaking`, `ANewEntryThatWasTakenAwayAfterAPowerCutIsNotMadeAgain`
-and `EqualChange.IsNotMadeAgainIfItWasUndoneAfterAPowerCut`, which failed without the fix.
+and `EqualChange.IsNotMadeAgainIfItWasUndoneAfterAPowerCut`, which failed without the fix. `ButOtherWorkInItsFolderDoesNotStopItsRedo` guards against false errors, and fails for each kind if the folder's time alone raises the doubt.
 
 **Cost.** Up to two unsynced writes for each change of names; not measured. A new entry that a power cut took looks like one that was undone if another program has
 changed its folder before the start, and so gets `EIO`. One that is undone within a second, before the cut, is still made again if an earlier change of its batch was in that folder: an error

@@ -8,7 +8,7 @@
 
 **Fix.** Each dialled socket has `SO_LINGER` 0, so a process that dies leaves nothing to send. An orderly close lifts that, unless the kernel is already retransmitting or probing.
 
-**Test.** `DialledSocket.*`. The tester's case, which drops the packets, failed before and passes now. The unit tests were not run without the fix.
+**Test.** `DialledSocket.*`. The tester's case, which drops the packets, failed before and passes now. Without `SO_LINGER` the first two unit tests fail. The second also fails if every close lifts it, and the third if none does.
 
 **Cost.** Two system calls at each close, and one at each dial. The peers of a part that is killed get a reset in place of an end.
 A write that has reached a frozen server, or is held in the network, can still be applied late. Only `--key` guards against that, and the runbook says so.

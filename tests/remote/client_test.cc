@@ -1,0 +1,87 @@
+#include "remote/client.h"
+
+#include <gmock/gmock.h>
+
+#include "node/responder.h"
+#include "remote/names.h"
+#include "sim/machine.h"
+
+namespace perdure::remote {
+namespace {
+
+using ::testing::ElementsAre;
+
+const io::Address address{"node", 1};
+
+/// It owns the only shard, but loses it under the first spawn. Its log grows between surveys.
+struct Owner {
+  Owner(sim::Machine& machine, bool starts_first)
+      : starts_first(starts_first),
+        port(machine.network().listen(address).value()),
+        serving(port->serve(std::string(service), [this](std::unique_ptr<io::Link> accepted) {
+          link = std::move(accepted);
+          link->start({.on_message = std::bind_front(&Owner::answer, this),
+                       .on_close = [](const Error&) {}});
+        })) {}
+
+  void answer(std::string_view bytes) {
+    Request request;
+    ASSERT_TRUE(request.ParseFromString(std::string(bytes)));
+    node::Responder responder({.send = [&](Reply reply) {
+      reply.set_id(request.id());
+      link->send(reply.SerializeAsString());
+    }});
+    Reply reply;
+    if (request.has_survey()) {
+      reply.add_members(0);
+      reply.add_shards()->set_next_record(next_record += 100);
+    } else {
+      asked_at.push_back(request.spawn().asked_at());
+      if (starts_first) responder.note_start();
+      if (asked_at.size() == 1) return;
+    }
+    responder.reply(std::move(reply));
+  }
+
+  bool starts_first;
+  std::uint64_t next_record = 0;
+  std::vector<std::uint64_t> asked_at;
+  std::unique_ptr<io::Port> port;
+  std::unique_ptr<io::Link> link;
+  Hold serving;
+};
+
+struct Command {
+  explicit Command(sim::Machine& machine)
+      : client(machine.loop(), machine.network(), {{NodeId{0}, address}}, 1,
+               [](const auto&...) { return Result<>(); }) {
+    Request request;
+    request.set_name("job");
+    request.mutable_spawn()->set_process("id");
+    client.ask(std::move(request), [](const auto&) {});
+  }
+
+  Client client;
+};
+
+/// An owner refuses a spawn whose `asked_at` is older than a process that it may have forgotten.
+std::vector<std::uint64_t> asked_at_of_copies(bool starts_first) {
+  sim::World world(1);
+  sim::Machine node(world, address.host);
+  sim::Machine command(world, "command");
+  const Owner& owner = node.start<Owner>(starts_first);
+  command.start<Command>();
+  world.clock.run_for(1s);
+  return owner.asked_at;
+}
+
+TEST(SpawnAtAHandOver, IsAskedAfreshIfItHadStartedNothing) {
+  EXPECT_THAT(asked_at_of_copies(false), ElementsAre(100, 200));
+}
+
+TEST(SpawnAtAHandOver, StaysInDoubtIfItHadMadeItsProcess) {
+  EXPECT_THAT(asked_at_of_copies(true), ElementsAre(100, 100));
+}
+
+}  // namespace
+}  // namespace perdure::remote
