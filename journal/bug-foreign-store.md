@@ -20,7 +20,8 @@ second refuses data that has none. The plan in etcd makes coordinators agree on 
 **Tests.** `Identities.*`, with power cuts and a wiped etcd while an old site is marked.
 
 **Cost.** One sync of the folder in a disk's life, or two. A backup from before the seal is refused where it used to be refilled. An empty
-node that meets the foreign disk first joins the wrong site, and must be emptied again.
+node that meets the foreign disk first joins the wrong site, and must be emptied again, as `status` says: `tests/known_issues/empty-node-joins-another-site.sh`.
+No fix was tried. An ID kept beside site.toml is lost with a wiped machine, and to ask for two peers' word would shut out a node whose site has one sound disk left.
 
 **Second reader.** Gave a four-node site one, two and three foreign node folders, and two foreign members of etcd. With its own
 folders back, it ran its processes each time, but three foreign nodes left their drain behind. Two holes showed. A foreign names
