@@ -123,6 +123,35 @@ TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
   EXPECT_EQ(read_file(run.folder.path() / "new").value(), "kept\n");
 }
 
+TEST(MountedWrites, SqliteConfirmsNoCommitThatWasLost) {
+  for (const char* mode : {"wal", "memory"}) {
+    SCOPED_TRACE(mode);
+    Process run({"/usr/bin/python3", "-Suc", fmt::format(R"(
+import _sqlite3 as sqlite, time
+books = sqlite.connect("books", isolation_level=None)
+for setting in "locking_mode = exclusive", "synchronous = off", "journal_mode = {}":
+    books.execute("pragma " + setting).fetchall()
+books.execute("create table sales as select 0"); time.sleep(1)
+try: books.execute("insert into sales select 5"); print("sold")
+except sqlite.Error as error: print(error)
+)",
+                                                         mode)});
+    run.lets_time_pass = false;
+    ASSERT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
+
+    // The rest of the commit is under way before any write is refused.
+    run.outside.stalls_writes = true;
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.lets_time_pass = true;
+    ASSERT_EQ(run.advance(), State::blocked);
+    EXPECT_EQ(run.stream(outside::standard_output), "");
+    run.outside.stalls_writes = false;
+    run.crash();
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "database or disk is full\n"}));
+  }
+}
+
 TEST(MountedWrites, TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen) {
   Process run(after_a_write(R"(
 def child_removes():

@@ -25,6 +25,8 @@ class MountedFile final : public NamedFile {
   [[nodiscard]] HandleId handle() const { return handle_; }
   /// The path by which its server knows it, wherever it is.
   [[nodiscard]] std::string own_path() const { return fmt::format("/@{}", object_); }
+  /// Whether it is a database that SQLite has locked, or such a one's log or journal.
+  [[nodiscard]] bool is_sqlites() const;
 
   [[nodiscard]] bool anchors_paths() const override { return true; }
   Result<> refresh_path(Memo& memo) override;

@@ -15,6 +15,13 @@ calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file
              static_cast<std::int64_t>(range.start), static_cast<std::int64_t>(range.end)});
 }
 
+bool are_sqlites(const LockRanges& held) {
+  constexpr std::uint64_t start = 1 << 30;
+  constexpr std::uint64_t end = start + 512;
+  return std::ranges::any_of(
+      held, [](const LockRange& range) { return range.start >= start && range.end <= end; });
+}
+
 constexpr Duration letting_go_patience = 10s;
 
 constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
@@ -38,14 +45,16 @@ bool ServerLocks::uses(HandleId handle) const {
 }
 
 bool ServerLocks::holds_sqlites(HandleId handle) const {
-  constexpr std::uint64_t start = 1 << 30;
-  constexpr std::uint64_t end = start + 512;
   return std::ranges::any_of(owners_, [&](const auto& one) {
     const Owner& owner = one.second;
-    if (owner.handle != handle && owner.taker != writes_.author().thread) return false;
-    return std::ranges::any_of(owner.held, [](const LockRange& range) {
-      return range.start >= start && range.end <= end;
-    });
+    return (owner.handle == handle || owner.taker == writes_.author().thread) &&
+           are_sqlites(owner.held);
+  });
+}
+
+bool ServerLocks::has_sqlites(std::optional<HandleId> handle) const {
+  return std::ranges::any_of(owners_, [&](const auto& one) {
+    return (!handle || one.second.handle == *handle) && are_sqlites(one.second.held);
   });
 }
 
