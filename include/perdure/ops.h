@@ -87,7 +87,8 @@ enum {
   PERDURE_OP_LINK = 0x10c,
   /* (mode; path) -> () */
   PERDURE_OP_SET_MODE = 0x10d,
-  /* (1 to follow a last link, atime, mtime; path) -> (). A time is in ns; INT64_MIN keeps it. */
+  /* (1 to follow a last link, atime, mtime; path) -> (). A time is in ns; INT64_MIN keeps it.
+     A further 1 says that both are the present time, which any writer of the file may set. */
   PERDURE_OP_SET_TIMES = 0x10e,
   /* () -> (bytes in all, bytes free) */
   PERDURE_OP_SPACE = 0x10f | PERDURE_OP_READ_BIT,

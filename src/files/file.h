@@ -43,6 +43,8 @@ struct Change {
   std::optional<std::uint64_t> size;
   std::optional<Duration> accessed;
   std::optional<Duration> modified;
+  /// Both times are the present one, which any writer of a file may set.
+  bool is_touch = false;
 };
 
 /// Where to read or write. Absent for the file's own cursor, which then moves.

@@ -157,5 +157,23 @@ TEST_F(OrdinaryUser, IsToldTheOwnerOfAnothersFileAndItsOwnRightsToIt) {
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_WRONLY}, {"plan"}), EACCES);
 }
 
+TEST_F(OrdinaryUser, MayTouchAnothersFileThatItMayWriteButGiveItNoOtherTime) {
+  if (!is_root_) GTEST_SKIP() << "it needs two users";
+  ASSERT_EQ(::seteuid(0), 0);
+  ASSERT_TRUE(shell("cd server/files && touch -d 2020-01-01 shared own && chmod 666 shared"));
+  fs::permissions(files() / "own", fs::perms{0644});
+  ASSERT_EQ(::seteuid(user), 0);
+  const auto before = fs::last_write_time(files() / "shared");
+
+  EXPECT_EQ(ask(PERDURE_OP_SET_TIMES, {1, 5, 5}, {"shared"}), EPERM);
+  EXPECT_EQ(ask(PERDURE_OP_SET_TIMES, {1, 5, 5, 1}, {"own"}), EACCES);
+  ASSERT_EQ(perform(root_, PERDURE_OP_SET_TIMES, {1, 5, 5, 1}, {"shared"}).error(), 0);
+  commit();
+  restart();
+  EXPECT_GT(fs::last_write_time(files() / "shared"), before);
+  EXPECT_EQ(ask(PERDURE_OP_SET_TIMES, {1, 5, 5, 1}, {"shared"}), 0);
+  EXPECT_THAT(overruled_, ::testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace perdure::testing

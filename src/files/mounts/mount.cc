@@ -351,6 +351,7 @@ std::vector<calls::Operation> Mount::operations_for(const Change& change, std::s
     operations.push_back(
         make_operation(PERDURE_OP_SET_TIMES,
                        {follow ? 1 : 0, time(change.accessed), time(change.modified)}, {path}));
+    if (change.is_touch) operations.back().add_numbers(1);
   }
   return operations;
 }

@@ -263,8 +263,9 @@ Result<Outcome> set_mode(Request& request) {
 
 Result<Outcome> set_times(Request& request) {
   const Inode target = *TRY(request.existing(0, last_link(request.call.number(0) != 0))).entry;
-  TRY(may_edit_attributes(target));
   Intent intent = make_intent(Intent::SET_TIMES);
+  intent.set_is_touch(request.call.number(3) != 0 && !is_ours(TRY(target.status())));
+  TRY(intent.is_touch() ? may_access(target, W_OK) : may_edit_attributes(target));
   intent.set_atime_ns(request.call.number(1));
   intent.set_mtime_ns(request.call.number(2));
   TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
