@@ -230,6 +230,82 @@ TEST_F(HostsLocks, AFileInAFolderThatWasSwappedInIsAChange) {
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/read"}), 0);
 }
 
+/// The holder has read a file by that path, and the host then changes the way to it.
+class HoldersWay : public HostsLocks {
+ protected:
+  void SetUp() override {
+    HostsLocks::SetUp();
+    for (const char* name : {"state/deep/count", "next/deep/count"}) put(name, "5");
+    ASSERT_TRUE(shell("ln -s state server/files/current"));
+  }
+  void take_lock() {
+    ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+    token_ = 1;
+  }
+  void while_down(std::string_view command) {
+    wait_for_file_clock();
+    close(open("mark"));
+    kill();
+    wait_for_file_clock();
+    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
+    wait_for_file_clock();
+    restart();
+    restart();
+  }
+  int overwrite(std::string_view path) { return ask(PERDURE_OP_TRUNCATE, {0}, {path}); }
+
+  static constexpr auto swap = "mv state old && mv next state && touch state/done";
+};
+
+TEST_F(HoldersWay, ThroughAFolderThatWasSwappedAndAddedToIsAnother) {
+  take_lock();
+  close(open("state/deep/count"));
+  while_down(swap);
+
+  EXPECT_EQ(overwrite("state/deep/count"), EIO);
+  EXPECT_EQ(overwrite("state/deep/count"), EIO);
+  ASSERT_EQ(read(open("state/deep/count")), "5");
+  EXPECT_EQ(overwrite("state/deep/count"), 0);
+}
+
+TEST_F(HoldersWay, CountsFromBeforeItsLock) {
+  close(open("state/deep/count"));
+  restart();
+  take_lock();
+  while_down(swap);
+
+  EXPECT_EQ(overwrite("state/deep/count"), EIO);
+}
+
+TEST_F(HoldersWay, FollowsItsOwnRenames) {
+  take_lock();
+  for (const char* name : {"state/deep/count", "next/deep/count"}) close(open(name));
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {RENAME_EXCHANGE}, {"state", "next"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"next", "last"}), 0);
+  while_down("touch state/new state/deep/new && chmod g+w last last/deep");
+
+  EXPECT_EQ(overwrite("state/deep/count"), 0);
+  EXPECT_EQ(overwrite("last/deep/count"), 0);
+}
+
+TEST_F(HoldersWay, ThroughALinkThatWasTurnedIsAnother) {
+  take_lock();
+  ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"current/deep/count"}), ELOOP);
+  while_down("ln -sfn state current");
+  EXPECT_EQ(overwrite("state/deep/count"), 0);
+  while_down("ln -sfn next current");
+  EXPECT_EQ(overwrite("next/deep/count"), EIO);
+}
+
+TEST_F(HoldersWay, IsTheSameAfterACopyIntoItOrANewMode) {
+  take_lock();
+  close(open("state/deep/count"));
+  while_down("mkdir more && touch -d 2020-01-01 more/notes more && cp -a more/. state && "
+             "chmod g+w state/deep");
+
+  EXPECT_EQ(overwrite("state/deep/count"), 0);
+}
+
 TEST_F(HostsLocks, NorIsATimeThatACallerHasSet) {
   put("state", "5");
   ASSERT_EQ(lock_whole(1, F_WRLCK), 0);

@@ -7,6 +7,7 @@
 
 #include "kit/sqlite/database.h"
 #include "servers/storage/gap_versions.h"
+#include "servers/storage/ways.h"
 
 namespace perdure::servers::storage {
 
@@ -16,7 +17,13 @@ namespace perdure::servers::storage {
 class LockGaps {
  public:
   LockGaps(kit::sqlite::Database& database, const Tree& tree, Objects& objects)
-      : database_(database), tree_(tree), objects_(objects), versions_(database, tree, objects) {}
+      : database_(database),
+        tree_(tree),
+        objects_(objects),
+        versions_(database, tree, objects),
+        ways_(database, tree) {}
+
+  [[nodiscard]] Ways& ways() { return ways_; }
 
   /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
   /// That time is of a file in the server's `folder`. The files under the root may have another
@@ -54,10 +61,11 @@ class LockGaps {
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> read;
 
     /// The identities of files from those gaps whose times no longer show that. A folder's has
-    /// the end of its gap added.
+    /// the end of its gap added, and what is known of it.
     std::set<std::string> marked;
 
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
+    [[nodiscard]] bool knows(const Inode& folder, const Gap& gap, std::string_view fate) const;
     [[nodiscard]] bool was_away_at(std::int64_t time_ns) const;
     [[nodiscard]] bool was_away_at(const statx_timestamp& time) const {
       return was_away_at(to_ns(time));
@@ -72,6 +80,8 @@ class LockGaps {
                                        const Status& status) const;
   [[nodiscard]] bool has_missed(const Holder& holder, const Inode& file,
                                 const Status& status) const;
+  /// At a start: marks the folders on callers' ways that the latest gap has touched.
+  void judge_ways(const Gap& gap);
   /// Whether the folder may have been renamed in that gap, which leaves no time in its files.
   [[nodiscard]] bool may_have_moved(const Holder& holder, const Gap& gap, const Inode& folder,
                                     const Status& status) const;
@@ -88,6 +98,7 @@ class LockGaps {
   const Tree& tree_;
   Objects& objects_;
   GapVersions versions_;
+  Ways ways_;
   std::map<ProcessId, Holder> holders_;
   /// By identity, the time in a gap that a caller has last given each file.
   std::map<std::string, std::int64_t> set_times_;
