@@ -516,6 +516,32 @@ TEST_F(HostsLocks, AHolderLosesThemAllIfOneWasTakenWhileTheServerWasDown) {
   EXPECT_EQ(as_they_see_it(), "........");
 }
 
+TEST_F(HostsLocks, AHolderLosesThemIfTheFileOfOneCannotBeFound) {
+  put("jobs/lock", "");
+  ASSERT_EQ(call(open("jobs/lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  kill();
+  ASSERT_TRUE(shell("mv server/files/jobs server/files/work"));
+  restart();
+  EXPECT_THAT(revoked_, SizeIs(1));
+}
+
+TEST_F(HostsLocks, NoGapIsForgottenInACopyOfTheServerThatKeptNoTimes) {
+  stop();
+  ASSERT_TRUE(shell("mv server/files exports && rm -r server"));
+  serve(scratch_.path() / "exports");
+  for (const char* name : {"theirs", "ours"}) put(name, "5");
+  ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  stop();
+  wait_for_file_clock();
+  put("theirs", "6");
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mv server old && cp -r old server"));
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"theirs"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"ours"}), 0);
+}
+
 TEST_F(HostsLocks, AHolderLosesThemIfTheFileWasWrittenWhileTheServerWasDown) {
   for (const bool has_edits : {false, true}) {
     ASSERT_EQ(lock(1, F_RDLCK, 0, 2), 0);

@@ -62,6 +62,22 @@ class MovedFolder : public StorageTest, public ::testing::WithParamInterface<End
   }
 };
 
+TEST_P(MovedFolder, AHolderCannotReplaceWhatWasWrittenMeanwhile) {
+  for (const char* name : {"state/theirs", "state/ours"}) put(name, "5");
+  wait_for_file_clock();
+  ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  end();
+  put("state/theirs", "6");
+  move();
+  wait_for_file_clock();
+  restart();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/theirs"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/ours"}), 0);
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+}
+
 TEST_P(MovedFolder, HandlesCarryOnAndKeepTheirNumbers) {
   put("in/input", "given");
   const Handle input = open("in/input", O_RDONLY);

@@ -155,6 +155,17 @@ TEST_F(DiskBelowTheRoot, ThatIsLateHoldsUpOnlyItsOwnCalls) {
   EXPECT_EQ(read(plan_), "confirmed");
 }
 
+TEST_F(DiskBelowTheRoot, ThatIsLateHasItsLocksTakenAgainOnceItIsMounted) {
+  ASSERT_EQ(call(plan_, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  restart_without_it();
+  run_chores();
+  ASSERT_TRUE(shell("mount -o loop root/disk.img root/disk"));
+  run_chores();
+
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+  EXPECT_FALSE(shell("flock -n root/disk/plan true"));
+}
+
 TEST_F(DiskBelowTheRoot, ThatIsGoneForGoodIsGivenUpOnceItsFolderIsUsed) {
   restart_without_it();
   put("disk/new", "");

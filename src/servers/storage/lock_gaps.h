@@ -7,6 +7,7 @@
 
 #include "kit/sqlite/database.h"
 #include "servers/storage/gap_versions.h"
+#include "servers/storage/relocation.h"
 #include "servers/storage/ways.h"
 
 namespace perdure::servers::storage {
@@ -25,11 +26,9 @@ class LockGaps {
 
   [[nodiscard]] Ways& ways() { return ways_; }
 
-  /// Gives every process that holds a lock the gap from `began_ns` until now, if there is one.
-  /// That time is of a file in the server's `folder`. The files under the root may have another
-  /// clock.
-  Result<> start(std::optional<std::int64_t> began_ns, bool follows_stop, const Inode& folder,
-                 IntentLog& log);
+  /// Gives every process that holds a lock the gap from the last server's end until now. That time
+  /// is of a file in the server's `folder`. The files under the root may have another clock.
+  Result<> start(const Relocation& past, const Inode& folder, IntentLog& log);
   /// For a file that a redo has found written by another program, and has given a new time.
   void note_rewritten(const Inode& file);
   /// Only if nothing changes after this.
@@ -53,6 +52,12 @@ class LockGaps {
     /// Since 1970.
     std::int64_t began_ns = 0;
     std::int64_t ended_ns = 0;
+    /// The root was copied in it, so only times of modification are not the copier's.
+    bool has_copy = false;
+
+    [[nodiscard]] bool has(std::int64_t time_ns) const {
+      return began_ns < time_ns && time_ns < ended_ns;
+    }
   };
   struct Holder {
     std::vector<Gap> gaps;
@@ -67,9 +72,8 @@ class LockGaps {
     [[nodiscard]] bool has_read(const Inode& file, std::int64_t size) const;
     [[nodiscard]] bool knows(const Inode& folder, const Gap& gap, std::string_view fate) const;
     [[nodiscard]] bool was_away_at(std::int64_t time_ns) const;
-    [[nodiscard]] bool was_away_at(const statx_timestamp& time) const {
-      return was_away_at(to_ns(time));
-    }
+    /// The same for a time of birth or of change.
+    [[nodiscard]] bool was_away_at(const statx_timestamp& time) const;
     [[nodiscard]] bool is_marked(const Inode& file) const {
       return !marked.empty() && marked.contains(file.identity());
     }
@@ -82,6 +86,7 @@ class LockGaps {
                                 const Status& status) const;
   /// At a start: marks the folders on callers' ways that the latest gap has touched.
   void judge_ways(const Gap& gap);
+  void mark_for_all(const std::string& text);
   /// Whether the folder may have been renamed in that gap, which leaves no time in its files.
   [[nodiscard]] bool may_have_moved(const Holder& holder, const Gap& gap, const Inode& folder,
                                     const Status& status) const;

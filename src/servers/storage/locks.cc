@@ -40,14 +40,35 @@ Result<> Locks::after_redo(kit::Context& context, const Recovery::Rewritten& rew
   return retake(context, &rewritten);
 }
 
-Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritten) {
+Result<> Locks::retake_postponed(kit::Context& context) {
+  if (postponed_.empty()) return {};
+  const std::set<ObjectId> files = std::exchange(postponed_, {});
+  // The edits that this server has made since are no other program's.
+  Recovery::Rewritten rewritten;
+  for (const ObjectId id : files) {
+    if (writeback_.stamp_left(id) != nullptr) rewritten[id] = false;
+  }
+  return retake(context, &rewritten, &files);
+}
+
+Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritten,
+                       const std::set<ObjectId>* only) {
   std::set<ProcessId> losers;
   for (const auto& [id, process, whole_file, type, start, end] :
        database_.rows<ObjectId, ProcessId, int, int, std::uint64_t, std::uint64_t>(
            "SELECT object, process, whole_file, type, start, finish FROM locks")) {
+    if (only != nullptr && !only->contains(id)) continue;
     const auto inode = objects_.open(id);
-    // Its handles are stale.
-    if (!inode) continue;
+    // The redo may yet give it its name.
+    if (!inode && rewritten == nullptr) continue;
+    if (!inode) {
+      if (disks_.is_on_missing_disk(id)) {
+        postponed_.insert(id);
+      } else if (losers.insert(process).second) {
+        spdlog::warn("process {} loses its locks: the file of one cannot be found", process.hex());
+      }
+      continue;
+    }
     // Lending it rights would change the times that the redo goes by.
     if (rewritten == nullptr && !may_access(*inode, R_OK | W_OK)) continue;
     const bool is_written =

@@ -9,6 +9,7 @@
 #include "servers/storage/host_locks.h"
 #include "servers/storage/lock_gaps.h"
 #include "servers/storage/lock_waits.h"
+#include "servers/storage/mount_points.h"
 #include "servers/storage/recovery.h"
 
 namespace perdure::servers::storage {
@@ -21,15 +22,18 @@ namespace perdure::servers::storage {
 /// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps)
-      : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps) {}
+  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps, const MountPoints& disks)
+      : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps), disks_(disks) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
-  /// another program has taken one, or has written to a file that one guards.
+  /// another program has taken one, or has written to a file that one guards, or if such a
+  /// file cannot be found.
   /// The first is for before the redo, so that nobody gets in while that runs.
   /// It gives the files that were locked.
   Result<std::set<ObjectId>> start(kit::Context& context);
   Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
+  /// The same for the files whose disks were not mounted until now.
+  Result<> retake_postponed(kit::Context& context);
 
   // The operations, as include/perdure/ops.h defines them.
   Result<kit::Outcome> lock(const kit::Call& call);
@@ -45,7 +49,7 @@ class Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
-  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || !host_.is_empty(); }
+  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || !host_.is_empty() || !postponed_.empty(); }
   void do_chores(kit::Context& context);
 
  private:
@@ -66,7 +70,9 @@ class Locks {
     std::vector<ProcessId> lapsed;
   };
 
-  Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten);
+  /// With `only`, it leaves the other files' locks alone.
+  Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
+ const std::set<ObjectId>* only = nullptr);
   static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
@@ -82,10 +88,13 @@ class Locks {
   Objects& objects_;
   Writeback& writeback_;
   LockGaps& gaps_;
+  const MountPoints& disks_;
   HostLocks host_;
   LockWaits waits_;
   /// The files on which the host may hold more than the table says.
   std::set<HostLocks::Key> touched_;
+  /// The locked files whose disks are not mounted yet.
+  std::set<ObjectId> postponed_;
   /// The files on which a call waits for a program of the host.
   std::set<std::uint64_t> awaited_;
 };

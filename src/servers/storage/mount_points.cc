@@ -84,6 +84,12 @@ bool MountPoints::is_on_missing_disk(const Inode& start, std::string_view path) 
   return !place && place.error().code == ENOMEDIUM;
 }
 
+bool MountPoints::is_on_missing_disk(ObjectId id) const {
+  return std::ranges::any_of(objects_.paths_of(id), [&](const std::string& path) {
+    return is_on_missing_disk(tree_.root(), path);
+  });
+}
+
 bool MountPoints::holds_up(const kit::Call& call) {
   look_again();
   if (missing_.empty()) return false;
@@ -94,11 +100,7 @@ bool MountPoints::holds_up(const kit::Call& call) {
   }
   const ObjectId id{call.object.id};
   const Result<Inode> own = objects_.open(id);
-  if (!own) {
-    return std::ranges::any_of(objects_.paths_of(id), [&](const std::string& path) {
-      return is_on_missing_disk(tree_.root(), path);
-    });
-  }
+  if (!own) return is_on_missing_disk(id);
   if (!own->is_folder()) return false;
   // Any string of a call on a folder is a path, but for the target of a new link.
   return std::ranges::any_of(std::array{0, 1}, [&](int which) {

@@ -27,6 +27,7 @@ class MountPoints {
 
   void before_commit();
   void after_rollback() { saved_.reset(); }
+  [[nodiscard]] bool is_on_missing_disk(ObjectId id) const;
 
  private:
   enum class State : std::uint8_t { mounted, bare, other };

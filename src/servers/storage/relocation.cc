@@ -7,9 +7,13 @@
 
 #include "base/time.h"
 #include "kit/sqlite/open.h"
+#include "servers/storage/traces.h"
 
 namespace perdure::servers::storage {
 namespace {
+
+constexpr int format_version = 1;
+constexpr const char* schema = "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
 
 constexpr std::int64_t second_ns = Duration(1s).count();
 
@@ -58,23 +62,38 @@ Relocation::Found Relocation::look_at(const Path& folder) {
 }
 
 Result<> Relocation::start() {
+  TRY(database_.declare("alive", format_version, schema));
   // An archive that is unpacked over the folder replaces the files, and keeps the folders.
-  const std::string here = TRY(Inode::at(kit::sqlite::database_file(found_.folder))).identity() +
-                           ' ' + tree_.root().identity();
+  const std::string root = ' ' + tree_.root().identity();
+  const std::string here =
+      TRY(Inode::at(kit::sqlite::database_file(found_.folder))).identity() + root;
+  bool has_moved = false;
   if (const auto home = database_.row<std::string, int>("SELECT identity, stopped FROM home")) {
-    has_moved_ = std::get<0>(*home) != here;
+    has_moved = std::get<0>(*home) != here;
+    has_root_moved_ = !std::get<0>(*home).ends_with(root);
     was_stopped_cleanly_ = std::get<1>(*home) != 0;
   } else {
-    has_moved_ = convert_version_3() || found_.have_old_times;
+    has_root_moved_ = has_moved = convert_version_3() || found_.have_old_times;
   }
-  if (has_moved_) TRY(adopt_copies());
+  down_since_ns_ = found_.last_active_ns;
+  const auto alive_ns = database_.value<std::int64_t>("SELECT time FROM last_alive");
+  if (has_moved && alive_ns) {
+    // A copy's times are the copier's, or may have lost their fractions.
+    down_since_ns_ = found_.have_old_times ? std::max(down_since_ns_, *alive_ns) : *alive_ns;
+  }
+  if (has_moved) TRY(adopt_copies());
   database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
   return database_.status();
 }
 
-std::optional<std::int64_t> Relocation::down_since() const {
-  if (has_moved_) return std::nullopt;
-  return found_.last_active_ns;
+void Relocation::before_commit() {
+  const std::int64_t now_ns = kernel_time_ns();
+  if (std::abs(now_ns - alive_ns_) >= second_ns) note_alive(now_ns);
+}
+
+void Relocation::note_alive(std::int64_t now_ns) {
+  alive_ns_ = now_ns;
+  database_.defer("REPLACE INTO last_alive VALUES (1, ?)", now_ns);
 }
 
 void Relocation::note_clean_stop() {
@@ -88,6 +107,7 @@ void Relocation::note_clean_stop() {
     objects_.update(record.id, state);
   }
   database_.run("UPDATE home SET stopped = 1");
+  note_alive(kernel_time_ns());
 }
 
 std::vector<Relocation::Record> Relocation::records() {

@@ -38,8 +38,9 @@ Result<Inode> end_of(const Tree& tree, Path path) {
 
 }  // namespace
 
-Result<> Ways::start() {
+Result<> Ways::start(bool is_copy) {
   TRY(database_.declare("ways", format_version, schema));
+  if (is_copy) database_.run("DELETE FROM ways");
   database_.each<std::string, std::string, bool>(
       "SELECT path, sign, is_holders FROM ways",
       [&](const std::string& path, const std::string& sign, bool is_holders) {

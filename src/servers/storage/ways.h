@@ -16,7 +16,8 @@ class Ways {
  public:
   Ways(kit::sqlite::Database& database, const Tree& tree) : database_(database), tree_(tree) {}
 
-  Result<> start();
+  /// In a copy of the root, no folder is the one that it was.
+  Result<> start(bool is_copy);
   /// The ways of locks' holders are the last to be forgotten.
   void note(const Place& place, bool is_holders);
   void note_rename(const std::string& from, const std::string& to, bool is_exchange);
