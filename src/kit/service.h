@@ -195,6 +195,8 @@ class Service {
   virtual void after_rollback() {}
   /// While this is true, `do_chores` is called about once a second, first in its batch.
   [[nodiscard]] virtual bool has_chores() const { return false; }
+  /// The same, for chores that never end, such as looking at what other programs have done.
+  [[nodiscard]] virtual bool keeps_watch() const { return false; }
   /// A failure stops the server.
   virtual Result<> do_chores(Context& /*context*/) { return {}; }
   /// The server has been told to stop. True asks for one more batch, with no calls in it.

@@ -78,6 +78,23 @@ TEST_P(MovedFolder, AHolderCannotReplaceWhatWasWrittenMeanwhile) {
   EXPECT_THAT(revoked_, ::testing::IsEmpty());
 }
 
+TEST_P(MovedFolder, NoHandleReachesWhatHasTakenItsFilesOldName) {
+  for (const char* name : {"batch/input", "gone/input"}) put(name, "ours");
+  const Handle batch = open("batch", O_RDONLY);
+  const Handle gone = open("gone", O_RDONLY);
+  ASSERT_TRUE(shell("cd server/files && mv batch batch.old && mv gone ../../outside"));
+  for (const char* name : {"batch/input", "gone/input"}) put(name, "theirs");
+  if (GetParam() != Ending::stop) run_chores();
+  end();
+  move();
+  restart();
+
+  EXPECT_EQ(read(handle_of(call(batch, PERDURE_OP_OPEN, {O_RDONLY}, {"input"}))), "ours");
+  // Version 3 could not record that.
+  if (GetParam() == Ending::kill_of_version_3) return;
+  EXPECT_EQ(call(gone, PERDURE_OP_OPEN, {O_RDONLY}, {"input"}).error(), ESTALE);
+}
+
 TEST_P(MovedFolder, HandlesCarryOnAndKeepTheirNumbers) {
   put("in/input", "given");
   const Handle input = open("in/input", O_RDONLY);

@@ -376,7 +376,9 @@ Result<> Engine::finish(Clocks clocks) {
 std::optional<Instant> Engine::next_due() {
   const Instant now = clocks_.now;
   if (awaits_admission()) return std::nullopt;
-  if (!chores_due_ && service_.has_chores()) chores_due_ = now + chores_period;
+  if (!chores_due_ && (service_.has_chores() || service_.keeps_watch())) {
+    chores_due_ = now + chores_period;
+  }
   if (!inbox_.is_empty() || has_sequel_ || volume_.waiters.next_due()) return now;
   std::optional<Instant> due = chores_due_;
   if (const auto expiry = volume_.leases.next_expiry()) {

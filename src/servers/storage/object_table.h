@@ -55,6 +55,7 @@ class ObjectTable {
 
   /// Null if there is none. It lasts until the object is erased, or the next `refresh`.
   [[nodiscard]] const Object* find(ObjectId id) const;
+  [[nodiscard]] std::size_t size() const { return objects_.size(); }
   [[nodiscard]] std::vector<ObjectId> ids() const;
   [[nodiscard]] std::vector<ObjectId> ids_of(const std::string& identity) const;
 

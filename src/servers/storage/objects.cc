@@ -25,6 +25,10 @@ Result<Inode> search_folder(const Inode& folder, const std::string& identity) {
   return fail(ENOENT);
 }
 
+bool is_gone(const ObjectState& state) {
+  return state.stamp && state.stamp->size == Objects::size_if_gone;
+}
+
 /// The time that the file would get if it were changed now.
 std::int64_t clock_beside(const Inode& file) {
   const auto folder = Inode::at(Path(file.real_path().value_or("")).parent_path());
@@ -189,6 +193,53 @@ void Objects::follow(ObjectId id, const Inode& inode) {
   if (const auto path = tree_.path_of(inode)) add_path(id, *path);
 }
 
+bool Objects::leads_to(const std::string& path, ObjectId id) {
+  const Result<Place> place = tree_.find(path);
+  return place && place->holds(identity_of(id));
+}
+
+bool Objects::has_live_path(ObjectId id) {
+  return std::ranges::any_of(paths_of(id), [&](const auto& path) { return leads_to(path, id); });
+}
+
+void Objects::correct_paths(ObjectId id) {
+  if (is_kept(id) || (is_gone(state_of(id)) && !is_open(id))) return;
+  std::vector<std::string> dead = paths_of(id);
+  std::erase_if(dead, [&](const std::string& path) { return leads_to(path, id); });
+  if (dead.empty()) return;
+  const Result<Inode> inode = open(id);
+  if (inode) follow(id, *inode);
+  if (!inode || !has_live_path(id)) {
+    // Its paths stay, since it may come back. A free name or an empty folder may be all that an
+    // absent disk leaves.
+    const auto is_taken = [&](const std::string& path) {
+      const Result<Place> place = tree_.find(path);
+      if (!place || !place->entry) return false;
+      const auto entries = place->entry->entries(1);
+      return !entries || !entries->empty();
+    };
+    ObjectState state = state_of(id);
+    if (inode || std::ranges::any_of(dead, is_taken)) state.stamp = Stamp{size_if_gone};
+    return update(id, state);
+  }
+  for (const std::string& path : dead) {
+    // A power cut could still put it back there.
+    const Inode folder = tree_.nearest_folder(path);
+    if (!leads_to(path, id) && folder.device() == inode->device() && folder.sync()) {
+      table().remove_path(id, path);
+    }
+  }
+}
+
+void Objects::correct_some_paths() {
+  constexpr std::size_t objects_per_call = 64;
+  if (uncorrected_.empty()) uncorrected_ = ids();
+  for (std::size_t count = 0; count < objects_per_call && !uncorrected_.empty(); ++count) {
+    correct_paths(uncorrected_.back());
+    uncorrected_.pop_back();
+  }
+}
+
 void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
   const bool is_in_use = is_held(id);
   const Result<Inode> inode = is_in_use ? open(id) : fail(ESTALE);
@@ -196,7 +247,9 @@ void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
   if (synced_ns != 0) state.synced_ns = synced_ns;
   if (is_in_use) {
     const Status status = inode ? inode->status().value_or(Status{}) : Status{};
-    state.stamp = status.stx_nlink > 0 ? Stamp::of(status) : Stamp{size_if_gone};
+    const bool is_there =
+        status.stx_nlink > 0 && (!is_gone(state) || state.is_kept || has_live_path(id));
+    state.stamp = is_there ? Stamp::of(status) : Stamp{size_if_gone};
   }
   update(id, state);
 }

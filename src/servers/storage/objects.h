@@ -90,6 +90,13 @@ class Objects {
 
   /// Notes where the inode is now, in case another program has moved it.
   void follow(ObjectId id, const Inode& inode);
+  /// The same, and drops the paths that lead to it no more: in a copy, nothing shows that those are
+  /// other files'. No change of names may be waiting.
+  void correct_paths(ObjectId id);
+  /// Does that for the next few objects in turn.
+  void correct_some_paths();
+  /// The root is one, and cannot be renamed.
+  [[nodiscard]] bool has_several() const { return table_.size() > 1; }
   /// Records a held file's Stamp, by which a start knows a copy of it, or another program's write.
   /// With `synced_ns`, the file had that time of change when it was synced. Only an older snapshot
   /// has it earlier.
@@ -127,6 +134,8 @@ class Objects {
   /// Reads it again after an undo.
   ObjectTable& table();
   Result<Inode> locate(ObjectId id, const std::string& identity);
+  [[nodiscard]] bool leads_to(const std::string& path, ObjectId id);
+  [[nodiscard]] bool has_live_path(ObjectId id);
   /// Whether this file, which has the object's identity, lacks what was synced to it.
   [[nodiscard]] bool is_rolled_back(ObjectId id, const Inode& inode);
   Result<> keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy);
@@ -150,6 +159,8 @@ class Objects {
   std::vector<Inode> released_;
   /// Kept files to remove after the next commit, unless that leaves them in use.
   std::vector<ObjectId> doubtful_;
+  /// What is left of the turn of `correct_some_paths`.
+  std::vector<ObjectId> uncorrected_;
   bool has_unsynced_kept_ = false;
 };
 

@@ -98,10 +98,10 @@ void Relocation::note_alive(std::int64_t now_ns) {
 
 void Relocation::note_clean_stop() {
   for (const Record& record : records()) {
+    objects_.correct_paths(record.id);
     objects_.note_stamp(record.id);
     const auto inode = objects_.open(record.id);
     if (!inode) continue;
-    objects_.follow(record.id, *inode);
     ObjectState state = objects_.state_of(record.id);
     state.digest = digest_of(*inode);
     objects_.update(record.id, state);
