@@ -525,6 +525,21 @@ TEST_F(HostsLocks, AHolderLosesThemIfTheFileOfOneCannotBeFound) {
   EXPECT_THAT(revoked_, SizeIs(1));
 }
 
+TEST_F(HostsLocks, NoGapIsForgottenByAStartThatNeverCommits) {
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  kill();
+  wait_for_file_clock();
+  put("count", "6");
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("touch server/server.db && mkdir old && cp server/server.db* old"));
+  restart();
+  kill();
+  ASSERT_TRUE(shell("for f in server/server.db*; do cat old/${f#*/} >$f || rm $f; done"));
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO);
+}
+
 TEST_F(HostsLocks, NoGapIsForgottenInACopyOfTheServerThatKeptNoTimes) {
   stop();
   ASSERT_TRUE(shell("mv server/files exports && rm -r server"));

@@ -47,6 +47,17 @@ TEST_F(Root, ThatIsEmptyInsteadIsRefusedUntilItIsBack) {
   EXPECT_EQ(read(plan_), "confirmed");
 }
 
+TEST_F(Root, ThatACopyOfTheServerLacksIsRefusedUntilItIsCopiedToo) {
+  serve();
+  put("plan", "confirmed");
+  stop();
+  ASSERT_TRUE(shell("mv server old && cp -a old server && rm -r server/files"));
+  expect_refusal();
+  expect_refusal();
+  ASSERT_TRUE(shell("cp -a old/files server"));
+  restart();
+}
+
 TEST_F(Root, InTheServersOwnFolderIsRefusedToo) {
   serve();
   take_away(files());

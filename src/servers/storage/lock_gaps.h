@@ -28,7 +28,7 @@ class LockGaps {
 
   /// Gives every process that holds a lock the gap from the last server's end until now. That time
   /// is of a file in the server's `folder`. The files under the root may have another clock.
-  Result<> start(const Relocation& past, const Inode& folder, IntentLog& log);
+  Result<> start(Relocation& past, const Inode& folder, IntentLog& log);
   /// For a file that a redo has found written by another program, and has given a new time.
   void note_rewritten(const Inode& file);
   /// Only if nothing changes after this.

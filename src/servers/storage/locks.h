@@ -49,7 +49,8 @@ class Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
-  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || !host_.is_empty() || !postponed_.empty(); }
+  [[nodiscard]] bool holds_any() const { return !host_.is_empty() || !postponed_.empty(); }
+  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || holds_any(); }
   void do_chores(kit::Context& context);
 
  private:

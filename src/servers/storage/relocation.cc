@@ -67,33 +67,35 @@ Result<> Relocation::start() {
   const std::string root = ' ' + tree_.root().identity();
   const std::string here =
       TRY(Inode::at(kit::sqlite::database_file(found_.folder))).identity() + root;
-  bool has_moved = false;
   if (const auto home = database_.row<std::string, int>("SELECT identity, stopped FROM home")) {
-    has_moved = std::get<0>(*home) != here;
+    has_moved_ = std::get<0>(*home) != here;
     has_root_moved_ = !std::get<0>(*home).ends_with(root);
     was_stopped_cleanly_ = std::get<1>(*home) != 0;
   } else {
-    has_root_moved_ = has_moved = convert_version_3() || found_.have_old_times;
+    has_root_moved_ = has_moved_ = convert_version_3() || found_.have_old_times;
   }
-  down_since_ns_ = found_.last_active_ns;
-  const auto alive_ns = database_.value<std::int64_t>("SELECT time FROM last_alive");
-  if (has_moved && alive_ns) {
-    // A copy's times are the copier's, or may have lost their fractions.
-    down_since_ns_ = found_.have_old_times ? std::max(down_since_ns_, *alive_ns) : *alive_ns;
-  }
-  if (has_moved) TRY(adopt_copies());
+  if (has_moved_) TRY(adopt_copies());
   database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
   return database_.status();
 }
 
-void Relocation::before_commit() {
-  const std::int64_t now_ns = kernel_time_ns();
-  if (std::abs(now_ns - alive_ns_) >= second_ns) note_alive(now_ns);
+// Any start writes to the database's files, and so does a reader. So the time of the last commit is
+// kept as data. The changes that followed it have left their times on `applied` and `traces`.
+std::int64_t Relocation::last_sign_of_life_ns() const {
+  const std::int64_t committed_ns = last_commit_ns();
+  if (committed_ns == 0) return found_.last_active_ns;
+  if (has_moved_ && !found_.have_old_times) return committed_ns;
+  const std::int64_t time_ns = std::max(committed_ns, found_.last_served_ns);
+  // The folder's clock may be behind the kernel's.
+  return has_moved_ ? time_ns : std::min(time_ns, found_.last_active_ns);
 }
 
-void Relocation::note_alive(std::int64_t now_ns) {
-  alive_ns_ = now_ns;
-  database_.defer("REPLACE INTO last_alive VALUES (1, ?)", now_ns);
+std::int64_t Relocation::last_commit_ns() const {
+  return database_.value<std::int64_t>("SELECT time FROM last_alive").value_or(0);
+}
+
+void Relocation::note_alive() {
+  database_.defer("REPLACE INTO last_alive VALUES (1, ?)", kernel_time_ns());
 }
 
 void Relocation::note_clean_stop() {
@@ -107,7 +109,6 @@ void Relocation::note_clean_stop() {
     objects_.update(record.id, state);
   }
   database_.run("UPDATE home SET stopped = 1");
-  note_alive(kernel_time_ns());
 }
 
 std::vector<Relocation::Record> Relocation::records() {

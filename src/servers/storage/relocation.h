@@ -36,10 +36,12 @@ class Relocation {
         owns_tree_(owns_tree) {}
 
   Result<> start();
-  /// Call it in each transaction that changes anything.
-  void before_commit();
-  /// When a server last wrote to its own files, or up to a second earlier in a copy without times.
-  [[nodiscard]] std::int64_t down_since() const { return down_since_ns_; }
+  /// Call it in each transaction that changes anything while a lock is held.
+  void note_alive();
+  /// When that was last committed, or 0.
+  [[nodiscard]] std::int64_t last_commit_ns() const;
+  /// Of the last server that held locks.
+  [[nodiscard]] std::int64_t last_sign_of_life_ns() const;
   [[nodiscard]] bool has_root_moved() const { return has_root_moved_; }
   [[nodiscard]] bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
   /// When a server last started or changed a file. In a copy without times, when that was made.
@@ -56,7 +58,6 @@ class Relocation {
   [[nodiscard]] std::vector<Record> records();
   /// Says whether the folder looks like a copy, since that version did not record where it was.
   bool convert_version_3();
-  void note_alive(std::int64_t now_ns);
   Result<> adopt_copies();
   /// Makes the unanswered changes of names refer to the copies. Gives the renames yet to be made.
   std::vector<Intent> carry_over(std::vector<Edit> changes);
@@ -74,9 +75,7 @@ class Relocation {
   bool owns_tree_;
   bool was_stopped_cleanly_ = false;
   bool has_root_moved_ = false;
-  std::int64_t down_since_ns_ = 0;
-  /// What the table `last_alive` has, by the kernel's clock.
-  std::int64_t alive_ns_ = 0;
+  bool has_moved_ = false;
 };
 
 }  // namespace perdure::servers::storage

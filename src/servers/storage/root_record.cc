@@ -2,6 +2,7 @@
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -50,16 +51,19 @@ bool has_own_past(const Inode& root, std::int64_t last_served_ns) {
 
 }  // namespace
 
-Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns) const {
-  if (!is_missing(objects, last_served_ns)) return database_.status();
+Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns, bool is_new) const {
+  if (!is_missing(objects, last_served_ns, is_new)) return database_.status();
+  const std::string path = root_.real_path().value_or(configured_);
+  // The next start must miss it too.
+  if (is_new) ::rmdir(path.c_str());
   return fail(ENODEV,
               "{} is not the folder that this server has served. Mount its disk, or put its files "
               "back. If it is a current copy, give it another path in [roots]. If they are gone "
               "for good, accept that with `perdure server rebind`",
-              root_.real_path().value_or(configured_));
+              path);
 }
 
-bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns) const {
+bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const {
   const auto last = database_.row<std::string, std::string, std::string, std::int64_t>(
       "SELECT home, identity, path, depth FROM root");
   if (!last) {
@@ -75,7 +79,7 @@ bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns) const
     return false;
   // In a copy of the server's folder, files/ is new too, and the disks may be laid out otherwise.
   const bool has_moved = home != home_.identity();
-  if (configured_.empty() && has_moved) return depth == 0 && is_bare(root_);
+  if (configured_.empty() && has_moved) return is_new || (depth == 0 && is_bare(root_));
   if (is_bare(root_) || (!has_moved && depth_in_mount(root_) > depth)) return true;
   const bool knows_times = !has_moved || !was_modified_since_birth(home_);
   return knows_times && has_own_past(root_, last_served_ns);

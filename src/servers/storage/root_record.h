@@ -16,11 +16,12 @@ class RootRecord {
         configured_(std::move(configured)) {}
 
   /// A root that has been given another path passes, as does a copy with files in it.
-  [[nodiscard]] Result<> check(Objects& objects, std::int64_t last_served_ns) const;
+  /// `is_new` if this start has had to make it.
+  [[nodiscard]] Result<> check(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
   void save() const;
 
  private:
-  [[nodiscard]] bool is_missing(Objects& objects, std::int64_t last_served_ns) const;
+  [[nodiscard]] bool is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
 
   kit::sqlite::Database& database_;
   /// The server's database, which is a new file in any copy of its folder.
