@@ -13,9 +13,8 @@ Before the server gives a changed file a new time, it records that the holder ha
 `ButWhatTheServerItselfTouchedAsItDiedIsNoChange` guard against refusing too much.
 
 **Cost.** While a lock is held, a clean stop reads files for up to 2 s. After a crash, a `chmod -R` or `cp -al` before the restart gives a holder `EIO` when it overwrites or removes a file that was not open,
-until it has read that file or let go. A change is still missed if it keeps the size and the time to the nanosecond, in an open file after a crash or in the middle of one of over 128 KiB. So is the
-rename of a folder above an unchanged file, if the host then changes that folder's entries too. Its times are then those of any busy folder, so that stays open, as
-`swapped-and-added-to-passes-lock-gap`. Any other such rename shows in the folder's time of change, and its older files then count as changed unless they are known
+until it has read that file or let go. A change is still missed if it keeps the size and the time to the nanosecond, in an open file after a crash or in the middle of one of over 128 KiB. A folder that callers have gone through is
+[known by its identity](bug-swapped-folder-passes-lock-gap.md). The rename of any other shows in the folder's time of change, and its older files then count as changed unless they are known
 under that path. `AFileInAFolderThatWasSwappedInIsAChange` failed without that. It costs a walk down the path at a holder's first read or change of an old file, and a `chmod` of a folder after a crash counts like one of its files.
 
 **Failed attempts.** The time of change alone, as [before](bug-lock-gap-too-short.md).
@@ -25,5 +24,3 @@ that holders have opened since the server started. One that it does not reach st
 Such times are now recorded. `NorIsATimeThatACallerHasSet` failed without that.
 Another saw no `EIO` in 100 kills under a holder that itself renamed a folder or changed its mode, nor after the host had added files with `touch`. But after a crash, `cp -a` of a new file into
 a folder above gave a holder `EIO` for a file that nobody had touched, since it sets that folder's time back. Release 0.1.0 let that pass, and so does a clean stop.
-
-**Still open.** A second reader found that `cp -a` into a folder above, after a crash, also gives that `EIO` (`copy-into-a-folder-fails-a-holder`). The rule stays, since the overwrite was worse.

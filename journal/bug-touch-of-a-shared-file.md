@@ -1,18 +1,17 @@
-# `touch` of another user's writable file is refused (open)
+# `touch` of another user's writable file was refused
 
-**How it showed.** On a site that is not root's, `touch` of a mounted file that another user owns and lets all write to fails with `EPERM`. Linux allows it.
+**How it showed.** On a site that is not root's, `touch` of a mounted file that another user owns and lets all write to failed with `EPERM`. Linux allows it.
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** `time_to_set` turns `UTIME_NOW` into a given time, and only a file's owner may set one of those.
+**Cause.** `time_to_set` turned `UTIME_NOW` into a given time, and only a file's owner may set one of those.
 
-**Fix.** None yet. `PERDURE_OP_SET_TIMES` and its intent would have to say "now". The server then no longer knows the time beforehand, and `authorship.cc` relies on
-that to tell its own change from another program's after a crash.
+**Fix.** The call also says that both times are the present one. For a file that is not its own, the server then needs only the right to write, and lets Linux choose the time.
 
-**Test.** `tests/known_issues/touch-of-a-shared-file-is-refused.sh` exits with 1.
+**Test.** `OrdinaryUser.MayTouchAnothersFileThatItMayWriteButGiveItNoOtherTime`, which failed without the fix. The known issue's script now exits with 0.
 
-**Cost.** None.
+**Cost.** Such a file gets the time of the server's host, not the caller's. A redo after a crash gives it the time of the redo.
 
-**Failed attempts.** None was made.
+**Failed attempts.** None.
 
 **Second reader.** None yet.

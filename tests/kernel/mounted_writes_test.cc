@@ -126,7 +126,8 @@ TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
 TEST(MountedWrites, SqliteConfirmsNoCommitThatWasLost) {
   for (const char* mode : {"wal", "memory"}) {
     SCOPED_TRACE(mode);
-    Process run({"/usr/bin/python3", "-Suc", fmt::format(R"(
+    Process run({"/usr/bin/python3", "-Suc",
+                 fmt::format(R"(
 import _sqlite3 as sqlite, time
 books = sqlite.connect("books", isolation_level=None)
 for setting in "locking_mode = exclusive", "synchronous = off", "journal_mode = {}":
@@ -135,7 +136,7 @@ books.execute("create table sales as select 0"); time.sleep(1)
 try: books.execute("insert into sales select 5"); print("sold")
 except sqlite.Error as error: print(error)
 )",
-                                                         mode)});
+                             mode)});
     run.lets_time_pass = false;
     ASSERT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
 

@@ -300,8 +300,9 @@ TEST_F(HoldersWay, ThroughALinkThatWasTurnedIsAnother) {
 TEST_F(HoldersWay, IsTheSameAfterACopyIntoItOrANewMode) {
   take_lock();
   close(open("state/deep/count"));
-  while_down("mkdir more && touch -d 2020-01-01 more/notes more && cp -a more/. state && "
-             "chmod g+w state/deep");
+  while_down(
+      "mkdir more && touch -d 2020-01-01 more/notes more && cp -a more/. state && "
+      "chmod g+w state/deep");
 
   EXPECT_EQ(overwrite("state/deep/count"), 0);
 }

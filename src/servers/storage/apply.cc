@@ -26,7 +26,8 @@ Result<> edit_in_place(const Intent& intent, const Inode& inode) {
     case Intent::SET_MODE:
       return set_shown_mode(inode, intent.mode());
     case Intent::SET_TIMES:
-      if (intent.is_touch()) return checked(::utimensat(inode.anchor(), "", nullptr, AT_EMPTY_PATH));
+      if (intent.is_touch())
+        return checked(::utimensat(inode.anchor(), "", nullptr, AT_EMPTY_PATH));
       return inode.set_times(intent.atime_ns(), intent.mtime_ns());
     default:
       return unknown_kind(intent);

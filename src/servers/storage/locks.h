@@ -22,7 +22,8 @@ namespace perdure::servers::storage {
 /// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps, const MountPoints& disks)
+  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps,
+        const MountPoints& disks)
       : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps), disks_(disks) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
@@ -73,7 +74,7 @@ class Locks {
 
   /// With `only`, it leaves the other files' locks alone.
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
- const std::set<ObjectId>* only = nullptr);
+                  const std::set<ObjectId>* only = nullptr);
   static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);

@@ -13,7 +13,8 @@ namespace perdure::servers::storage {
 namespace {
 
 constexpr int format_version = 1;
-constexpr const char* schema = "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
+constexpr const char* schema =
+    "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
 
 constexpr std::int64_t second_ns = Duration(1s).count();
 

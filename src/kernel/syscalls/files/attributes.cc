@@ -92,7 +92,8 @@ Reply set_times(Syscall& call, int folder, Address path, const Times& times, int
   const auto modified = TRY(time_to_set(call, times[1]));
   if (!accessed && !modified) return 0;
   const bool is_now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
-  const Change change{.accessed = accessed, .modified = modified, .is_touch = is_now && !call.is_old_emulation()};
+  const Change change{
+      .accessed = accessed, .modified = modified, .is_touch = is_now && !call.is_old_emulation()};
   if (path != 0 || folder == AT_FDCWD) return change_path(call, folder, path, flags, change);
   if (flags != 0 && !call.is_old_emulation()) return fail(EINVAL);
   return change_file(call, folder, change);

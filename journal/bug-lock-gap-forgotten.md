@@ -1,0 +1,20 @@
+# A move or a failed start of the storage server hid what the host had written meanwhile
+
+**How it showed.** A lock's holder had read a count. While its server was down, the host took the lock and added to the count. The holder overwrote that with no error, if the server's folder had been moved with `cp -a`.
+So it did if a start had been refused or killed in between, or somebody had read `server.db` with SQLite.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** The gap began at the latest time of the server's own files. Any start or reader moves that on, and in a copy no gap was recorded at all.
+
+**Fix.** Each commit under a lock stores its time. The gap begins there, or at the last change that followed it. A start saves the gap in a file before its redo, for the next start if it fails.
+In a copy of the root, only times of modification count. A server that is moved without its root also remembers the disks below that.
+
+**Test.** `MovedFolder.AHolderCannotReplaceWhatWasWrittenMeanwhile`, `HostsLocks.NoGapIsForgottenByAStartThatNeverCommits` and `NoGapIsForgottenInACopyOfTheServerThatKeptNoTimes`. All failed without the fix. The finder's two scripts pass.
+
+**Cost.** One more statement in each commit under a lock, and a synced file at a start that finds locks; not measured. After a `cp -r` of the root, a holder must read a file before it may overwrite it.
+A `cp -p` by the host is not noticed in a root that is then copied.
+
+**Failed attempts.** The first form saved only the gap's beginning for the next start. By reading, the failed start's own redo then fell into the gap.
+
+**Second reader.** None yet.

@@ -1,0 +1,17 @@
+# A lock whose file a start could not find had two holders
+
+**How it showed.** The host renamed the folder of a lock file, and the storage server was killed. Or the server was moved, and the lock file did not pass for a copy. A second program then got the lock, and both updated a count.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A start skipped such a lock, but left its holder's lease in force. The holder never used that descriptor again, so it never met `ESTALE`.
+
+**Fix.** The holder loses its lease. If the file is on a disk that is not mounted yet, the lock is taken again once it is.
+
+**Test.** `HostsLocks.AHolderLosesThemIfTheFileOfOneCannotBeFound` and `DiskBelowTheRoot.ThatIsLateHasItsLocksTakenAgainOnceItIsMounted`, which failed without the fix. The finder's script passes in its three forms.
+
+**Cost.** A holder whose lock file the host has removed gets `EIO` after the next restart of the server. The host can get a late disk's lock in the second after the mount, which costs the holder its lease only if it still has the lock or has written to that file.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.

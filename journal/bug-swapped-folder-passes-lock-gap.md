@@ -1,0 +1,21 @@
+# A folder's times could not tell a swap from work within it
+
+**How it showed.** While the storage server was down, the host took a holder's lock, renamed an older folder into place and added a file to it. The holder then overwrote the count in that folder.
+The other way round, a `cp -a` of a new file into a folder, after a crash, gave a holder `EIO` for a file that nobody had touched.
+
+**Found by.** Second readers of [the fix for older times](bug-old-time-passes-lock-gap.md).
+
+**Cause.** A folder counted as renamed if its time of change was in the gap and differed from its time of modification. A new entry makes the two equal, and `cp -a` makes them differ.
+
+**Fix.** The server records the identity of each folder, and the target of each link, that callers go through. A start compares those, and the times of such a folder no longer decide.
+That also covers `ln -sfn`, which the times never showed.
+
+**Test.** The five `HoldersWay` tests, which all failed without the fix. The two known issues' scripts now exit with 0.
+
+**Cost.** A `readlink` and a look-up for each `open`, a row for each new folder, and a walk of up to 8,192 paths at a start that finds locks; not measured.
+The old rule stays for a folder that is not recorded. There a holder has opened nothing, unless the table has overflowed, so what it overwrites it has not read.
+
+**Failed attempts.** None was built. Dropping the old rule altogether would let a holder overwrite unread files in a swapped folder, which an existing test forbids.
+Taking every unrecorded folder with a time in the gap for swapped would refuse a holder wherever the host had only added a file.
+
+**Second reader.** None yet.
