@@ -18,6 +18,9 @@ constexpr const char* audit_hash = "kit_audit";
 // KEYS are the hashes, the owner's first. ARGV has the start of the owner that is expected, and
 // then for each hash two counts, the fields and values to set, and the fields to erase.
 //
+// Redis has no empty hashes, so one that was evicted looks like one that was emptied. The owner's
+// hash therefore has a field, named as the key, for each other that exists.
+//
 // Redis never undoes a script, so all that could fail is tried before the first write. With the
 // first line, it refuses a script whole when it is read-only, and runs it when it is full: even a
 // dequeue must write. The server itself stops adding data then.
@@ -27,7 +30,9 @@ if owner:sub(1, #ARGV[1]) ~= ARGV[1] then
   return redis.error_reply('FENCED another server has taken over, or the data was replaced')
 end
 for _, key in ipairs(KEYS) do
-  redis.call('HLEN', key)
+  if redis.call('HLEN', key) == 0 and redis.call('HGET', KEYS[1], key) then
+    return redis.error_reply('LOST has lost ' .. key)
+  end
   if not (redis.acl_check_cmd('HSET', key, '', '') and redis.acl_check_cmd('HDEL', key, '')) then
     return redis.error_reply('NOPERM this user needs HSET and HDEL on ' .. key)
   end
@@ -44,9 +49,16 @@ for _, key in ipairs(KEYS) do
   at = at + 2
   run('HSET', key, 2 * set)
   run('HDEL', key, erased)
+  if redis.call('HLEN', key) == 0 then
+    redis.call('HDEL', KEYS[1], key)
+  elseif key ~= KEYS[1] and not redis.call('HGET', KEYS[1], key) then
+    redis.call('HSET', KEYS[1], key, '')
+  end
 end
 return 1
 )";
+
+constexpr std::string_view loss_mark = "LOST ";
 
 std::string text_of(const Owner& owner) {
   return fmt::format("{} {} {};", owner.epoch, owner.holder, owner.commits);
@@ -107,7 +119,14 @@ Reply Database::get(std::string_view hash, const std::vector<std::string>& field
   return values;
 }
 
-Reply Database::fields(std::string_view hash) { return read("HKEYS", hash); }
+Reply Database::fields(std::string_view hash) {
+  Reply names = read("HKEYS", hash);
+  if (const std::string key = prefix_ + std::string(hash);
+      names.empty() && get(owner_hash, {key})[0]) {
+    transaction.checked<void>(fail(external::outage, "Redis no longer holds {}", key));
+  }
+  return names;
+}
 
 void Database::scan(std::string_view hash, const Visit& visit) {
   std::string cursor = "0";
@@ -177,7 +196,13 @@ Result<> Database::save(const std::string& expected, const Owner& next) {
   add(owner_hash, fence);
   for (const auto& [hash, fields] : writes) add(hash, fields);
   words.insert(words.end(), arguments.begin(), arguments.end());
-  return settings_.run_after(connection_, {std::move(words)});
+  const Result<> saved = settings_.run_after(connection_, {std::move(words)});
+  const std::size_t loss = saved ? std::string::npos : saved.error().message.find(loss_mark);
+  if (loss == std::string::npos) return saved;
+  return fail(ESTALE,
+              "Redis {}, as by an eviction. To accept the loss, save what you need of the keys "
+              "{}*, delete them all, and run `perdure server rebind`",
+              saved.error().message.substr(loss + loss_mark.size()), prefix_);
 }
 
 Result<> Database::read_pages(const Visit& visit) {

@@ -23,6 +23,8 @@ class Database final : public external::Database {
   /// It may visit a field twice.
   void scan(std::string_view hash, const Visit& visit);
 
+  /// Has the next commit fail for good if Redis has lost this hash, as it does for those it writes.
+  void check_at_commit(const std::string& hash) { writes_.try_emplace(hash); }
   /// Adds to the transaction. With no value, the field is erased.
   void put(const std::string& hash, const std::string& field, std::optional<std::string> value);
 

@@ -119,6 +119,11 @@ class RedisStore final : public MessageStore {
       const Aside& aside = aside_[number_in(id)] = parse_aside(number_in(id), text);
       lines_[aside.queue].aside.insert(aside.id);
     });
+    for (const char* hash : {counters_hash, queues_hash, limits_hash, deliveries_hash, taken_hash,
+                             dequeued_hash, aside_hash}) {
+      db_.check_at_commit(hash);
+    }
+    for (const auto& [name, queue] : queues_) db_.check_at_commit(messages_hash(queue));
     return transaction_.status();
   }
 
