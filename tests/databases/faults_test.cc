@@ -171,6 +171,25 @@ TEST_F(Postgres, ServerThatVanishedInMidCommitDoesNotBlockTheNext) {
   EXPECT_EQ(count(), 0);
 }
 
+TEST_F(Postgres, ASchemaThatItMayNotUseIsNotTakenForAnEmptyOne) {
+  database.sql("CREATE ROLE stranger");
+  database.sql("ALTER ROLE CURRENT_USER SET role = stranger");
+
+  const Result<> started = server.restart();
+
+  ASSERT_THAT(complaint(started), HasSubstr("permission denied"));
+  EXPECT_EQ(started.error().code, kit::external::refusal);
+}
+
+TEST_F(Postgres, AMigrationMayBeSilentForLongerThanACommit) {
+  const auto other = must(kit::postgres::Database::open(database.url(), Driver::server_name));
+  must(other->declare("notes", 1, "CREATE TABLE notes ();"));
+  const std::string slow =
+      fmt::format("PERFORM pg_sleep({}.2);", kit::external::silence_max.count());
+
+  EXPECT_TRUE(other->declare("notes", 2, "", {slow.c_str()}));
+}
+
 TEST_F(Postgres, TablesReadPlainly) {
   must(server.call(handle, transfer(7, "a", "b", "Zoë's C:\\dock\n\xff")));
 
@@ -271,6 +290,36 @@ TEST_F(Redis, CommitThatCannotRunToItsEndWritesNothing) {
 
   must(server.send({call}));
   EXPECT_EQ(count(), 1);
+}
+
+TEST_F(Redis, AnEvictedHashIsNeverTakenForAnEmptyOne) {
+  must(server.call(handle, subject.write(0)));
+  must(server.call(handle, subject.write(1)));
+  must(server.call(handle, make_operation(PERDURE_OP_TAKE)));
+
+  for (const std::string hash : {"messages:2", "queues", "taken", "counters"}) {
+    const std::string key = "perdure:{subject}:" + hash;
+    database.command({"RENAME", key, "evicted"});
+    EXPECT_THAT(complaint(server.restart()), HasSubstr("has lost " + key));
+    database.command({"RENAME", "evicted", key});
+  }
+
+  must(server.restart());
+  EXPECT_EQ(count(), 1);
+}
+
+TEST_F(Redis, NorIsOneThatGoesUnderARunningServer) {
+  must(server.call(handle, subject.write(0)));
+  for (const bool has_read_it : {true, false}) {
+    must(server.restart());
+    if (has_read_it) count();
+    database.command({"RENAME", "perdure:{subject}:messages:2", "evicted"});
+
+    Handle same = handle;
+    EXPECT_FALSE(server.call(same, has_read_it ? subject.write(1) : subject.count));
+
+    database.command({"RENAME", "evicted", "perdure:{subject}:messages:2"});
+  }
 }
 
 TEST(PostgresText, AnyBytesComeBackAndNoTwoMeet) {

@@ -103,10 +103,10 @@ std::unexpected<Error> Connection::failure(const PGresult* result) const {
       "PostgreSQL: {}", one_line(message != nullptr ? message : pq_.PQerrorMessage(connection_)));
 }
 
-Result<std::vector<Row>> Connection::run(std::span<const Statement> statements) {
+Result<std::vector<Row>> Connection::run(std::span<const Statement> statements, Patience patience) {
   for (const Statement& statement : statements) TRY(send(statement));
   if (pq_.PQpipelineSync(connection_) != 1) return failure();
-  auto rows = TRY(receive());
+  auto rows = TRY(receive(patience));
   TRY(notices_);
   return rows;
 }
@@ -137,10 +137,10 @@ Result<> Connection::send(const Statement& statement) {
 }
 
 // Each statement's result is followed by a null. The commit comes last, and its failure too.
-Result<std::vector<Row>> Connection::receive() {
+Result<std::vector<Row>> Connection::receive(Patience patience) {
   std::vector<Row> rows;
   for (bool was_null = false;;) {
-    TRY(await_result());
+    TRY(await_result(patience));
     const std::unique_ptr<PGresult, decltype(pq_.PQclear)> result(pq_.PQgetResult(connection_),
                                                                   pq_.PQclear);
     if (std::exchange(was_null, !result) && !result) return failure();
@@ -158,7 +158,8 @@ Result<std::vector<Row>> Connection::receive() {
   }
 }
 
-Result<> Connection::await_result() {
+Result<> Connection::await_result(Patience patience) {
+  const int wait_ms = patience == Patience::endless ? -1 : external::silence_max / 1ms;
   while (pq_.PQisBusy(connection_) != 0) {
     const int unsent = pq_.PQflush(connection_);
     if (unsent < 0) return failure();
@@ -166,7 +167,7 @@ Result<> Connection::await_result() {
     if (pq_.PQisBusy(connection_) == 0) break;
     pollfd socket{.fd = pq_.PQsocket(connection_),
                   .events = static_cast<short>(unsent > 0 ? POLLIN | POLLOUT : POLLIN)};
-    if (TEMP_FAILURE_RETRY(::poll(&socket, 1, external::silence_max / 1ms)) <= 0) {
+    if (TEMP_FAILURE_RETRY(::poll(&socket, 1, wait_ms)) <= 0) {
       return fail(external::outage,
                   "PostgreSQL has not answered for {} s; is it, or its synchronous standby, down?",
                   external::silence_max.count());

@@ -36,6 +36,9 @@ struct Row {
 /// message holds the password, and most are an external::outage.
 class Connection {
  public:
+  /// Whether external::silence_max applies. TCP gives up on a peer that has died in any case.
+  enum class Patience : std::uint8_t { usual, endless };
+
   /// `url` is a URL or a connection string, as libpq reads them.
   static Result<std::unique_ptr<Connection>> open(const std::string& url,
                                                   const std::string& application);
@@ -45,7 +48,8 @@ class Connection {
 
   /// Runs them as one transaction, in one round trip, and gives all their rows. After a failure it
   /// may have committed or not, and the connection must not be used again.
-  Result<std::vector<Row>> run(std::span<const Statement> statements);
+  Result<std::vector<Row>> run(std::span<const Statement> statements,
+                               Patience patience = Patience::usual);
   Result<std::vector<Row>> run(const Statement& statement) { return run({&statement, 1}); }
 
   /// Its numeric address, if it lets in a client that shows no password and no certificate.
@@ -55,8 +59,8 @@ class Connection {
   Connection(const Library& pq, pg_conn* connection) : pq_(pq), connection_(connection) {}
 
   Result<> send(const Statement& statement);
-  Result<std::vector<Row>> receive();
-  Result<> await_result();
+  Result<std::vector<Row>> receive(Patience patience);
+  Result<> await_result(Patience patience);
   void add_rows(const pg_result* result, std::vector<Row>& rows) const;
   [[nodiscard]] std::unexpected<Error> failure(const pg_result* result = nullptr) const;
 

@@ -1,5 +1,7 @@
 #include "kit/postgres/database.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -111,7 +113,10 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
 
 Result<std::int64_t> Database::check_tables(std::string_view owner, std::int64_t version,
                                             std::int64_t oldest) {
-  if (TRY(connection_->run({"SELECT WHERE to_regclass('versions') IS NOT NULL"})).empty()) return 0;
+  // The search path passes over a schema that the role may not use, as if it were empty.
+  const Statement find{"SELECT WHERE to_regclass(quote_ident($1) || '.versions') IS NOT NULL",
+                       {Value::text(schema_)}};
+  if (TRY(connection_->run(find)).empty()) return 0;
   const auto rows = TRY(
       connection_->run({"SELECT version FROM versions WHERE owner = $1", {Value::text(owner)}}));
   if (rows.empty()) return 0;
@@ -129,7 +134,12 @@ Result<> Database::declare(std::string_view owner, std::int64_t version, std::st
   for (std::int64_t at = std::max(found, oldest); at < version; ++at) {
     script += migrations[at - oldest];
   }
-  TRY(connection_->run(creation_of(owner, version, script)));
+  if (found != 0) {
+    spdlog::info("bringing the {} tables to format {}, which may read all their rows", owner,
+                 version);
+  }
+  TRY(connection_->run(creation_of(owner, version, script),
+                       found == 0 ? Connection::Patience::usual : Connection::Patience::endless));
   return {};
 }
 

@@ -121,6 +121,8 @@ Result<Parameters> Parameters::read(const Library& pq, const std::string& url,
   }
   TRY(protect(values, std::move(chosen)));
   values.try_emplace("connect_timeout", std::to_string(external::connect_time_max.count()));
+  values.insert(
+      {{"keepalives_idle", "10"}, {"keepalives_interval", "5"}, {"keepalives_count", "4"}});
   values["application_name"] = application;
   values["client_encoding"] = "UTF8";
   values.erase("target_session_attrs");
