@@ -182,6 +182,12 @@ outside::Answer FakeStorage::attach(std::string_view folder) {
 outside::Answer FakeStorage::run(HandleId handle, const Operation& operation) {
   outside::Answer answer;
   const Fd& fd = handles_.at(handle);
+  for (int which = 0; knows_only_names && which < count_paths(operation.code()); ++which) {
+    if (!operation.strings(which).starts_with('/')) continue;
+    answer.outcome.set_error(operation.code() == PERDURE_OP_LOCATE ? EOPNOTSUPP : EINVAL);
+    answer.outcome.set_message("a path must be relative to its handle");
+    return answer;
+  }
   const Result<> served = fd ? serve(fd.get(), operation, answer) : fail(ESTALE);
   if (!served) answer.outcome.set_error(served.error().code);
   return answer;

@@ -26,6 +26,9 @@ class FakeStorage {
   /// At each PERDURE_OP_SYNC, the size of its handle's file, or -1 if it was for all files.
   std::vector<std::int64_t> synced_sizes;
 
+  /// As release 0.1.0, which cannot start a path at an open object, nor say where one is.
+  bool knows_only_names = false;
+
   /// What a path is relative to, and how many of its bytes said so.
   struct Start {
     int fd = -1;

@@ -33,6 +33,15 @@ bool tells_rights(const calls::Outcome& status) {
   return status.numbers_size() >= refusals_index + 3;
 }
 
+std::string path_after(const Place& place, std::size_t size) {
+  return place.path.substr(std::min(size + 1, place.path.size()));
+}
+
+/// How a server of release 0.1.0 refuses a path that starts at an open object.
+bool knows_only_names(const calls::Outcome& outcome) {
+  return outcome.error() == EINVAL && outcome.message().starts_with("a path must be relative");
+}
+
 }  // namespace
 
 std::uint64_t Mount::device_of(const outside::Spec& spec, int index) {
@@ -128,18 +137,19 @@ Result<> Mount::sync(Memo& memo, std::optional<HandleId> handle, Extent extent) 
 
 Mount::Route Mount::route_to(Place& place, bool may_use_anchor) const {
   const auto* anchor = dynamic_cast<MountedFile*>(place.anchor.get());
-  const auto after = [&](std::size_t size) {
-    return place.path.substr(std::min(size + 1, place.path.size()));
-  };
   if (anchor != nullptr && &anchor->mount() == this) {
-    const std::string rest = after(place.anchor_size);
+    const std::string rest = path_after(place, place.anchor_size);
     // A file's handle cannot open it with more rights than it has itself.
     if (may_use_anchor && anchor->is_folder()) return {&place, anchor->handle(), rest};
     if (!services_.is_old_emulation()) {
       return {&place, std::nullopt, anchor->own_path() + (rest.empty() ? "" : "/") + rest};
     }
   }
-  return {&place, std::nullopt, after(spec().path() == "/" ? 0 : spec().path().size())};
+  return route_by_name(place);
+}
+
+Mount::Route Mount::route_by_name(Place& place) const {
+  return {&place, std::nullopt, path_after(place, spec().path() == "/" ? 0 : spec().path().size())};
 }
 
 Result<const calls::Outcome*> Mount::ask_folder(Memo& memo, const calls::Operation& operation) {
@@ -186,6 +196,14 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
       TRY(first.start ? ask_handle(memo, *first.start, operation) : ask_root(memo, operation));
   const calls::Outcome& outcome = *reply.outcome;
   if (outcome.error() == 0) return reply;
+  const auto names_an_object = [](const Route& route) { return route.path.starts_with('/'); };
+  if (knows_only_names(outcome) && std::ranges::any_of(routes, names_an_object)) {
+    calls::Operation by_name = operation;
+    for (int index = 0; const Route& route : routes) {
+      by_name.set_strings(index++, route_by_name(*route.place).path);
+    }
+    return ask({route_by_name(*first.place), route_by_name(*std::rbegin(routes)->place)}, by_name);
+  }
   if (outcome.error() != ELOOP || outcome.numbers_size() < 2 || outcome.strings().empty()) {
     return fail(error_in(outcome));
   }

@@ -81,6 +81,8 @@ class Mount final : public FileSystem {
   };
 
   [[nodiscard]] Route route_to(Place& place, bool may_use_anchor = true) const;
+  /// By the path that its anchor was last known to have.
+  [[nodiscard]] Route route_by_name(Place& place) const;
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
   Result<Reply> ask_status(Place& place);
