@@ -1,6 +1,8 @@
 // Leases, which any server grants.
 #pragma once
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
@@ -15,7 +17,8 @@
 namespace perdure {
 inline namespace v1 {
 
-/// The sole right to a name on a server's object, for a term. The destructor releases it.
+/// The sole right to a name on a server's object, for a term. The destructor releases it, but not
+/// in a child that has inherited it.
 ///
 /// `held` is only the holder's own view. What keeps a late holder from doing harm is the server's
 /// check of the token, so make every call that needs the lease `under` it.
@@ -27,22 +30,27 @@ class Lease {
     if (!sent) return std::unexpected(sent.error());
     const Expected<Reply> reply = handle.call({PERDURE_OP_LEASE_ACQUIRE, {term.count()}, {name}});
     if (!reply) return std::unexpected(reply.error());
-    return Lease(handle, reply->numbers.at(0), term, *sent);
+    // It may outlast a lease under which it was acquired.
+    return Lease(handle.under(0), reply->numbers.at(0), term, *sent);
   }
 
   Lease(Lease&& other) noexcept
       : handle_(std::move(other.handle_)),
         token_(other.token_),
         term_(other.term_),
+        acquirer_(other.acquirer_),
         sent_(std::exchange(other.sent_, std::nullopt)) {}
   Lease& operator=(Lease other) noexcept {
     std::swap(handle_, other.handle_);
     std::swap(token_, other.token_);
     std::swap(term_, other.term_);
+    std::swap(acquirer_, other.acquirer_);
     std::swap(sent_, other.sent_);
     return *this;
   }
-  ~Lease() { std::ignore = release(); }
+  ~Lease() {
+    if (sent_ && ::getpid() == acquirer_) std::ignore = release();
+  }
 
   /// The term counts from when the last confirmed request was sent, since the grantor's began no
   /// earlier. Running time misses the time spent down, so after a resume nothing is left until a
@@ -86,6 +94,7 @@ class Lease {
   Handle handle_;
   std::int64_t token_;
   Nanoseconds term_;
+  pid_t acquirer_ = ::getpid();
   /// Empty once the lease is known to have ended.
   std::optional<perdure_status> sent_;
 };

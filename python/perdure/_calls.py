@@ -8,8 +8,9 @@ import itertools
 import operator
 import os
 import sys
+import weakref
 from collections.abc import Callable, Iterator, Sequence
-from typing import Generic, NamedTuple, Self, TypeVar
+from typing import Generic, NamedTuple, NoReturn, Self, TypeVar
 
 from . import _library
 
@@ -66,10 +67,34 @@ def status() -> Status:
     return Status(raw.running_ns / 1e9, raw.resumes, raw.away_ns / 1e9)
 
 
-class _Descriptor:
-    def __init__(self, number: int) -> None:
+class Unique:
+    """It stands for one thing in the runtime or on a server, so a copy is the object itself."""
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __deepcopy__(self, _: object) -> Self:
+        return self
+
+
+class _Descriptor(Unique):
+    """It is pickled as a key, since its number may be another file's where that is loaded."""
+
+    _by_key: "weakref.WeakValueDictionary[bytes, _Descriptor]" = weakref.WeakValueDictionary()
+
+    def __init__(self, number: int, key: bytes = b"") -> None:
         self.number = number
         self.spare: Handle | None = None
+        self._key = key or os.urandom(16)
+        self._by_key[self._key] = self
+
+    @classmethod
+    def find(cls, key: bytes) -> "_Descriptor":
+        """A closed one, unless this process has opened or inherited it."""
+        return cls._by_key.get(key) or cls(-1, key)
+
+    def __reduce__(self) -> tuple[Callable[[bytes], "_Descriptor"], tuple[bytes]]:
+        return self.find, (self._key,)
 
     def close(self) -> None:
         self.spare = None
@@ -141,7 +166,7 @@ def _reply_of(result: _library.Result) -> Reply:
                  Handle(result.opened) if result.opened >= 0 else None)
 
 
-class Call(Generic[T]):
+class Call(Unique, Generic[T]):
     """A call in flight, for one thread at a time.
 
     The runtime keeps a result until it is read, so `close` waits for it. That also happens at the
@@ -240,6 +265,9 @@ class Call(Generic[T]):
     # What a handler raises in a finalizer is lost, so a call that has ended runs no Python there.
     _on_drop: Callable[..., object] = close
     __del__ = property(operator.attrgetter("_on_drop"))
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("cannot pickle a perdure.Call")
 
     def __enter__(self) -> Self:
         return self

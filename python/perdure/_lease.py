@@ -1,12 +1,13 @@
 import contextlib
 import errno
+import os
 from typing import Self
 
-from ._calls import CallError, Handle, Status, status, to_ns
+from ._calls import CallError, Handle, Status, Unique, status, to_ns
 from ._library import Op
 
 
-class Lease:
+class Lease(Unique):
     """The sole right to a name on a server's object, for a term. A `with` block releases it.
 
     `held` is only the holder's own view. What keeps a late holder from doing harm is the server's
@@ -15,9 +16,11 @@ class Lease:
 
     def __init__(self, handle: Handle, token: int, term: float, sent: Status) -> None:
         self.token = token
-        self._handle = handle
+        # It may outlast a lease under which it was acquired.
+        self._handle = handle.under(0)
         self._term = term
         self._sent: Status | None = sent
+        self._entered_by = os.getpid()
 
     @classmethod
     def acquire(cls, handle: Handle, name: str, term: float) -> Self:
@@ -56,9 +59,17 @@ class Lease:
         self._sent = None
         self._handle.call(Op.LEASE_RELEASE, [self.token])
 
+    def __getstate__(self) -> dict[str, object]:
+        """A pickled one would not hear of a release, so it is not held until it is renewed."""
+        return vars(self) | {"_sent": None}
+
     def __enter__(self) -> Self:
+        self._entered_by = os.getpid()
         return self
 
     def __exit__(self, *_: object) -> None:
+        # A child that was forked inside the block leaves the lease to its parent.
+        if os.getpid() != self._entered_by:
+            return
         with contextlib.suppress(CallError):
             self.release()

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <iostream>
 #include <perdure/perdure.hpp>
@@ -171,6 +172,32 @@ TEST(Lease, ItIsReleasedAtTheEndOfItsScope) {
     EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), EAGAIN);
   }
   EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), 0);
+}
+
+TEST(Lease, AChildThatLeavesItsScopeDoesNotReleaseIt) {
+  const Queue queue = open_queue("forked");
+  pid_t child = 0;
+  {
+    Lease lease = Lease::acquire(queue.handle(), "depot", 1h).value();
+    child = ::fork();
+    if (child != 0) {
+      ASSERT_EQ(::waitpid(child, nullptr, 0), child);
+      EXPECT_EQ(error_of(lease.renew()), 0);
+    }
+  }
+  if (child == 0) ::_exit(0);
+  EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), 0);
+}
+
+TEST(Lease, ItOutlastsTheOneUnderWhichItWasAcquired) {
+  const Queue queue = open_queue("nested");
+  Lease outer = Lease::acquire(queue.handle(), "depot", 1h).value();
+  Lease inner = Lease::acquire(queue.under(outer).handle(), "dock", 1h).value();
+  outer.release().value();
+
+  EXPECT_EQ(error_of(inner.renew()), 0);
+  EXPECT_EQ(error_of(inner.release()), 0);
+  EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "dock", 1h)), 0);
 }
 
 TEST(Lease, AfterAResumeItIsNotHeldUntilItIsRenewed) {

@@ -1,9 +1,13 @@
 """The Python module against real servers. tests/e2e/test_wrappers.py runs this under Perdure."""
 
+import concurrent.futures
 import contextlib
+import copy
+import dataclasses
 import errno
 import gc
 import os
+import pickle
 import signal
 import threading
 import unittest
@@ -15,6 +19,14 @@ from perdure import Lease, Ledger, Queue
 
 def open_queue(name):
     return Queue.open("queue-0", name)
+
+
+def acknowledge(job):
+    job.ack()
+
+
+def pickled(value):
+    return pickle.loads(pickle.dumps(value))
 
 
 class Cases(unittest.TestCase):
@@ -41,6 +53,45 @@ class Cases(unittest.TestCase):
             self.assertEqual(other.take().body, b"job")
         queue.take().ack()
         self.assertEqual(queue.length(), (0, 0))
+
+    def test_a_copy_that_is_dropped_closes_nothing(self):
+        queue = open_queue("copied")
+        for make in copy.copy, copy.deepcopy, dataclasses.asdict, pickled:
+            queue.enqueue("job")
+            job = queue.take()
+            make(job), make(queue)
+            gc.collect()
+            job.ack()
+
+    def test_a_job_can_be_acknowledged_in_a_pool_or_after_it(self):
+        queue = open_queue("pooled")
+        for _ in range(3):
+            queue.enqueue("job")
+        with concurrent.futures.ProcessPoolExecutor(1) as pool:
+            for _ in range(2):
+                pool.submit(acknowledge, queue.take()).result()
+            # The pool's child is older than this queue, so it has no such descriptor.
+            later = open_queue("pooled")
+            job = later.take()
+            with self.refused(errno.EBADF):
+                pool.submit(acknowledge, job).result()
+            pool.submit(copy.copy, job).result().ack()
+        self.assertEqual(queue.length(), (0, 0))
+
+    def test_a_pickled_queue_that_outlives_its_descriptor_leaves_that_number_alone(self):
+        saved = pickle.dumps(open_queue("outlived"))
+        heirs = [open_queue("heir") for _ in range(3)]
+        with self.refused(errno.EBADF), pickle.loads(saved) as queue:
+            queue.enqueue("astray")
+        self.assertEqual([heir.length() for heir in heirs], [(0, 0)] * 3)
+
+    def test_a_copy_of_a_call_is_that_call(self):
+        queue = open_queue("copied call")
+        coming = queue.start_take()
+        copy.copy(coming), copy.deepcopy(coming)
+        self.assertRaises(TypeError, pickle.dumps, coming)
+        open_queue("copied call").enqueue("job")
+        coming.wait().ack()
 
     def test_a_job_that_is_set_aside_can_be_listed_and_requeued_or_discarded(self):
         queue = open_queue("aside")
@@ -151,6 +202,29 @@ class Cases(unittest.TestCase):
         with successor:
             queue.under(successor).enqueue("in time")
         Lease.acquire(queue.handle, "depot", 3600)
+
+    def test_no_copy_of_a_released_lease_is_held(self):
+        with Lease.acquire(open_queue("copied lease").handle, "depot", 3600) as lease:
+            copies = [make(lease) for make in (copy.copy, copy.deepcopy, pickled)]
+        self.assertEqual([one.held() for one in copies], [False] * 3)
+
+    def test_a_child_that_leaves_the_block_does_not_release_the_lease(self):
+        queue = open_queue("forked")
+        with Lease.acquire(queue.handle, "depot", 3600) as lease:
+            if child := os.fork():
+                os.waitpid(child, 0)
+                lease.renew()
+        if not child:
+            os._exit(0)
+        Lease.acquire(queue.handle, "depot", 3600)
+
+    def test_a_lease_outlasts_the_one_under_which_it_was_acquired(self):
+        queue = open_queue("nested")
+        with Lease.acquire(queue.handle, "depot", 3600) as outer:
+            inner = Lease.acquire(queue.under(outer).handle, "dock", 3600)
+        inner.renew()
+        inner.release()
+        Lease.acquire(queue.handle, "dock", 3600)
 
     def test_after_a_resume_a_lease_is_not_held_until_it_is_renewed(self):
         queue = open_queue("resumed")
