@@ -8,13 +8,14 @@ So it did if a start had been refused or killed in between, or somebody had read
 **Cause.** The gap began at the latest time of the server's own files. Any start or reader moves that on, and in a copy no gap was recorded at all.
 
 **Fix.** Each commit under a lock stores its time. The gap begins there, or at the last change that followed it. A start saves the gap in a file before its redo, for the next start if it fails.
-In a copy of the root, only times of modification count. A server that is moved without its root also remembers the disks below that.
+In a copy of the root, a file is known by the bytes that a clean stop noted, or else by its time of modification. A server that is moved without its root also remembers the disks below that.
 
 **Test.** `MovedFolder.AHolderCannotReplaceWhatWasWrittenMeanwhile`, `HostsLocks.NoGapIsForgottenByAStartThatNeverCommits` and `NoGapIsForgottenInACopyOfTheServerThatKeptNoTimes`. All failed without the fix. The finder's two scripts pass.
 
-**Cost.** One more statement in each commit under a lock, and a synced file at a start that finds locks; not measured. After a `cp -r` of the root, a holder must read a file before it may overwrite it.
-A `cp -p` by the host is not noticed in a root that is then copied.
+**Cost.** One more statement in each commit under a lock, and a synced file at a start that finds locks; not measured. A file that no clean stop has noted, or of over 128 KiB, goes by its time in a copied root.
+After a `cp -r` a holder must read it before it may overwrite it, and a `cp -p` or `mv` by the host is not noticed.
 
 **Failed attempts.** The first form saved only the gap's beginning for the next start. By reading, the failed start's own redo then fell into the gap.
 
-**Second reader.** None yet.
+**Second reader.** The finder's scripts passed, as did 146 random operations under load, mostly moves. But in a copied root only times counted at first. So a `mv` by the host was missed, as was a write in the second of the stop
+under `tar`, and a `cp -r` failed an innocent holder. The clean stop's notes now decide, which `MovedFolder.AfterACleanStopAHoldersFilesAreKnownByTheirBytes` tests.

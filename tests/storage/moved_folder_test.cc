@@ -78,6 +78,23 @@ TEST_P(MovedFolder, AHolderCannotReplaceWhatWasWrittenMeanwhile) {
   EXPECT_THAT(revoked_, ::testing::IsEmpty());
 }
 
+TEST_P(MovedFolder, AfterACleanStopAHoldersFilesAreKnownByTheirBytes) {
+  end();
+  restart();
+  for (const char* name : {"count", "next", "ours"}) put(name, name);
+  ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  stop();
+  wait_for_file_clock();
+  move("cp -r from to && cp -p from/files/next to/files/count");
+  wait_for_file_clock();
+  restart();
+  stop();
+  restart();
+
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"ours"}), 0);
+}
+
 TEST_P(MovedFolder, NoHandleReachesWhatHasTakenItsFilesOldName) {
   for (const char* name : {"batch/input", "gone/input"}) put(name, "ours");
   const Handle batch = open("batch", O_RDONLY);

@@ -16,11 +16,19 @@ constexpr Duration survey_time_max = 2s;
 constexpr std::size_t surveyed_max = 100'000;
 constexpr std::int64_t sample_bytes = 64 << 10;
 
-/// Two files that were written in one tick of the clock have the same time.
-std::uint64_t sampled_version_of(const Inode& file, std::string_view path) {
+std::uint64_t digest_of(const Inode& file) {
   // A reader that needs rights to be lent would change the file's times.
-  const std::uint64_t digest = may_access(file, R_OK) ? file.digest(sample_bytes) : 0;
+  return may_access(file, R_OK) ? file.digest(sample_bytes) : 0;
+}
+
+/// Two files that were written in one tick of the clock have the same time.
+std::uint64_t sampled_version_of(const Inode& file, std::string_view path, std::uint64_t digest) {
   return hash64(digest, version_of(file.identity(), file.stamp(), path));
+}
+
+/// What any copy keeps.
+std::uint64_t content_of(const Inode& file, std::string_view path, std::uint64_t digest) {
+  return hash64(digest, version_of("", {file.stamp().size}, path));
 }
 
 }  // namespace
@@ -40,8 +48,12 @@ void GapVersions::survey(const std::vector<std::string>& paths,
   const auto visit = [&](const Inode& file) {
     // The site's own files have no path.
     const Result<std::string> path = tree_.path_of(file);
-    if (path && seen.insert(*path).second && is_wanted(file)) {
-      found.hashes.push_back(sampled_version_of(file, *path));
+    if (!path || !seen.insert(*path).second) return is_over();
+    found.hashes.push_back(hash64(*path));
+    if (is_wanted(file)) {
+      const std::uint64_t digest = digest_of(file);
+      found.hashes.push_back(sampled_version_of(file, *path, digest));
+      found.hashes.push_back(content_of(file, *path, digest));
     }
     return is_over();
   };
@@ -105,7 +117,7 @@ bool GapVersions::is_among(const Versions& known, const Inode& file, const Statu
   if (!path) return false;
   return std::ranges::binary_search(known.hashes,
                                     known.since_ns == 0 && file.is_file()
-                                        ? sampled_version_of(file, *path)
+                                        ? sampled_version_of(file, *path, digest_of(file))
                                         : version_of(file.identity(), Stamp::of(status), *path));
 }
 
@@ -115,6 +127,21 @@ bool GapVersions::has(const Inode& file, const Status& status) const {
     return known.since_ns < changed_ns && changed_ns < known.until_ns &&
            is_among(known, file, status);
   });
+}
+
+std::optional<bool> GapVersions::is_true_copy(const Inode& file, std::int64_t copied_ns) const {
+  const auto survey = std::ranges::find_if(known_, [&](const Versions& known) {
+    return known.since_ns == 0 && known.until_ns >= copied_ns;
+  });
+  const Result<std::string> path = tree_.path_of(file);
+  if (survey == known_.end() || !path ||
+      !std::ranges::binary_search(survey->hashes, hash64(*path))) {
+    return std::nullopt;
+  }
+  const std::uint64_t digest = digest_of(file);
+  if (!std::ranges::binary_search(survey->hashes, content_of(file, *path, digest))) return false;
+  const bool is_whole = digest != 0 && file.stamp().size <= 2 * sample_bytes;
+  return is_whole ? std::optional(true) : std::nullopt;
 }
 
 bool GapVersions::has_had(const Inode& file, const Status& status) const {

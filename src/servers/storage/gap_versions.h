@@ -35,6 +35,9 @@ class GapVersions {
   [[nodiscard]] bool has(const Inode& file, const Status& status) const;
   /// Whether it has been as it is, under this path, as any gap began.
   [[nodiscard]] bool has_had(const Inode& file, const Status& status) const;
+  /// For a file in a copy of the root that was made by then: whether it has the bytes that a survey
+  /// found at its path. Empty if that cannot be told.
+  [[nodiscard]] std::optional<bool> is_true_copy(const Inode& file, std::int64_t copied_ns) const;
 
  private:
   struct Versions {

@@ -84,6 +84,9 @@ class LockGaps {
                                        const Status& status) const;
   [[nodiscard]] bool has_missed(const Holder& holder, const Inode& file,
                                 const Status& status) const;
+  /// Empty unless it was copied in a gap, has not changed since, and a survey tells.
+  [[nodiscard]] std::optional<bool> is_true_copy(const Holder& holder, const Inode& file,
+                                                 const Status& status) const;
   /// At a start: marks the folders on callers' ways that the latest gap has touched.
   void judge_ways(const Gap& gap);
   void mark_for_all(const std::string& text);
