@@ -16,3 +16,5 @@ So those servers no longer meet this fault in the middle of a sync. `failed_sync
 **Cost.** None in the product.
 
 **Failed attempts.** Shrinking the loop device first, so that ext4 gave up its journal before the shutdown, lost a confirmed `INCR` in 112 of 316.
+
+**Second reader.** Found the change as strict, by reading, and did not repeat the experiment. For run 10 itself the cause is an inference.

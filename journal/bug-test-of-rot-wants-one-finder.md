@@ -7,7 +7,9 @@ The process had resumed with the right memory, and the node had logged its blobs
 
 **Cause.** The test's own fault. Only a failed try to resume logs those words. By our reading the scrub had found the damage first, and then no try fails.
 
-**Fix.** The test waits for the line that tells of the repair, which follows either finder. It still demands a right resume.
+**Fix.** The test waits for the line that tells of a fetch, which follows either finder. It still demands a right resume, on the rotten node.
 `test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes` forces the failed tries.
 
 **Cost.** None in the product.
+
+**Second reader.** Agreed with the cause, by reading, and saw that a resume on another node would pass. The test now checks the node, as that reader proposed.

@@ -16,6 +16,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 8 | `e9d58e8` | 914901 | 600, all | 111 to 317 | 850,700 | 104 | 1,665 | 311 | 69, 1, 0 | 1 |
 | 9 | `6d211a6` | 760893 | 600, all | 105 to 240 | 806,368 | 105 | 1,682 | 315 | 69, 1, 0 | 1 |
 | 10 | `7db4d89` | 164325 | 600, all | 122 to 227 | 780,755 | 101 | 1,629 | 315 | 69, 1, 0 | 1, and one site's final data could not be read |
+| 11 | `b4be863` | 29402 | 600, all | about 125 | 952,889 | 114 | 1,965 | 354 | 69, 1, 0 | 1 |
 
 ## What broke
 
@@ -41,6 +42,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
 | `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, but it is still open |
 | `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](bug-check-disk-confirms-a-lost-write.md) |
+| `slow-disk` | 11 | One process that dirties 16 MiB had a checkpoint 31 s old | As in run 2 |
 
 ## The cases of 0.1.0's bugs
 

@@ -55,7 +55,8 @@ def test_a_process_resumes_though_every_blob_on_its_node_has_rotted(site):
     site.run("up")
 
     assert site.run("wait", "grower", check=False).returncode == 0
-    eventually(lambda: "is damaged; fetching it" in (home / "log").read_text(), "the repair")
+    assert site.processes()["grower"]["node"] == home.name
+    eventually(lambda: "is damaged; fetching it" in (home / "log").read_text(), "the damage")
 
 
 def test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes(site):
