@@ -136,6 +136,7 @@ void Requests::reindex(CallId call) {
 }
 
 void Requests::save(SavedKernel& saved) const {
+  held_.save(saved);
   for (const auto& [call, request] : requests_) {
     SavedRequest& entry = *saved.add_requests();
     entry.set_call(call.value());
@@ -145,6 +146,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_timing(request.timing);
     entry.set_awaited(request.awaited);
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
+    entry.set_is_take(request.is_take);
     entry.set_is_waiting_take(request.is_waiting_take);
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
     entry.set_is_giving_up(request.is_giving_up);
@@ -152,11 +154,13 @@ void Requests::save(SavedKernel& saved) const {
 }
 
 void Requests::restore(const SavedKernel& saved) {
+  held_.restore(saved);
   for (const SavedRequest& entry : saved.requests()) {
     Request& request = requests_[CallId{entry.call()}];
     request = {entry.owner(), HandleId{entry.handle()}, Duration{entry.timeout_ns()},
                entry.timing(), entry.awaited()};
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
+    request.is_take = entry.is_take();
     request.is_waiting_take = entry.is_waiting_take();
     request.is_waiting_dequeue = entry.is_waiting_dequeue();
     request.is_giving_up = entry.is_giving_up();

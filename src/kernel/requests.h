@@ -5,6 +5,7 @@
 #include "base/id.h"
 #include "base/id_map.h"
 #include "base/time.h"
+#include "kernel/held_messages.h"
 #include "kernel/saved.pb.h"
 #include "outside/outside.h"
 
@@ -27,6 +28,7 @@ struct Request {
   bool awaited = false;
   /// A journal write's result.
   std::optional<std::uint64_t> journal_end;
+  bool is_take = false;
   bool is_waiting_take = false;
   bool is_waiting_dequeue = false;
   /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
@@ -69,6 +71,8 @@ class Requests {
   /// True if `refresh` would find a new result. This one does scan.
   [[nodiscard]] bool has_news() const;
 
+  [[nodiscard]] HeldMessages& held() { return held_; }
+
   void save(SavedKernel& saved) const;
   void restore(const SavedKernel& saved);
 
@@ -80,6 +84,7 @@ class Requests {
   outside::Outside& outside_;
   IdMap<CallId, Request> requests_;
   IdSet<CallId> ready_;
+  HeldMessages held_;
   /// Taken from Outside, and not yet indexed.
   IdSet<CallId> news_;
   /// False after a restore, until `refresh` has asked about every request.

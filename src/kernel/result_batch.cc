@@ -94,6 +94,10 @@ Result<> ResultBatch::deliver(Address results) {
       if (result.opened >= 0)
         INVARIANT(call_.process().descriptors.put(result.opened, handle, true).has_value());
     }
+    const Request& request = *requests.find(id, call_.process().id);
+    if (request.is_take && result.error == 0 && result.number_count > 0) {
+      requests.held().on_taken(request.handle, result.numbers[0], call_.thread().id);
+    }
     requests.on_reported(id);
   }
   return {};

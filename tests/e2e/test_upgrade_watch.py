@@ -140,6 +140,29 @@ while True:
     printed(lone, "shipped")
 
 
+@pytest.mark.parametrize("letting_go", ["job.ack()", "jobs.handle.close()"])
+def test_a_point_does_not_count_while_another_thread_holds_a_job(lone, letting_go):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+def work():
+    print("taken", (job := jobs.take()).id)
+    while not os.path.exists("/d/done"): time.sleep(0.05)
+    {letting_go}
+jobs = perdure.Queue.open("queue-0", "jobs")
+threading.Thread(target=work).start()
+{IDLE}""")
+    printed(lone, "taken 1")
+    lone.run("checkpoint", "p")
+    lone.kill("node-0")
+    lone.run("up")
+
+    lone.refusal("upgrade", "p", "--timeout", 1, *python("v2", IDLE))
+
+    raise_flag(lone, "done")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+
 def test_the_new_program_does_not_find_the_old_ones_lock(lone):
     code = f"""
 import fcntl, struct

@@ -6,7 +6,7 @@
 
 namespace perdure::kernel {
 
-void Handle::add_kind(files::Restorer& restorer, files::Vfs& vfs, const Requests& requests) {
+void Handle::add_kind(files::Restorer& restorer, files::Vfs& vfs, Requests& requests) {
   restorer.add_kind("perdure-handle", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedHandle>(file.state()));
     return std::make_shared<Handle>(HandleId{saved.id()}, vfs, requests);

@@ -10,11 +10,14 @@ namespace perdure::kernel {
 /// A server's object, as perdure.h gives it to a program. It is readable while a result waits.
 class Handle final : public files::File {
  public:
-  static void add_kind(files::Restorer& restorer, files::Vfs& vfs, const Requests& requests);
+  static void add_kind(files::Restorer& restorer, files::Vfs& vfs, Requests& requests);
 
-  Handle(HandleId id, files::Vfs& vfs, const Requests& requests)
+  Handle(HandleId id, files::Vfs& vfs, Requests& requests)
       : File(O_RDWR), id_(id), vfs_(vfs), requests_(requests) {}
-  ~Handle() override { vfs_.release(id_); }
+  ~Handle() override {
+    requests_.held().on_closed(id_);
+    vfs_.release(id_);
+  }
 
   [[nodiscard]] HandleId id() const { return id_; }
 
@@ -25,7 +28,7 @@ class Handle final : public files::File {
  private:
   HandleId id_;
   files::Vfs& vfs_;
-  const Requests& requests_;
+  Requests& requests_;
 };
 
 }  // namespace perdure::kernel

@@ -269,6 +269,8 @@ Reply sys_open_resumed(Syscall& call) {
 }
 
 Reply sys_upgrade_point(Syscall& call) {
+  // An upgrade returns every message as untouched. A thread can vouch only for its own.
+  if (call.system().requests().held().has_holder_beside(call.thread().id)) return 0;
   if (call.outside().pass_upgrade_point()) return waiting_through_signals();
   return 0;
 }

@@ -1,0 +1,18 @@
+# An upgrade had another thread's paid job paid again
+
+**How it showed.** Two threads each ran the documented loop of point, take, transfer and ack. One reached its point while the other had paid and not yet acknowledged. The new program paid that job again.
+
+**Found by.** A tester of the clients. Release 0.1.0 has it too.
+
+**Cause.** An upgrade returns every taken message as untouched, since its program has chosen the point. But any thread's point counted for all.
+
+**Fix.** The kernel notes which thread was given each taken message. A point does not count while another thread or child holds one.
+
+**Test.** `test_a_point_does_not_count_while_another_thread_holds_a_job`.
+
+**Cost.** A pool that is never idle is not upgraded until its threads stop taking, as they can when `upgrade_wanted()` is true. A job that the thread at the point has taken and passed to
+another thread is still that first thread's to vouch for. Messages that were taken under release 0.1.0 are not known.
+
+**Failed attempts.** None. Setting such jobs aside was rejected, since each upgrade of a pool would then leave work for an operator.
+
+**Second reader.** None yet.
