@@ -269,6 +269,7 @@ Result<> Vfs::restore(Restorer& restorer) {
   FixedFile::add_kind(restorer, services);
   KernelFile::add_kind(restorer, services);
   MountedFile::add_kind(restorer, services, parts_->mounts);
+  SharedTmp::add_kind(restorer, parts_->shared_tmps);
   parts_->host.add_kinds(restorer);
   parts_->bundles.add_kind(restorer);
   parts_->journals.add_kinds(restorer);

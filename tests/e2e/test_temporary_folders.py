@@ -33,6 +33,32 @@ def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix
     assert (prefix / "data").read_text() == "precious"
 
 
+def test_a_write_by_another_thread_is_not_lost_in_a_move_to_the_host(empty_site, prefix):
+    program = """
+import contextlib, os, sys, tempfile, threading
+os.chdir(sys.argv[1])
+spool, wrong = tempfile.mkdtemp(dir=".."), 0
+def move():
+    with contextlib.suppress(OSError): os.rename(old, new)  # An open file gets EXDEV.
+for job in range(12):
+    old, new = f"{spool}/{job}", f"job{job}"
+    with open(old, "w") as file: file.write("old")
+    mover = threading.Thread(target=move)
+    mover.start()
+    for _ in range(job): os.listdir()
+    try:
+        with open(old, "r+") as file:
+            mover.join()
+            file.write("new")
+        wrong += open(new if os.path.exists(new) else old).read() != "new"
+    except FileNotFoundError: mover.join()
+    with contextlib.suppress(FileNotFoundError): os.unlink(old)
+os.rmdir(spool)
+print(wrong)
+"""
+    assert empty_site.run("run", "--", "/usr/bin/python3", "-c", program, prefix).stdout == "0\n"
+
+
 @pytest.mark.parametrize("move", [
     "mv orders $0", "ln orders/first orders/twin && mv orders $0",
     "cp -a orders $0 && rm -r orders",

@@ -11,6 +11,8 @@
 #include "files/mounts/mounted_file.h"
 #include "files/private/copy_out.h"
 #include "files/private/private_file.h"
+#include "files/saving.h"
+#include "host/paths.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -27,6 +29,7 @@ bool names_a_lock(std::string_view name) {
 }
 
 constexpr std::size_t misses_max = 64;
+constexpr std::string_view move_kind = "temporary-move";
 
 /// A folder and all that it holds, each before its entries.
 std::vector<Inode*> tree_of(Inodes& inodes, Inode& folder) {
@@ -50,6 +53,57 @@ std::uint64_t fingerprint(Inodes& inodes, Inode& folder) {
 }
 
 }  // namespace
+
+/// It is a file only so that the mover's Memo can hold it. So it is saved with that system call,
+/// and ends with it.
+class SharedTmp::Move final : public File {
+ public:
+  explicit Move(std::string_view from) : File(O_PATH), from_(from) {}
+
+  [[nodiscard]] const std::string& from() const { return from_; }
+  [[nodiscard]] std::string_view kind() const override { return move_kind; }
+  [[nodiscard]] std::string save(Saver&) const override { return from_; }
+
+ private:
+  std::string from_;
+};
+
+void SharedTmp::add_kind(Restorer& restorer, const std::vector<std::unique_ptr<SharedTmp>>& all) {
+  restorer.add_kind(move_kind, [&all](const SavedFile& saved) -> Result<FileRef> {
+    for (const auto& folder : all) {
+      if (host::is_within(saved.state(), folder->path())) return folder->make_move(saved.state());
+    }
+    return fail(EBADMSG, "{} is in no shared temporary folder", saved.state());
+  });
+}
+
+FileRef SharedTmp::make_move(std::string_view from) {
+  std::erase_if(moves_, [](const auto& move) { return move.expired(); });
+  const auto move = std::make_shared<Move>(from);
+  moves_.push_back(move);
+  return move;
+}
+
+template <typename Steps>
+Result<> SharedTmp::as_move(Memo& memo, std::string_view from, Steps steps) {
+  const Key key(move_kind);
+  if (!memo.held(key)) memo.hold(key, make_move(from));
+  Result<> moved = steps();
+  if (moved || !must_run_again(moved.error())) memo.drop(key);
+  return moved;
+}
+
+Result<> SharedTmp::wait_for_moves(Place& place, bool or_below) const {
+  const auto is_in_the_way = [&](const auto& weak) {
+    const std::shared_ptr<const Move> move = weak.lock();
+    return move && (host::is_within(place.path, move->from()) ||
+                    (or_below && host::is_within(move->from(), place.path)));
+  };
+  // A mover waits for nobody, so no two wait for each other.
+  if (std::ranges::none_of(moves_, is_in_the_way) || place.caller.memo.held(Key(move_kind)))
+    return {};
+  return blocked();
+}
 
 std::string_view SharedTmp::rest_of(const Place& place) const {
   return std::string_view(place.path).substr(std::min(place.path.size(), path().size() + 1));
@@ -103,6 +157,7 @@ bool SharedTmp::has_missed(const Place& place, std::string_view call) const {
 }
 
 Result<Status> SharedTmp::stat(Place& place) {
+  TRY(wait_for_moves(place));
   Result<Status> status = system_for(place).stat(place);
   if (!status && status.error().code == ENOENT) note_miss(place, "stat");
   return status;
@@ -119,6 +174,7 @@ void SharedTmp::restore(const SavedVfs::Misses& saved) {
 }
 
 Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
+  TRY(wait_for_moves(place));
   if ((flags & O_TMPFILE) == O_TMPFILE && place.path == path())
     return own_.open(place, flags, mode);
   return TRY(system_to_make(place))->open(place, flags, mode);
@@ -134,13 +190,18 @@ std::vector<host::Entry> SharedTmp::extra_entries(std::string_view folder) {
   return entries;
 }
 
-Result<> SharedTmp::access(Place& place, int mode) { return system_for(place).access(place, mode); }
+Result<> SharedTmp::access(Place& place, int mode) {
+  TRY(wait_for_moves(place));
+  return system_for(place).access(place, mode);
+}
 
 Result<std::string> SharedTmp::read_link(Place& place) {
+  TRY(wait_for_moves(place));
   return system_for(place).read_link(place);
 }
 
 Result<> SharedTmp::change(Place& place, const Change& change) {
+  TRY(wait_for_moves(place));
   // `cp -a` looks for a name first, which mkdtemp(3) never does, and ends by setting its time.
   if (!change.modified || !is_own(place) || !has_missed(place, "stat")) {
     return system_for(place).change(place, change);
@@ -155,28 +216,35 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
   }
   const std::uint64_t found = memo.first(key, 0);
   if (found == 0 || !TRY(is_free_at_top(place))) return {};
-  return move_folder_out(place, inode, found, place, RENAME_NOREPLACE);
+  return as_move(memo, place.path,
+                 [&] { return move_folder_out(place, inode, found, place, RENAME_NOREPLACE); });
 }
 
 Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
+  TRY(wait_for_moves(place));
   // mv(1) asks as mkdtemp(3) does.
   if (has_missed(place, "rename")) place.is_temporary = false;
   return TRY(system_to_make(place))->make_folder(place, mode);
 }
 
 Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
+  TRY(wait_for_moves(place));
   return system_for(place).make_symlink(place, target);
 }
 
 Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
+  TRY(wait_for_moves(place));
   return TRY(system_to_add(place))->make_special(place, mode);
 }
 
 Result<> SharedTmp::remove(Place& place, bool folder) {
+  TRY(wait_for_moves(place));
   return system_for(place).remove(place, folder);
 }
 
 Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
+  TRY(wait_for_moves(from, true));
+  TRY(wait_for_moves(to, true));
   if (is_own(from) == is_own(to)) return system_for(from).rename(from, to, flags);
   // Links may yet lead either elsewhere.
   const Status source = TRY(stat(from));
@@ -188,15 +256,17 @@ Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
   Inode& inode = *own_.inodes().find(source.inode);
   const bool is_closed_file = S_ISREG(source.mode) && inode.opens == 0;
   if (from.caller.memo.first(Key("moves out"), is_closed_file ? 1 : 0) != 0) {
-    return move_out(from, inode, to, flags);
+    return as_move(from.caller.memo, from.path, [&] { return move_out(from, inode, to, flags); });
   }
   if (S_ISDIR(source.mode)) {
     Memo& memo = from.caller.memo;
     const Key key("folder moves out");
     const std::uint64_t found =
         memo.first(key, memo.note(key) ? 0 : fingerprint(own_.inodes(), inode));
-    if (found != 0 && TRY(is_free_at_top(to)))
-      return move_folder_out(from, inode, found, to, flags);
+    if (found != 0 && TRY(is_free_at_top(to))) {
+      return as_move(memo, from.path,
+                     [&] { return move_folder_out(from, inode, found, to, flags); });
+    }
   }
   // A copy would not get what is written through its descriptors.
   if (TRY(is_free_at_top(to))) {
@@ -248,12 +318,17 @@ Result<> SharedTmp::rename_draft(Place& from, const std::string& name, Place& to
 }
 
 Result<> SharedTmp::move_out_closed(Memo& memo, Inode& file) {
-  Inodes& inodes = own_.inodes();
   const auto entry = std::ranges::find(top().names, file.status.inode,
                                        [](const auto& named) { return named.second; });
   // A mapping may still write to it.
   if (entry == top().names.end() || file.status.links != 1 || file.window) return {};
   const std::string name = entry->first;
+  return as_move(memo, fmt::format("{}/{}", path(), name),
+                 [&] { return replace_with_copy(memo, file, name); });
+}
+
+Result<> SharedTmp::replace_with_copy(Memo& memo, Inode& file, const std::string& name) {
+  Inodes& inodes = own_.inodes();
   const std::uint64_t state =
       Key("file", name, file.opens, file.status.size, file.status.changed.count()).value();
   const bool is_unchanged = memo.first(Key("state at close"), state) == state;
@@ -271,12 +346,15 @@ Result<> SharedTmp::move_out_closed(Memo& memo, Inode& file) {
 }
 
 Result<> SharedTmp::link(Place& from, Place& to) {
+  TRY(wait_for_moves(from));
+  TRY(wait_for_moves(to));
   if (is_own(from) == is_own(to)) return system_for(from).link(from, to);
   TRY(stat(from));
   return fail(EXDEV);
 }
 
 Result<> SharedTmp::link_open_file(File& file, Place& to) {
+  TRY(wait_for_moves(to));
   return TRY(system_to_add(to))->link_open_file(file, to);
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <memory>
+#include <vector>
 
 #include "files/mounts/mount.h"
 #include "files/private/private_system.h"
@@ -12,9 +14,14 @@ namespace perdure::files {
 /// Those are what mkstemp(3) and mkdtemp(3) make right in that folder, and named pipes and sockets.
 /// As private files they are quick, can be mapped, and outlast a reboot that empties the host's
 /// folder. Every other name is the server's.
+///
+/// A move to the server takes several calls. Other threads wait for it to end before they use its
+/// name.
 class SharedTmp final : public FileSystem {
  public:
   SharedTmp(Mount& mount, PrivateSystem& own) : mount_(mount), own_(own) {}
+
+  static void add_kind(Restorer& restorer, const std::vector<std::unique_ptr<SharedTmp>>& all);
 
   /// For an image that ends: moves to the server the temporary files that are left.
   Result<> hand_over(Memo& memo, outside::Outside& outside);
@@ -45,6 +52,8 @@ class SharedTmp final : public FileSystem {
   Result<> link_open_file(File& file, Place& to) override;
 
  private:
+  class Move;
+
   [[nodiscard]] const std::string& path() const { return mount_.spec().path(); }
   [[nodiscard]] Inode& top() const { return own_.prepared_folder(path()); }
   /// Its path from this folder.
@@ -61,17 +70,26 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] std::uint64_t miss_of(const Place& place, std::string_view call) const;
   void note_miss(const Place& place, std::string_view call);
   [[nodiscard]] bool has_missed(const Place& place, std::string_view call) const;
+  [[nodiscard]] FileRef make_move(std::string_view from);
+  /// Runs `steps` as a move of what is at `from`.
+  template <typename Steps>
+  Result<> as_move(Memo& memo, std::string_view from, Steps steps);
+  /// Blocks while another thread moves what is at this place, or above it. With `or_below`, also
+  /// while it moves something in it.
+  Result<> wait_for_moves(Place& place, bool or_below = false) const;
   /// Renames a private file to a name of the server's, as one step to those who watch that name.
   Result<> move_out(Place& from, Inode& file, Place& to, unsigned flags);
   /// The same for a folder, whose `fingerprint` that was at the start.
   Result<> move_folder_out(Place& from, Inode& folder, std::uint64_t found, Place& to,
                            unsigned flags);
+  Result<> replace_with_copy(Memo& memo, Inode& file, const std::string& name);
   Result<> rename_draft(Place& from, const std::string& name, Place& to, unsigned flags);
 
   Mount& mount_;
   PrivateSystem& own_;
   /// For names right in this folder, the latest calls that failed.
   std::deque<std::uint64_t> misses_;
+  std::vector<std::weak_ptr<const Move>> moves_;
 };
 
 }  // namespace perdure::files
