@@ -17,8 +17,9 @@ changes, scripts with the same steps failed before and passed after.
 **Cost.** One more file in a folder, and one for each key beside the key file. After an upgrade from 0.1.0, a part asks the control store for up to 3 s, at each start until one has reached it. That was 15 s at first, which a second reader found to hold up a start without etcd.
 
 **A second fix.** A table was still believed if the other site had the same key, or if the control store stayed away. `last-key` now has the folder's machine and path too. A folder from
-another place is checked whatever its key. If it cannot be, a node deletes its table, and a replica does not start. The `same-key` case of the first test, and
-`test_nor_while_the_control_store_cannot_be_read`, failed without that. It costs a replica whose folder has been moved its first start, unless etcd answers within 15 s.
+another place is checked whatever its key. If it cannot be, a node deletes its table, and a replica waits. The `same-key` case of the first test, and
+`test_nor_while_the_control_store_cannot_be_read`, failed without that. So a site whose folders have all moved serves no call until etcd has answered once.
+At first such a replica exited after 15 s. A second reader found that this failed the first `up` of a moved site that is started machine by machine, as `test_a_site_that_has_moved_starts_before_its_etcd` did.
 
 **Still open.** A foreign table is believed if the control store has no bindings, which `tests/known_issues/foreign-names-fill-an-empty-etcd.sh` shows. By reading, so is one of release 0.1.0
 while etcd is away, and one that an earlier site left in the same place under the same key.

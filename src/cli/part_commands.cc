@@ -8,6 +8,7 @@
 #include "names/protocol.h"
 #include "names/replica/replica.h"
 #include "site/etcd/member.h"
+#include "site/foreign_names.h"
 #include "site/monitoring/exporter.h"
 #include "site/monitoring/targets.h"
 #include "site/site_file.h"
@@ -46,6 +47,8 @@ Result<int> run_names(const site::PartContext& context) {
     peers.resize(std::min(peers.size(), names::replicas_max - 1));
     return peers;
   };
+  // Only now that it counts as started, since this may wait for etcd on machines that start later.
+  const Hold key_watch = TRY(site::guard_names(context, context.part));
   const names::Cached cached =
       TRY(names::open_cache(context.part.dir() / names::replica_cache_name));
   const auto control = context.control_store();

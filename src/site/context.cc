@@ -80,9 +80,10 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   context.lock = std::move(lock);
 
   const Part& self = context.part;
-  if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
-  TRY(drop_foreign_names(context, self));
-  context.key_watch = follow_keys(context, self);
+  if (self.kind == Kind::node) {
+    TRY(check_cpu_may_join(context, self));
+    context.key_watch = TRY(guard_names(context, self));
+  }
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {
     auto port = listen_patiently(context, self.address);

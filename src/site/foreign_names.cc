@@ -18,10 +18,10 @@ using Entries = std::vector<names::Entry>;
 
 /// Enough for etcd to start beside this part. No restart in place may depend on it.
 constexpr Duration control_patience = 15s;
-/// A folder with no mark is nearly always the site's own, from release 0.1.0.
-constexpr Duration unmarked_patience = 3s;
+/// A folder with no mark is nearly always the site's own, from release 0.1.0. And a node that has
+/// moved can do without its table.
+constexpr Duration short_patience = 3s;
 
-bool has_names(const Part& part) { return part.kind == Kind::node || part.kind == Kind::names; }
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
 
 /// Two sites may share a key, but not a folder on one machine.
@@ -57,13 +57,19 @@ std::set<std::string> volumes_in(const Entries& entries) {
   return volumes;
 }
 
-Result<Entries> read_bindings(const Context& context, Duration patience) {
+/// With no patience given, it tries until it succeeds.
+Result<Entries> read_bindings(const Context& context, std::optional<Duration> patience) {
   const auto control = context.control_store();
-  const bool has_etcd = !context.site.addresses_of(Kind::etcd).empty();
-  for (const Instant deadline = context.loop->now() + patience;; context.run_for(100ms)) {
+  const Instant began = context.loop->now();
+  for (bool is_first = true;; is_first = false) {
     auto bindings = context.wait_for<Entries>(
         [&](auto done) { names::list_bindings(*control, std::move(done)); });
-    if (bindings || !has_etcd || context.loop->now() >= deadline) return bindings;
+    if (bindings || (patience && context.loop->now() - began >= *patience)) return bindings;
+    if (is_first) {
+      spdlog::warn("the table of names may be another site's, and waits for the control store: {}",
+                   bindings.error().message);
+    }
+    context.run_for(100ms);
   }
 }
 
@@ -74,10 +80,7 @@ bool is_foreign(const Entries& table, const Entries& bindings) {
   });
 }
 
-}  // namespace
-
 Result<> drop_foreign_names(const Context& context, const Part& part) {
-  if (!has_names(part)) return {};
   const Path mark = mark_of(part);
   const net::KeyIds keys = context.keys.held().ids();
   const std::string place = place_of(part);
@@ -94,19 +97,12 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   const bool is_ours =
       !last.empty() && !has_moved && (keys.holds(last) || was_used(context.site, last));
   if (!is_ours && !table.empty()) {
-    const Result<Entries> bindings =
-        read_bindings(context, last.empty() ? unmarked_patience : control_patience);
+    std::optional patience = last.empty() || has_moved ? short_patience : control_patience;
+    // A node's table is only a copy, but a replica's may be the last record of the bindings.
+    if (has_moved && part.kind == Kind::names) patience.reset();
+    const Result<Entries> bindings = read_bindings(context, patience);
     if (!bindings) {
-      const std::string doubt = fmt::format("{} may be another site's, and cannot be checked: {}",
-                                            file.string(), bindings.error().message);
-      // A node's table is only a copy, but a replica's may be the last record of the bindings.
-      if (has_moved && part.kind == Kind::names) {
-        return fail(EAGAIN,
-                    "{}. The folder has come from elsewhere, so start {} again once the control "
-                    "store is up",
-                    doubt, part.name);
-      }
-      spdlog::warn("{}", doubt);
+      spdlog::warn("{} cannot be checked: {}", file.string(), bindings.error().message);
       if (!has_moved) return {};
     }
     if (!bindings || is_foreign(table, *bindings)) {
@@ -120,8 +116,10 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
   return {};
 }
 
-Hold follow_keys(const Context& context, const Part& part) {
-  if (!has_names(part)) return {};
+}  // namespace
+
+Result<Hold> guard_names(const Context& context, const Part& part) {
+  TRY(drop_foreign_names(context, part));
   return context.keys.watch([keys = context.keys, mark = mark_of(part), place = place_of(part),
                              used = used_keys_of(context.site)] {
     note_use(used, keys.held().ids().in_use);

@@ -8,14 +8,12 @@ namespace perdure::site {
 [[nodiscard]] inline Path used_keys_of(const Site& site) { return Path(site.key_file) += "-ids"; }
 
 /// Deletes a node's or a names replica's saved table if it is another site's, since a table that is
-/// merged once spreads for good. Call it before the part listens.
+/// merged once spreads for good. Call it before the part serves its table.
 ///
 /// The file `last-key` names the key that the folder last ran under, and where. Only if it is
 /// missing, names another place, or a key that this machine has never held, is the control store
-/// asked, and a table that shares no volume with its bindings goes.
-Result<> drop_foreign_names(const Context& context, const Part& part);
-
-/// Keeps that file current through a rotation.
-[[nodiscard]] Hold follow_keys(const Context& context, const Part& part);
+/// asked, and a table that shares no volume with its bindings goes. The Hold keeps that file
+/// current through a rotation.
+Result<Hold> guard_names(const Context& context, const Part& part);
 
 }  // namespace perdure::site

@@ -139,9 +139,23 @@ def test_nor_while_the_control_store_cannot_be_read(make_site):
     binding = site.dir / "control/bindings/queue-0.item"
     sound = binding.read_bytes()
     binding.write_text("junk")
-    assert "cannot be checked" in site.refusal("up")
+    site.run("up", "--only", "names-0")
+    eventually(lambda: "waits for the control store" in (site.dir / "names-0/log").read_text())
 
     binding.write_bytes(sound)
+    site.run("up")
+
+    assert read(site, "ledger-0", "one") == "1"
+
+
+def test_a_site_that_has_moved_starts_before_its_etcd(empty_site):
+    site = empty_site.up(nodes=3)
+    write(site, "ledger-0", "one")
+    site.run("down")
+    site.dir = site.dir.rename(site.dir.with_name("moved"))
+    site.env["PERDURE_DIR"] = str(site.dir)
+
+    site.run("up", "--only", "names-*")
     site.run("up")
 
     assert read(site, "ledger-0", "one") == "1"
