@@ -16,4 +16,5 @@
 
 **Second reader.** Killed an ordinary rewrite, which Redis never tried again, and a restarted queue server waited for good. That was mended, and
 `PromotedRedis.ButNotAnOrdinaryOneThatHasFailed` covers it.
+It still waited if any `CONFIG SET` had ever run, which that test now has too, and failed with. A first rewrite that fails is scheduled again, as `ThoughAFirstOneThatHasFailedIs` shows.
 Another tester ran both finders' scripts after that, and they passed.

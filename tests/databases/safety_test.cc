@@ -214,10 +214,7 @@ TEST(PromotedRedis, ARewriteThatBeganBeforeTheConnectionIsWaitedFor) {
   EXPECT_THAT(opened.error().message, HasSubstr("its first append-only file"));
 }
 
-TEST(PromotedRedis, ButNotAnOrdinaryOneThatHasFailed) {
-  ScratchDatabase database(Kind::redis, {"--rdb-key-save-delay", "100000000"});
-  database.command({"SET", "key", "value"});
-  database.command({"BGREWRITEAOF"});
+void fail_the_rewrite(const ScratchDatabase& database) {
   const auto info = [&] { return *database.command({"INFO", "server", "persistence"})[0]; };
   const std::string text = info();
   const int redis = std::stoi(text.substr(text.find("process_id:") + std::strlen("process_id:")));
@@ -225,8 +222,28 @@ TEST(PromotedRedis, ButNotAnOrdinaryOneThatHasFailed) {
   ASSERT_EQ(::kill(std::stoi(child), SIGKILL), 0);
   while (!info().contains("aof_last_bgrewrite_status:err")) {
   }
+}
+
+TEST(PromotedRedis, ButNotAnOrdinaryOneThatHasFailed) {
+  ScratchDatabase database(Kind::redis, {"--rdb-key-save-delay", "100000000"});
+  database.command({"SET", "key", "value"});
+  database.command({"BGREWRITEAOF"});
+  fail_the_rewrite(database);
 
   EXPECT_TRUE(kit::redis::Database::open(database.url(), Driver::server_name));
+  database.command({"CONFIG", "SET", "maxclients", "500"});
+  EXPECT_TRUE(kit::redis::Database::open(database.url(), Driver::server_name));
+}
+
+TEST(PromotedRedis, ThoughAFirstOneThatHasFailedIs) {
+  ScratchDatabase database(Kind::redis,
+                           {"--rdb-key-save-delay", "100000000", "--appendonly", "no"});
+  database.command({"SET", "key", "value"});
+  database.command({"CONFIG", "SET", "appendonly", "yes"});
+  fail_the_rewrite(database);
+
+  EXPECT_THAT(complaint(kit::redis::Database::open(database.url(), Driver::server_name)),
+              HasSubstr("its first append-only file"));
 }
 
 TEST_F(LaterRedis, SoIsOneAfterATimeAsAReplica) {

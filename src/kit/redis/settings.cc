@@ -48,10 +48,9 @@ Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> c
   const std::int64_t commands_run = number_in(field_of(info, "total_commands_processed"));
   const bool is_rewriting = field_of(info, "aof_rewrite_in_progress") == "1" ||
                             field_of(info, "aof_rewrite_scheduled") == "1";
-  const bool has_failed = field_of(info, "aof_last_bgrewrite_status") != "ok";
   const bool has_changed = changes != changes_ || commands_run < commands_run_;
   // A first rewrite that fails is scheduled again. An ordinary one may stay failed for good.
-  if (is_rewriting ? has_changed || history != history_ : has_failed && has_changed) {
+  if (is_rewriting && (has_changed || history != history_)) {
     return fail(external::outage, "Redis may still be writing its first append-only file");
   }
   changes_ = changes;
