@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Retired one of two ledgers. The audit failed and named it while site.toml listed it, and then named it on standard error, also with `--json`.

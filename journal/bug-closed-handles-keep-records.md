@@ -15,4 +15,5 @@ they went. They went when the process ended, and no answer was wrong.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Four processes opened, wrote to and closed a file and a ledger in a loop, through 16 checkpoints that were each followed by a crash, a stop or an upgrade.
+None was parked, and 935 appends matched 935 transfers. The servers' records were not counted.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Gave `down` straight after ten failed `up`s of 16 parts, and after 15 `up --no-wait`s of six. No part was left running.

@@ -18,4 +18,5 @@ turn the check off. A copy that keeps one member's address still joins. So does 
 **Failed attempts.** With only the certificates mended, an emptied member could not join a cluster whose hosts were spelled otherwise. It now starts with the others' own list.
 Rejected: to empty each member whose own address has changed. Two that moved together would then wait for ever for the third, which has no quorum.
 
-**Second reader.** None yet.
+**Second reader.** Respelled the host and back, with an emptied member each time and a rotation of the key between. No data was set aside, and the site became healthy.
+It also did after new ports, started at once or machine by machine, and after a new host and back, where a drain was kept.

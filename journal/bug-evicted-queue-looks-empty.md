@@ -15,4 +15,5 @@ read later is checked then. The server exits, and names the key.
 
 **Failed attempts.** Dropped on paper: serving the rest after a rebind. Without `queues` one queue would get another's messages, and without `counters` new ones would overwrite old ones.
 
-**Second reader.** None yet.
+**Second reader.** Upgraded 300 queues of release 0.1.0, half of them empty, and went through a kill of Redis, a crash of the site, a rewrite and a rebind, with no false refusal.
+A deleted hash stopped the server and was named, and the advised steps brought it back.

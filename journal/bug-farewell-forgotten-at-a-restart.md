@@ -14,4 +14,5 @@
 
 **Failed attempts.** The first test passed without the fix, since the kit's test servers keep an audit.
 
-**Second reader.** None yet.
+**Second reader.** The tester's case passed. With a ledger whose disk took no more transfers and a Redis past its `maxmemory`, `kill` of a writer after a crash of the site gave 0, and reads went on.
+Kills and readers on full disks of all three servers fared as before the fix.

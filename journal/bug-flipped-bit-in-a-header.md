@@ -17,4 +17,4 @@ taken from its twin, and the second counter from the first.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Flipped three bits, one at a time, in each of 32 bytes of a ledger's header, after a clean stop and after `kill -9`, with a transfer before each. All 192 starts gave the right balance.

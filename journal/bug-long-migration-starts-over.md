@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Held up a migration with a reader's lock, stopped and started the ledger meanwhile, and then crashed PostgreSQL. The ledger came up by itself with its entries.
+While it waited, `status` said only that it did not answer, and `down` took 10 s.

@@ -15,4 +15,5 @@ recalling that, and so can now name the stopped server.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Restarted four nodes without etcd, with one server left out, one frozen and then killed, and with every replica's folder emptied.
+`status` listed each of those servers as stopped or frozen. Where its problems were read, it named the server that was left out, and raised no `names-down`.

@@ -17,4 +17,5 @@ The same steps were no fault with the retired node stopped, or running with its 
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Emptied every node of a site with one and of one with four. The servers waited and said why, and served after `shard accept-loss`. Before the fix a balance could be read meanwhile.
+A first start that was interrupted with one node missing ended once that node ran.

@@ -16,4 +16,5 @@ point, a state folder that is missing too or cannot be written, and a site that 
 **Failed attempts.** None. Rejected: to let only `up` make a site in `PERDURE_DIR`, since a start-up script gives `up` too. A note for each mount point would
 refuse every site in `/tmp` after one was made in a service's private `/tmp`.
 
-**Second reader.** None yet.
+**Second reader.** Unmounted a site's disk, and named the site through links, by a relative path and as the mount point itself. No new site was made.
+The site started after it was copied back to the bare mount point, and another could be made beside it.

@@ -18,4 +18,5 @@ not at all from a server that is cut off from the name service.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Looked only for servers that are held back. A ledger was restarted with one node of four frozen, and with all three replicas frozen for 1.2 s at a time.
+It answered within 3 s each time. A stalled copy was not tried on a running site.

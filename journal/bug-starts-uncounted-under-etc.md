@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Ran a site as a user who could not write beside site.toml. An old copy of the node's folder was refused, and the current one then started, also after `dir` had moved.
+A program could not see `node-0.starts`.
