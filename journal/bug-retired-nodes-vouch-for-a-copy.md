@@ -19,3 +19,4 @@ The same steps were no fault with the retired node stopped, or running with its 
 
 **Second reader.** Emptied every node of a site with one and of one with four. The servers waited and said why, and served after `shard accept-loss`. Before the fix a balance could be read meanwhile.
 A first start that was interrupted with one node missing ended once that node ran.
+Another wiped the only node of a site. Its servers waited and said why. With one node of four or five wiped, or one of five being retired, a ledger's restarts were admitted.

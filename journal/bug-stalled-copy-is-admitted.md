@@ -20,3 +20,5 @@ not at all from a server that is cut off from the name service.
 
 **Second reader.** Looked only for servers that are held back. A ledger was restarted with one node of four frozen, and with all three replicas frozen for 1.2 s at a time.
 It answered within 3 s each time. A stalled copy was not tried on a running site.
+Another restarted, moved and copied a ledger 46 times under load, amid faults of nodes and replicas. No stale copy was admitted, and no sound one waited for good.
+With one owner's disk stalled, a restart took 8 s, where it had taken 0.2 s.

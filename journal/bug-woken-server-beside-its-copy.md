@@ -37,4 +37,12 @@ server that has restarted at the start of a session. After a copy is refused, ow
 - At first every fence lapsed. An owner that heard a name replica which had missed the admission went back to the original after 3 s. So a fence is marked once it is seen admitted.
 
 **Second reader.** Of the first attempt: a tester restarted all nodes with the name service down, on sites of one, two and three nodes, and of four and five with one node away.
-Their programs wrote to a mount again within 3 s. The fences have had none yet.
+Their programs wrote to a mount again within 3 s.
+Of the fences: a tester found no fault in plain and whole-site restarts, rebinds, wiped nodes, names or etcd, full node disks, a retired node, or an upgrade from 0.1.0 rack by rack.
+Nor in 46 restarts, moves and stale copies of a ledger under load, amid kills, freezes, cuts and wipes of nodes, with 23,000 payments checked. On real processes it found these, of which only the last was new with the fences:
+
+- With one link cut between name replicas, the fence lapsed and 100 cents were paid twice.
+- A copy and its restarted original took the same incarnation, and both were admitted. With that link cut they paid twice. With no cut, both folders were refused for good in 2 of about 40 starts.
+- A frozen machine woke, and its node showed the copy a position that only the original had. The copy was refused for good.
+- A woken owner read a stale balance from the original, and its processes printed it.
+- While an owner's disk stalled, each restart of a server took 8 s, and 0.2 s before.
