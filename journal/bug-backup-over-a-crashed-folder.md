@@ -10,10 +10,12 @@ log had the latest position, so the mix passed for current.
 
 **Fix.** Each commit counts itself in the first page. A log whose first count does not follow on the main file's is refused, by a rebind too. Each start
 commits and checkpoints once, so that no later log fits a backup from before it.
+A log of release 0.1.0 has no counts, and was admitted at first. It is now refused if the first start in it does not follow on the main file's incarnation.
 
-**Test.** `MixedFolder`, whose two refusals failed without the check.
+**Test.** `MixedFolder`, whose two refusals failed without the check, and `FolderOfFirstRelease.IsRefusedIfItsLogLacksARun`, which did too.
+The finder's script, with 0.1.0 up to the crash, gave the wrong balance before and the refusal after. The crashed folder itself still started.
 
-**Cost.** One more page in each of SQLite's commits, and a commit and a checkpoint at each start; not measured. A log that 0.1.0 left is not checked. Nor is the mix
+**Cost.** One more page in each of SQLite's commits, and a commit and a checkpoint at each start; not measured. The mix is not
 noticed once another SQLite has opened it for writing, which merges the two.
 
 **Failed attempts.** None.

@@ -4,6 +4,9 @@
 
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <optional>
+
+#include "kit/kit.pb.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -13,6 +16,7 @@ constexpr int count_at = 60;
 constexpr int log_header_bytes = 32;
 constexpr int page_size_at = 8;
 constexpr int frame_header_bytes = 24;
+constexpr int old_page_bytes = 1024;
 
 Result<std::uint32_t> number_at(sqlite3_file* file, sqlite3_int64 offset) {
   std::array<unsigned char, 4> bytes{};
@@ -26,12 +30,46 @@ bool is_before(std::uint32_t one, std::uint32_t other) {
   return static_cast<std::int32_t>(one - other) < 0;
 }
 
-/// The log must have a commit with a first page.
-Result<std::uint32_t> first_count_in(sqlite3_file* log) {
+/// Where the log first has that page. It must have it in a commit.
+Result<sqlite3_int64> find_first(sqlite3_file* log, std::uint32_t page) {
   const std::uint32_t page_bytes = TRY(number_at(log, page_size_at));
   sqlite3_int64 frame = log_header_bytes;
-  while (TRY(number_at(log, frame)) != 1) frame += frame_header_bytes + page_bytes;
-  return number_at(log, frame + frame_header_bytes + count_at);
+  while (TRY(number_at(log, frame)) != page) frame += frame_header_bytes + page_bytes;
+  return frame + frame_header_bytes;
+}
+
+std::optional<std::uint64_t> incarnation_of(std::string_view bytes) {
+  Identity identity;
+  if (!identity.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
+  return identity.incarnation();
+}
+
+/// Of the identity in the page at that offset. Empty if the page has no such row.
+std::optional<std::uint64_t> incarnation_at(sqlite3_file* file, sqlite3_int64 offset) {
+  constexpr std::string_view leaf_with_one_cell("\x0d\0\0\0\x01", 5);
+  constexpr int first_cell_at = 8;
+  std::string page(old_page_bytes, '\0');
+  if (file->pMethods->xRead(file, page.data(), old_page_bytes, offset) != SQLITE_OK ||
+      !page.starts_with(leaf_with_one_cell)) {
+    return std::nullopt;
+  }
+  const auto byte = [&](std::size_t at) -> std::size_t {
+    return static_cast<unsigned char>(page[std::min(at, page.size() - 1)]);
+  };
+  // The cell has its record's size in one or two bytes, its row's number, and then the record.
+  std::size_t at = (byte(first_cell_at) << 8) | byte(first_cell_at + 1);
+  std::size_t size = byte(at++);
+  if (size >= 0x80) size = ((size - 0x80) << 7) | byte(at++);
+  const std::size_t header = byte(++at);
+  if (at + size > page.size() || header > size) return std::nullopt;
+  return incarnation_of(std::string_view(page).substr(at + header, size - header));
+}
+
+std::unexpected<Error> is_from_another_time(const Path& path) {
+  return fail(EIO,
+              "{}-wal is from another time than {}. If a backup was put back, move the folder "
+              "away, and put the backup into an empty one",
+              path.string(), path.filename().string());
 }
 
 }  // namespace
@@ -48,11 +86,17 @@ Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                 path.string(), path.filename().string());
   }
   // A log starts over only once the main file has all that came before.
-  if (!is_before(stored, TRY(first_count_in(log)) - 1)) return {};
-  return fail(EIO,
-              "{}-wal is from another time than {}. If a backup was put back, move the folder "
-              "away, and put the backup into an empty one",
-              path.string(), path.filename().string());
+  const std::uint32_t first = TRY(number_at(log, TRY(find_first(log, 1)) + count_at));
+  return is_before(stored, first - 1) ? is_from_another_time(path) : Result<>();
+}
+
+// A log that has no start leaves the main file's incarnation, which the site then refuses as old.
+Result<> check_old_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
+                            std::uint32_t page, const std::string& latest) {
+  const auto stored = incarnation_at(main, (page - sqlite3_int64{1}) * old_page_bytes);
+  if (!stored || incarnation_of(latest) <= *stored + 1) return {};
+  const auto first = incarnation_at(log, TRY(find_first(log, page)));
+  return first > *stored + 1 ? is_from_another_time(path) : Result<>();
 }
 
 }  // namespace perdure::kit::sqlite

@@ -14,4 +14,9 @@ namespace perdure::kit::sqlite {
 Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                         std::int32_t latest);
 
+/// The same for a log of release 0.1.0, which counted no commits. But each start rewrote the kit's
+/// identity, the one row in that page. `latest` is the identity that SQLite finds.
+Result<> check_old_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
+                            std::uint32_t page, const std::string& latest);
+
 }  // namespace perdure::kit::sqlite
