@@ -1,5 +1,6 @@
 // Paths that start from an open object, finding where one is, and reserving room in one.
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "tests/storage/fixture.h"
@@ -33,6 +34,20 @@ TEST_F(OpenObjects, ARenameBetweenTwoFoldersReachesThemWhereverTheyAre) {
 
   EXPECT_EQ(get("in/done"), "monday");
   EXPECT_EQ(locate(root_, in).strings(0), "in.old");
+}
+
+TEST_F(OpenObjects, MoreThanTheServerMayHaveDescriptorsLeaveItSome) {
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const Hold restore([limit] { ::setrlimit(RLIMIT_NOFILE, &limit); });
+  limit.rlim_cur = 256;
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  restart();
+
+  for (int number = 0; number < 100; ++number) {
+    put(std::to_string(number), "line");
+    ASSERT_EQ(append(open(std::to_string(number)), "line"), 0) << number;
+  }
 }
 
 TEST_F(OpenObjects, LocatingTellsOfARemovalAndShowsNothingOutsideTheHandlesFolder) {

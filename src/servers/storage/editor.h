@@ -39,7 +39,7 @@ class Editor {
   // What this batch will do.
   [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
   [[nodiscard]] bool edits(ObjectId id) const { return find(id) != nullptr; }
-  [[nodiscard]] bool is_full() const { return edited_.size() >= Writeback::files_max; }
+  [[nodiscard]] bool is_full() const { return edited_.size() >= writeback_.files_max; }
   /// As Writeback::last_edit.
   [[nodiscard]] std::int64_t last_edit(std::optional<ObjectId> id) const;
   /// These see the file as it will be once this batch's writes are applied.

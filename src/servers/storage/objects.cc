@@ -450,7 +450,7 @@ Path Objects::kept_path(ObjectId id) const { return kept_folder_ / std::to_strin
 
 void Objects::remember(ObjectId id, const Inode& inode) {
   open_.insert_or_assign(id, Open{inode, ++uses_});
-  if (open_.size() <= open_max) return;
+  if (open_.size() <= open_max_) return;
   const auto oldest =
       std::ranges::min_element(open_, {}, [](const auto& open) { return open.second.used; });
   const auto closed = open_.extract(oldest);

@@ -5,6 +5,7 @@
 #include "servers/storage/inode_numbers.h"
 #include "servers/storage/kept_links.h"
 #include "servers/storage/object_table.h"
+#include "servers/storage/rules.h"
 #include "servers/storage/tree.h"
 
 namespace perdure::servers::storage {
@@ -32,8 +33,6 @@ class Objects {
  public:
   /// The recorded size of a file that had no name left, or could not be found.
   static constexpr std::int64_t size_if_gone = -1;
-  /// Past this many, the least recently used object gives up its descriptors.
-  static constexpr std::size_t open_max = 512;
 
   Objects(kit::sqlite::Database& database, const Tree& tree, InodeNumbers& numbers,
           Path kept_folder, std::function<bool(ObjectId)> has_intents)
@@ -154,6 +153,8 @@ class Objects {
   std::optional<Inode> kept_;
   std::function<bool(ObjectId)> has_intents_;
   std::unordered_map<ObjectId, Open> open_;
+  /// Past this many, the least recently used object gives up its descriptors.
+  std::size_t open_max_ = within_descriptor_limit(512);
   std::uint64_t uses_ = 0;
   /// The files that this batch has closed a handle to. It may yet write to them.
   std::vector<Inode> released_;

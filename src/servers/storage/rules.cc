@@ -70,6 +70,14 @@ bool is_fault(const Error& error) {
   return false;
 }
 
+std::size_t within_descriptor_limit(std::size_t files) {
+  // The caches take about 3,600 in all. Below this, they leave over half to locks and connections.
+  constexpr rlim_t ample = 8192;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= ample) return files;
+  return std::max<std::size_t>(files * limit.rlim_cur / ample, 1);
+}
+
 bool is_frozen(const Status& status) {
   return (status.stx_attributes & (STATX_ATTR_IMMUTABLE | STATX_ATTR_APPEND)) != 0;
 }

@@ -39,4 +39,7 @@ Result<> may_remove(const Place& place, bool as_folder);
 Result<> may_rename(const Place& from, std::string_view from_path, const Place& to,
                     std::string_view to_path, unsigned flags);
 
+/// For a cache of open files: so many, or fewer if this process may have few descriptors.
+[[nodiscard]] std::size_t within_descriptor_limit(std::size_t files);
+
 }  // namespace perdure::servers::storage

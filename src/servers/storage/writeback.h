@@ -70,7 +70,7 @@ class Writeback {
   /// Such a write starts on its way to the disk at once, so that no round has a heap of them.
   static constexpr std::size_t large_write_bytes = 64 << 10;
   /// Bounds the descriptors of a round.
-  static constexpr std::size_t files_max = 256;
+  const std::size_t files_max = within_descriptor_limit(256);
 
  private:
   /// A round starts early once this much has been written, so that the ring never fills.
