@@ -14,7 +14,7 @@ A lock on a folder or an empty file can only be meant to guard other files, and 
 
 **Cost.** A call to the host for each lock. For a `flock`, the node holds the same lock for an instant.
 
-**Still open.** A lock on a lock file that is not empty excludes no later writer (`tests/known_issues/host-lock-file-guards-nothing.sh`). For the same reason, by reading, a checkpoint between SQLite's lock and its `open` of the log can still tear a database in WAL mode.
+**Since then.** The node [holds the lock](bug-host-lock-held-nowhere.md), and one on a folder or an empty file is granted again.
 
 **Failed attempts.** The first fix looked for a writer's lock at each `open`. Its shared `flock` made the host's own `flock -n` fail, 50 times in 13,938. And a lock on any byte
 refused the copy for good, so a transaction that had written nothing locked a SQLite reader out.

@@ -119,6 +119,7 @@ void Vfs::tidy() {
   Services& services = parts_->services;
   parts_->writes.reap();
   for (auto& [server, locks] : parts_->locks) locks.tidy();
+  parts_->host.locks().tidy();
   for (const CallId call : std::exchange(services.released_calls, {})) outside().forget(call);
   for (const HandleId handle : std::exchange(services.released_handles, {})) {
     const auto unlocks_by_it = [&](const auto& entry) { return entry.second.uses(handle); };
@@ -232,6 +233,7 @@ SavedFiles Vfs::save(Saver& saver) {
   for (const auto& [server, locks] : parts_->locks) *state.add_locks() = locks.save();
   for (const auto& folder : parts_->shared_tmps) *state.add_misses() = folder->save();
   *state.mutable_writes() = parts_->writes.save();
+  *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
   for (const CallId id : services.released_calls) state.add_released_calls(id.value());
@@ -260,6 +262,7 @@ Result<> Vfs::restore(Restorer& restorer) {
     if (index < state.misses_size()) folder->restore(state.misses(index++));
   }
   parts_->writes.restore(state.writes());
+  parts_->host.locks().restore(state.host_locks());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});
 

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <chrono>
 #include <memory>
 #include <sstream>
 
@@ -76,24 +77,26 @@ Result<> add_page(calls::Outcome& outcome, const Found& found, std::string_view 
   return {};
 }
 
-/// Any lock that it takes ends when the file is closed.
+/// If not, it takes the lock, which ends when the file is closed.
 bool excludes_reader(const Fd& file, const std::string& range) {
   if (range.empty()) return ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   struct flock lock{.l_type = F_RDLCK};
   std::istringstream(range) >> lock.l_start >> lock.l_len;
-  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES);
 }
 
-Result<> add_lock_test(const calls::Operation& query, const Found& found, Reply& reply) {
+Result<> add_lock(const calls::Operation& query, const Found& found, Reply& reply) {
   calls::Outcome& outcome = reply.outcome;
   const std::string range = query.strings_size() > 2 ? query.strings(2) : "";
-  const Fd file = TRY(open_found(found));
+  const Fd& file = reply.to_hold = TRY(open_found(found));
   outcome.add_numbers(excludes_reader(file, range) ? 1 : 0);
   struct stat status{};
   if (::fstat(file.get(), &status) != 0) return fail(errno);
   outcome.add_numbers(static_cast<std::int64_t>(status.st_ino));
   outcome.add_numbers(static_cast<std::int64_t>(status.st_dev));
   outcome.add_numbers(nanoseconds(status.st_mtim));
+  outcome.add_numbers(std::chrono::system_clock::now().time_since_epoch() /
+                      std::chrono::nanoseconds(1));
   if (query.numbers(1) == 1 && S_ISREG(status.st_mode)) reply.to_pin = TRY(open_found(found));
   return {};
 }
@@ -121,8 +124,8 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
       return {};
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
-    case query_test_lock:
-      return add_lock_test(query, found, reply);
+    case query_lock:
+      return add_lock(query, found, reply);
     default:
       return fail(ENOSYS, "unknown host query {}", query.code());
   }

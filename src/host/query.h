@@ -38,12 +38,15 @@ enum Query : std::uint32_t {
   /// A third string is the name to start after. -> (1 if more follow; path, entries), with the
   /// entries as in PERDURE_OP_LIST.
   query_list = 5,
-  /// Whether a writer's lock excludes a shared one: of flock(2) if the third string is empty, or
-  /// else
-  /// of fcntl(2) on the bytes "START LENGTH". For the first it holds that lock for an instant.
-  /// -> (1 if so; and as they are afterwards: inode, device, mtime in ns). With the argument 1, the
-  /// node adds a string: the FileId of its bytes if it has pinned those, or else an empty one.
-  query_test_lock = 6,
+  /// Takes a shared lock: of flock(2) if the third string is empty, or else of fcntl(2) on the
+  /// bytes
+  /// "START LENGTH". The node holds it under the name that a fourth string gives.
+  /// -> (1 if a writer's is in the way; and as they are afterwards: inode, device, mtime and the
+  /// clock in ns). With the argument 1, the node adds a string: the FileId of its bytes if it has
+  /// pinned those, or else an empty one.
+  query_lock = 6,
+  /// Has only that name. The node answers it.
+  query_unlock = 7,
 };
 
 /// Whose eyes the host is seen with.
@@ -57,12 +60,14 @@ struct Viewer {
 
 struct Reply {
   calls::Outcome outcome;
-  /// After a successful `query_open` of a regular file, or a `query_test_lock` with 1: that file,
+  /// After a successful `query_open` of a regular file, or a `query_lock` with 1: that file,
   /// open for reading.
   Fd to_pin;
+  /// After a `query_lock`: the lock lasts until this is closed.
+  Fd to_hold;
 };
 
-/// Blocks, changes nothing on the host, and may run on many threads at once. It opens only regular
+/// Blocks, changes no file of the host, and may run on many threads at once. It opens only regular
 /// files and folders, and never enters the host's /proc, /sys or /dev.
 [[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer);
 

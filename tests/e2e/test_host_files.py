@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import time
 
 import pytest
+from conftest import eventually
 from payments import neighbours
 
 # It opens files 0, 1, 2... and prints how many, and the error that stopped it.
@@ -123,11 +125,70 @@ except BlockingIOError: print("busy")
     assert done.stdout == "busy\n"
 
 
-def test_a_lock_that_could_only_guard_other_files_is_refused(lone, host_folder):
-    (host_folder / "lock").touch()
+# At each signal it takes the next step, and prints how that went.
+STEPPER = """
+import errno, os, signal, sys
+from fcntl import *
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.chdir(sys.argv[1])
+for step in sys.argv[2:]:
+    try: exec(step); print("done", flush=True)
+    except OSError as error: print(errno.errorcode[error.errno], flush=True)
+    signal.sigwait([signal.SIGUSR1])
+"""
 
-    for path in host_folder, host_folder / "lock":
-        assert "would exclude nobody" in lone.refusal("run", "--", "flock", "-s", path, "true")
+
+def steps(site, folder, *program):
+    site.run("run", "--detach", "--name", "reader", "--", "python3", "-Sc", STEPPER, folder,
+             *program)
+    for count in range(1, len(program) + 1):
+        site.wait_for_lines("reader", count)
+        yield site.run("logs", "reader").stdout.split()[-1]
+        site.run("kill", "--signal", "USR1", "reader")
+
+
+def is_free(path, way="flock"):
+    lock = os.open(path, os.O_RDONLY if path.is_dir() else os.O_RDWR)
+    try:
+        getattr(fcntl, way)(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    except BlockingIOError:
+        return False
+    finally:
+        os.close(lock)
+
+
+@pytest.mark.parametrize("way, name", [("flock", "."), ("flock", "empty"), ("flock", "0"),
+                                       ("lockf", "0")])
+def test_a_shared_lock_keeps_the_hosts_writers_out_until_it_is_let_go(lone, host_folder, way, name):
+    make_files(host_folder, 1, 8)
+    (host_folder / "empty").touch()
+    take = f"{way}(lock, LOCK_SH)"
+    reader = steps(lone, host_folder, f"lock = os.open('{name}', os.O_RDONLY); {take}",
+                   f"{way}(lock, LOCK_UN)", take, "os.close(lock)")
+
+    for _ in "unlocks", "closes":
+        assert next(reader) == "done" and not is_free(host_folder / name, way)
+        assert next(reader) == "done"
+        eventually(lambda: is_free(host_folder / name, way))
+
+
+def test_what_a_writer_changed_while_no_node_held_the_lock_is_refused(lone, host_folder):
+    make_files(host_folder, 3, 8)
+    # A change just before the lock might have come just after it.
+    made = (host_folder / "2").stat().st_ctime
+    eventually(lambda: time.time() > made + 0.1)
+    reader = steps(lone, host_folder, "lock = open('0'); flock(lock, LOCK_SH)", "open('1')",
+                   "open('2')", "lock.close(); open('2')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    assert is_free(host_folder / "0")
+    (host_folder / "2").write_text("written.")
+    lone.run("up")
+
+    assert next(reader) == "done" and not is_free(host_folder / "0")
+    assert list(reader) == ["ENOLCK", "done"]
 
 
 LATE_LOCKER = """

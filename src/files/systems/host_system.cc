@@ -4,7 +4,11 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/file.h"
+#include "files/caller.h"
 #include "files/systems/kernel_tree.h"
 #include "files/tree/fixed_file.h"
 #include "files/tree/named_file.h"
@@ -15,6 +19,7 @@ namespace perdure::files {
 namespace {
 
 constexpr std::string_view host_kind = "host";
+constexpr std::string_view record_locks_kind = "host record locks";
 /// The size is made up, since the real one differs between nodes. `df` would skip a size of 0.
 constexpr Space read_only_space{.magic = SQUASHFS_MAGIC, .bytes = 1 << 30, .read_only = true};
 
@@ -30,25 +35,34 @@ struct Start {
   Identity identity;
 };
 
+bool counts(const Services& services, Start start) {
+  return start.identity.file != 0 && !services.is_old_emulation();
+}
+
+calls::Operation make_query(const Services& services, std::uint32_t query, std::string_view path,
+                            bool follow, int argument, std::string_view after, Start start) {
+  std::string covered;
+  for (const std::string_view point : services.mounts.points()) {
+    covered.append(point).push_back('\0');
+  }
+  calls::Operation operation =
+      make_operation(query, {follow ? 1 : 0, argument}, {path, covered, after});
+  if (counts(services, start)) {
+    for (const std::uint64_t number : {start.size, start.identity.file, start.identity.machine}) {
+      operation.add_numbers(static_cast<std::int64_t>(number));
+    }
+  }
+  return operation;
+}
+
 Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uint32_t query,
                                         std::string_view path, bool follow, int argument,
                                         std::string_view after, Start start) {
-  const bool has_start = start.identity.file != 0 && !services.is_old_emulation();
   Key key("host", query, path, follow, argument, after);
-  if (has_start) key = Key("from", key.value(), start.identity.file);
+  if (counts(services, start)) key = Key("from", key.value(), start.identity.file);
   return memo.ask(key, [&] {
-    std::string covered;
-    for (const std::string_view point : services.mounts.points()) {
-      covered.append(point).push_back('\0');
-    }
-    calls::Operation operation =
-        make_operation(query, {follow ? 1 : 0, argument}, {path, covered, after});
-    if (has_start) {
-      for (const std::uint64_t number : {start.size, start.identity.file, start.identity.machine}) {
-        operation.add_numbers(static_cast<std::int64_t>(number));
-      }
-    }
-    return services.outside.ask_host(std::move(operation));
+    return services.outside.ask_host(
+        make_query(services, query, path, follow, argument, after, start));
   });
 }
 
@@ -77,27 +91,73 @@ std::string preface_of(const Services& services, std::string_view path, const St
   return fmt::format("127.0.1.1\t{}\n", services.kernel_tree->host_name());
 }
 
+/// Stands in a descriptor table for a process's fcntl(2) locks on one file, which end with it.
+class ProcessLocks final : public File {
+ public:
+  ProcessLocks(HostLocks& locks, HostLocks::Owner owner)
+      : File(O_PATH), locks_(locks), owner_(owner) {}
+  ProcessLocks(const ProcessLocks&) = delete;
+  ProcessLocks& operator=(const ProcessLocks&) = delete;
+  ~ProcessLocks() override { locks_.release(owner_); }
+
+  [[nodiscard]] HostLocks::Owner owner() const { return owner_; }
+  [[nodiscard]] std::string_view kind() const override { return record_locks_kind; }
+  [[nodiscard]] std::string save(Saver&) const override {
+    SavedLockOwner saved;
+    saved.set_owner(owner_);
+    return saved.SerializeAsString();
+  }
+
+ private:
+  HostLocks& locks_;
+  HostLocks::Owner owner_;
+};
+
 /// A pinned file, or else a folder of the host or whatever was opened there with O_PATH.
 class HostFile final : public NamedFile {
  public:
-  HostFile(Opening opening, std::optional<FileId> pinned, Identity identity = {},
-           bool is_vouched_for = false)
+  /// An uploaded file needs no `locks`.
+  HostFile(Opening opening, HostLocks* locks, std::optional<FileId> pinned, Identity identity = {})
       : NamedFile(std::move(opening)),
+        locks_(locks),
         pinned_(pinned),
-        identity_(pinned ? Identity{} : identity),
-        is_vouched_for_(is_vouched_for) {}
+        identity_(pinned ? Identity{} : identity) {}
+  HostFile(const HostFile&) = delete;
+  HostFile& operator=(const HostFile&) = delete;
+  ~HostFile() override {
+    if (lock_owner_ != 0) locks_->release(lock_owner_);
+  }
+
+  void restore_locks(const SavedNamedFile& saved) {
+    is_vouched_for_ = saved.is_vouched_for();
+    lock_owner_ = saved.host_lock_owner();
+  }
 
   [[nodiscard]] Identity identity() const { return identity_; }
   [[nodiscard]] bool anchors_paths() const override { return identity_.file != 0; }
 
+  /// With its top bit set, it is neither 0 nor the domain of a private file.
+  [[nodiscard]] std::uint64_t lock_domain() const override {
+    return is_uploaded()
+               ? 0
+               : Key("host", first_status().device, first_status().inode).value() | (1ULL << 63);
+  }
   Result<> lock(Memo& memo, int operation) override {
-    if ((operation & LOCK_UN) != 0) return {};
-    return check_shared_lock(memo, "", (operation & LOCK_NB) == 0);
+    if (is_uploaded() || services().is_old_emulation()) return {};
+    if ((operation & LOCK_EX) != 0) {
+      return locks_->refuse("unsupported exclusive flock of a read-only file");
+    }
+    if (lock_owner_ == 0) lock_owner_ = locks_->add_owner();
+    return set_lock(memo, lock_owner_, {(operation & LOCK_UN) != 0 ? F_UNLCK : F_RDLCK}, "",
+                    (operation & LOCK_NB) == 0);
   }
   Result<> lock_records(const Caller& caller, LockRange range, bool waits) override {
-    if (range.type == F_UNLCK) return {};
+    if (is_uploaded() || services().is_old_emulation()) return {};
+    FileRef& holder = caller.descriptors.record_locks(*this);
+    if (!holder) holder = std::make_shared<ProcessLocks>(*locks_, locks_->add_owner());
     const std::uint64_t length = range.end == LockRange::no_end ? 0 : range.end - range.start;
-    return check_shared_lock(caller.memo, fmt::format("{} {}", range.start, length), waits);
+    return set_lock(caller.memo, dynamic_cast<ProcessLocks&>(*holder).owner(), range,
+                    fmt::format("{} {}", range.start, length), waits);
   }
 
   Result<> refresh_path(Memo& memo) override {
@@ -115,7 +175,7 @@ class HostFile final : public NamedFile {
     TRY(check_existing(first_status(), flags));
     if ((access_needed(flags) & W_OK) != 0) return fail(is_uploaded() ? ETXTBSY : EROFS);
     return std::make_shared<HostFile>(Opening{services(), flags, path().text(), first_status()},
-                                      pinned_);
+                                      locks_, pinned_);
   }
   [[nodiscard]] Mapping mapping() const override {
     return pinned_ ? Mapping{Mapping::Kind::pinned, *pinned_} : Mapping{};
@@ -129,6 +189,7 @@ class HostFile final : public NamedFile {
   }
 
   Result<Page> list(Memo& memo, const std::string& after) override {
+    TRY(locks_->allow_reading(path().text(), first_status()));
     return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
   }
 
@@ -139,53 +200,72 @@ class HostFile final : public NamedFile {
                     {text.size(), identity_});
   }
 
-  /// The lock is held nowhere, so it can vouch only for the copy: that is what the host's file
-  /// holds, while no writer has it locked. One that has been replaced is another file.
-  Result<> check_shared_lock(Memo& memo, std::string_view range, bool waits) {
-    if (is_uploaded() || services().is_old_emulation()) return {};
-    if (is_folder() || first_status().size == 0) {
-      services().outside.report(
-          "unsupported lock on a host's folder or empty file, which would exclude nobody");
-      return fail(ENOLCK);
+  /// `bytes` is the range as `query_lock` takes it.
+  Result<> set_lock(Memo& memo, HostLocks::Owner owner, const LockRange& range,
+                    std::string_view bytes, bool waits) {
+    if (range.type == F_UNLCK) {
+      locks_->release(owner, range);
+      return {};
     }
     // A store through a mapping may set no time, so the first lock also compares the bytes.
-    const bool compares = memo.first(Key("compares"), is_vouched_for_ ? 0 : 1) != 0;
-    const calls::Outcome& now =
-        TRY(ask(memo, host::query_test_lock, range, compares ? 1 : 0))->outcome;
-    if (now.error() != 0 || now.numbers_size() < 4) return {};
+    const bool compares = !is_vouched_for_ || first_status().size == 0;
+    const std::string& text = path().text();
+    return locks_->take(memo, owner, range, text,
+                        make_query(services(), host::query_lock, text, is_folder(),
+                                   compares ? 1 : 0, bytes, {text.size(), identity_}),
+                        [&](const calls::Outcome& now) { return vouch(now, waits); });
+  }
+
+  /// A lock is granted only if the copy is what the host's file holds. False if that file has been
+  /// removed or replaced, so that there is nothing to hold.
+  Result<bool> vouch(const calls::Outcome& now, bool waits) {
+    if (std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP, EXDEV}, now.error()) > 0)
+      return false;
+    if (now.error() != 0 || now.numbers_size() < 5) return fail(ENOLCK);
     const Status& then = first_status();
     if (static_cast<std::uint64_t>(now.numbers(1)) != then.inode ||
         static_cast<std::uint64_t>(now.numbers(2)) != then.device) {
-      return {};
+      return false;
     }
-    if (Duration(now.numbers(3)) != then.modified) return fail(ENOLCK);
+    // Those who wait for a lock file often empty it again.
+    if (!is_folder() && then.size > 0 && Duration(now.numbers(3)) != then.modified)
+      return fail(ENOLCK);
     if (now.numbers(0) != 0) return fail(waits ? ENOLCK : EAGAIN);
     if (now.strings_size() > 1 && FileId::parse(now.strings(1)) != pinned_) return fail(ENOLCK);
     is_vouched_for_ = true;
-    return {};
+    return true;
   }
 
   void save_own(SavedNamedFile& saved, Saver& saver) const override {
     saved.set_identity(identity_.file);
     saved.set_machine(identity_.machine);
     saved.set_is_vouched_for(is_vouched_for_);
+    saved.set_host_lock_owner(lock_owner_);
     if (!pinned_) return;
     saved.set_pinned(pinned_->bytes());
     saver.snapshot().keep_file(*pinned_);
   }
 
+  HostLocks* locks_;
   std::optional<FileId> pinned_;
   Identity identity_;
-  bool is_vouched_for_;
+  bool is_vouched_for_ = false;
+  HostLocks::Owner lock_owner_ = 0;
 };
 
 }  // namespace
 
 void HostSystem::add_kinds(Restorer& restorer) {
-  NamedFile::add_kind(restorer, services_, host_kind, [](Opening opening, const auto& saved) {
-    return std::make_shared<HostFile>(std::move(opening), FileId::parse(saved.pinned()),
-                                      Identity{saved.identity(), saved.machine()},
-                                      saved.is_vouched_for());
+  NamedFile::add_kind(restorer, services_, host_kind, [this](Opening opening, const auto& saved) {
+    auto file =
+        std::make_shared<HostFile>(std::move(opening), &locks_, FileId::parse(saved.pinned()),
+                                   Identity{saved.identity(), saved.machine()});
+    file->restore_locks(saved);
+    return file;
+  });
+  restorer.add_kind(record_locks_kind, [this](const SavedFile& saved) -> Result<FileRef> {
+    return std::make_shared<ProcessLocks>(locks_,
+                                          TRY(parse_saved<SavedLockOwner>(saved.state())).owner());
   });
 }
 
@@ -221,6 +301,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   const std::optional<FileId> pinned = (*answer)->pinned;
   if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
+    TRY(locks_.allow_reading(place.path, status));
     // The file may have changed between the host's stat and its pinning.
     const image::PinnedFile file = services_.outside.pinned(*pinned);
     status.size = file.size;
@@ -231,7 +312,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
                                          std::move(text));
     }
   }
-  return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, pinned,
+  return std::make_shared<HostFile>(Opening{services_, flags, place.path, status}, &locks_, pinned,
                                     identity_in((*answer)->outcome));
 }
 
@@ -262,7 +343,7 @@ Status ExecutableSystem::status() const {
 FileRef ExecutableSystem::open_executable(int flags) const {
   const outside::Spec& spec = services_.spec;
   return std::make_shared<HostFile>(Opening{services_, flags, spec.executable_path(), status()},
-                                    FileId::parse(spec.executable()).value_or(FileId{}));
+                                    nullptr, FileId::parse(spec.executable()).value_or(FileId{}));
 }
 
 Result<Status> ExecutableSystem::stat(Place& place) {

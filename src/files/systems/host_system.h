@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/systems/host_locks.h"
 #include "files/tree/file_system.h"
 #include "files/tree/services.h"
 
@@ -8,9 +9,10 @@ namespace perdure::files {
 /// The host's files, read-only. Each operation is one query, and an open pins the file's content.
 class HostSystem final : public FileSystem {
  public:
-  explicit HostSystem(Services& services) : services_(services) {}
+  explicit HostSystem(Services& services) : services_(services), locks_(services) {}
 
   void add_kinds(Restorer& restorer);
+  [[nodiscard]] HostLocks& locks() { return locks_; }
 
   Result<Status> stat(Place& place) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
@@ -23,6 +25,7 @@ class HostSystem final : public FileSystem {
   Result<const outside::Answer*> ask(Place& place, std::uint32_t query, int argument = 0);
 
   Services& services_;
+  HostLocks locks_;
 };
 
 /// The one file that was uploaded, at the path that it had.

@@ -1,5 +1,6 @@
 #include "process/life/local_reader.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -25,17 +26,19 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
                         std::uint64_t bytes_max) {
   host::Reply reply = host::answer(query, viewer);
   if (!reply.to_pin) return {std::move(reply.outcome)};
-  if (query.code() == host::query_test_lock) {
-    const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
-    reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
-    return {std::move(reply.outcome)};
-  }
   auto pin = pins.pin(reply.to_pin.get(), bytes_max);
   if (!pin) return {outcome_of(pin.error())};
   if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
   struct stat status{};
   if (::fstat(reply.to_pin.get(), &status) != 0) return {outcome_of(Error{errno})};
   return {{}, status.st_size};
+}
+
+/// A program's share of the node's descriptors.
+std::size_t host_locks_max() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(limit.rlim_cur / 8, 1024);
 }
 
 bool names_all(const Stream& stream, const std::vector<std::string>& blobs) {
@@ -57,6 +60,40 @@ calls::Outcome outcome_of(std::string bytes) {
   calls::Outcome outcome;
   outcome.add_strings(std::move(bytes));
   return outcome;
+}
+
+void LocalReader::ask_host(CallId id, calls::Request request) {
+  const calls::Operation& query = request.operation();
+  if (query.code() == host::query_lock) return lock(id, query);
+  if (query.code() == host::query_unlock) {
+    locks_.erase(query.strings(0));
+    return events_.answer(id, {}, nullptr);
+  }
+  look(id, std::make_shared<const calls::Request>(std::move(request)), false);
+}
+
+void LocalReader::lock(CallId id, const calls::Operation& query) {
+  if (locks_.size() >= host_locks_max()) {
+    return refuse(
+        id, {ENOLCK, fmt::format("the program has its {} locks on host files", locks_.size())});
+  }
+  const std::string& name = *query.strings().rbegin();
+  locks_.try_emplace(name);
+  facilities_.reader.compute(
+      [query, &pins = facilities_.pins,
+       viewer = host::Viewer{spec_.uid(), spec_.gid(), facilities_.hidden}] {
+        host::Reply reply = host::answer(query, viewer);
+        if (reply.to_pin) {
+          const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
+          reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
+        }
+        return std::pair(std::move(reply.outcome), std::make_shared<Fd>(std::move(reply.to_hold)));
+      },
+      lifetime_.guard([this, id, name](const auto& taken) {
+        // It may have been released meanwhile.
+        if (const auto held = locks_.find(name); held != locks_.end()) held->second = taken.second;
+        events_.answer(id, taken.first, nullptr);
+      }));
 }
 
 void LocalReader::look(CallId id, const std::shared_ptr<const calls::Request>& request,

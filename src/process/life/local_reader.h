@@ -33,9 +33,7 @@ class LocalReader {
 
   /// A file that it pins is answered only once the shard holds it. Before one is refused for the
   /// quota, a checkpoint drops those that the program has closed.
-  void ask_host(CallId id, calls::Request request) {
-    look(id, std::make_shared<const calls::Request>(std::move(request)), false);
-  }
+  void ask_host(CallId id, calls::Request request);
   /// It waits for the repair of a damaged blob, if another replica could supply that.
   void read_stream(CallId id, const calls::Operation& operation, const Streams& streams);
   /// False unless the process's standard input is stored.
@@ -43,6 +41,7 @@ class LocalReader {
 
  private:
   void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
+  void lock(CallId id, const calls::Operation& query);
   void refuse(CallId id, const Error& error);
   void answer_when_stored(CallId id, calls::Outcome outcome, const std::shared_ptr<const Pin>& pin);
 
@@ -56,6 +55,8 @@ class LocalReader {
   /// The kinds of refusal that the operator has been told of.
   std::set<int> reported_;
   std::map<CallId, Uploads::Claim> claims_;
+  /// By name, the files that hold the program's locks on the host. One being taken has none yet.
+  std::map<std::string, std::shared_ptr<Fd>> locks_;
   /// The reads that will be tried again.
   std::map<CallId, Hold> retries_;
   Lifetime lifetime_;

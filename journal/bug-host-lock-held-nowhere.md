@@ -1,0 +1,20 @@
+# A shared lock on a host's file kept out no later writer
+
+**How it showed.** A durable program had `flock -s` on a lock file of the host. A program of the host then got the exclusive lock too, and the reader could open its half-written files.
+
+**Found by.** A tester of the files.
+
+**Cause.** The node only tested the lock, and [vouched for that one file's copy](bug-lock-vouches-for-a-torn-copy.md). Any error of that test also counted as a grant.
+
+**Fix.** The node holds the lock on the real file until the program lets go. A resume takes it again, and a host file that changed while no node held it gives `ENOLCK` at its `open`.
+Only a file that is gone is locked without asking. Locks on folders and empty files need no longer be refused.
+
+**Test.** In `tests/e2e/test_host_files.py`: `test_a_shared_lock_keeps_the_hosts_writers_out_until_it_is_let_go` and `test_what_a_writer_changed_while_no_node_held_the_lock_is_refused`. All five cases failed without the fix.
+The first replaces the test that demanded the refusal of those locks. The known issue's script now exits with 0.
+
+**Cost.** A descriptor on the node for each lock, and a call to release it. A durable reader now holds up the host's writers, as on Linux. After a resume, a holder of a whole file's lock cannot open
+any host file that changed during the outage, whether or not the lock guards it, until it lets go. A removal or a swapped folder in that time is not noticed. The checkpoint has new fields.
+
+**Failed attempts.** Refusing all such locks stopped the readers of a host's SQLite file. Refusing every file that changed after the lock, without holding it, was not built: a reader of a busy database could never open its log.
+
+**Second reader.** None yet.

@@ -1,0 +1,155 @@
+#include "files/systems/host_locks.h"
+
+#include <algorithm>
+
+#include "files/saved_ranges.h"
+#include "host/query.h"
+
+namespace perdure::files {
+namespace {
+
+/// Past this, a lock's last gap grows.
+constexpr int gaps_max = 32;
+/// A file's times come from a clock that moves in ticks.
+constexpr Duration tick = 10ms;
+/// More than the image's wall clock can be ahead of the host's.
+constexpr Duration clock_slack = 1s;
+
+// Places among the numbers of an answer to `query_lock`.
+constexpr int inode_index = 1;
+constexpr int device_index = 2;
+constexpr int time_index = 4;
+
+}  // namespace
+
+std::uint64_t HostLocks::next_id() {
+  state_.set_last_id(state_.last_id() + 1);
+  return state_.last_id();
+}
+
+Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const std::string& path,
+                         calls::Operation query,
+                         const std::function<Result<bool>(const calls::Outcome&)>& vouches) {
+  const Key key("host lock");
+  const std::uint64_t asked_in =
+      memo.first(Key("host lock asked in"), services_.outside.resumes().count);
+  const auto answer = memo.ask(key, [&]() -> Result<CallId> {
+    const std::uint64_t id = next_id();
+    query.add_strings(std::to_string(id));
+    const CallId call = TRY(services_.outside.ask_host(query));
+    std::ignore = memo.first(Key("host lock's ID"), id);
+    // Its owner's end releases it, even if this thread never gets the answer.
+    Lock& lock = *state_.add_locks();
+    lock.set_id(id);
+    lock.set_owner(owner);
+    *lock.mutable_ranges() = save_ranges({range});
+    query.set_numbers(1, 0);
+    lock.set_query(query.SerializeAsString());
+    return call;
+  });
+  const calls::Outcome& outcome = TRY(answer)->outcome;
+  const Result<bool> is_kept = vouches(outcome);
+  const std::uint64_t id = memo.first(Key("host lock's ID"), 0);
+  const auto lock = std::ranges::find(*state_.mutable_locks(), id, &Lock::id);
+  // Another thread may have released it already.
+  if (lock != state_.locks().end() && !lock->ranges().empty()) {
+    lock->clear_ranges();
+    if (is_kept.value_or(false)) {
+      release(owner, range);
+      *lock->mutable_ranges() = save_ranges({range});
+      lock->set_inode(outcome.numbers(inode_index));
+      lock->set_device(outcome.numbers(device_index));
+      lock->set_held_in(asked_in);
+      lock->set_held_at_ns(outcome.numbers(time_index) - tick.count());
+      // One on some bytes guards their file, and those that continue its name, as a journal does.
+      if (range.start != 0 || range.end != LockRange::no_end) lock->set_scope(path);
+    }
+  }
+  TRY(is_kept);
+  return {};
+}
+
+void HostLocks::release(Owner owner, const LockRange& range) {
+  for (Lock& lock : *state_.mutable_locks()) {
+    if (lock.owner() != owner) continue;
+    const auto left = with_lock(restore_ranges(lock.ranges()), {F_UNLCK, range.start, range.end});
+    if (left) *lock.mutable_ranges() = save_ranges(*left);
+  }
+}
+
+Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
+  tidy();
+  for (const Lock& lock : state_.locks()) {
+    if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
+    if (lock.retaking() != 0) return blocked();
+    const auto has_change = [&](const SavedHostLocks::Gap& gap) {
+      return gap.began_ns() <= status.changed.count() && status.changed.count() <= gap.ended_ns();
+    };
+    if (std::ranges::none_of(lock.gaps(), has_change)) continue;
+    return refuse(
+        "a host file was refused, since it changed while no node held the program's shared lock");
+  }
+  return {};
+}
+
+Result<> HostLocks::refuse(const std::string& why) {
+  if (reported_.insert(why).second) services_.outside.report(why);
+  return fail(ENOLCK);
+}
+
+void HostLocks::tidy() {
+  outside::Outside& outside = services_.outside;
+  auto& locks = *state_.mutable_locks();
+  for (auto next = locks.begin(); next != locks.end();) {
+    if (!next->ranges().empty()) {
+      keep(*next++);
+      continue;
+    }
+    const Result<CallId> call =
+        outside.ask_host(make_operation(host::query_unlock, {}, {std::to_string(next->id())}));
+    if (!call) return;
+    outside.forget(*call);
+    if (next->retaking() != 0) outside.forget(CallId{next->retaking()});
+    next = locks.erase(next);
+  }
+}
+
+void HostLocks::keep(Lock& lock) {
+  outside::Outside& outside = services_.outside;
+  if (!lock.has_held_in() || lock.is_lost()) return;
+  if (lock.held_in() == outside.resumes().count) {
+    if (lock.retaking() != 0) return finish_retaking(lock);
+    const Duration lately = outside.last_clocks().wall - clock_slack;
+    return lock.set_held_at_ns(std::max(lock.held_at_ns(), lately.count()));
+  }
+  if (lock.retaking() != 0) {
+    outside.forget(CallId{lock.retaking()});
+  } else if (lock.gaps_size() < gaps_max) {
+    lock.add_gaps()->set_began_ns(lock.held_at_ns());
+  }
+  lock.mutable_gaps()->rbegin()->set_ended_ns(INT64_MAX);
+  calls::Operation query;
+  query.ParseFromString(lock.query());
+  const Result<CallId> call = outside.ask_host(std::move(query));
+  lock.set_retaking(call.value_or(CallId{}).value());
+  lock.set_is_lost(!call);
+  lock.set_held_in(outside.resumes().count);
+}
+
+void HostLocks::finish_retaking(Lock& lock) {
+  const CallId call{lock.retaking()};
+  const outside::Answer* answer = services_.outside.answer(call);
+  if (answer == nullptr) return;
+  const calls::Outcome& now = answer->outcome;
+  lock.set_is_lost(now.numbers_size() <= time_index || now.numbers(0) != 0 ||
+                   now.numbers(inode_index) != lock.inode() ||
+                   now.numbers(device_index) != lock.device());
+  if (!lock.is_lost()) {
+    lock.mutable_gaps()->rbegin()->set_ended_ns(now.numbers(time_index));
+    lock.set_held_at_ns(now.numbers(time_index) - tick.count());
+  }
+  services_.outside.forget(call);
+  lock.clear_retaking();
+}
+
+}  // namespace perdure::files
