@@ -37,7 +37,10 @@ class Channel {
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);
   void prepare();
-  [[nodiscard]] const Sighting& last_seen() const { return seen_; }
+  /// A caller keeps this for as long as it may act on a reply.
+  [[nodiscard]] std::shared_ptr<const void> join();
+  /// Empty if it is of a replaced incarnation, and nobody who may have taken that reply is left.
+  [[nodiscard]] const Sighting& last_seen() const;
   void recall(const Sighting& sighting);
   /// Client explains these two.
   void expect(const std::string& volume, std::uint64_t incarnation);
@@ -91,6 +94,9 @@ class Channel {
   std::unique_ptr<io::Link> link_;
   /// The latest position that a reply from the entry's volume carried.
   Sighting seen_;
+  std::weak_ptr<const void> callers_;
+  /// All callers have joined since the last reply.
+  bool are_callers_new_ = false;
   /// The server has accepted this link's hello.
   bool ready_ = false;
   /// A ping has gone unanswered, and nothing has come since.

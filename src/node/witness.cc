@@ -34,6 +34,13 @@ store::wire::Fence make_fence(const std::string& name, const std::string& volume
   return fence;
 }
 
+store::wire::Fence fence_for(const names::Inquiry::Server& server) {
+  store::wire::Fence fence = make_fence(server.name(), server.volume(), server.incarnation(),
+                                        server.has_passed() ? server.incarnation() : 0);
+  fence.set_nonce(server.nonce());
+  return fence;
+}
+
 }  // namespace
 
 Witness::Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
@@ -77,7 +84,7 @@ void Witness::beat(Caller& caller) {
 void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
   store::wire::FenceList list;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
-    *list.add_fences() = make_fence(server.name(), server.volume(), server.incarnation());
+    *list.add_fences() = fence_for(server);
   }
   store_.fences()->raise(list);
   store_.fences()->when_kept(caller.lifetime.guard(
@@ -122,7 +129,9 @@ void Witness::testify(Caller& caller, const names::Inquiry& inquiry, bool are_fe
   testimony.set_number(inquiry.number());
   if (const auto site = store_.site()) *testimony.mutable_site() = *site;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
-    // A reply that no process took is still presented to the server later.
+    if (store_.fences()->has_rival(fence_for(server)))
+      testimony.add_rivalled(testimony.seen_size());
+    // A reply that no process took may still be presented to the server later.
     const calls::Sighting seen = client_.last_seen(server.name());
     raise(*testimony.add_seen(), seen.volume() == server.volume() ? &seen : nullptr);
   }

@@ -62,7 +62,8 @@ Fences::Fences(io::Loop& loop, io::Disk& disk, std::span<const std::string> file
       continue;
     }
     for (const wire::Fence& fence : list->fences()) {
-      known_[{fence.name(), fence.volume()}] = {fence.incarnation(), fence.admitted()};
+      known_[{fence.name(), fence.volume()}] = {fence.incarnation(), fence.admitted(),
+                                                fence.nonce()};
     }
     break;
   }
@@ -87,6 +88,7 @@ void Fences::merge(const wire::FenceList& list, bool renews) {
         fence.incarnation() > known.incarnation || fence.admitted() > known.admitted;
     if (is_new) {
       known.incarnation = std::max(known.incarnation, fence.incarnation());
+      if (fence.admitted() > known.admitted) known.nonce = fence.nonce();
       known.admitted = std::max(known.admitted, fence.admitted());
       ++version_;
     }
@@ -113,6 +115,14 @@ void Fences::lower(const wire::Fence& fence) {
   save();
 }
 
+bool Fences::has_rival(const wire::Fence& start) const {
+  const auto found = known_.find({start.name(), start.volume()});
+  if (found == known_.end()) return false;
+  const Known& known = found->second;
+  return known.admitted > start.incarnation() || (known.admitted == start.incarnation() &&
+                                                  known.nonce != 0 && known.nonce != start.nonce());
+}
+
 wire::FenceList Fences::all() const {
   wire::FenceList list;
   for (const auto& [key, known] : known_) {
@@ -121,6 +131,7 @@ wire::FenceList Fences::all() const {
     fence.set_volume(key.second);
     fence.set_incarnation(known.incarnation);
     fence.set_admitted(known.admitted);
+    fence.set_nonce(known.nonce);
   }
   return list;
 }

@@ -32,6 +32,8 @@ class Fences {
   void note(const wire::FenceList& list) { merge(list, false); }
   /// Only on this node. Incarnation 0 removes it.
   void lower(const wire::Fence& fence);
+  /// Whether another start has been admitted with this one's `incarnation`, or a later one.
+  [[nodiscard]] bool has_rival(const wire::Fence& start) const;
   /// Says whether all that has been raised so far is on the disk. It may do so inside this call,
   /// and does not wait long for a disk that has stalled.
   void when_kept(std::move_only_function<void(bool is_kept)> done);
@@ -45,6 +47,7 @@ class Fences {
   struct Known {
     std::uint64_t incarnation = 0;
     std::uint64_t admitted = 0;
+    std::uint64_t nonce = 0;
     Instant told_at;
   };
   struct Waiter {

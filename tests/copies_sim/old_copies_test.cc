@@ -236,6 +236,11 @@ class ReplacedServer : public ::testing::Test {
     site.world.clock.run_for(2s);
   }
 
+  void part(const sim::Machine& one, const sim::Machine& other) {
+    site.world.fabric.cut(one.host(), other.host());
+    site.world.fabric.cut(other.host(), one.host());
+  }
+
   void cut_from_names(std::initializer_list<std::size_t> nodes) {
     for (const std::size_t node : nodes) {
       for (const sim::Machine& names : site.names) {
@@ -292,16 +297,59 @@ TEST_F(ReplacedServer, ALaterOwnerThatWasNotAskedLeavesTheOriginalAlone) {
 }
 
 TEST_F(ReplacedServer, AnOwnerDoesNotGoBackOnTheWordOfANameReplicaThatMissedIt) {
-  const auto part = [&](const sim::Machine& one, const sim::Machine& other) {
-    site.world.fabric.cut(one.host(), other.host());
-    site.world.fabric.cut(other.host(), one.host());
-  };
   part(site.names[0], site.names[1]);
   part(site.names[0], site.nodes[0]);
   part(site.names[1], site.twin);
   admit_twin();
 
   expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, NorIfEveryNodeFollowsThatReplica) {
+  part(site.names[0], site.names[1]);
+  part(site.names[1], site.twin);
+  for (const sim::Machine& node : site.nodes) {
+    site.world.fabric.delay(site.names[0].host(), node.host(), 100ms);
+  }
+  admit_twin();
+  for (const sim::Machine& node : site.nodes) part(site.names[0], node);
+
+  expect_no_write_to_the_original();
+}
+
+TEST_F(ReplacedServer, TheOriginalCannotTakeTheIncarnationOfItsCopy) {
+  part(site.names[0], site.names[1]);
+  part(site.names[1], site.twin);
+  site.stop_ledger();
+  admit_twin();
+  site.world.fabric.heal();
+  part(site.names[0], site.names[1]);
+  part(site.names[1], site.twin);
+  part(site.names[0], site.ledger);
+
+  site.start_ledger();
+
+  ASSERT_TRUE(site.await_verdict());
+  EXPECT_FALSE(site.fate.is_admitted);
+}
+
+TEST_F(ReplacedServer, ALateReplyThatOnlyADeposedOwnerGotDoesNotCondemnTheCopy) {
+  site.load.shards = 1;
+  site.world.fabric.delay(site.nodes[0].host(), site.ledger.host(), 300ms);
+  ASSERT_TRUE(site.await_exposed(1));
+  // The next account is attached, and its opening is on its way.
+  site.world.clock.run_for(450ms);
+  cut_from_names({0});
+  for (std::size_t node = 1; node < node_count; ++node) part(site.nodes[0], site.nodes[node]);
+  admit_twin();
+  site.world.clock.run_for(3s);
+
+  site.mend();
+  site.world.clock.run_for(3s);
+  site.clients[0]->prepare("ledger-0");
+  site.world.clock.run_for(3s);
+
+  EXPECT_FALSE(site.twin_fate.failure) << site.twin_fate.failure->message;
 }
 
 TEST_F(ReplacedServer, MembersRememberItThroughAPowerCut) {

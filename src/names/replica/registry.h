@@ -41,6 +41,10 @@ class Registry {
     std::optional<Position> witnessed;
     /// After this the nodes may have gone back to an earlier incarnation.
     Instant witnessed_until;
+    /// It has vouched for that in time. It is admitted once the nodes have been told so.
+    bool has_passed = false;
+    /// A node knows of another start that has passed with its incarnation, or a later one.
+    bool has_rival = false;
     Hold inquiry;
     /// The control store has been read since it announced itself.
     bool binding_is_fresh = false;

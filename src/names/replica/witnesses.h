@@ -21,13 +21,15 @@ class Witnesses {
     std::map<NodeId, io::Address> nodes;
     std::uint64_t shard_count = 0;
   };
-  /// Neither is called inside `ask`. They may drop any Hold.
+  /// None is called inside `ask`. The first two may drop any Hold.
   struct Events {
     /// No shard has seen a later position of an earlier incarnation, or ever will if the server is
     /// admitted by `good_until`. Soon after that the nodes go back to the earlier one.
     std::function<void(const Position& highest, Instant good_until)> on_highest;
     /// Now and then, once it takes long.
     std::function<void(const std::string& reason)> on_waiting;
+    /// Before `on_highest`, if a node knows of another start with that incarnation, or a later one.
+    Task on_rival = [] {};
   };
 
   Witnesses(io::Loop& loop, io::Network& network, const Options& options);
@@ -35,8 +37,9 @@ class Witnesses {
   /// Nodes have been added or moved.
   void set_nodes(const std::map<NodeId, io::Address>& nodes);
 
-  /// The Hold must not outlive this object.
-  Hold ask(const Entry& server, Events events);
+  /// With `has_passed`, the nodes never go back to an earlier incarnation. The Hold must not
+  /// outlive this object.
+  Hold ask(const Entry& server, Events events, bool has_passed = false);
 
  private:
   struct Question {
@@ -83,6 +86,7 @@ class Witnesses {
   void send(Round& round, const std::set<NodeId>& nodes);
   void on_dial(NodeId node);
   void on_message(NodeId node, std::string_view bytes);
+  static void note_rival(const Round& round, const Inquiry::Server& server);
   void note_site(NodeId node, const Testimony& testimony);
   void review_soon();
   void review(Round& round);
