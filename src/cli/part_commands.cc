@@ -39,6 +39,19 @@ class RollWatch {
   Hold timer_;
 };
 
+/// This may wait for etcd on machines that start later, so the part already counts as started. It
+/// hangs up on callers meanwhile, who would take a missing service for another release.
+Result<Hold> check_own_table(const site::PartContext& context) {
+  std::vector<Hold> serving;
+  for (const std::string_view service : {names::register_service, names::table_service,
+                                         names::peer_service, names::reread_service}) {
+    serving.push_back(context.port->serve(std::string(service), [](std::unique_ptr<io::Link>) {}));
+  }
+  const site::Exporter exporter(context, *context.port, context.part,
+                                {.report = [](metrics::Page&) {}});
+  return site::guard_names(context, context.part);
+}
+
 Result<int> run_names(const site::PartContext& context) {
   const auto peers_in = [&](const site::Site& site) {
     std::vector<io::Address> peers = site.addresses_of(Kind::names);
@@ -47,8 +60,7 @@ Result<int> run_names(const site::PartContext& context) {
     peers.resize(std::min(peers.size(), names::replicas_max - 1));
     return peers;
   };
-  // Only now that it counts as started, since this may wait for etcd on machines that start later.
-  const Hold key_watch = TRY(site::guard_names(context, context.part));
+  const Hold key_watch = TRY(check_own_table(context));
   const names::Cached cached =
       TRY(names::open_cache(context.part.dir() / names::replica_cache_name));
   const auto control = context.control_store();

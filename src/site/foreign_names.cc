@@ -18,8 +18,7 @@ using Entries = std::vector<names::Entry>;
 
 /// Enough for etcd to start beside this part. No restart in place may depend on it.
 constexpr Duration control_patience = 15s;
-/// A folder with no mark is nearly always the site's own, from release 0.1.0. And a node that has
-/// moved can do without its table.
+/// A folder is nearly always the site's own if it has its key, or no mark, as in release 0.1.0.
 constexpr Duration short_patience = 3s;
 
 Path mark_of(const Part& part) { return part.dir() / "last-key"; }
@@ -94,20 +93,19 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
       part.dir() / (part.kind == Kind::node ? names::node_cache_name : names::replica_cache_name);
   const Entries table = TRY(names::open_cache(file)).entries;
   const bool has_moved = !last_place.empty() && last_place != place;
-  const bool is_ours =
-      !last.empty() && !has_moved && (keys.holds(last) || was_used(context.site, last));
-  if (!is_ours && !table.empty()) {
-    std::optional patience = last.empty() || has_moved ? short_patience : control_patience;
-    // A node's table is only a copy, but a replica's may be the last record of the bindings.
+  const bool knows_key = !last.empty() && (keys.holds(last) || was_used(context.site, last));
+  if ((has_moved || !knows_key) && !table.empty()) {
+    std::optional patience = last.empty() || knows_key ? short_patience : control_patience;
+    // A node's store must not wait for etcd, and only a replica that has no table takes a node's.
     if (has_moved && part.kind == Kind::names) patience.reset();
     const Result<Entries> bindings = read_bindings(context, patience);
+    // It may be the last record of the bindings, so it never goes unchecked.
     if (!bindings) {
       spdlog::warn("{} cannot be checked: {}", file.string(), bindings.error().message);
-      if (!has_moved) return {};
+      return {};
     }
-    if (!bindings || is_foreign(table, *bindings)) {
-      spdlog::error("{} is not known to be this site's table of names; learning that",
-                    file.string());
+    if (is_foreign(table, *bindings)) {
+      spdlog::error("{} is another site's table of names; learning this site's", file.string());
       if (::unlink(file.c_str()) != 0) return fail_errno("cannot remove {}", file.string());
       TRY(sync_folder(part.dir()));
     }

@@ -148,17 +148,37 @@ def test_nor_while_the_control_store_cannot_be_read(make_site):
     assert read(site, "ledger-0", "one") == "1"
 
 
+def move(site):
+    site.dir = site.dir.rename(site.dir.with_name("moved"))
+    site.env["PERDURE_DIR"] = str(site.dir)
+
+
 def test_a_site_that_has_moved_starts_before_its_etcd(empty_site):
     site = empty_site.up(nodes=3)
     write(site, "ledger-0", "one")
     site.run("down")
-    site.dir = site.dir.rename(site.dir.with_name("moved"))
-    site.env["PERDURE_DIR"] = str(site.dir)
+    move(site)
 
     site.run("up", "--only", "names-*")
     site.run("up")
 
     assert read(site, "ledger-0", "one") == "1"
+
+
+def test_a_node_that_has_moved_keeps_a_table_that_it_cannot_check(lone):
+    write(lone, "ledger-0", "one")
+    eventually(lambda: (table := lone.dir / "node-0/names").exists()
+               and b"ledger-0" in table.read_bytes(), "the saving of the table")
+    lone.run("down")
+    move(lone)
+    shutil.rmtree(lone.dir / "names-0")
+    (lone.dir / "control/bindings/queue-0.item").write_text("junk")
+    lone.run("up", "--only", "node-0")
+
+    shutil.rmtree(lone.dir / "control/bindings")
+    lone.run("up", "--only", "names-0", "--only", "ledger-0")
+
+    assert read(lone, "ledger-0", "one") == "1"
 
 
 def test_a_part_that_takes_a_new_key_does_not_doubt_its_names_afterwards(lone):
