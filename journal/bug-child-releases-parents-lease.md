@@ -15,4 +15,4 @@ C++ did the same when a child left the lease's scope. Release 0.1.0 has it too.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester had a Python child exit inside the block, and a C++ child assign over an inherited lease after a crash. The parents kept their leases. The child's own lease, and one that another thread destroyed, were released.

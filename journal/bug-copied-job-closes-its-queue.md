@@ -17,4 +17,5 @@ process that opened or inherited it, and a closed one elsewhere. A pickled lease
 
 **Failed attempts.** None. Loading every pickled handle as a closed one was rejected: a job that came back from a pool would be paid, and then fail its `ack`.
 
-**Second reader.** None yet.
+**Second reader.** A tester sent jobs to pools that fork, spawn or use a fork server, and back. A forked child could acknowledge one, the others got `EBADF`, and the parent's queue stayed open.
+Copied and pickled jobs were also acknowledged through crashes, and 3,000 dropped queues left no descriptor open.

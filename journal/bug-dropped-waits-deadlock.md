@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester dropped two to four pipelined takes and dequeues in various orders while messages arrived, through crashes, on SQLite and Redis. No message was lost or reordered, and nothing hung.

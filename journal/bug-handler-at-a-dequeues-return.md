@@ -21,4 +21,5 @@ If a second handler raises at the start of the clean-up after the first, the mes
 
 **Failed attempts.** None. Blocking signals around the claim was rejected: another thread may take the signal, and Python still runs the handler in the main one.
 
-**Second reader.** None yet.
+**Second reader.** A tester had a timer's handler raise during takes and dequeues of up to 200 KB, through crashes and pauses, on SQLite and Redis. Each message came once and in order.
+But `Handle.under` had come to use `copy.copy`, which fails as the interpreter ends. So a program that ended on a node of release 0.1.0 lost a message that it had fetched ahead.

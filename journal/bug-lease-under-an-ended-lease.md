@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester renewed and released such a lease in C++, after the first had been released and the site had crashed. Both worked.

@@ -16,4 +16,5 @@ back to its checkpoint, and its clock went on from the crash.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester killed the node every 2 s under parallel and pre-empted programs that slept for 6 s, and saw no sleep that ended before the fix and failed to end after it.
+With or without the fix, the sleep did not end in 12 lives if a second thread of a parallel program kept waking and checkpoints were 60 s apart.

@@ -16,4 +16,5 @@ so a checkpoint saves it and a kill ends it.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester raced renames, appends, unlinks and last closes of temporary files and folders, about 430 times, half of them through six crashes. Each had one winner, and no write was lost.
+A waiter also woke when its mover went to sleep or was killed.

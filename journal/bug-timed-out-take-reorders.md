@@ -15,4 +15,5 @@ until both are answered. A call that is behind another on its handle bars nothin
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran five processes, each with three producers and three consumers as threads. They mixed timed, pipelined and dropped takes and dequeues, and children that ended while waiting.
+Through 24 kills, freezes and other faults, on SQLite and Redis, about 8,000 messages came once and in order, and nothing hung.

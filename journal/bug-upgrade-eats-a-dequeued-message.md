@@ -15,4 +15,4 @@ A second thread that dequeued, beside the documented loop of takes, lost its mes
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester upgraded two busy consumers four times each. One started its dequeue before the point, and both waited in a `take` before paying. Each of 500 messages was paid once.

@@ -15,4 +15,5 @@ another thread is still that first thread's to vouch for. Messages that were tak
 
 **Failed attempts.** None. Setting such jobs aside was rejected, since each upgrade of a pool would then leave work for an operator.
 
-**Second reader.** None yet.
+**Second reader.** A tester upgraded eight kinds of worker four times each, with threads, children and executors, before and after a crash. Each of 960 jobs was paid once.
+But a job whose `ack` had been refused no longer counted as held, and was paid again. And a job that a dead child had taken on an inherited handle barred every upgrade.
