@@ -5,6 +5,7 @@ import time
 
 import pytest
 from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
+from test_time import DAY_S, up_later
 
 IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
 
@@ -161,6 +162,20 @@ threading.Thread(target=work).start()
 
     raise_flag(lone, "done")
     lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+
+def test_the_boot_clock_keeps_past_outages_through_upgrades(lone):
+    code = f"print(time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic())\n{IDLE}"
+    start(lone, code)
+    lone.wait_for_lines("p", 2)
+    lone.kill()
+    up_later(lone, DAY_S)
+    for release, lines in ("v2", 4), ("v3", 6):
+        lone.run("upgrade", "p", "--watch", 0, *python(release, code))
+        lone.wait_for_lines("p", lines)
+
+    leads = lone.run("logs", "p").stdout.split()[1::2]
+    assert [round(float(lead) / DAY_S) for lead in leads] == [0, 1, 1]
 
 
 def test_the_new_program_does_not_find_the_old_ones_lock(lone):

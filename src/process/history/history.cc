@@ -163,6 +163,8 @@ Base History::successor() const {
   Base base = first_base(upgrade().spec());
   base.set_generation(generation() + 1);
   base.set_running_ns(base_.running_ns());
+  base.set_earlier_boot_lead_ns(checkpoint().boot_lead_ns());
+  base.set_earlier_wall_ns(checkpoint().wall_ns());
   base.set_origin(origin());
   auto& signals = *base.mutable_earlier_signals() = earlier_signals();
   signals.MergeFrom(checkpoint().signals());
@@ -177,6 +179,12 @@ Base History::successor() const {
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
   base.mutable_upgrade()->clear_spec();
   return base;
+}
+
+Duration History::earlier_away(Duration wall) const {
+  if (base_.earlier_wall_ns() == 0) return {};
+  const Duration between = std::max(wall - Duration(base_.earlier_wall_ns()), Duration{});
+  return Duration(base_.earlier_boot_lead_ns()) + between;
 }
 
 LogIndex History::append(const outside::Retention& retention) {

@@ -75,6 +75,8 @@ class History {
   [[nodiscard]] const Streams& streams() const { return streams_; }
   /// Running time has reached at least this.
   [[nodiscard]] Duration ticked() const { return Duration(base_.running_ns()); }
+  /// For a successor that starts at this time: how long the programs before it did not run.
+  [[nodiscard]] Duration earlier_away(Duration wall) const;
   /// The earliest record that it still needs.
   [[nodiscard]] LogIndex oldest() const;
 

@@ -45,7 +45,7 @@ Duration LoggedClocks::read_cpu_time() {
 outside::Clocks LoggedClocks::last() const {
   const Position& position = tape_.position();
   return {.running = Duration(position.running_ns()),
-          .boot = Duration(position.running_ns() + position.away_ns()),
+          .boot = Duration(position.running_ns()) + tape_.boot_lead(),
           .wall = Duration(position.wall_ns())};
 }
 
@@ -64,7 +64,7 @@ outside::LoanTerms LoggedClocks::lend() {
   if (!owed_.empty()) return {.replay = owed_};
   if ((!is_first_run && tape_.is_logged()) || !tape_.is_live()) return {};
   const Duration offset = tape_.running_offset();
-  return {.offsets = {{.running = offset, .boot = offset + Duration(position.away_ns())}},
+  return {.offsets = {{.running = offset, .boot = offset + tape_.boot_lead()}},
           .doze_until = tape_.running_now() + unlogged_sleep_max};
 }
 

@@ -40,6 +40,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   save_files(draft);
   *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
+  draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }
 

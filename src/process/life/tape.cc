@@ -79,6 +79,7 @@ void Tape::go_live() {
     entry.set_resumed_ns(std::max(passed - (running - last), Duration{}).count());
   } else {
     entry.set_started(emulation_version);
+    entry.set_earlier_away_ns(history_.earlier_away(loop_.wall_time()).count());
   }
   record(entry);
   events_.on_resumed();
@@ -146,7 +147,10 @@ void Tape::pass(const Entry& entry) {
     if (signals.size() == signals_remembered) signals.erase(signals.begin());
     signals.Add(entry.fingerprint());
   }
-  if (entry.has_started()) position_.set_started(true);
+  if (entry.has_started()) {
+    position_.set_started(true);
+    position_.set_earlier_away_ns(entry.earlier_away_ns());
+  }
   if (entry.has_resumed_ns()) {
     position_.set_resumes(position_.resumes() + 1);
     position_.set_away_ns(position_.away_ns() + entry.resumed_ns());

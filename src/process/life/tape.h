@@ -36,6 +36,10 @@ class Tape {
   /// False for a parallel process.
   [[nodiscard]] bool is_logged() const { return is_logged_; }
   [[nodiscard]] const Position& position() const { return position_; }
+  /// How far CLOCK_BOOTTIME is ahead of running time.
+  [[nodiscard]] Duration boot_lead() const {
+    return Duration(position_.away_ns() + position_.earlier_away_ns());
+  }
   [[nodiscard]] bool is_live() const { return live_since_.has_value(); }
   [[nodiscard]] bool has_entries() const { return next_entry_ < entries_.size(); }
   /// Why the replay cannot go on. From then on nothing is read or recorded.
