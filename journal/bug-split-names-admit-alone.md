@@ -18,4 +18,5 @@ Two answers of a shard's four are enough, so by reading, two halves of a site th
 **Failed attempts.** None. Rejected: to mark a fence when the copy is first used, which leaves an unused copy admitted beside an original that goes on.
 To treat a rival as proof of an old copy would condemn both of two folders that start together.
 
-**Second reader.** None yet.
+**Second reader.** Ran both cases again on real processes, and each paid once. Ten starts of two folders together each left one serving. Restarts, rebinds, wipes and an upgrade from 0.1.0
+admitted the ledger as before. A minute of moves and stale copies amid faults lost none of 12,000 payments. With one owner's disk stalled, a restart took 16 s, where it had taken 8 s.
