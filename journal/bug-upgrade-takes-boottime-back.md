@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester upgraded a logged and a parallel program three times each, between outages, also when they had begun under release 0.1.0.
+The clock never went back, kept step with the wall clock, and no sleep or timer on it ended early.
