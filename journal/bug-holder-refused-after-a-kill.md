@@ -18,5 +18,4 @@ another's write in place would look the same. The tester also saw `EIO` in 3 of 
 **Second reader.** A tester of the files saw no `EIO` after the emptying of a large file in 248 kills, against 9 in 50 before the fix. But 7 writes to a file that had just been cut from one byte failed.
 A kill between the reserving of room and the setting back of the file's time does that, if the reserving took over 5 ms.
 A file of up to 64 KiB is now known
-by its bytes, at the cost of reading it whenever a holder's write needs room. `Reservation.ThatTookLongIsKnownByTheFilesBytes` failed without that. A larger file still goes by the 5 ms, and its holder can get `EIO`.
-That stays open, as `slow-reservation-fails-a-holder`: a longer limit would hide another program's write in place.
+by its bytes, at the cost of reading it whenever a holder's write needs room. `Reservation.ThatTookLongIsKnownByTheFilesBytes` failed without that. A larger file goes by [the time of the server's death](bug-slow-reservation-fails-a-holder.md).

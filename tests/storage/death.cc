@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <fstream>
 
@@ -47,6 +49,23 @@ void lose_what_follows(const std::set<std::string_view>& calls, const Path& file
   on_return = nullptr;
   ASSERT_TRUE(bytes);
   std::ofstream(file) << *bytes;
+}
+
+void die_after(std::string_view call, const std::function<void()>& last_step,
+               const std::function<void()>& work) {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    on_return = [&](std::string_view returned) {
+      if (returned != call) return;
+      last_step();
+      ::kill(::getpid(), SIGKILL);
+    };
+    work();
+    ::_exit(0);
+  }
+  int status = 0;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  ASSERT_TRUE(WIFSIGNALED(status));
 }
 
 }  // namespace perdure::testing

@@ -14,4 +14,8 @@ namespace perdure::testing {
 void lose_what_follows(const std::set<std::string_view>& calls, const Path& file,
                        const std::function<void()>& work);
 
+/// Runs `work` in a child, which takes a last step as that call returns, and is then killed.
+void die_after(std::string_view call, const std::function<void()>& last_step,
+               const std::function<void()>& work);
+
 }  // namespace perdure::testing

@@ -1,5 +1,11 @@
 // The server dies as it reserves room for a write, which has changed the file's time.
 
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <thread>
+
 #include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 
@@ -38,6 +44,31 @@ TEST_F(Reservation, ThatTookLongIsKnownByTheFilesBytes) {
   restart();
 
   EXPECT_THAT(revoked_, ::testing::IsEmpty());
+}
+
+TEST_F(Reservation, InALargeFileIsKnownByTheTimeOfTheServersDeath) {
+  struct statfs system{};
+  ASSERT_EQ(::statfs(folder().c_str(), &system), 0);
+  if (system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "a write through a mapping sets no time here";
+  constexpr int size = 1 << 17;
+  put("file", std::string(size, 'a'));
+  const Handle file = open("file");
+  ASSERT_EQ(call(file, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  token_ = 1;
+  const auto set_time_late = [&] {
+    std::this_thread::sleep_for(30ms);
+    ::utimensat(AT_FDCWD, (files() / "file").c_str(), nullptr, 0);
+  };
+
+  for (const bool is_written_since : {false, true}) {
+    die_after("fallocate", set_time_late,
+              [&] { perform(file, PERDURE_OP_WRITE, {size}, {"ours"}); });
+    kill();
+    wait_for_file_clock();
+    if (is_written_since) put("file", std::string(size, 'b'));
+    restart();
+    EXPECT_EQ(revoked_.size(), is_written_since ? 1 : 0);
+  }
 }
 
 TEST_F(Reservation, HidesNoLaterWrite) {

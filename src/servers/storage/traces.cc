@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstddef>
 
 #include "base/hash.h"
 #include "base/time.h"
@@ -38,7 +40,7 @@ Result<> Traces::write(const Part& place, const Part& record) {
   return write_at(file_.get(), offset, {reinterpret_cast<const char*>(&record), sizeof record});
 }
 
-Result<> Traces::start(std::int64_t last_issued) {
+Result<> Traces::start(std::int64_t last_issued, Objects& objects) {
   file_ = TRY(open_file(path_, O_RDWR | O_CREAT));
   const Inode inode = TRY(Inode::at(path_));
   last_note_ns_ = inode.stamp().modified_ns;
@@ -55,6 +57,7 @@ Result<> Traces::start(std::int64_t last_issued) {
     if (!written && written.error().code != ENOSPC) return written;
     TRY(sync_folder(path_.parent_path()));
   }
+  undo_reserving(objects);
   // A redo may follow.
   note_begun(last_issued);
   return {};
@@ -80,20 +83,33 @@ std::optional<std::int64_t> Traces::landing_of(std::int64_t number) const {
   return static_cast<std::int64_t>(record.value);
 }
 
-void Traces::note_reserving(const Reservation& reservation) {
+void Traces::begin_reserving(const Reservation& reservation, bool stamps_death) {
+  if (stamps_death && write(found_.reserver, static_cast<std::uint32_t>(::gettid()))) {
+    death_stamp_.emplace(file_, offsetof(Contents, reserver));
+  }
   std::ignore = write(found_.reserving, reservation);
+}
+
+void Traces::end_reserving() {
+  death_stamp_.reset();
+  std::ignore = write(found_.reserving, {});
 }
 
 void Traces::undo_reserving(Objects& objects) {
   const Reservation& last = found_.reserving;
   if (last.object == 0) return;
   const Result<Inode> file = objects.open(ObjectId{last.object});
+  // Until it died the server held the locks. In a copy, this file's time is the copier's.
+  const bool knows_death = DeathStamp::has_died(found_.reserver) && begun_ != INT64_MAX;
+  const std::int64_t alive_ns =
+      std::max(knows_death ? last_note_ns_ : 0, last.began_ns + delay_ns_max);
   if (file && file->cache_epoch() == last.cache_epoch && file->stamp().size == last.found.size &&
-      (file->stamp().modified_ns <= last.began_ns + delay_ns_max ||
+      (file->stamp().modified_ns <= alive_ns ||
        digest_if_small(*file, last.found.size) == last.digest)) {
     std::ignore = file->set_times(INT64_MIN, last.found.modified_ns);
   }
-  note_reserving({});
+  std::ignore = write(found_.reserver, {});
+  end_reserving();
 }
 
 std::int64_t Traces::next_due_ns() { return kernel_time_ns() + patience_ns; }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "servers/storage/death_stamp.h"
 #include "servers/storage/objects.h"
 
 namespace perdure::servers::storage {
@@ -18,7 +19,8 @@ class Traces {
   explicit Traces(Path file) : path_(std::move(file)) {}
 
   /// `last_issued` is the highest number that the log has given an intent.
-  Result<> start(std::int64_t last_issued);
+  /// It undoes the time of a reservation that the last incarnation died in.
+  Result<> start(std::int64_t last_issued, Objects& objects);
 
   // What these note is not synced, so a start may know less.
 
@@ -42,9 +44,9 @@ class Traces {
     /// Of a small file's bytes, or 0.
     std::uint64_t digest = 0;
   };
-  void note_reserving(const Reservation& reservation);
-  /// Sets that time again if the last incarnation died before it could.
-  void undo_reserving(Objects& objects);
+  /// Call both on the thread that reserves. With `stamps_death`, a kill in between leaves its time.
+  void begin_reserving(const Reservation& reservation, bool stamps_death);
+  void end_reserving();
 
   /// Changes whenever unsynced notes may have been lost.
   [[nodiscard]] std::uint64_t epoch() const { return cache_; }
@@ -117,14 +119,18 @@ class Traces {
     Attempt trying;
     std::int64_t due_ns = 0;
     std::array<Record, slots> verdicts;
+    /// For a DeathStamp.
+    std::uint32_t reserver = 0;
   };
 
+  void undo_reserving(Objects& objects);
   /// `place` is in `found_`, and says where in the file.
   template <typename Part>
   Result<> write(const Part& place, const Part& record);
 
   Path path_;
   Fd file_;
+  std::optional<DeathStamp> death_stamp_;
   /// Stands for this very file, and the cache that it is in.
   std::uint64_t cache_ = 0;
   /// What the last incarnation left.
