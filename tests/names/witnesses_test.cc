@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "names/protocol.h"
+#include "names/read_lease.h"
 #include "names/registrar.h"
 #include "names/replica/replica.h"
 #include "sim/machine.h"
@@ -306,6 +307,19 @@ TEST_F(Inquiries, ACopyThatStallsBeforeItVouchesMustHaveWhatTheOriginalDidMeanwh
     EXPECT_NE(copy.is_accepted, has_original_gone_on);
     machine.kill();
   }
+}
+
+TEST_F(Inquiries, AnOwnerThatHasNotAnsweredIsGivenTimeToStopReading) {
+  begin();
+  for (const int node : {1, 2, 3}) start(node);
+  ask();
+  EXPECT_FALSE(world.clock.run_until([&] { return !told.empty(); }, read_lease));
+  ASSERT_TRUE(await_all());
+
+  start(0);
+  ask();
+
+  EXPECT_TRUE(world.clock.run_until([&] { return told.size() == 2; }, read_lease / 2));
 }
 
 TEST_F(Inquiries, AnotherSitesDiskCountsAsANodeThatIsAway) {

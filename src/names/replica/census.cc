@@ -76,7 +76,7 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
   return gaps;
 }
 
-std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) const {
+std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) {
   const auto status_of = [](const auto& entry) -> auto& { return entry.second.replica.status(); };
   const auto& best = *std::ranges::max_element(
       answers, {}, [&](const auto& entry) { return rank_of(status_of(entry)); });
@@ -129,9 +129,11 @@ std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) 
   gap.reason = "it has no owner, and its replicas have yet to read their logs";
   // One that has fallen silent since its first answer is not waited for, if enough others are left.
   if (!best.second.replica.is_read() || !are_enough_read) return gap;
-  // The reply may be in a log that has not answered, and be committed by the next owner. A lone
-  // member has answered for all.
-  if (best.second.writing.empty() || gap.nodes.size() == 1) return std::nullopt;
+  // A lone member has answered for all.
+  if (gap.nodes.size() == 1) return std::nullopt;
+  unowned_.insert(shard);
+  // The reply may be in a log that has not answered, and be committed by the next owner.
+  if (best.second.writing.empty()) return std::nullopt;
   gap.reason = "it was writing to this server, and has no owner that can say what came of that";
   gap.servers = best.second.writing;
   return gap;

@@ -40,6 +40,8 @@ class Census {
   [[nodiscard]] bool has_heard(NodeId node) const { return heard_.contains(node); }
   /// If a shard lacks answers, every server waits, and that is the only gap that is given.
   [[nodiscard]] std::vector<Gap> find_gaps(const Terms& terms);
+  /// How many shards have been passed with no word from an owner. One may still be reading.
+  [[nodiscard]] std::size_t count_unowned() const { return unowned_.size(); }
   /// Incarnation 0 if nobody has seen any.
   [[nodiscard]] Position highest(const std::string& server) const;
 
@@ -50,7 +52,7 @@ class Census {
   };
   using Answers = std::map<NodeId, Answer>;
 
-  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers) const;
+  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers);
 
   void resize(std::uint64_t shard_count);
 
@@ -61,6 +63,7 @@ class Census {
   /// The shards that may have more to say.
   std::map<ShardId, Answers> open_;
   std::set<NodeId> heard_;
+  std::set<ShardId> unowned_;
   std::map<std::string, Position> highest_;
 };
 

@@ -59,6 +59,8 @@ class Witnesses {
     Duration shelf_life;
     Instant census_began = began;
     bool is_recount = false;
+    /// Until then an owner that has not answered may begin reads of an earlier incarnation.
+    Instant leased_until;
     /// The nodes that owe an answer, and to what.
     std::map<NodeId, std::shared_ptr<const Inquiry>> asked;
     std::vector<Census::Gap> gaps;

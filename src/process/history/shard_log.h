@@ -68,6 +68,12 @@ class ShardLog {
   /// that what was known at this call may be shown outside.
   void when_confirmed(Task done);
 
+  /// Whether a quorum has answered this owner within names::read_lease. If not, a server may have
+  /// been replaced with no word of it here, as while the machine was frozen.
+  [[nodiscard]] bool is_in_touch(Instant now) const { return now < in_touch_until_; }
+  /// Runs `done` once one has answered, and so has passed on its fences.
+  void get_in_touch(Instant now, Task done);
+
   void on_committed(LogIndex through);
 
  private:
@@ -87,6 +93,7 @@ class ShardLog {
   LogIndex gone_through_;
   /// The latest summary has that.
   bool is_gone_summarised_ = true;
+  Instant in_touch_until_;
   Positions positions_;
   Farewells farewells_;
   RetentionClock clock_;

@@ -120,7 +120,10 @@ void Dispatcher::send(Call& call) {
   } else if (call.code == PERDURE_OP_ATTACH && !wait_check_.is_set()) {
     wait_check_.set_after(wait_check_every, wait_check_slack);
   }
-  if (call.code != PERDURE_OP_ATTACH) await_farewells(*call.server);
+  if (call.code != PERDURE_OP_ATTACH) {
+    await_farewells(*call.server);
+    if (call.is_read()) await_quorum(route);
+  }
   gate_.admit(call, route, recorder_.mark());
   if (call.gives_back) gate_.bar_now(call);
 }
@@ -137,6 +140,14 @@ void Dispatcher::await_farewells(const KnownServer& server) {
   if (!farewells.is_pending(name, server.name) || gate_.is_held(&route)) return;
   gate_.hold(route);
   farewells.after(name, server.name, lifetime_.guard([this, &route] { gate_.release(route); }));
+}
+
+void Dispatcher::await_quorum(const calls::Route& route) {
+  ShardLog& log = view_.history.log();
+  const Instant now = facilities_.loop.now();
+  if (log.is_in_touch(now) || gate_.is_held(&route)) return;
+  gate_.hold(route);
+  log.get_in_touch(now, lifetime_.guard([this, &route] { gate_.release(route); }));
 }
 
 bool Dispatcher::waits_for_server(const Call& call) const {

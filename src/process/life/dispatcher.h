@@ -92,6 +92,8 @@ class Dispatcher final : private calls::Sender {
   void send(Call& call);
   void use_network(CallId id, calls::Request request);
   void await_farewells(const KnownServer& server);
+  /// A write waits for a commit, which does the same.
+  void await_quorum(const calls::Route& route);
   void hurry();
   void check_waits();
   void end_yields();
