@@ -6,12 +6,14 @@
 
 **Cause.** A new node starts some paths at an open object, and asks the server where that is. It gave the old server's refusals to the program.
 
-**Fix.** After those two refusals, which have no effect, the node goes by the folder's last known path, as 0.1.0 does.
+**Fix.** After those two refusals, which have no effect, the node goes by the folder's last known path, as 0.1.0 does. It first looks whether that still leads to the open file.
 
 **Test.** `AWorkingFolderServesWhileItsServerIsOfTheFirstRelease`, which failed before. The tester's upgrade of a real site of 0.1.0 now keeps all eight workers.
 
-**Cost.** One more call for such a rename, until the server is upgraded. Until then a working folder that another program renames is mistaken as it was in 0.1.0.
+**Cost.** Two more calls for such a rename, until the server is upgraded. Until then `..` of a working folder that another program has moved is mistaken, as it was in 0.1.0.
+`fallocate` gives `EOPNOTSUPP`, as on a file system that lacks it: 0.1.0's way could overwrite a byte.
 
 **Failed attempts.** None. Rejected: to make those calls wait, since a rack's upgrade promises that no call fails, and one may time out.
 
-**Second reader.** None yet.
+**Second reader.** Found that the first fix, which did not look, truncated the file that had taken an unlinked one's name: `SuchAServerOpensNoOtherFileInPlaceOfAnOpenOne`.
+Of 19 groups of shell, Python, SQLite and git operations, only that and `fallocate` differed from a new server.

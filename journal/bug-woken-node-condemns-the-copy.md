@@ -11,9 +11,9 @@ The node later showed that position to the copy, which marked itself as an old o
 
 **Test.** `ALateReplyThatOnlyADeposedOwnerGotDoesNotCondemnTheCopy`, which failed before. The tester's script passed 4 of 4.
 
-**Cost.** A reference count for each process and server. By reading, the copy is still condemned by a command that froze with the original and gets its reply, and by
-a woken node that reaches the copy before it learns that it is deposed.
+**Cost.** A reference count for each process and server. By reading, the copy is still condemned by a woken node that reaches the copy before it learns that it is deposed.
 
 **Failed attempts.** None. Rejected: always to forget it, since a live owner that was not asked may have read something that the copy lacks.
 
-**Second reader.** None yet.
+**Second reader.** Had a command that froze with the original condemn the copy. A command's position now gets it refused and no more, since nobody has been told of it:
+`APositionThatNobodyWasToldOfIsRefusedButStopsNoCopy`. It still reaches a shard's log, so by reading it condemns a copy that restarts before anyone has called it.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "calls/channel.h"
 #include "calls/protocol.h"
 
 namespace perdure::calls {
@@ -105,6 +106,7 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
   Sighting& saved = saved_[server];
   const bool is_saved = seen.nonce() == saved.nonce() && seen.commit() <= saved.commit();
   if (!saver_ || (is_saved && !is_change)) return {};
+  client_.channel_to(server).never_condemn();
   const auto unconfirmed = [&](std::string_view why) {
     return fail(ETIMEDOUT, "{} has answered, but {} is not confirmed, and may or may not last: {}",
                 server, is_change ? "the change" : "what it showed", why);

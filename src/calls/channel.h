@@ -41,6 +41,8 @@ class Channel {
   [[nodiscard]] std::shared_ptr<const void> join();
   /// Empty if it is of a replaced incarnation, and nobody who may have taken that reply is left.
   [[nodiscard]] const Sighting& last_seen() const;
+  /// For a caller that tells of a reply only once the latest incarnation is known to have it.
+  void never_condemn() { may_condemn_ = false; }
   void recall(const Sighting& sighting);
   /// Client explains these two.
   void expect(const std::string& volume, std::uint64_t incarnation);
@@ -94,6 +96,7 @@ class Channel {
   std::unique_ptr<io::Link> link_;
   /// The latest position that a reply from the entry's volume carried.
   Sighting seen_;
+  bool may_condemn_ = true;
   std::weak_ptr<const void> callers_;
   /// All callers have joined since the last reply.
   bool are_callers_new_ = false;

@@ -147,6 +147,7 @@ void Fences::tell(NodeId peer, const std::string& list) {
 
 void Fences::when_kept(std::move_only_function<void(bool)> done) {
   if (kept_version_ == version_) return done(true);
+  if (is_saving_ && loop_.now() - save_began_ >= disk_patience) return done(false);
   waiters_.push_back({version_, loop_.now() + disk_patience, std::move(done)});
   patience_.set_by(waiters_.front().deadline);
   save();
@@ -154,6 +155,7 @@ void Fences::when_kept(std::move_only_function<void(bool)> done) {
 
 void Fences::save() {
   if (std::exchange(is_saving_, true)) return;
+  save_began_ = loop_.now();
   if (!worker_) worker_ = loop_.make_worker("fences", 1);
   worker_->compute(
       [&disk = disk_, &room = room_, number = ++file_number_, body = all().SerializeAsString()] {

@@ -75,6 +75,7 @@ class Fences {
   /// The highest that has been in a file's name.
   std::uint64_t file_number_ = 0;
   bool is_saving_ = false;
+  Instant save_began_;
   bool has_failed_ = false;
   /// Oldest first.
   std::vector<Waiter> waiters_;

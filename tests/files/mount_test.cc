@@ -177,6 +177,19 @@ TEST(Mount, AWorkingFolderServesWhileItsServerIsOfTheFirstRelease) {
   EXPECT_EQ(process.read_link("/proc/self/cwd").value_or(""), "/data/work");
 }
 
+TEST(Mount, SuchAServerOpensNoOtherFileInPlaceOfAnOpenOne) {
+  Process process({"/data"});
+  process.outside.storage.knows_only_names = true;
+  const int file = process.open("/data/f", O_RDWR | O_CREAT).value();
+  const std::string again = fmt::format("/proc/self/fd/{}", file);
+  ASSERT_TRUE(process.write_whole(again, "own"));
+  ASSERT_TRUE(replace_file(process.shared() / "f", "another's"));
+
+  EXPECT_EQ(error_of(process.write_whole(again, "scratch")), ENOENT);
+
+  EXPECT_EQ(read_file(process.shared() / "f").value(), "another's");
+}
+
 TEST(Mount, NeitherDotsNorLinksReachTheServersFilesAboveIt) {
   Process process({"/tmp/data"});
   ASSERT_TRUE(replace_file(process.scratch.path() / "note", "the server's"));

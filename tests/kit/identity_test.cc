@@ -1,3 +1,4 @@
+#include "calls/channel.h"
 #include "servers/queue/queue.h"
 #include "tests/kit/support/world.h"
 
@@ -47,6 +48,19 @@ TEST_F(Identity, ClientsPositionStopsAnOldCopyForGood) {
   EXPECT_THAT(ledger.fatal->message, HasSubstr("perdure server rebind ledger-0"));
   ledger.stop();
   EXPECT_THAT(ledger.try_start().error().message, HasSubstr("old copy"));
+}
+
+TEST_F(Identity, APositionThatNobodyWasToldOfIsRefusedButStopsNoCopy) {
+  lose_a_transfer();
+  node.client->channel_to(ledger.name).never_condemn();
+  ledger.restart();
+
+  Life bystander(node);
+  const CallId call = bystander.start_attach(ledger.name);
+  world.run_for(10s);
+
+  EXPECT_FALSE(bystander.answered(call));
+  EXPECT_FALSE(ledger.fatal);
 }
 
 TEST_F(Identity, GapInAHandleStopsAnOldCopyThatNobodyElseRemembers) {

@@ -152,6 +152,15 @@ Mount::Route Mount::route_by_name(Place& place) const {
   return {&place, std::nullopt, path_after(place, spec().path() == "/" ? 0 : spec().path().size())};
 }
 
+Result<> Mount::check_anchor_has_its_name(const Place& place) {
+  Place own = place;
+  own.path.resize(place.anchor_size);
+  const calls::Outcome* found = TRY(ask_folder(
+      place.caller.memo, make_operation(PERDURE_OP_STAT, {0}, {route_by_name(own).path})));
+  const bool is_it = dynamic_cast<MountedFile&>(*place.anchor).is(TRY(status_from(*found)));
+  return is_it ? Result<>() : fail(ENOENT);
+}
+
 Result<const calls::Outcome*> Mount::ask_folder(Memo& memo, const calls::Operation& operation) {
   const calls::Outcome* outcome = TRY(ask_root(memo, operation)).outcome;
   if (outcome->error() != 0) return fail(error_in(*outcome));
@@ -200,6 +209,7 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
   if (knows_only_names(outcome) && std::ranges::any_of(routes, names_an_object)) {
     calls::Operation by_name = operation;
     for (int index = 0; const Route& route : routes) {
+      if (names_an_object(route)) TRY(check_anchor_has_its_name(*route.place));
       by_name.set_strings(index++, route_by_name(*route.place).path);
     }
     return ask({route_by_name(*first.place), route_by_name(*std::rbegin(routes)->place)}, by_name);

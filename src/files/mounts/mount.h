@@ -83,6 +83,8 @@ class Mount final : public FileSystem {
   [[nodiscard]] Route route_to(Place& place, bool may_use_anchor = true) const;
   /// By the path that its anchor was last known to have.
   [[nodiscard]] Route route_by_name(Place& place) const;
+  /// ENOENT if that path now leads to another file, or to none.
+  Result<> check_anchor_has_its_name(const Place& place);
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
   Result<Reply> ask_status(Place& place);
