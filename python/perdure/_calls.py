@@ -1,6 +1,5 @@
 """Handles, and calls on them, for any kind of server."""
 
-import copy
 import ctypes
 import errno
 import functools
@@ -361,8 +360,9 @@ class Handle:
 
     def under(self, lease_token: int) -> "Handle":
         """The same handle, but the server refuses its calls with ENOLCK once the lease ends."""
-        guarded = copy.copy(self)
-        guarded._lease_token = lease_token
+        # `copy.copy` imports a module, which fails in a finalizer as the interpreter ends.
+        guarded = object.__new__(type(self))
+        vars(guarded).update(vars(self), _lease_token=lease_token)
         return guarded
 
     def spare(self, reopen: Callable[[], "Handle"]) -> "Handle":
