@@ -1,5 +1,7 @@
 #include "files/descriptor_table.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "files/saving.h"
@@ -46,7 +48,7 @@ Result<FileRef> DescriptorTable::remove(int number) {
   entries_.erase(number);
   ++changes_;
   all_used_below_ = std::min(all_used_below_, number);
-  locks_.holders.erase(file->lock_domain());
+  if ((file->flags() & O_PATH) == 0) locks_.holders.erase(file->lock_domain());
   return file;
 }
 

@@ -45,6 +45,7 @@ def probe():
     os.wait()
 fcntl.lockf(file, fcntl.LOCK_EX, 20); fcntl.lockf(file, fcntl.LOCK_EX, 10, 20)
 fcntl.lockf(file, fcntl.LOCK_UN, 5, 10); fcntl.lockf(file, fcntl.LOCK_SH, 0, 28)
+os.close(os.open(file.name, os.O_PATH))
 probe()
 os.close(os.open(file.name, os.O_RDONLY))
 probe()
