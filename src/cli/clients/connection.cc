@@ -115,6 +115,7 @@ Connection::Connection(const site::Context& context, std::vector<std::string> pe
 }
 
 Result<> Connection::attach(const std::string& server, site::Kind kind) {
+  server_ = server;
   awaited_ = server + " to answer";
   const WaitNotice notice(context_, awaited_);
   root_ = TRY(calls_.attach(server, name_of(kind)));
@@ -124,12 +125,22 @@ Result<> Connection::attach(const std::string& server, site::Kind kind) {
 Result<calls::Outcome> Connection::call(HandleId handle, std::uint32_t code, Numbers numbers,
                                         Strings strings) {
   const WaitNotice notice(context_, awaited_);
-  return calls_.call(handle, calls::make_operation(code, numbers, strings));
+  Result<calls::Outcome> outcome =
+      calls_.call(handle, calls::make_operation(code, numbers, strings));
+  if (is_unknown_there(outcome) && outcome.error().message.contains("has no operation")) {
+    return fail(EOPNOTSUPP, "{} runs an older release, which cannot do this; restart it first",
+                server_);
+  }
+  return outcome;
 }
 
 Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings strings) {
   const WaitNotice notice(context_, awaited_);
   return calls_.open(root_, calls::make_operation(code, numbers, strings));
+}
+
+bool is_unknown_there(const Result<calls::Outcome>& outcome) {
+  return !outcome && outcome.error().code == EOPNOTSUPP;
 }
 
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,

@@ -28,12 +28,16 @@ class Connection {
 
  private:
   const site::Context& context_;
+  std::string server_;
   std::string awaited_;
   std::unique_ptr<calls::Client> client_;
   calls::BlockingClient calls_;
   HandleId root_;
   std::vector<std::string> peers_;
 };
+
+/// The server has no such operation, as one of release 0.1.0 may not.
+[[nodiscard]] bool is_unknown_there(const Result<calls::Outcome>& outcome);
 
 /// Adds a command with the site options and --server, which runs `action` on that server. With no
 /// --server, `means_all` may ask for every server of the kind as the connection's peers.
