@@ -210,7 +210,13 @@ class Call(Unique, Generic[T]):
                     self._on_drop = _NOTHING
                 raise
         self._reply = self._reply or _reply_of(result)
-        value = self._decode(self._reply)
+        try:
+            value = self._decode(self._reply)
+        except CallError:
+            # The runtime may still keep the result.
+            (_,) = self._receiver.claim(self._number)
+            self._reply, self._on_drop = None, _NOTHING
+            raise
         if self._give_back is not None:
             (_,) = self._receiver.claim(self._number)
         self._reply, self._on_drop = None, _NOTHING

@@ -241,6 +241,8 @@ class Queue(_Client):
         return Message(reply.numbers[0], reply.strings[0])
 
     def _job(self, reply: Reply) -> Job:
+        if self.handle.fileno() < 0:
+            raise CallError(errno.EBADF, "the queue has been closed, and has let go of the job")
         return Job(reply.numbers[0], reply.strings[0], self.handle, *reply.numbers[1:2])
 
 

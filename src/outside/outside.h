@@ -157,6 +157,8 @@ class Outside {
   [[nodiscard]] virtual std::span<const CallId> take_news() = 0;
   /// Asks the server to answer ECANCELED if it has not yet run the call.
   virtual void cancel(CallId call) = 0;
+  /// The program has read the answer and keeps it. It may act on a taken message from now on.
+  virtual void note_peek(CallId /*call*/) {}
   /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
   virtual void forget(CallId call) = 0;
   /// The same, for an answer that the program was never given. A message goes back to its queue.

@@ -160,6 +160,62 @@ def test_a_rebind_hands_out_no_job_that_was_paid_for(site):
     assert "1 job set aside" in site.run("status").stdout
 
 
+FETCH_AHEAD = "import select; coming = jobs.start_take(); select.select([jobs.handle], [], []); "
+
+
+@pytest.mark.parametrize("rest, left", [
+    ("pay(); job.ack(); jobs.handle.close()", (1, 0, 0)),
+    ("pay(); job.ack()", (1, 0, 0)),
+    ("pay(); job.ack(); coming.wait()", (1, 0, 0)),
+    ("coming.wait(); pay(); job.ack()", (0, 0, 1)),
+    ("perdure._calls._Receiver().peek(coming._number); pay(); job.ack()", (0, 0, 1)),
+])
+def test_a_change_counts_for_a_job_that_was_fetched_ahead_only_once_it_is_read(site, rest, left):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"{FETCH_AHEAD}{rest}; linger()")
+    site.wait_for_lines("w", 1)
+    site.run("pause", "w")
+    site.run("kill", "w")
+
+    assert at_rest(site) == left
+
+
+@pytest.mark.parametrize("fetch", [
+    FETCH_AHEAD, "coming = jobs._start_take(perdure._library.Op.TAKE); "])
+def test_a_job_that_has_gone_back_with_its_queue_is_not_given(site, fetch):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"job.ack(); {fetch}jobs.handle.close(); coming.wait(); pay()")
+    site.run("wait", "w", check=False)
+
+    assert at_rest(site) == (1, 0, 0)
+    assert "has let go of the job" in site.run("logs", "w").stderr
+
+
+def test_a_finalizer_can_use_the_library_as_the_interpreter_ends(site):
+    work(site, """
+class Last:
+    def __del__(self): perdure.Queue.open("queue-0", "jobs").under(self.lease).enqueue("last")
+job.ack()
+last = Last()
+last.lease = perdure.Lease.acquire(jobs.handle, "depot", 3600)
+""")
+    site.run("queue", "enqueue", "jobs", "first")
+    site.run("wait", "w")
+
+    assert counts(site) == (1, 0, 0), site.run("logs", "w").stderr
+
+
+def test_a_rebind_keeps_a_dequeued_message_that_may_never_have_been_given(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"job.ack(); {FETCH_AHEAD.replace('take', 'dequeue')}linger()")
+    site.wait_for_lines("w", 1)
+    site.run("down", "--only", "queue-0")
+    site.run("server", "rebind", "queue-0")
+    site.run("up")
+
+    assert [one["body"] for one in site.json("queue", "list", "jobs")["messages"]] == ["next"]
+
+
 def test_a_change_for_an_earlier_job_does_not_count(site):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
     work(site, "pay(); later = jobs.take(); job.ack(); print('x'); open('/tmp/x', 'w'); 1 / 0")

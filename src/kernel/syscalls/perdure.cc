@@ -114,6 +114,7 @@ Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buff
   ResultBatch batch(call, buffer, buffer_size);
   if (!batch.add(id)) return batch.refuse(id, result);
   TRY(batch.show(result));
+  call.outside().note_peek(id);
   return 0;
 }
 

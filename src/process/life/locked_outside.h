@@ -70,6 +70,7 @@ class LockedOutside final : public outside::Outside {
   void cancel(CallId call) override { return locked()->cancel(call); }
   void forget(CallId call) override { return locked()->forget(call); }
   void abandon(CallId call) override { return locked()->abandon(call); }
+  void note_peek(CallId call) override { locked()->note_peek(call); }
   Result<CallId> give_back(CallId call) override { return locked()->give_back(call); }
   [[nodiscard]] bool has_room_to_abandon() const override {
     return locked()->has_room_to_abandon();

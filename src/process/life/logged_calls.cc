@@ -268,6 +268,7 @@ void LoggedCalls::cancel(CallId id) {
 void LoggedCalls::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
+  takes_.on_given(id, *table_);
   if (call->has_message() && call->is_dequeue()) upgrade_point_.on_message_dequeued();
   if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
   call->forgotten = true;

@@ -132,6 +132,7 @@ class LoggedOutside final : public outside::Outside {
   void cancel(CallId id) override { calls_.cancel(id); }
   void forget(CallId id) override { calls_.forget(id); }
   void abandon(CallId id) override { calls_.abandon(id); }
+  void note_peek(CallId id) override { takes_.on_given(id, calls_.table()); }
   Result<CallId> give_back(CallId id) override { return calls_.give_back(id); }
   [[nodiscard]] bool has_room_to_abandon() const override { return calls_.has_room_to_abandon(); }
   void close(HandleId handle) override { calls_.close(handle); }

@@ -65,10 +65,20 @@ void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
     if (lets_go && held_ > 0) --held_;
   }
   if (code != PERDURE_OP_TAKE || outcome.error() != 0 || call.forgotten) return;
+  const auto found = handles_.find(call.handle);
+  if (found == handles_.end()) return;
+  // A restore that knew no better has counted this one too.
+  calls::Parting::Takes& takes = found->second;
+  takes.set_seen(std::min(takes.seen(), call.sequence - 1));
+  takes.set_acted_on(std::min(takes.acted_on(), takes.seen()));
+}
+
+void Takes::on_given(CallId id, const CallTable& table) {
+  const Call& call = *table.find(id);
+  if (!call.is_take() || !call.has_message() || !table.handles().contains(call.handle)) return;
   calls::Parting::Takes& takes = handles_[call.handle];
   takes.set_handle(call.handle.value());
-  takes.set_seen(call.sequence);
-  takes.set_acted_on(std::min(takes.acted_on(), takes.seen() - 1));
+  takes.set_seen(std::max(takes.seen(), call.sequence));
   has_fresh_ = true;
 }
 

@@ -24,6 +24,8 @@ class Takes {
   void on_change();
   void on_change_for(HandleId handle);
   void on_answered(const Call& call, const calls::Outcome& outcome);
+  /// The program has read the answer of a call that is still in the table.
+  void on_given(CallId id, const CallTable& table);
   /// The call has left the table.
   void on_claimed(CallId dequeue) { latest_claim_ = std::max(latest_claim_, dequeue); }
 
@@ -40,7 +42,7 @@ class Takes {
   std::map<HandleId, calls::Parting::Takes> handles_;
   std::uint64_t held_ = 0;
   CallId latest_claim_;
-  /// A message has been taken since the last change.
+  /// A message has been given since the last change.
   bool has_fresh_ = false;
 };
 

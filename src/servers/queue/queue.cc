@@ -111,7 +111,11 @@ class Queues final : public kit::Service {
   }
 
   void end_all_processes(Context& context) override {
-    for (const Dequeued& one : messages_->dequeued_by({}, every_call)) erase(one);
+    for (const Dequeued& one : messages_->dequeued_by({}, every_call)) {
+      messages_->erase_dequeued(one);
+      set_aside(context, {{one.process, {}}, one.queue, one.id, one.deliveries},
+                "its server was rebound, and its dequeuer may have been given it already");
+    }
     for (const Taken& taken : messages_->taken_by({})) {
       messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
       set_aside(context, taken, "its server was rebound, and its taker may have changed something");

@@ -1,0 +1,19 @@
+# A job that was fetched ahead and never read was set aside
+
+**How it showed.** A worker started its next take, paid for its current job and acknowledged it. When its queue closed, or it was paused and killed, the next job was set aside as acted on.
+Release 0.1.0 sets nothing aside.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A take counted as seen from its answer, so the next change was held against it.
+
+**Fix.** It counts from when the program collects it or peeks at it. In Python, a take whose queue has closed now fails with `EBADF`. Before, the program could still collect
+the message that the close had returned, and work on it beside the next taker. In C++ a call keeps its handle open.
+
+**Test.** `test_a_change_counts_for_a_job_that_was_fetched_ahead_only_once_it_is_read` and `test_a_job_that_has_gone_back_with_its_queue_is_not_given`.
+
+**Cost.** The node keeps one number for each handle. So an unread take is still set aside if a later one on its handle was read before the change.
+
+**Failed attempts.** The node turned such a take's outcome into `ECANCELED`. The simulator's check that a program gets the result which its server recorded failed, rightly.
+
+**Second reader.** None yet.

@@ -1,0 +1,17 @@
+# A rebind erased a dequeued message that no program was given
+
+**How it showed.** A consumer had a dequeue answered and unread when its queue's server was rebound to its own intact folder. The message was gone.
+
+**Found by.** A tester of the clients, by reading.
+
+**Cause.** The server cannot ask a stale handle which messages were claimed, and took all of them to be.
+
+**Fix.** It sets them aside, with a reason that says that they may have been given.
+
+**Test.** `test_a_rebind_keeps_a_dequeued_message_that_may_never_have_been_given`.
+
+**Cost.** After a rebind the operator also finds the latest message of each living consumer, which most likely had it. They name no taker.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
