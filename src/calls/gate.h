@@ -101,6 +101,7 @@ class Gate {
   [[nodiscard]] bool is_barred(const Rpc& rpc) const;
   void raise_bar(Rpc& rpc);
   void raise_due_bar(Lane& lane);
+  void pass_bar_toward_close(Lane& lane);
   void lift_bars();
   void wait(const Wait& wait);
   void perform(const Wait& wait);

@@ -84,6 +84,26 @@ TEST_F(OutputGate, ABarPassesFromAnAbandonedTakeToTheReturnOfItsMessage) {
   EXPECT_EQ(released().size(), 4);
 }
 
+TEST_F(OutputGate, ABarPassesFromAbandonedTakesToTheCloseThatReturnsTheirMessages) {
+  Rpc& first = admit(PERDURE_OP_TAKE_WAIT);
+  Rpc& second = admit(PERDURE_OP_TAKE);
+  gate.bar_once_out(first);
+  gate.bar_once_out(second);
+  admit(PERDURE_OP_TAKE, 0, 2);
+  Rpc& close = admit(PERDURE_OP_CLOSE, 5);
+
+  answer(first, 5);
+  clock.run_for(1s);
+  answer(second, 5);
+  clock.run_for(1s);
+  gate.on_committed(Mark{5});
+  EXPECT_THAT(released(), ElementsAre(1, 2, 4));
+
+  answer(close, 6);
+  clock.run_for(1s);
+  EXPECT_THAT(released(), ElementsAre(1, 2, 4, 3));
+}
+
 TEST_F(OutputGate, ACallBehindAWaiterBarsNothingThatMightWakeThat) {
   admit(PERDURE_OP_TAKE_WAIT);
   gate.bar_once_out(admit(PERDURE_OP_TAKE_WAIT));
