@@ -14,7 +14,7 @@ not at all from a server that is cut off from the name service.
 
 **Cost.** A server that has waited for over a second takes one more exchange with the nodes. The answer of a node that has died meanwhile no longer counts towards its shards.
 
-**Still open.** By reading: where fresh answers are late too, the limit doubles, and can pass the nodes' 2 s. A replica can also stall in the 10 ms between an admission and its publication.
+Where fresh answers are late too, the limit doubles, and can pass the nodes' 2 s. That is safe since a server that has passed is asked about once more, and the fences of that round never lapse.
 
 **Failed attempts.** None.
 

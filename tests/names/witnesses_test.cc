@@ -159,13 +159,15 @@ class Inquiries : public ::testing::Test {
   void start(std::uint64_t node, bool is_upgraded = true) {
     nodes[node].start<FakeNode>(node, plan, is_upgraded);
   }
-  void ask() {
+  void ask(bool has_passed = false) {
     Entry server;
     server.set_name(fmt::format("server-{}", asker->questions.size()));
-    asker->questions.push_back(asker->witnesses.ask(
-        server, {.on_highest = [this](const Position& highest,
-                                      auto...) { told.push_back(highest.commit()); },
-                 .on_waiting = [this](const std::string& why) { reason = why; }}));
+    asker->questions.push_back(
+        asker->witnesses.ask(server,
+                             {.on_highest = [this](const Position& highest,
+                                                   auto...) { told.push_back(highest.commit()); },
+                              .on_waiting = [this](const std::string& why) { reason = why; }},
+                             has_passed));
   }
   bool await_all() {
     return world.clock.run_until([&] { return told.size() == asker->questions.size(); }, 10s);
@@ -312,12 +314,12 @@ TEST_F(Inquiries, ACopyThatStallsBeforeItVouchesMustHaveWhatTheOriginalDidMeanwh
 TEST_F(Inquiries, AnOwnerThatHasNotAnsweredIsGivenTimeToStopReading) {
   begin();
   for (const int node : {1, 2, 3}) start(node);
-  ask();
+  ask(true);
   EXPECT_FALSE(world.clock.run_until([&] { return !told.empty(); }, read_lease));
   ASSERT_TRUE(await_all());
 
   start(0);
-  ask();
+  ask(true);
 
   EXPECT_TRUE(world.clock.run_until([&] { return told.size() == 2; }, read_lease / 2));
 }
