@@ -7,7 +7,7 @@ With `synchronous=normal` the counts were 75 and 71. With `journal_mode=memory` 
 
 **Cause.** A write on a mount returns before its answer, and a later write, `fsync` or `close` gives its error. SQLite makes no `fsync` for such a commit, takes a later write's error for that transaction's alone, and ignores `close`.
 
-**Fix.** A write waits for its answer if SQLite's lock bytes are held on its file. So does one to a `*-wal` or `*-journal`, while they are held on any file of that server.
+**Fix.** A write waits for its answer if its open file has been read as SQLite reads a header, or holds SQLite's lock bytes. So does one to a `*-wal` or `*-journal`.
 
 **Test.** `MountedWrites.SqliteConfirmsNoCommitThatWasLost`, which failed without the fix. On a running site, in seven combinations of settings, the confirmed rows are now those in the file.
 
@@ -16,4 +16,4 @@ Any other program that checks neither `fsync` nor `close` is still told late, as
 
 **Failed attempts.** None was built. Waiting only for writes that need room would still confirm a commit whose lock had been lost. Waiting for every lock holder's writes would slow any command under `flock`.
 
-**Second reader.** None yet.
+**Second reader.** At first only the lock told. That missed a second connection of one process, and a database that is opened with no locks. The test now has the latter, and failed without the mend.

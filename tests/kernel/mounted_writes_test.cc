@@ -124,19 +124,20 @@ TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
 }
 
 TEST(MountedWrites, SqliteConfirmsNoCommitThatWasLost) {
-  for (const char* mode : {"wal", "memory"}) {
-    SCOPED_TRACE(mode);
+  for (const auto& [mode, options] :
+       {std::pair("wal", ""), {"memory", ""}, {"wal", "vfs=unix-none"}, {"memory", "nolock=1"}}) {
+    SCOPED_TRACE(fmt::format("{} {}", mode, options));
     Process run({"/usr/bin/python3", "-Suc",
                  fmt::format(R"(
 import _sqlite3 as sqlite, time
-books = sqlite.connect("books", isolation_level=None)
+books = sqlite.connect("file:books?{}", uri=True, isolation_level=None)
 for setting in "locking_mode = exclusive", "synchronous = off", "journal_mode = {}":
     books.execute("pragma " + setting).fetchall()
 books.execute("create table sales as select 0"); time.sleep(1)
 try: books.execute("insert into sales select 5"); print("sold")
 except sqlite.Error as error: print(error)
 )",
-                             mode)});
+                             options, mode)});
     run.lets_time_pass = false;
     ASSERT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
 

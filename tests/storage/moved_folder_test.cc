@@ -72,6 +72,8 @@ TEST_P(MovedFolder, AHolderCannotReplaceWhatWasWrittenMeanwhile) {
   wait_for_file_clock();
   restart();
   restart();
+  stop();
+  restart();
 
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/theirs"}), EIO);
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/ours"}), 0);

@@ -25,7 +25,7 @@ class MountedFile final : public NamedFile {
   [[nodiscard]] HandleId handle() const { return handle_; }
   /// The path by which its server knows it, wherever it is.
   [[nodiscard]] std::string own_path() const { return fmt::format("/@{}", object_); }
-  /// Whether it is a database that SQLite has locked, or such a one's log or journal.
+  /// Whether it may be a database of SQLite, or its log or journal.
   [[nodiscard]] bool is_sqlites() const;
 
   [[nodiscard]] bool anchors_paths() const override { return true; }
@@ -75,6 +75,7 @@ class MountedFile final : public NamedFile {
   std::optional<SavedNamedFile::Mounted::Refused> refused_;
   /// From its first flock(2) on.
   std::optional<LockOwner> lock_owner_;
+  bool is_database_ = false;
 };
 
 }  // namespace perdure::files

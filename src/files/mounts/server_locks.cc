@@ -52,9 +52,9 @@ bool ServerLocks::holds_sqlites(HandleId handle) const {
   });
 }
 
-bool ServerLocks::has_sqlites(std::optional<HandleId> handle) const {
+bool ServerLocks::has_sqlites(HandleId handle) const {
   return std::ranges::any_of(owners_, [&](const auto& one) {
-    return (!handle || one.second.handle == *handle) && are_sqlites(one.second.held);
+    return one.second.handle == handle && are_sqlites(one.second.held);
   });
 }
 

@@ -38,8 +38,8 @@ class ServerLocks {
   /// Whether this handle, or the calling thread, has locked any of the bytes that SQLite's file
   /// format sets aside for that.
   [[nodiscard]] bool holds_sqlites(HandleId handle) const;
-  /// The same for this handle alone or, with none, for any.
-  [[nodiscard]] bool has_sqlites(std::optional<HandleId> handle) const;
+  /// The same for this handle alone.
+  [[nodiscard]] bool has_sqlites(HandleId handle) const;
 
   /// Locks or unlocks, after all earlier writes. EAGAIN on a conflict, unless it waits.
   Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);
