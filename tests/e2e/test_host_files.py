@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import socket
 import time
 
 import pytest
@@ -50,6 +51,26 @@ def test_a_program_cannot_use_up_its_nodes_descriptors(cramped, host_folder):
         count, error, told = open_all(cramped, host_folder, "keeps")
 
     assert 32 < count <= 128 and error == "ENFILE" and "limit on open files" in told
+
+
+SOCKETS = """
+import errno, socket, sys
+held = []
+try:
+    while True:
+        held.append(socket.socket(type=socket.SOCK_DGRAM))
+        held[-1].sendto(b"x", ("127.0.0.1", int(sys.argv[1])))
+except OSError as error:
+    print(len(held) - 1, errno.errorcode[error.errno])
+"""
+
+
+def test_sockets_get_a_quarter_of_a_nodes_descriptors(cramped):
+    with socket.socket(type=socket.SOCK_DGRAM) as sink:
+        sink.bind(("127.0.0.1", 0))
+        done = cramped.run("run", "--", "/usr/bin/python3", "-c", SOCKETS, sink.getsockname()[1])
+
+    assert done.stdout == "128 ENOBUFS\n"
 
 
 def test_a_program_that_closes_them_may_read_more_than_its_node_has_descriptors(cramped,

@@ -104,6 +104,14 @@ void LocalReader::look(CallId id, const std::shared_ptr<const calls::Request>& r
         return look_at_host(request->operation(), viewer, pins, bytes_max);
       },
       lifetime_.guard([this, id, request, has_shed](HostAnswer found) {
+        // The node's own shortage says nothing of the file, and the program would keep that answer.
+        if (found.outcome.error() == EMFILE || found.outcome.error() == ENFILE) {
+          retries_[id] = facilities_.loop.after(read_again_after, [this, id, request, has_shed] {
+            look(id, request, has_shed);
+            retries_.erase(id);
+          });
+          return;
+        }
         if (!found.size || (found.pin && files_.contains(found.pin->id))) {
           return events_.answer(id, found.outcome, found.pin);
         }

@@ -1,7 +1,9 @@
 #include "process/life/socket_table.h"
 
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 
 #include "calls/protocol.h"
@@ -12,6 +14,13 @@ namespace {
 
 /// A process does not end before its bytes have left, so a peer that reads nothing gets this long.
 constexpr Duration linger_max = 60s;
+
+/// Pins may take half of the node's descriptors, and it needs some for itself.
+std::size_t node_share() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<std::size_t>(limit.rlim_cur / 4, node_sockets_max);
+}
 
 bool opens(const calls::Operation& operation) {
   return operation.code() == outside::network_connect ||
@@ -30,7 +39,7 @@ void SocketTable::start(CallId id, std::shared_ptr<const calls::Request> request
 }
 
 Result<> SocketTable::add_line(CallId opening) {
-  if (lines_.size() >= process_sockets_max || facilities_.sockets >= node_sockets_max) {
+  if (lines_.size() >= process_sockets_max || facilities_.sockets >= node_share()) {
     return fail(ENOBUFS);
   }
   if (!epoll_) {
