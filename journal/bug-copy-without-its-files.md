@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester saw such a copy refused twice in a row, and start once `files/` was there. `server rebind` accepted its loss, and a copy whose `files/` was empty started.

@@ -17,4 +17,5 @@ any host file that changed during the outage, whether or not the lock guards it,
 
 **Failed attempts.** Refusing all such locks stopped the readers of a host's SQLite file. Refusing every file that changed after the lock, without holding it, was not built: a reader of a busy database could never open its log.
 
-**Second reader.** None yet.
+**Second reader.** A tester saw the lock end at an unlock, a close, an exit and a kill. A sleeping holder had it again after a crash and after `down` and `up`. Readers of a busy SQLite file of the host, with a journal and
+with a log, read nothing torn through four crashes each. But a sleeping holder was refused a file that had changed 5 s before a clean stop, while the lock was held. And a `pause` let a writer in, whose swap of a link went unnoticed.

@@ -20,3 +20,4 @@ After a `cp -r` a holder must read it before it may overwrite it, and a `cp -p` 
 **Second reader.** The finder's scripts passed, as did 146 random operations under load, mostly moves. But in a copied root only times counted at first. So a `mv` by the host was missed, as was a write in the second of the stop
 under `tar`, and a `cp -r` failed an innocent holder. The clean stop's notes now decide, which `MovedFolder.AfterACleanStopAHoldersFilesAreKnownByTheirBytes` tests.
 Another found that after a crash and a move, the notes of a later clean stop vouched for the host's file. They now leave out all that a holder has missed. The first test has that stop, and failed without the mend.
+That tester's script then passed. Holders that nobody disturbed carried on through moves by `cp -a` and `tar`, also from a folder that 0.1.0 had crashed in. After a kill and a `cp -r`, most of them got `EIO`.

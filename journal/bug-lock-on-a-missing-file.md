@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester had holders remove, rename, replace and hard-link their own lock files and folders. All carried on through kills, stops and moves by `cp -a` and `tar`.
+A holder lost its lease when the host had removed its lock file seconds before a clean stop. So did one whose folder the host had renamed, and renamed back just before a kill. Both had carried on before the fix.

@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester ran the finder's script again, and it passed. Programs that had rotated an open log or renamed their working folder kept their own files through moves, after a stop and after a kill.
+A rename by the host on a full disk did not stop the server.

@@ -15,4 +15,5 @@
 **Failed attempts.** Taking the note's time later: in 61,287 reservations on a busy machine, writing the note never made the file's time 5 ms late, so that would mend nothing.
 Dropped on paper: a second note after the call. A kill takes effect as the call returns, so it would pass the script and no real kill.
 
-**Second reader.** None yet.
+**Second reader.** A tester killed the server 61 times under a holder that grew a file to 176 MB. No write failed, and the file was right. The kills were not aimed at a reservation.
+In a second run the host wrote one byte in place just after the last kill, and the holder got `EIO`.

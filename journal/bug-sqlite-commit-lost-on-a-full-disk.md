@@ -17,3 +17,4 @@ Any other program that checks neither `fsync` nor `close` is still told late, as
 **Failed attempts.** None was built. Waiting only for writes that need room would still confirm a commit whose lock had been lost. Waiting for every lock holder's writes would slow any command under `flock`.
 
 **Second reader.** At first only the lock told. That missed a second connection of one process, and a database that is opened with no locks. The test now has the latter, and failed without the mend.
+The tester's script then passed in both forms. Open transactions, with a journal and with a log, committed after kills, stops and moves of the server.

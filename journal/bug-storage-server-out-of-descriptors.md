@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Under a limit of 1,024, a tester's program wrote to 600 open files, locked 150 and removed 300. No call failed, and each file read back right.

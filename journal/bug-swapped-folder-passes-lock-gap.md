@@ -18,4 +18,5 @@ The old rule stays for a folder that is not recorded. There a holder has opened 
 **Failed attempts.** None was built. Dropping the old rule altogether would let a holder overwrite unread files in a swapped folder, which an existing test forbids.
 Taking every unrecorded folder with a time in the gap for swapped would refuse a holder wherever the host had only added a file.
 
-**Second reader.** None yet.
+**Second reader.** A tester swapped a folder, an inner folder and a link, after a kill and after a clean stop. Each holder was refused, also after two more restarts, and a `cp -a` into its folder failed none.
+Holders that had renamed, removed or relinked their own folders carried on. But a move in the same gap hid a swapped link, and after a kill a swapped folder too.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** On a site of `nobody`, a tester touched root's writable file, folder, link and locked file. A read-only file gave `EACCES`, and `touch -m` and `touch -d` gave `EPERM`. The holder carried on after a kill of the server.
