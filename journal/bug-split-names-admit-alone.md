@@ -8,14 +8,17 @@ In one case the original woke after the fence had lapsed. In another it was rest
 **Cause.** The replica never told the nodes its verdict, so silence stood for a refusal. And a fence named an incarnation, which two folders can share.
 
 **Fix.** The replica asks the nodes a second time before it admits a server, and that marks their fences for good, with the start's nonce. A node that knows of another
-such start says so, and the server is refused.
+such start says so, and the server is refused. If nodes that meet have marked different starts, they fence both until the server restarts.
 
 **Test.** `NorIfEveryNodeFollowsThatReplica` and `TheOriginalCannotTakeTheIncarnationOfItsCopy`, which failed before. Both of the tester's sites now pay once.
+The last rule has `IfTwoHalvesAdmitAFolderEachNeitherIsWrittenToUntilOneRestarts`, which failed without it.
 
 **Cost.** A server's restart waits for a second round and a second small sync. Not measured. A copy that passes and then dies leaves the original fenced until that is restarted.
-Two answers of a shard's four are enough, so by reading, two halves of a site that share no node may still admit a folder each. The models have neither rule.
+Two folders that start at the same moment may both be refused or fenced. In the simulator, when the halves met again before their owners had resigned, a node that had
+heard from one folder condemned the other at its restart. The models have none of these rules.
 
-**Failed attempts.** None. Rejected: to mark a fence when the copy is first used, which leaves an unused copy admitted beside an original that goes on.
+**Failed attempts.** At first each node kept the first nonce that it heard of. Two halves of a real site then admitted a folder each, and paid twice once their nodes had met.
+Rejected: to mark a fence when the copy is first used, which leaves an unused copy admitted beside an original that goes on.
 To treat a rival as proof of an old copy would condemn both of two folders that start together.
 
 **Second reader.** Ran both cases again on real processes, and each paid once. Ten starts of two folders together each left one serving. Restarts, rebinds, wipes and an upgrade from 0.1.0

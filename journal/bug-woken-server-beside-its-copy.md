@@ -27,7 +27,6 @@ server that has restarted at the start of a session. After a copy is refused, ow
 
 - If only two members have the fence, one of them loses its disk and the other stays away, the rest do not know of it. To ask for a third would hold back
   every server that restarts while two nodes of a shard are down.
-- A fence lapses after 3 s unless some node that has it hears of the admission, since a refused copy must not stop the original for good.
 
 **Failed attempts.**
 

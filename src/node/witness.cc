@@ -84,7 +84,9 @@ void Witness::beat(Caller& caller) {
 void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
   store::wire::FenceList list;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
-    *list.add_fences() = fence_for(server);
+    store::wire::Fence& fence = *list.add_fences() = fence_for(server);
+    // It is about to be refused, and must not stop the start that came first.
+    if (store_.fences()->has_rival(fence)) fence.clear_admitted();
   }
   store_.fences()->raise(list);
   store_.fences()->when_kept(caller.lifetime.guard(

@@ -45,6 +45,17 @@ Result<> replace_list(io::Disk& disk, std::uint64_t number, const std::string& b
   return {};
 }
 
+/// Nodes that were cut off from each other have each let a folder have this incarnation.
+void fence_both(wire::Fence& fence) {
+  spdlog::error(
+      "two folders of {} have started. It gets no calls until both are stopped, and one is started "
+      "again",
+      fence.name());
+  fence.set_admitted(fence.admitted() + 1);
+  fence.set_incarnation(std::max(fence.incarnation(), fence.admitted()));
+  fence.set_nonce(0);
+}
+
 }  // namespace
 
 Fences::Fences(io::Loop& loop, io::Disk& disk, std::span<const std::string> files, DiskRoom& room,
@@ -82,13 +93,16 @@ void Fences::merge(const wire::FenceList& list, bool renews) {
   const Instant now = loop_.now();
   const std::uint64_t version = version_;
   wire::FenceList news;
-  for (const wire::Fence& fence : list.fences()) {
+  for (wire::Fence fence : list.fences()) {
     Known& known = known_[{fence.name(), fence.volume()}];
-    const bool is_new =
-        fence.incarnation() > known.incarnation || fence.admitted() > known.admitted;
+    const bool names_a_start =
+        fence.admitted() > 0 && fence.admitted() == known.admitted && fence.nonce() != 0;
+    if (names_a_start && known.nonce != 0 && known.nonce != fence.nonce()) fence_both(fence);
+    const bool is_later = fence.admitted() > known.admitted || (names_a_start && known.nonce == 0);
+    const bool is_new = is_later || fence.incarnation() > known.incarnation;
     if (is_new) {
       known.incarnation = std::max(known.incarnation, fence.incarnation());
-      if (fence.admitted() > known.admitted) known.nonce = fence.nonce();
+      if (is_later) known.nonce = fence.nonce();
       known.admitted = std::max(known.admitted, fence.admitted());
       ++version_;
     }

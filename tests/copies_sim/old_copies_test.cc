@@ -333,6 +333,44 @@ TEST_F(ReplacedServer, TheOriginalCannotTakeTheIncarnationOfItsCopy) {
   EXPECT_FALSE(site.fate.is_admitted);
 }
 
+TEST_F(ReplacedServer, IfTwoHalvesAdmitAFolderEachNeitherIsWrittenToUntilOneRestarts) {
+  site.stop_ledger();
+  const auto part_from_the_far_half = [&](const sim::Machine& near) {
+    for (const sim::Machine* far : {&site.names[1], &site.ledger}) part(near, *far);
+  };
+  const auto part_all_but_nodes = [&] {
+    for (const sim::Machine* near : {&site.names[0], &site.twin, &site.nodes[0], &site.nodes[2]}) {
+      part_from_the_far_half(*near);
+    }
+    for (const std::size_t far : {1, 3, 4}) part(site.names[0], site.nodes[far]);
+  };
+  site.start_twin();
+  site.start_ledger();
+  site.world.fabric.heal();
+  part_all_but_nodes();
+  for (const std::size_t near : {0, 2}) {
+    for (const std::size_t far : {1, 3, 4}) part(site.nodes[near], site.nodes[far]);
+  }
+  ASSERT_TRUE(site.world.clock.run_until(
+      [&] { return site.fate.is_admitted && site.twin_fate.is_admitted; }, 30s))
+      << site.fate.waits_for << site.twin_fate.waits_for;
+  site.world.clock.run_for(5s);
+  const std::size_t before = site.load.exposed.size();
+
+  site.world.fabric.heal();
+  part_all_but_nodes();
+  site.load.shards = shard_count;
+  site.world.clock.run_for(10s);
+  EXPECT_EQ(site.load.exposed.size(), before);
+
+  site.names[0].cut_power();
+  site.twin.cut_power();
+  site.stop_ledger();
+  site.world.fabric.heal();
+  site.start_ledger();
+  EXPECT_TRUE(site.await_exposed(5)) << site.fate.failure.value_or(Error{}).message;
+}
+
 TEST_F(ReplacedServer, ALateReplyThatOnlyADeposedOwnerGotDoesNotCondemnTheCopy) {
   site.load.shards = 1;
   site.world.fabric.delay(site.nodes[0].host(), site.ledger.host(), 300ms);
