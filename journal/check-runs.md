@@ -17,6 +17,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 9 | `6d211a6` | 760893 | 600, all | 105 to 240 | 806,368 | 105 | 1,682 | 315 | 69, 1, 0 | 1 |
 | 10 | `7db4d89` | 164325 | 600, all | 122 to 227 | 780,755 | 101 | 1,629 | 315 | 69, 1, 0 | 1, and one site's final data could not be read |
 | 11 | `b4be863` | 29402 | 600, all | about 125 | 952,889 | 114 | 1,965 | 354 | 69, 1, 0 | 1 |
+| 12 | `4fa631b` | 841486 | 600, all | 103 to 252 | 814,004 | 101 | 1,645 | 321 | 69, 1, 0 | 1 |
 
 ## What broke
 
@@ -43,6 +44,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, but it is still open |
 | `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](bug-check-disk-confirms-a-lost-write.md) |
 | `slow-disk` | 11 | One process that dirties 16 MiB had a checkpoint 31 s old | As in run 2 |
+| `refusals` | 12 | The `rename` of a new folder gave `ENOSPC`, 63 s after the disk had room again. The calls around it succeeded | **New.** A failed write is remembered by inode number, even after its file is gone. A script shows it if a write to an unlinked file fails, and a later folder gets that number: each `rename` of it fails. The record has no inode numbers, so we infer that this was the cause |
 
 ## The cases of 0.1.0's bugs
 
@@ -50,6 +52,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 |---|---|---|
 | `6d211a6` | 181 of 183 | `ledger-entries-memory.sh` gave 2: its program could not import the library from a prefix in `/var/tmp`. It passed with the same build elsewhere. `timeout-behind-other-nodes.py` gave 2 twice: it waits 100 s for work that takes about 101 s, on `e9d58e8` too. A copy that waits longer passed on both |
 | `7db4d89` | 182 of 183 | `orphan-stubs.sh` gave 1 with a traceback of its own, when it signalled a child that had ended. It then passed 3 times of 3 |
+| `4fa631b` | 183 of 183 | None. They ran beside run 12, with the two adapted copies in `tests/check/cases` in place of their originals |
 
 ## How the check was adapted
 
