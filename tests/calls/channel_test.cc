@@ -31,14 +31,24 @@ class BusyServer : public ::testing::Test, private io::Network {
       reply = server.loop.after(1ms, [this] {
         ToClient message;
         message.set_worked(server.worked);
+        if (server.answers_another) message.add_answers()->set_ticket(99);
         events.on_message(message.SerializeAsString());
+        if (server.is_full) refusal = server.loop.after(1ms, [this] { refuse(); });
       });
+    }
+    void refuse() {
+      ToClient message;
+      message.set_refusal("the disk is full");
+      ++server.refusals;
+      // The channel drops this link.
+      std::exchange(events, {}).on_message(message.SerializeAsString());
     }
     [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
 
     BusyServer& server;
     Events events;
     Hold reply;
+    Hold refusal;
   };
 
   std::unique_ptr<io::Link> dial(const io::Address&, std::string_view) override {
@@ -51,6 +61,9 @@ class BusyServer : public ::testing::Test, private io::Network {
   sim::Latency latency;
   sim::Loop loop{clock, chance, latency};
   std::uint64_t worked = 0;
+  bool is_full = false;
+  bool answers_another = false;
+  int refusals = 0;
   Channel channel{loop, *this, "server", [] { return true; }};
   Caller caller;
   testing::NotingSender sender;
@@ -68,6 +81,17 @@ TEST_F(BusyServer, ACallQueuesOnlyWhileItsServerGetsThroughThoseOfOtherNodes) {
   clock.run_for(10s);
 
   EXPECT_GE(clock.now() - channel.served_at(), 9s);
+}
+
+TEST_F(BusyServer, AFullOneIsDialledSeldomUnlessItAnswersOtherCalls) {
+  is_full = true;
+  clock.run_for(10s);
+  EXPECT_LT(std::exchange(refusals, 0), 20);
+
+  answers_another = true;
+  clock.run_for(3s);
+
+  EXPECT_GT(refusals, 20);
 }
 
 }  // namespace
