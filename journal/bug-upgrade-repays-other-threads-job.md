@@ -17,3 +17,8 @@ another thread is still that first thread's to vouch for. Messages that were tak
 
 **Second reader.** A tester upgraded eight kinds of worker four times each, with threads, children and executors, before and after a crash. Each of 960 jobs was paid once.
 But a job whose `ack` had been refused no longer counted as held, and was paid again. And a job that a dead child had taken on an inherited handle barred every upgrade.
+A thread's ack was refused under a lease that had lapsed, and its job was paid again. A message now counts as held until the program has been told
+that the server let go of it, and the test has such a refusal.
+
+**Still open.** A job that a child or thread had taken before it ended bars every point until somebody acknowledges or releases it, or its queue is closed (`tests/known_issues/dead-holder-bars-upgrades.py`).
+To forget it would repeat a payment that its taker had made. It should be set aside, but a farewell cannot yet tell the server so of one message.

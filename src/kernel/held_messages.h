@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdint>
 #include <map>
 
@@ -15,12 +16,17 @@ class HeldMessages {
   void on_taken(HandleId handle, std::int64_t message, int thread) {
     holders_.emplace(message, Holder{handle, thread});
   }
-  /// Another handle than the taker's may release it, and two servers may use one ID.
-  void on_let_go(HandleId handle, std::int64_t message) {
+  /// At the result of an ack or the like. Another handle than the taker's may release it, and two
+  /// servers may use one ID.
+  void on_let_go(HandleId handle, std::int64_t message, int error) {
     const auto [first, last] = holders_.equal_range(message);
     const auto own =
         std::find_if(first, last, [&](const auto& held) { return held.second.handle == handle; });
-    if (first != last) holders_.erase(own != last ? own : first);
+    if (own != last) {
+      if (error == 0 || error == ENOENT || error == ESTALE) holders_.erase(own);
+    } else if (first != last && error == 0) {
+      holders_.erase(first);
+    }
   }
   void on_closed(HandleId handle) {
     std::erase_if(holders_, [&](const auto& held) { return held.second.handle == handle; });

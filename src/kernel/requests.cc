@@ -146,6 +146,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_timing(request.timing);
     entry.set_awaited(request.awaited);
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
+    if (request.lets_go_of) entry.set_lets_go_of(*request.lets_go_of);
     entry.set_is_take(request.is_take);
     entry.set_is_waiting_take(request.is_waiting_take);
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
@@ -160,6 +161,7 @@ void Requests::restore(const SavedKernel& saved) {
     request = {entry.owner(), HandleId{entry.handle()}, Duration{entry.timeout_ns()},
                entry.timing(), entry.awaited()};
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
+    if (entry.has_lets_go_of()) request.lets_go_of = entry.lets_go_of();
     request.is_take = entry.is_take();
     request.is_waiting_take = entry.is_waiting_take();
     request.is_waiting_dequeue = entry.is_waiting_dequeue();

@@ -28,6 +28,8 @@ struct Request {
   bool awaited = false;
   /// A journal write's result.
   std::optional<std::uint64_t> journal_end;
+  /// The message of an ack, a release or a set-aside.
+  std::optional<std::int64_t> lets_go_of;
   bool is_take = false;
   bool is_waiting_take = false;
   bool is_waiting_dequeue = false;

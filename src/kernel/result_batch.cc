@@ -98,6 +98,8 @@ Result<> ResultBatch::deliver(Address results) {
     if (request.is_take && result.error == 0 && result.number_count > 0) {
       requests.held().on_taken(request.handle, result.numbers[0], call_.thread().id);
     }
+    if (request.lets_go_of)
+      requests.held().on_let_go(request.handle, *request.lets_go_of, result.error);
     requests.on_reported(id);
   }
   return {};

@@ -50,13 +50,12 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   const CallId id = TRY(call.outside().call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;
-  if (lets_go && request.number_count > 0)
-    requests.held().on_let_go(handle->id(), request.numbers[0]);
   requests.add(
       id,
       {.owner = call.process().id,
        .handle = handle->id(),
        .timeout = std::max(Duration{request.timeout_ns}, 0ns),
+       .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
        .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
        .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT && !call.is_old_emulation(),
        .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT && !call.is_old_emulation()});

@@ -147,7 +147,10 @@ def test_a_point_does_not_count_while_another_thread_holds_a_job(lone, letting_g
     start(lone, f"""
 import threading
 def work():
-    print("taken", (job := jobs.take()).id)
+    job, lease = jobs.take(), perdure.Lease.acquire(jobs.handle, "turn", 60)
+    lease.release()
+    try: jobs.under(lease).handle.call(perdure._library.Op.ACK, [job.id])
+    except perdure.CallError: print("taken", job.id)
     while not os.path.exists("/d/done"): time.sleep(0.05)
     {letting_go}
 jobs = perdure.Queue.open("queue-0", "jobs")
