@@ -13,6 +13,6 @@ and was told 363 times that "the new program failed: its first process had ended
 
 **Cost.** None.
 
-**Second reader.** A late `exit 3` was told in the same words with and without a child that outlived it. Two differences remain, and all begin as the audit expects.
-A late `SIGSEGV` gives "status 139", and adds "(SIGSEGV)" only with no such child. An `exit 3` before any change, with such a child, gives
-"exited with status 137 (its first process had ended with status 3), so the old one carries on".
+**Second reader.** A late `exit 3` was told in the same words with and without a child that outlived it. There were two differences, and all begin as the audit expects.
+A late `SIGSEGV` gives "status 139", and adds "(SIGSEGV)" only with no such child. An `exit 3` before any change, with such a child, gave
+"exited with status 137 (its first process had ended with status 3), so the old one carries on". That now says status 3 (`test_a_program_fails_its_watch_though_a_helper`).

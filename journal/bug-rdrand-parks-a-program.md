@@ -8,7 +8,7 @@
 never learns that it ran, or what it gave.
 
 **Still open.** Once the program has shown output that depends on such a number, nothing can repair it: the number is in no log, and what was shown cannot be taken back.
-So a fix must act before the instruction runs. These ways were weighed, and none was built:
+So a fix must act before the instruction runs. These ways were weighed:
 
 | Way | Why not |
 |---|---|
@@ -21,6 +21,8 @@ Only the last covers every program, and a user can choose it.
 
 **Test.** `tests/known_issues/rdrand-parks-a-program.py`.
 
-**Failed attempts.** None was made.
+**Failed attempts.** The first and third ways were tried as far as their scan, outside the node. In the code of Debian's libc, Python, GnuTLS, libgcrypt, libcrypto and libstdc++, a search for the bytes of `rdrand` and `rdseed` found
+nine places, all in the last three, and a disassembler found as many in each. So files can be scanned, but a scan flags every program that loads libstdc++, whether or not it runs those. A program that copied
+the instruction into fresh memory and called it was parked like the other, and neither way sees that code. No scan can therefore close the gap. Only a virtual machine can make the instruction itself trap.
 
 **Second reader.** None.

@@ -13,6 +13,10 @@
 **Cost.** After such a take the old program cannot carry on. A process from release 0.1.0 is assumed to hold messages. A message that a queue hands to a waiting `take`
 at the very moment of the upgrade is not counted, and returns at the new program's first change or at the end of its watch.
 
+**Still open.** That moment lasts for as long as the queue's server stalls, and the jobs are then done out of order (`tests/known_issues/upgrade-reorders-a-waiting-take.sh`). To count every waiting take as holding a message
+would keep any idle worker's failed upgrade from being undone. A cancel would show to the old program if it carried on. So the new program's first take would have to ask the queue whether the old one
+holds a message, and no call of a node can ask that. This was not built.
+
 **Second reader.** The order of jobs held through crashes before and in the watch, and when the new program took a job and failed.
 A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.
 Another ran that case again on the mended build, and the worker did its job.

@@ -13,6 +13,8 @@ using process::Upgrade;
 /// For a program to act on an answer that came after the end of its watch.
 constexpr Duration extension_min = 500ms;
 
+constexpr std::string_view early_end = "its first process had ended with status ";
+
 int early_status_of(const Process& process) {
   return process.live() != nullptr ? process.live()->early_status() : 0;
 }
@@ -21,7 +23,7 @@ int early_status_of(const Process& process) {
 std::string reason_for_failure(const Process& process) {
   const int status = early_status_of(process);
   return status == 0 ? process.history().standing().reason()
-                     : fmt::format("its first process had ended with status {}", status);
+                     : fmt::format("{}{}", early_end, status);
 }
 
 std::string failure_of(const Process& process) {
@@ -29,6 +31,10 @@ std::string failure_of(const Process& process) {
   const std::string& reason = standing.reason();
   if (const int status = early_status_of(process); status != 0) {
     return fmt::format("the new program exited with status {}", status);
+  }
+  // Its own status is that of the kill which ended its children.
+  if (reason.starts_with(early_end)) {
+    return "the new program exited with status " + reason.substr(early_end.size());
   }
   if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
   return fmt::format("the new program exited with status {}{}", standing.exit_status(),

@@ -210,7 +210,7 @@ def test_a_take_is_no_change_if_the_old_program_holds_no_job(lone):
 def test_a_program_fails_its_watch_though_a_helper_outlives_it(lone, options):
     start(lone, IDLE, *options)
     refusal = lone.refusal("upgrade", "p", "--watch", 3600, "--", "sh", "-c", "sleep 1d & exit 3")
-    assert "status 3" in refusal and "so the old one carries on" in refusal
+    assert "the new program exited with status 3, so the old one carries on" in refusal
 
 
 def test_a_late_failure_is_told_in_the_same_words_while_the_job_has_yet_to_end(lone):
