@@ -1,28 +1,38 @@
-# Large checkpoints grow too old on a slow disk
-
-**Still open, but rarer.** With the changes below, three of four turns of the check's `slow_disks` kept the promise, with 25 to 27 s. The fourth had 36 s, for no known cause.
-`tests/known_issues/large-checkpoints-starve.sh` runs three turns, and so may pass by luck.
+# Large checkpoints grew too old on a slow disk
 
 **How it showed.** With each node's disk held to 16 MiB/s, five processes that keep dirtying 16 MiB had checkpoints up to 41 s old, where
 the outside check allows 30 s. Calls went on, and nothing was lost.
 
 **Found by.** The outside check, on 0.1.0 and in each run since.
 
-**Cause.** A checkpoint's age reaches twice the time from its copy to its commit, which must therefore stay below 15 s. Each batch and checkpoint of one run was logged.
-Of about 570 MiB that the busiest disks wrote in 41 s, 260 were urgent, 125 small checkpoints and 190 bulk. That is over 16 s for a round of all five, even if it is shared evenly.
-It was not: they took 9 to 29 s. Bulk comes in blobs of 4 MiB, and a node's window was smaller than one. So a node had one or two under way by chance, and its checkpoints
-shared those.
+**Cause.** A checkpoint's age reaches twice the time from its copy to its commit, which must therefore stay below 15 s. Each batch and checkpoint was logged, and three things lengthened that time:
 
-**Fix.** Each shard has one blob of bulk under way, and more if they fit the window or have waited long. Bulk has twenty parts of the disk where it had three.
+- Of the 590 MiB that the busiest disk wrote in 41 s, 200 to 260 were urgent. A program with `--parallel` needs a checkpoint for each output, and takes the next as soon as one is stored.
+  About ten small ones thus took whatever they could get, ahead of all else.
+- A batch that held up the log was followed by as long a rest, so bulk could never get over half of the disk.
+- Bulk comes in blobs of 4 MiB, and a node's window was smaller than one. Its checkpoints shared one or two, and later those of a shard shared one.
 
-**Test.** Three of `BulkPuts` fail under the old rule, and `OneThatHasWaitedLongHasMore` fails without the allowance for waiting. The check's `slow_disks` was broken in both turns without the changes, with ages of 38 and 40 s. All turns ran on a busy machine.
+**Fix.** While bulk crowds a slow disk, a process rests between requested checkpoints, and the disk's rests are shorter. Each checkpoint has one blob of bulk under way.
+Bulk has twenty parts of what is not urgent, where it had three. See `docs/design/overload.md`.
 
-**Cost.** Small checkpoints get three parts in 23 while bulk waits, where they had half. Their greatest age was 16 to 17 s, against 14 to 15 s.
-A node may have 16 MiB of bulk under way on a slow disk.
+**Test.** The check's `slow_disks`. Without the first two changes and with one blob for each shard, six turns gave greatest ages of 27 to 33 s. With all, eight turns gave 18 to 28 s, and seven of those 24 s at most. All ran on a busy machine.
+`BulkPuts`, `WritePace.RestsLess` and `SlowDisk.IsCrowdedByBulk` pin the rules, and were not run against the old ones. Only the check covers the rest between requested checkpoints.
 
-**Failed attempts.** Three or four times the part for bulk, alone, left the promise broken, and with a window of 16 MiB for each node the age was 34 s. With one blob for each
-shard, nine parts gave 29 s, and twenty gave 27, 25 and 33 s. A larger floor for blobs that are not urgent gained nothing. Not tried: in the turns that failed, some
-processes stored a checkpoint in 8 s and began the next at once, where they could have waited for the others.
+**Cost.** On such a disk, an output or call of a parallel program can take up to 1 s longer, and so can a `checkpoint` that follows another. Other calls meet the delay of a batch more often, which was not measured.
+A node may have 16 MiB of bulk under way. More large processes, or a slower disk, still stretch the age without bound.
 
-**Second reader.** Ran three processes of 40 MiB and three small ones on four nodes, through three kills and three freezes. Every `checkpoint` succeeded, no output was lost, and none ended over 4 s old.
-A slow disk was not tried.
+**Failed attempts.** The greatest age in each turn, in seconds:
+
+| Attempt | Ages |
+|---|---|
+| Three or four times the part for bulk, and a window of 16 MiB for each node | 34 |
+| One blob for each shard, and twenty parts | 27, 25, 33 |
+| One blob for each checkpoint, alone | 28, 31, 29, 34, 32 |
+| That, and rests a quarter as long. The disk was already full, and urgent blobs kept their share | 27, 27, 27, 33 |
+| A large checkpoint puts off its copy while its node's disk writes other bulk, for four times its own length. Nodes with an idler disk did not wait | 31, 38, 37, 33 |
+| The same for up to 10 s, with one blob for each checkpoint. Those that fall due as the disk slows still run together | 23 to 31, in ten turns |
+
+Added to the fix, that last one gave 19 to 20 s, which did not seem worth another mechanism.
+
+**Second reader.** Of the earlier changes to the window and the parts: ran three processes of 40 MiB and three small ones on four nodes, through three kills and three freezes. Every `checkpoint` succeeded, no output was lost,
+and none ended over 4 s old. None has read the rests.

@@ -63,6 +63,9 @@ class NodeStore final : public Store {
     blobs_.puts(Urgency::background).set_delay(delay);
   }
   [[nodiscard]] bool is_saturated() const override { return blobs_.is_saturated(); }
+  [[nodiscard]] bool is_crowded_by_bulk() const override {
+    return blobs_.local().bulk_load().is_crowding();
+  }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;

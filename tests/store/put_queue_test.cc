@@ -16,14 +16,15 @@ constexpr std::size_t blob_bytes = 4 << 20;
 struct Owner {
   explicit Owner(sim::Machine& machine) : queue(machine.loop(), Urgency::bulk, [] {}) {}
 
-  void add_checkpoint(std::uint64_t shard) {
-    const auto start = [this, shard](Task done) {
-      begun.push_back(shard);
+  /// All are of one shard.
+  void add_checkpoint(std::uint64_t process) {
+    const auto start = [this, process](Task done) {
+      begun.push_back(process);
       under_way.push_back(std::move(done));
       return Hold();
     };
     for (int i = 0; i < 5; ++i)
-      holds.push_back(queue.add(ShardId{shard}, blob_bytes, start, [] {}));
+      holds.push_back(queue.add(ShardId{}, ProcessId{process}, blob_bytes, start, [] {}));
     queue.step();
   }
   void finish_one() {
@@ -71,7 +72,7 @@ TEST_F(BulkPuts, OnAQuickOneItSoonHasMore) {
 }
 
 TEST_F(BulkPuts, ManyCheckpointsStayWithinWhatCanBePushed) {
-  for (std::uint64_t shard = 0; shard < 8; ++shard) owner.add_checkpoint(shard);
+  for (std::uint64_t process = 0; process < 8; ++process) owner.add_checkpoint(process);
 
   EXPECT_EQ(owner.under_way.size(), 4);
 }

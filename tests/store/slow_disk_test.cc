@@ -118,6 +118,22 @@ TEST_F(SlowDisk, ThatIsFloodedWithBulkStillTakesSmallCheckpointsPromptly) {
   EXPECT_TRUE(site.node(3).store().read_blob(id));
 }
 
+TEST_F(SlowDisk, IsCrowdedByBulkOnlyWhileThatGetsThroughSlowly) {
+  const auto is_crowded = [&] { return site.node(3).store().is_crowded_by_bulk(); };
+  put(0, 16 * mib, Urgency::bulk);
+  EXPECT_FALSE(site.run_until(is_crowded, 2s));
+
+  slow_all_disks(8 * mib);
+  put(0, 16 * mib);
+  EXPECT_FALSE(site.run_until(is_crowded, 4s));
+
+  put(0, 16 * mib, Urgency::bulk);
+  EXPECT_TRUE(site.run_until(is_crowded, 1s));
+  ASSERT_TRUE(saves(0, 48 * mib, 20s));
+  site.run_for(3s);
+  EXPECT_FALSE(is_crowded());
+}
+
 TEST_F(SlowDisk, ThatIsCatchingUpStillTakesItsOwnCheckpoints) {
   site.machine(3).set_job_latency({4s, 4s});
   put(0, 40 * mib);

@@ -6,7 +6,8 @@ namespace perdure::store {
 namespace {
 
 /// The rest after a batch of 200 ms, on a disk where the log's writes usually take `alone`.
-Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every = 1000) {
+Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every = 1000,
+                          std::size_t bulk_bytes = 0) {
   WritePace pace;
   Instant now;
   const auto write_log = [&](Duration time) {
@@ -17,7 +18,7 @@ Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every
   const Instant end = now + 200ms;
   pace.on_batch_begun(now);
   write_log(beside_batch);
-  return pace.on_batch_written(end, 1 << 20);
+  return pace.on_batch_written(end, 1 << 20, bulk_bytes);
 }
 
 TEST(WritePace, LeavesMostOfASlowDiskToOthersIfTheirWritesQueueBehindBlobs) {
@@ -34,6 +35,11 @@ TEST(WritePace, DoesNotTakeWaitsForACpuForASlowDisk) {
 
 TEST(WritePace, RestsOnAQuickDiskOnlyForAsLongAsItHeldUpTheLog) {
   EXPECT_EQ(rest_after_batch(1ms, 90ms), 90ms);
+}
+
+TEST(WritePace, RestsLessWhileLargeCheckpointsQueueForASlowDisk) {
+  EXPECT_EQ(rest_after_batch(1ms, 80ms, 1000, 1 << 20), 80ms);
+  EXPECT_EQ(rest_after_batch(1ms, 80ms, 1000, 8 << 20), 20ms);
 }
 
 }  // namespace

@@ -80,6 +80,7 @@ class Checkpointer {
   void queue_if_wanted();
   [[nodiscard]] store::Urgency choose_urgency(const Standing& standing) const;
   void on_appended(LogIndex index, std::size_t bytes, Instant taken_at);
+  void give_way_to_bulk(Duration took);
   /// False if the rest is quick enough for a pause.
   bool start_copying(kernel::Kernel& kernel, bool is_computing);
   [[nodiscard]] bool is_abandoned() const;
@@ -116,6 +117,8 @@ class Checkpointer {
   bool has_run_since_last_ = false;
   bool has_run_since_tick_ = false;
   Hold timer_;
+  /// While it is set, one that is requested waits.
+  Hold rest_;
   Lifetime lifetime_;
 };
 

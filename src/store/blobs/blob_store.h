@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "io/loop.h"
+#include "store/blobs/bulk_load.h"
 #include "store/blobs/pack.h"
 #include "store/blobs/scrub.h"
 #include "store/blobs/write_pace.h"
@@ -94,6 +95,7 @@ class BlobStore {
   [[nodiscard]] bool has_failed_lately() const;
   /// Whether the disk has been busy with blobs, or resting from them, nearly all the time lately.
   [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }
+  [[nodiscard]] const BulkLoad& bulk_load() const { return bulk_load_; }
   /// Why a recent write failed, other than for lack of space, or empty.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
@@ -176,6 +178,9 @@ class BlobStore {
   Ticks awaited_until_ = 0;
   /// A moving average over the ticks.
   double busy_share_ = 0;
+  BulkLoad bulk_load_;
+  /// Of the batch that is being written.
+  std::size_t writing_bulk_bytes_ = 0;
   std::size_t unwritten_bytes_ = 0;
   bool writing_ = false;
   std::string trouble_;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration weight_doubles_in = 6s;
 constexpr double doublings_max = 3;
-/// A shard may have this much bulk under way for each second that its next put has waited.
+/// A checkpoint may have this much bulk under way for each second that its next put has waited.
 constexpr std::size_t bytes_per_waited_second = 1 << 20;
 
 }  // namespace
@@ -22,10 +22,10 @@ PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> 
       wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
-Hold PutQueue::add(ShardId shard, std::size_t bytes, Start start, Task done) {
+Hold PutQueue::add(ShardId shard, ProcessId process, std::size_t bytes, Start start, Task done) {
   group_bytes_ += bytes;
   const Place place{progress_ + group_bytes_, ++added_};
-  waiting_[place] = {shard, bytes, std::move(start), std::move(done), loop_.now()};
+  waiting_[place] = {shard, process, bytes, std::move(start), std::move(done), loop_.now()};
   wake_();
   return Hold(lifetime_.guard([this, place] {
     // Destroyed outside the maps, since a callback may own other Holds.
@@ -52,14 +52,15 @@ bool PutQueue::is_full() const {
 }
 
 // On a slow disk the window is smaller than one blob of bulk, so what counts there is the number
-// of puts under way. One for each shard gives a node with more checkpoints a greater share. One
-// that falls behind all the same, as when a shard has several, gets more.
+// of puts under way. One for each checkpoint gives them equal shares, wherever they run. One that
+// falls behind all the same gets more.
 bool PutQueue::may_begin(const Waiting& put) const {
   if (window_.is_stuck(put.shard)) return false;
   if (!is_bulk_ || window_.charged_bytes() + put.bytes <= window_.size()) return true;
-  const std::size_t charged = window_.charged_to(put.shard);
+  const auto found = under_way_.find(put.process);
   const auto waited_s = static_cast<std::size_t>((loop_.now() - put.since) / 1s);
-  return charged == 0 || charged + put.bytes <= waited_s * bytes_per_waited_second;
+  return found == under_way_.end() ||
+         found->second + put.bytes <= waited_s * bytes_per_waited_second;
 }
 
 void PutQueue::step() {
@@ -78,8 +79,11 @@ void PutQueue::begin(Place place, Waiting put) {
   const auto [progress, number] = place;
   progress_ = std::max(progress_, progress);
   window_.charge(number, put.shard, put.bytes);
-  Hold charge(lifetime_.guard([this, number] {
+  under_way_[put.process] += put.bytes;
+  Hold charge(lifetime_.guard([this, number, process = put.process, bytes = put.bytes] {
     window_.release(number);
+    under_way_[process] -= bytes;
+    if (under_way_[process] == 0) under_way_.erase(process);
     if (!waiting_.empty()) wake_();
   }));
   begun_[number] = put.start([this, number, bytes = put.bytes, charge = std::move(charge),

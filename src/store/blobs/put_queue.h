@@ -23,7 +23,7 @@ class PutQueue {
   ~PutQueue() { lifetime_.renew(); }
 
   /// The Hold keeps the one that `start` gives.
-  Hold add(ShardId shard, std::size_t bytes, Start start, Task done);
+  Hold add(ShardId shard, ProcessId process, std::size_t bytes, Start start, Task done);
   /// The later this node's checkpoints are, the more it has under way, and so the greater its share
   /// of a disk that other owners are waiting for too.
   void set_delay(Duration delay);
@@ -39,6 +39,7 @@ class PutQueue {
 
   struct Waiting {
     ShardId shard;
+    ProcessId process;
     std::size_t bytes = 0;
     Start start;
     Task done;
@@ -56,6 +57,8 @@ class PutQueue {
   std::uint64_t added_ = 0;
   std::uint64_t progress_ = 0;
   std::size_t group_bytes_ = 0;
+  /// The bytes that each has under way, if any.
+  std::map<ProcessId, std::size_t> under_way_;
   Lifetime lifetime_;
   std::map<Place, Waiting> waiting_;
   std::map<std::uint64_t, Hold> begun_;

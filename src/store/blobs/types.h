@@ -26,6 +26,8 @@ struct PutHints {
   Urgency urgency = Urgency::urgent;
   /// Replicas may have the blob already, so they are asked before they are sent it.
   bool may_exist = false;
+  /// Whose checkpoint it is part of. Those in bulk take equal shares of a slow disk.
+  ProcessId process = {};
 };
 
 /// It ends early where the blob does.

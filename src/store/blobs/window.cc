@@ -15,12 +15,6 @@ std::size_t Window::size() const {
   return std::min(finished_bytes_ + extra, limits_.bytes_max);
 }
 
-std::size_t Window::charged_to(ShardId shard) const {
-  std::size_t bytes = 0;
-  for (const auto& [ticket, charge] : charges_) bytes += charge.shard == shard ? charge.bytes : 0;
-  return bytes;
-}
-
 void Window::charge(Ticket ticket, ShardId shard, std::size_t bytes) {
   release(ticket);
   charges_[ticket] = {shard, bytes, loop_.now()};

@@ -32,7 +32,6 @@ class Window {
   [[nodiscard]] std::size_t finished_bytes() const { return finished_bytes_; }
   [[nodiscard]] bool has_room() const { return charged_bytes_ < size(); }
   [[nodiscard]] std::size_t charged_bytes() const { return charged_bytes_; }
-  [[nodiscard]] std::size_t charged_to(ShardId shard) const;
   /// Whether some of its work has stopped, so that no more should begin.
   [[nodiscard]] bool is_stuck(ShardId shard) const { return stuck_.contains(shard); }
 

@@ -19,6 +19,9 @@ constexpr Duration slow_log_write = 10ms;
 /// If its writes also queue behind each other, blobs get a quarter of its time.
 constexpr int shared_rest_per_work = 3;
 constexpr Duration shared_rest_max = 1s;
+/// With bulk waiting that would take this long, a rest is so many times shorter.
+constexpr Duration long_backlog = 400ms;
+constexpr int backlog_rest_divisor = 4;
 constexpr std::size_t batch_bytes_min = 512 << 10;
 
 }  // namespace
@@ -37,7 +40,7 @@ void WritePace::on_batch_begun(Instant now) {
   held_up_ = {};
 }
 
-Duration WritePace::on_batch_written(Instant now, std::size_t bytes) {
+Duration WritePace::on_batch_written(Instant now, std::size_t bytes, std::size_t bulk_bytes) {
   batch_ended_ = now;
   const Duration took = now - batch_began_;
   // The batch is to blame for no more than its own length.
@@ -53,7 +56,10 @@ Duration WritePace::on_batch_written(Instant now, std::size_t bytes) {
     batch_bytes_ = std::min(batch_bytes_ + step, batch_bytes_max);
   }
   if (is_contended) return std::min(shared_rest_per_work * took, shared_rest_max);
-  return is_to_blame ? std::min(held_up, rest_max) : Duration{};
+  if (!is_to_blame) return {};
+  const bool has_backlog =
+      took * static_cast<double>(bulk_bytes) > long_backlog * static_cast<double>(bytes);
+  return std::min(held_up, rest_max) / (has_backlog ? backlog_rest_divisor : 1);
 }
 
 }  // namespace perdure::store

@@ -11,6 +11,7 @@ namespace perdure::store {
 /// held up a write of the log, blobs rest for as long again, and come in smaller batches. So a call
 /// meets one such delay and not one at each of its syncs, and blobs still get half of the time.
 ///
+/// They get more while large checkpoints queue for the disk, since those would grow too old.
 /// They get less on a disk that is slow even without them, since servers may be queueing for it.
 class WritePace {
  public:
@@ -19,8 +20,9 @@ class WritePace {
   void on_log_written(Instant now);
 
   void on_batch_begun(Instant now);
-  /// Returns how long to rest.
-  [[nodiscard]] Duration on_batch_written(Instant now, std::size_t bytes);
+  /// Returns how long to rest. `bulk_bytes` still wait.
+  [[nodiscard]] Duration on_batch_written(Instant now, std::size_t bytes,
+                                          std::size_t bulk_bytes = 0);
 
   /// A batch ends with the blob that passes this.
   [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
