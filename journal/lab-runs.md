@@ -191,6 +191,8 @@ The host's load was up to 170, and we did not show that this caused them.
   that this is the cause. That hour also had 74,334 false timeouts.
   The redo log has since gone past the page cache (`032a527`). At `e82ecdf`, one rack as slow for 75 s passed twice at `small`, once with the busiest servers, with 2,717 and
   12,772 false timeouts. Those runs had young servers and no power cut, and the hour has not been run again.
+  A short test could not show it. With a storage server's ext4 held to 5 MiB/s, 32 processes each wrote and synced 8 MiB. Ten were done after 39 s, one about every 3 s, and a neighbour's
+  17 small syncs meanwhile took 2.5 s at most. So there calls were late only by what they themselves asked of the disk together. That disk had no added latency, and no node shared it.
 - At a load of 250 to 360, with few cores to spare for the lab, runs at `tiny` never drained. One then also reported P1 and P4. Its final journals held the "lost"
   bytes, so we infer that its last lives had not finished their replays. The checker does not tell those apart.
 - At a load of 200, `rack-loss` at `tiny` broke P12 once: six calls of a moved process timed out after 1.909 s of its 2 s. That was most likely
