@@ -10,9 +10,10 @@
 
 **Test.** `HostsLocks.AHolderLosesThemIfTheFileOfOneCannotBeFound` and `DiskBelowTheRoot.ThatIsLateHasItsLocksTakenAgainOnceItIsMounted`, which failed without the fix. The finder's script passes in its three forms.
 
-**Cost.** A holder whose lock file the host has removed gets `EIO` after the next restart of the server. The host can get a late disk's lock in the second after the mount, which costs the holder its lease only if it still has the lock or has written to that file.
+**Cost.** A holder whose lock file the host has removed gets `EIO` after the next restart, if the server had no time to see that. The host can get a late disk's lock in the second after the mount, which costs the holder its lease only if it still has the lock or has written to that file.
 
 **Failed attempts.** None.
 
 **Second reader.** A tester had holders remove, rename, replace and hard-link their own lock files and folders. All carried on through kills, stops and moves by `cp -a` and `tar`.
 A holder lost its lease when the host had removed its lock file seconds before a clean stop. So did one whose folder the host had renamed, and renamed back just before a kill. Both had carried on before the fix.
+The server now records a removal that it sees. `HostsLocks.ButNotIfTheServerSawThatFileRemoved` failed without that. The rename back still costs the lock, since the server has dropped the first path.

@@ -20,3 +20,7 @@ Taking every unrecorded folder with a time in the gap for swapped would refuse a
 
 **Second reader.** A tester swapped a folder, an inner folder and a link, after a kill and after a clean stop. Each holder was refused, also after two more restarts, and a `cp -a` into its folder failed none.
 Holders that had renamed, removed or relinked their own folders carried on. But a move in the same gap hid a swapped link, and after a kill a swapped folder too.
+Links are now judged in a copy too. `HoldersWay.AndSoItIsInACopyOfTheServer` failed without that.
+
+**Still open.** A folder that is swapped in after a crash, in a root that is then copied (`tests/known_issues/move-hides-a-swapped-folder.sh`). A copy keeps no identity and no time of change, and a crash leaves no notes of the files' bytes.
+So nothing in the copy tells it from the right folder. Refusing every unread file there would fail each innocent holder after a move.

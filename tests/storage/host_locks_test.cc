@@ -297,6 +297,13 @@ TEST_F(HoldersWay, ThroughALinkThatWasTurnedIsAnother) {
   EXPECT_EQ(overwrite("next/deep/count"), EIO);
 }
 
+TEST_F(HoldersWay, AndSoItIsInACopyOfTheServer) {
+  take_lock();
+  ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"current/deep/count"}), ELOOP);
+  while_down("ln -sfn next current && cd ../.. && mv server old && cp -a old server");
+  EXPECT_EQ(overwrite("next/deep/count"), EIO);
+}
+
 TEST_F(HoldersWay, IsTheSameAfterACopyIntoItOrANewMode) {
   take_lock();
   close(open("state/deep/count"));
@@ -524,6 +531,16 @@ TEST_F(HostsLocks, AHolderLosesThemIfTheFileOfOneCannotBeFound) {
   ASSERT_TRUE(shell("mv server/files/jobs server/files/work"));
   restart();
   EXPECT_THAT(revoked_, SizeIs(1));
+}
+
+TEST_F(HostsLocks, ButNotIfTheServerSawThatFileRemoved) {
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  ASSERT_TRUE(shell("rm server/files/db"));
+  for (int stops = 0; stops < 2; ++stops) {
+    stop();
+    restart();
+  }
+  EXPECT_THAT(revoked_, IsEmpty());
 }
 
 TEST_F(HostsLocks, NoGapIsForgottenByAStartThatNeverCommits) {

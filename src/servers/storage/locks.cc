@@ -64,6 +64,8 @@ Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritt
     if (!inode) {
       if (disks_.is_on_missing_disk(id)) {
         postponed_.insert(id);
+      } else if (objects_.state_of(id).stamp == Objects::stamp_if_removed) {
+        continue;  // Nobody else can lock it.
       } else if (losers.insert(process).second) {
         spdlog::warn("process {} loses its locks: the file of one cannot be found", process.hex());
       }

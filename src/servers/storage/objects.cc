@@ -219,7 +219,8 @@ void Objects::correct_paths(ObjectId id) {
       return !entries || !entries->empty();
     };
     ObjectState state = state_of(id);
-    if (inode || std::ranges::any_of(dead, is_taken)) state.stamp = Stamp{size_if_gone};
+    if (!is_gone(state) && (inode || std::ranges::any_of(dead, is_taken)))
+      state.stamp = Stamp{size_if_gone};
     return update(id, state);
   }
   for (const std::string& path : dead) {
@@ -245,11 +246,12 @@ void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
   const Result<Inode> inode = is_in_use ? open(id) : fail(ESTALE);
   ObjectState state = state_of(id);
   if (synced_ns != 0) state.synced_ns = synced_ns;
-  if (is_in_use) {
+  if (is_in_use && (inode || state.stamp != stamp_if_removed)) {
     const Status status = inode ? inode->status().value_or(Status{}) : Status{};
     const bool is_there =
         status.stx_nlink > 0 && (!is_gone(state) || state.is_kept || has_live_path(id));
     state.stamp = is_there ? Stamp::of(status) : Stamp{size_if_gone};
+    if (status.stx_mask != 0 && status.stx_nlink == 0) state.stamp = stamp_if_removed;
   }
   update(id, state);
 }

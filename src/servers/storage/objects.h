@@ -33,6 +33,8 @@ class Objects {
  public:
   /// The recorded size of a file that had no name left, or could not be found.
   static constexpr std::int64_t size_if_gone = -1;
+  /// The whole record of one that was seen to have none.
+  static constexpr Stamp stamp_if_removed{size_if_gone, 1};
 
   Objects(kit::sqlite::Database& database, const Tree& tree, InodeNumbers& numbers,
           Path kept_folder, std::function<bool(ObjectId)> has_intents)

@@ -40,7 +40,7 @@ Result<Inode> end_of(const Tree& tree, Path path) {
 
 Result<> Ways::start(bool is_copy) {
   TRY(database_.declare("ways", format_version, schema));
-  if (is_copy) database_.run("DELETE FROM ways");
+  if (is_copy) database_.run("DELETE FROM ways WHERE CAST(sign AS TEXT) NOT LIKE '->%'");
   database_.each<std::string, std::string, bool>(
       "SELECT path, sign, is_holders FROM ways",
       [&](const std::string& path, const std::string& sign, bool is_holders) {

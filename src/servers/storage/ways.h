@@ -16,7 +16,7 @@ class Ways {
  public:
   Ways(kit::sqlite::Database& database, const Tree& tree) : database_(database), tree_(tree) {}
 
-  /// In a copy of the root, no folder is the one that it was.
+  /// In a copy of the root, no folder is the one that it was, but links keep their targets.
   Result<> start(bool is_copy);
   /// The ways of locks' holders are the last to be forgotten.
   void note(const Place& place, bool is_holders);
