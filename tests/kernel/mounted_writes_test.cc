@@ -68,6 +68,16 @@ TEST(MountedWrites, AFileIsSoundAgainOnceItsAuthorHasBeenToldAndWritesOn) {
   EXPECT_EQ(read_file(run.folder.path() / "g").value(), "kept");
 }
 
+TEST(MountedWrites, NoFolderIsSpoiledByARemovedFileThatHadItsNumber) {
+  Process run(after_a_write(R"(
+os.unlink("f"), fails(os.fsync, fd), fails(os.close, other), fails(os.close, fd)
+for name in "abcdefgh": os.mkdir(name), os.rename(name, name * 2)
+)"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+
+  EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
+}
+
 TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
   Process run(shell("sh -c '$bulk' > new; echo $?"));
   run.outside.storage.fail_writes_with(ENOSPC);

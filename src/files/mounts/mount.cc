@@ -179,7 +179,7 @@ Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, int flags, std:
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
   // A new file may also have the number of one that somebody else has removed.
-  if ((flags & (O_TRUNC | O_EXCL)) != 0 && status.size == 0) {
+  if (!S_ISREG(status.mode) || ((flags & (O_TRUNC | O_EXCL)) != 0 && status.size == 0)) {
     writes_.lost().on_emptied(MountedInode::of(status));
   }
   return std::make_shared<MountedFile>(Opening{services_, flags, std::move(path), status}, *this,
@@ -246,7 +246,8 @@ Result<std::optional<Status>> Mount::stat_if_any_lost(Place& place) {
 Result<> Mount::check_not_spoiled(Place& place) {
   const std::optional<Status> status = TRY(stat_if_any_lost(place));
   const Key passed("not spoiled");
-  if (!status || place.caller.memo.note(passed) != nullptr) return {};
+  // A folder or a link may have the number of a spoiled file that another has removed.
+  if (!status || !S_ISREG(status->mode) || place.caller.memo.note(passed) != nullptr) return {};
   TRY(writes_.lost().check(MountedInode::of(*status)));
   place.caller.memo.set_note(passed, {});
   return {};
