@@ -19,3 +19,8 @@ any host file that changed during the outage, whether or not the lock guards it,
 
 **Second reader.** A tester saw the lock end at an unlock, a close, an exit and a kill. A sleeping holder had it again after a crash and after `down` and `up`. Readers of a busy SQLite file of the host, with a journal and
 with a log, read nothing torn through four crashes each. But a sleeping holder was refused a file that had changed 5 s before a clean stop, while the lock was held. And a `pause` let a writer in, whose swap of a link went unnoticed.
+The gap now begins with the outage, which only the testers' two scripts show. Another found that a folder which was open before the gap could be listed torn, and that a lock whose file had been replaced kept a gap with no end.
+`test_so_is_a_listing_of_an_open_folder_but_no_later_file` has both, and failed at the first without the mend.
+
+**Still open.** A link or folder that a writer swaps in during an outage or a pause is not noticed (`tests/known_issues/swap-passes-a-host-lock.sh`). Only the opened file's time is looked at. No fix was tried.
+The folders' times would refuse every file below any busy folder, so the image would have to record their identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).

@@ -44,6 +44,7 @@ enum Query : std::uint32_t {
   /// -> (1 if a writer's is in the way; and as they are afterwards: inode, device, mtime and the
   /// clock in ns). With the argument 1, the node adds a string: the FileId of its bytes if it has
   /// pinned those, or else an empty one.
+  /// It always adds a number: when this life of the process began.
   query_lock = 6,
   /// Has only that name. The node answers it.
   query_unlock = 7,

@@ -212,6 +212,22 @@ def test_what_a_writer_changed_while_no_node_held_the_lock_is_refused(lone, host
     assert list(reader) == ["ENOLCK", "done"]
 
 
+def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
+    make_files(host_folder, 2, 8)
+    reader = steps(lone, host_folder,
+                   "folder = os.open('.', os.O_RDONLY); lock = open('0'); flock(lock, LOCK_SH)",
+                   "os.listdir(folder)", "open('later')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    (host_folder / "1").rename(host_folder / "0")
+    lone.run("up")
+
+    assert next(reader) == "ENOLCK"
+    (host_folder / "later").touch()
+    assert next(reader) == "done"
+
+
 LATE_LOCKER = """
 import errno, fcntl, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

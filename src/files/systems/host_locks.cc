@@ -14,11 +14,12 @@ constexpr int gaps_max = 32;
 constexpr Duration tick = 10ms;
 /// More than the image's wall clock can be ahead of the host's.
 constexpr Duration clock_slack = 1s;
+/// For a lock that a writer is in the way of.
+constexpr Duration retry_pause = 100ms;
 
 // Places among the numbers of an answer to `query_lock`.
-constexpr int inode_index = 1;
-constexpr int device_index = 2;
 constexpr int time_index = 4;
+constexpr int life_index = 5;
 
 }  // namespace
 
@@ -57,8 +58,6 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
     if (is_kept.value_or(false)) {
       release(owner, range);
       *lock->mutable_ranges() = save_ranges({range});
-      lock->set_inode(outcome.numbers(inode_index));
-      lock->set_device(outcome.numbers(device_index));
       lock->set_held_in(asked_in);
       lock->set_held_at_ns(outcome.numbers(time_index) - tick.count());
       // One on some bytes guards their file, and those that continue its name, as a journal does.
@@ -81,6 +80,13 @@ Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
   tidy();
   for (const Lock& lock : state_.locks()) {
     if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
+    // Whoever opens that file again, as for another connection, vouches for it by a new lock.
+    const auto is_newer = [&](const Lock& other) {
+      return other.scope() == lock.scope() && other.id() > lock.id() && other.gaps().empty();
+    };
+    if (!lock.scope().empty() &&
+        (path == lock.scope() || std::ranges::any_of(state_.locks(), is_newer)))
+      continue;
     if (lock.retaking() != 0) return blocked();
     const auto has_change = [&](const SavedHostLocks::Gap& gap) {
       return gap.began_ns() <= status.changed.count() && status.changed.count() <= gap.ended_ns();
@@ -90,6 +96,11 @@ Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
         "a host file was refused, since it changed while no node held the program's shared lock");
   }
   return {};
+}
+
+bool HostLocks::has_gaps() {
+  tidy();
+  return std::ranges::any_of(state_.locks(), [](const Lock& lock) { return !lock.gaps().empty(); });
 }
 
 Result<> HostLocks::refuse(const std::string& why) {
@@ -116,40 +127,63 @@ void HostLocks::tidy() {
 
 void HostLocks::keep(Lock& lock) {
   outside::Outside& outside = services_.outside;
-  if (!lock.has_held_in() || lock.is_lost()) return;
-  if (lock.held_in() == outside.resumes().count) {
-    if (lock.retaking() != 0) return finish_retaking(lock);
-    const Duration lately = outside.last_clocks().wall - clock_slack;
-    return lock.set_held_at_ns(std::max(lock.held_at_ns(), lately.count()));
+  if (!lock.has_held_in()) return;
+  const outside::Resumes resumes = outside.resumes();
+  const outside::Clocks now = outside.last_clocks();
+  if (lock.held_in() != resumes.count) {
+    const bool was_held = lock.retaking() == 0 && !lock.is_lost();
+    const bool has_new_gap = was_held && lock.gaps_size() < gaps_max;
+    if (has_new_gap) lock.add_gaps()->set_began_ns(lock.held_at_ns());
+    lock.mutable_gaps()->rbegin()->set_ended_ns(INT64_MAX);
+    lock.clear_outage_ns();
+    if (has_new_gap && resumes.count == lock.held_in() + 1 && lock.has_away_ns()) {
+      lock.set_outage_ns(resumes.away.count() - lock.away_ns());
+    }
+    return retake(lock);
   }
-  if (lock.retaking() != 0) {
-    outside.forget(CallId{lock.retaking()});
-  } else if (lock.gaps_size() < gaps_max) {
-    lock.add_gaps()->set_began_ns(lock.held_at_ns());
+  lock.set_away_ns(resumes.away.count());
+  if (lock.retaking() != 0) return finish_retaking(lock);
+  if (!lock.is_lost()) {
+    lock.set_held_at_ns(std::max(lock.held_at_ns(), (now.wall - clock_slack).count()));
+  } else if (now.running >= Duration(lock.tried_at_ns()) + retry_pause) {
+    retake(lock);
   }
-  lock.mutable_gaps()->rbegin()->set_ended_ns(INT64_MAX);
+}
+
+void HostLocks::retake(Lock& lock) {
+  outside::Outside& outside = services_.outside;
+  if (lock.retaking() != 0) outside.forget(CallId{lock.retaking()});
   calls::Operation query;
   query.ParseFromString(lock.query());
   const Result<CallId> call = outside.ask_host(std::move(query));
   lock.set_retaking(call.value_or(CallId{}).value());
   lock.set_is_lost(!call);
   lock.set_held_in(outside.resumes().count);
+  lock.set_tried_at_ns(outside.last_clocks().running.count());
 }
 
+// The lock passes to whatever file has its path now, as on another host.
 void HostLocks::finish_retaking(Lock& lock) {
+  outside::Outside& outside = services_.outside;
   const CallId call{lock.retaking()};
-  const outside::Answer* answer = services_.outside.answer(call);
+  const outside::Answer* answer = outside.answer(call);
   if (answer == nullptr) return;
   const calls::Outcome& now = answer->outcome;
-  lock.set_is_lost(now.numbers_size() <= time_index || now.numbers(0) != 0 ||
-                   now.numbers(inode_index) != lock.inode() ||
-                   now.numbers(device_index) != lock.device());
-  if (!lock.is_lost()) {
-    lock.mutable_gaps()->rbegin()->set_ended_ns(now.numbers(time_index));
-    lock.set_held_at_ns(now.numbers(time_index) - tick.count());
+  SavedHostLocks::Gap& gap = *lock.mutable_gaps()->rbegin();
+  // An idle program has taken no step for long before its node's end.
+  if (lock.has_outage_ns() && now.numbers_size() > life_index) {
+    const std::int64_t end_ns = now.numbers(life_index) - lock.outage_ns() - clock_slack.count();
+    gap.set_began_ns(std::max(gap.began_ns(), end_ns));
   }
-  services_.outside.forget(call);
+  const bool is_held = now.numbers_size() > time_index && now.numbers(0) == 0;
+  lock.set_is_lost(!is_held && now.error() != ENOENT);
+  if (!lock.is_lost()) {
+    gap.set_ended_ns(is_held ? now.numbers(time_index) : outside.last_clocks().wall.count());
+    lock.set_held_at_ns(gap.ended_ns() - tick.count());
+  }
+  outside.forget(call);
   lock.clear_retaking();
+  lock.set_tried_at_ns(outside.last_clocks().running.count());
 }
 
 }  // namespace perdure::files

@@ -28,6 +28,8 @@ class HostLocks {
 
   /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file.
   Result<> allow_reading(std::string_view path, const Status& status);
+  /// If not, that refuses nothing.
+  [[nodiscard]] bool has_gaps();
   /// Tells the operator why, once, and gives ENOLCK.
   Result<> refuse(const std::string& why);
   /// Tells the node of releases, and takes the locks again after a resume.
@@ -41,6 +43,7 @@ class HostLocks {
 
   std::uint64_t next_id();
   void keep(Lock& lock);
+  void retake(Lock& lock);
   void finish_retaking(Lock& lock);
 
   Services& services_;

@@ -189,7 +189,10 @@ class HostFile final : public NamedFile {
   }
 
   Result<Page> list(Memo& memo, const std::string& after) override {
-    TRY(locks_->allow_reading(path().text(), first_status()));
+    if (locks_->has_gaps()) {
+      const calls::Outcome& now = *TRY(outcome_of(*TRY(ask(memo, host::query_stat, ""))));
+      TRY(locks_->allow_reading(path().text(), TRY(parse_host_status(now))));
+    }
     return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
   }
 

@@ -92,7 +92,9 @@ void LocalReader::lock(CallId id, const calls::Operation& query) {
       lifetime_.guard([this, id, name](const auto& taken) {
         // It may have been released meanwhile.
         if (const auto held = locks_.find(name); held != locks_.end()) held->second = taken.second;
-        events_.answer(id, taken.first, nullptr);
+        calls::Outcome outcome = taken.first;
+        if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
+        events_.answer(id, outcome, nullptr);
       }));
 }
 

@@ -52,6 +52,8 @@ class LocalReader {
   PinnedFiles& files_;
   PinQuota quota_;
   Events events_;
+  /// By the wall clock.
+  Duration began_at_ = facilities_.loop.wall_time();
   /// The kinds of refusal that the operator has been told of.
   std::set<int> reported_;
   std::map<CallId, Uploads::Claim> claims_;
