@@ -11,7 +11,7 @@
 **Test.** `test_sockets_get_a_quarter_of_a_nodes_descriptors`. The repeated query has no test in the suite: a script that cut a running node's limit to 3 for 0.7 s
 saw the false answer before, and not after.
 
-**Cost.** A node whose limit is below 16,384 allows fewer sockets than before, and the rest get `ENOBUFS`. By reading, a restore that fails for want of descriptors still counts toward parking.
+**Cost.** A node whose limit is below 16,384 allows fewer sockets than before, and the rest get `ENOBUFS`.
 
 **Failed attempts.** None.
 

@@ -160,7 +160,8 @@ void Process::on_life_ended(Life::End end, std::string reason) {
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
   note_event("lost", reason);
 
-  const bool awaits_repair = end == Life::End::unread && history_->log().has_other_replicas();
+  const bool awaits_repair = end == Life::End::starved ||
+                             (end == Life::End::unread && history_->log().has_other_replicas());
   const auto delay = restarts_.on_lost(facilities_.loop.now(), std::move(reason), awaits_repair);
   if (!delay) return stand(Standing::PARKED, restarts_.describe_losses());
   retry_ = facilities_.loop.after(*delay, [this] { begin_life_if_still_owner(); });

@@ -24,11 +24,12 @@ namespace perdure::process {
 class Life {
  public:
   enum class End : std::uint8_t {
-    exited,  ///< Its last checkpoint, which says so, has been appended.
-    lost,    ///< Through no fault of the program. Another life may do better.
-    unread,  ///< This node could not read its image. A repair may mend that.
-    stuck,   ///< It diverged, or cannot run here. It must wait for an operator.
-    parted,  ///< Its latest checkpoint is at an upgrade point, and nothing follows that.
+    exited,   ///< Its last checkpoint, which says so, has been appended.
+    lost,     ///< Through no fault of the program. Another life may do better.
+    unread,   ///< This node could not read its image. A repair may mend that.
+    starved,  ///< This node has no descriptors to spare. That may pass.
+    stuck,    ///< It diverged, or cannot run here. It must wait for an operator.
+    parted,   ///< Its latest checkpoint is at an upgrade point, and nothing follows that.
   };
 
   struct Events {
