@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import PERDURE, ROOT, Site
+from conftest import BUILD, PERDURE, ROOT, Site
 
 ARCHIVES = sorted((ROOT / "tests/stored_sites").glob("*.tar.xz"))
 STORED_JOBS = ["north", "south", "east", "west"]
@@ -70,6 +70,13 @@ def unpack(request, empty_site):
         shutil.rmtree(folder)
 
 
+def resumed(site):
+    running = site.wait_for("running", lambda process: process["state"] != "resuming")
+    if "Resume it on a machine like" in (running["reason"] or ""):
+        pytest.skip(f"its data is whole, but {running['reason']}")
+    return running
+
+
 def test_this_release_has_stored_a_site(empty_site):
     version = empty_site.run("--version").stdout.split()[1]
     assert f"{version}.tar.xz" in [archive.name for archive in ARCHIVES]
@@ -90,9 +97,7 @@ def test_a_stored_site_opens_whole_and_carries_on(unpack, archive):
     assert site.run("ledger", "balance", "carrier").stdout.split()[0] == "20"
     assert site.json("retain", "paused")["processes"][0]["keep_output_bytes"] == 1 << 20
 
-    running = site.wait_for("running", lambda process: process["state"] != "resuming")
-    if "Resume it on a machine like" in (running["reason"] or ""):
-        pytest.skip(f"its data is whole, but {running['reason']}")
+    running = resumed(site)
     assert (running["state"], running["resumes"], running["reason"]) == ("running", 1, None)
     site.run("resume", "--detach", "paused")
     site.run("queue", "enqueue", "running", "fresh")
@@ -107,3 +112,20 @@ def test_a_stored_site_opens_whole_and_carries_on(unpack, archive):
         assert [(one["cents"], one["memo"]) for one in paid] == list(
             enumerate([*STORED_JOBS, job], 1))
     assert site.run("ledger", "balance", "carrier").stdout.split()[0] == "30"
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+def test_a_failed_upgrade_is_undone_though_the_old_program_never_counted_its_messages(unpack):
+    site = unpack(ROOT / "tests/stored_sites/0.1.0.tar.xz")
+    site.run("up")
+    resumed(site)
+    site.run("queue", "enqueue", "spare", "job")
+
+    told = site.refusal("upgrade", "running", "--bundle", BUILD / "python", "-e",
+                        f"PYTHONPATH={BUILD / 'python'}", "--", "/usr/bin/python3", "-c",
+                        "import perdure; perdure.Queue.open('queue-0', 'spare').take(); exit(3)")
+
+    assert "status 3, so the old one carries on" in told
+    site.run("queue", "enqueue", "running", "--lines", "-", input="fresh\nstop")
+    assert site.run("wait", "running", check=False).returncode == 7
+    assert site.run("journal", "running", "done").stdout == lines_for([*STORED_JOBS, "fresh"])

@@ -6,6 +6,7 @@
 
 #include "io/strand_loop.h"
 #include "process/life/checkpointer.h"
+#include "process/life/holding_check.h"
 #include "process/life/locked_outside.h"
 #include "process/life/output_pace.h"
 #include "process/life/restorer.h"
@@ -150,6 +151,8 @@ class Life {
   /// Why an upgrade from here would lose something, or null.
   [[nodiscard]] const char* upgrade_obstacle() const;
   void on_parting_checkpoint();
+  /// After a checkpoint at the point, for a program that has not counted its messages.
+  void check_holdings();
 
   void arm_alarm();
   void arm_preemption();
@@ -210,6 +213,7 @@ class Life {
   int early_status_ = 0;
   mutable int host_pid_ = 0;
   std::vector<std::string> lock_servers_;
+  std::optional<HoldingCheck> holding_check_;
   Lifetime lifetime_;
 };
 

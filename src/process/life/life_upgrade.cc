@@ -31,7 +31,20 @@ const char* Life::upgrade_obstacle() const {
   return nullptr;
 }
 
+// The saving stays open meanwhile, so any step of the program makes it begin again.
+void Life::check_holdings() {
+  holding_check_.emplace(facilities_.loop, facilities_.client, history_, [this](bool may_hold) {
+    when_settled([this, may_hold] {
+      if (has_stopped_) return;
+      if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
+      checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
+    });
+  });
+}
+
 void Life::on_parting_checkpoint() {
+  if (outside_.takes().is_uncounted() && !holding_check_) return check_holdings();
+  holding_check_.reset();
   const bool is_current = point_.finish_saving(recorder_.mark());
   if (has_stopped_ || !kernel_) return;
   if (!is_current || is_held_) return run();

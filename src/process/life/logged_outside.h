@@ -67,6 +67,7 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] bool has_writes_outstanding() const { return calls_.has_writes_outstanding(); }
   [[nodiscard]] bool awaits_host() const { return calls_.awaits_host(); }
 
+  [[nodiscard]] Takes& takes() { return takes_; }
   [[nodiscard]] calls::Parting parting() const { return takes_.parting(calls_.table()); }
 
   [[nodiscard]] const Streams& streams() const { return streams_.all(); }

@@ -8,9 +8,9 @@ namespace perdure::process {
 
 void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
   const calls::Parting& saved = checkpoint.parting();
-  // Release 0.1.0 did not count, so no number of acks may bring this to 0.
+  // Release 0.1.0 did not count.
   const bool is_unknown = !checkpoint.has_messages_held() && !table.handles().empty();
-  held_ = is_unknown ? UINT64_MAX / 2 : checkpoint.messages_held();
+  held_ = is_unknown ? uncounted : checkpoint.messages_held();
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
   latest_claim_ = CallId{saved.claims().latest()};

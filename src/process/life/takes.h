@@ -32,11 +32,17 @@ class Takes {
   [[nodiscard]] calls::Claims claims(const CallTable& table) const;
   /// It holds no more messages than this.
   [[nodiscard]] std::uint64_t held() const { return held_; }
+  /// Release 0.1.0 began the process, so `held` says nothing until `on_none_held`.
+  [[nodiscard]] bool is_uncounted() const { return held_ > uncounted / 2; }
+  void on_none_held() { held_ = 0; }
   /// For the process's end, or for the close of one handle.
   [[nodiscard]] calls::Parting parting(const CallTable& table) const;
   [[nodiscard]] calls::Parting parting_with(HandleId handle, const CallTable& table) const;
 
  private:
+  /// No number of acks brings it near 0.
+  static constexpr std::uint64_t uncounted = UINT64_MAX / 2;
+
   static bool changes_something(const Call& call);
 
   std::map<HandleId, calls::Parting::Takes> handles_;

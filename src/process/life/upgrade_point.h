@@ -65,8 +65,12 @@ class UpgradePoint {
   bool begin_saving(Mark mark);
   /// That checkpoint has been appended. True if the program is still held, with nothing after it.
   bool finish_saving(Mark mark) {
-    return std::exchange(saving_at_, std::nullopt) == mark && is_held_;
+    const bool is_current = is_saving(mark);
+    saving_at_.reset();
+    return is_current;
   }
+  /// The program is still held where it was when that checkpoint was asked for.
+  [[nodiscard]] bool is_saving(Mark mark) const { return saving_at_ == mark && is_held_; }
 
  private:
   [[nodiscard]] static bool counts_messages(const Call& call);

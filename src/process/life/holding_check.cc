@@ -1,0 +1,62 @@
+#include "process/life/holding_check.h"
+
+#include <algorithm>
+
+#include "calls/holdings.pb.h"
+#include "calls/protocol.h"
+
+namespace perdure::process {
+namespace {
+
+/// The program stands still meanwhile.
+constexpr Duration patience = 5s;
+
+bool denies_holding(const calls::Outcome& outcome, ProcessId process) {
+  // Release 0.1.0 gives no number. It lists no takers, whatever it is asked.
+  if (outcome.error() != 0 || outcome.numbers().empty() || outcome.strings().empty()) return false;
+  calls::Holdings holdings;
+  if (!holdings.ParseFromString(outcome.strings(0)) || holdings.is_partial()) return false;
+  return std::ranges::count(holdings.takers(), process.bytes(), &calls::Holdings::Taker::process) ==
+         0;
+}
+
+}  // namespace
+
+HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
+                           std::function<void(bool)> done)
+    : process_(history.id()),
+      done_(std::move(done)),
+      patience_(loop, [this] { finish(unanswered_ > 0); }) {
+  // The question is the node's own, and no call of the program.
+  calls::Caller caller = history.caller();
+  caller.shard = calls::no_shard;
+  session_ = client.open_session(
+      std::move(caller),
+      {.on_outcome = [this](CallId, const calls::Outcome& outcome) { on_outcome(outcome); },
+       .on_mismatch = [](CallId) {},
+       .on_fenced = [] {}});
+  calls::HoldingsQuery query;
+  // A take under release 0.1.0 has no taker's name.
+  query.set_takers("*");
+  auto request = std::make_shared<calls::Request>();
+  request->set_process(process_.bytes());
+  *request->mutable_operation() =
+      calls::make_operation(PERDURE_OP_HOLDINGS, {}, {query.SerializeAsString()});
+  for (const std::string& server : history.checkpoint().servers()) {
+    session_->send(CallId{++unanswered_}, server, request);
+  }
+  patience_.set_after(unanswered_ > 0 ? patience : 0s);
+}
+
+void HoldingCheck::on_outcome(const calls::Outcome& outcome) {
+  if (!denies_holding(outcome, process_)) return finish(true);
+  if (--unanswered_ == 0) finish(false);
+}
+
+void HoldingCheck::finish(bool may_hold) {
+  patience_.cancel();
+  session_.reset();
+  done_(may_hold);
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "calls/client.h"
+#include "io/timer.h"
+#include "process/history/history.h"
+
+namespace perdure::process {
+
+/// Asks a process's servers whether it holds any message, for one that has no count of its own.
+class HoldingCheck {
+ public:
+  /// Calls `done` once, and never from here. `may_hold` is true unless every server has denied it.
+  HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
+               std::function<void(bool may_hold)> done);
+
+ private:
+  void on_outcome(const calls::Outcome& outcome);
+  void finish(bool may_hold);
+
+  ProcessId process_;
+  std::function<void(bool)> done_;
+  std::uint64_t unanswered_ = 0;
+  std::unique_ptr<calls::Session> session_;
+  io::Timer patience_;
+};
+
+}  // namespace perdure::process
