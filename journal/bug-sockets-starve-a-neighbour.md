@@ -15,4 +15,5 @@ saw the false answer before, and not after.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** With the limit cut in that way, a name that was relative to a host folder still gave `ENOENT`: the search for the open folder took the shortage for its absence.
+It now passes that error up. The same script showed it before, and not after.

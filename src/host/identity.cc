@@ -19,6 +19,9 @@ std::uint64_t identity_at(int folder, const char* path) {
   return hash64(static_cast<std::uint64_t>(status.stx_ino), born) | 1;
 }
 
+/// The node's own, which says nothing of what is there.
+bool is_shortage(int code) { return code == EMFILE || code == ENFILE; }
+
 }  // namespace
 
 std::uint64_t identity_of(const Found& found) { return identity_at(found.fd.get(), ""); }
@@ -35,16 +38,19 @@ std::uint64_t own_machine() {
 Result<std::string> find_again(std::string_view path, std::uint64_t identity, std::uint64_t machine,
                                const Bounds& bounds) {
   const Result<Found> there = look_up(path, false, bounds);
+  if (!there && is_shortage(there.error().code)) return std::unexpected(there.error());
   if (there && (!there->fd || identity_of(*there) == identity)) return std::string(path);
 
   const Path parent = Path(path).parent_path();
-  if (const Result<Found> folder = look_up(parent.native(), true, bounds);
-      folder && folder->fd && !bounds.hides(*folder)) {
+  const Result<Found> folder = look_up(parent.native(), true, bounds);
+  if (!folder && is_shortage(folder.error().code)) return std::unexpected(folder.error());
+  if (folder && folder->fd && !bounds.hides(*folder)) {
     std::error_code error;
     for (std::filesystem::directory_iterator next(folder->path, error), end; next != end;
          next.increment(error)) {
       if (identity_at(AT_FDCWD, next->path().c_str()) == identity) return next->path().string();
     }
+    if (is_shortage(error.value())) return fail(error.value());
   }
   if (machine == own_machine()) return fail(ENOENT);
   return std::string(path);
