@@ -15,4 +15,5 @@ Each take had timed out before it was sent.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Six producers of 300 kB messages waited on a full disk beside a reader that polled. In 8 s it got 354 answers, against 6 before, and the node and server used 3.4 s of CPU, against 0.2 s.
+Their logs did not grow. A consumer then got all 240 messages once and in order.

@@ -15,4 +15,4 @@ the message, and that barred nothing.
 
 **Failed attempts.** None. A release on a spare handle was rejected: if the close came first, it could release a message that the process had taken again.
 
-**Second reader.** None yet.
+**Second reader.** A consumer closed a handle with abandoned takes, its own or a dead child's, before each job, while the server's disk was full. It drained the queue. The reordering itself was not shown.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Ran some twenty commands against servers of 0.1.0, with nodes of either release. Each worked, or said that the server must be restarted. A `dequeue` whose output failed left its message waiting.

@@ -15,4 +15,4 @@ Linux and release 0.1.0 keep it.
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Compared nine ways to close or replace a descriptor with Linux, on a mount and in `/tmp`. Each kept or dropped the lock as Linux does.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** On SQLite and on Redis, a rebind set aside the unread message and a living consumer's latest, and none of an ended consumer. The unread one was requeued in its place after a crash.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Restarted a ledger five times in one stall, and paid after each. The first took 2.2 s and the others under 0.4 s. Every shard was `ok` after the thaw.

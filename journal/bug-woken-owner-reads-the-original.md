@@ -16,4 +16,5 @@ It assumes that a frozen machine's monotonic clock runs on. An attach is not hel
 
 **Failed attempts.** A limit of 1 s on the owner alone left 2 and 12 stale reads in two runs of three, since the copy was admitted within that second.
 
-**Second reader.** None yet.
+**Second reader.** Eight programs, two of them parallel, paid and read from three threads, on five nodes. Over four runs, nodes and servers were killed, frozen, drained and restarted some 120 times.
+No read was stale, and each program finished. The case of the woken machine passed twice more. Reads with timeouts near the 250 ms were not tried.
