@@ -24,3 +24,5 @@ The gap now begins with the outage, which only the testers' two scripts show. An
 
 **Still open.** A link or folder that a writer swaps in during an outage or a pause is not noticed (`tests/known_issues/swap-passes-a-host-lock.sh`). Only the opened file's time is looked at. No fix was tried.
 The folders' times would refuse every file below any busy folder, so the image would have to record their identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).
+
+A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.

@@ -228,6 +228,14 @@ def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
     assert next(reader) == "done"
 
 
+def test_programs_share_a_part_of_their_nodes_descriptors_for_locks(cramped, host_folder):
+    make_files(host_folder, 1, 8)
+    hoard = "lock = open('0')\nfor byte in range(40): lockf(lock, LOCK_SH, 1, 2 * byte)"
+
+    assert next(steps(cramped, host_folder, hoard)) == "ENOLCK"
+    cramped.run("run", "--", "flock", "-s", host_folder / "0", "true")
+
+
 LATE_LOCKER = """
 import errno, fcntl, signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "host/query.h"
 #include "outside/uploads.h"
@@ -34,11 +35,16 @@ HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewe
   return {{}, status.st_size};
 }
 
-/// A program's share of the node's descriptors.
-std::size_t host_locks_max() {
+/// Of all the node's programs.
+std::atomic<std::size_t> host_locks = 0;
+
+/// Each takes one of the node's descriptors. Half of their share is kept for programs with few.
+bool has_room_for_lock(std::size_t own) {
+  constexpr std::size_t few = 4;
+  constexpr std::size_t own_max = 1024;
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<std::size_t>(limit.rlim_cur / 8, 1024);
+  return own < own_max && host_locks < limit.rlim_cur / (own < few ? 8 : 16);
 }
 
 bool names_all(const Stream& stream, const std::vector<std::string>& blobs) {
@@ -73,12 +79,14 @@ void LocalReader::ask_host(CallId id, calls::Request request) {
 }
 
 void LocalReader::lock(CallId id, const calls::Operation& query) {
-  if (locks_.size() >= host_locks_max()) {
-    return refuse(
-        id, {ENOLCK, fmt::format("the program has its {} locks on host files", locks_.size())});
-  }
   const std::string& name = *query.strings().rbegin();
-  locks_.try_emplace(name);
+  if (!locks_.contains(name)) {
+    if (!has_room_for_lock(locks_.size())) {
+      return refuse(id, {ENOLCK, "the program or its node has too many locks on host files"});
+    }
+    ++host_locks;
+    locks_[name].share = Hold([] { --host_locks; });
+  }
   facilities_.reader.compute(
       [query, &pins = facilities_.pins,
        viewer = host::Viewer{spec_.uid(), spec_.gid(), facilities_.hidden}] {
@@ -91,7 +99,8 @@ void LocalReader::lock(CallId id, const calls::Operation& query) {
       },
       lifetime_.guard([this, id, name](const auto& taken) {
         // It may have been released meanwhile.
-        if (const auto held = locks_.find(name); held != locks_.end()) held->second = taken.second;
+        if (const auto held = locks_.find(name); held != locks_.end())
+          held->second.file = taken.second;
         calls::Outcome outcome = taken.first;
         if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
         events_.answer(id, outcome, nullptr);

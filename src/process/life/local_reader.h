@@ -40,6 +40,11 @@ class LocalReader {
   bool read_input(CallId id, std::uint64_t offset);
 
  private:
+  struct HostLock {
+    Hold share;
+    std::shared_ptr<Fd> file;
+  };
+
   void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
   void lock(CallId id, const calls::Operation& query);
   void refuse(CallId id, const Error& error);
@@ -58,7 +63,7 @@ class LocalReader {
   std::set<int> reported_;
   std::map<CallId, Uploads::Claim> claims_;
   /// By name, the files that hold the program's locks on the host. One being taken has none yet.
-  std::map<std::string, std::shared_ptr<Fd>> locks_;
+  std::map<std::string, HostLock> locks_;
   /// The reads that will be tried again.
   std::map<CallId, Hold> retries_;
   Lifetime lifetime_;
