@@ -15,4 +15,5 @@ The command said "too late to go back to the old one", and the old program's sta
 
 **Failed attempts.** None was built. To count "unknown" as 0 would let the new program's take overtake a message that the old one holds.
 
-**Second reader.** None yet.
+**Second reader.** Five workers of 0.1.0 (idle, polling, threaded, parallel, and holding a job) each had an upgrade undone and a second one pass, and each job was paid once. The failed program took no job.
+With their ledger away, the first upgrade took 5 to 10 s for four of them, against 0.5 s before.
