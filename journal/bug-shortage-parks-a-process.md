@@ -15,4 +15,4 @@ memory to share with a host process: Too many open files". It stayed so after th
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Cut the limit of one node of three to 3 for 26 s, and killed the host processes of a logged and a parallel program there. Both resumed once it was raised, and their output was whole.
