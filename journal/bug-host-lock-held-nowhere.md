@@ -26,3 +26,5 @@ The gap now begins with the outage, which only the testers' two scripts show. An
 The folders' times would refuse every file below any busy folder, so the image would have to record their identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).
 
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
+That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.
+An idle holder was refused a file that had changed 3 or 5 s before a crash, in three of five runs. Its running time is recorded only now and then, so nothing shows that the lock was still held. That stays.

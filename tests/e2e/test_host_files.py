@@ -228,6 +228,19 @@ def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
     assert next(reader) == "done"
 
 
+def test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again(lone, host_folder):
+    make_files(host_folder, 1, 8)
+    reader = steps(lone, host_folder, "kept = open('0'); lockf(kept, LOCK_SH, 1, 1)",
+                   "open('0-wal')", "again = open('0'); open('0-wal')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    (host_folder / "0-wal").touch()
+    lone.run("up")
+
+    assert list(reader) == ["ENOLCK", "done"]
+
+
 def test_programs_share_a_part_of_their_nodes_descriptors_for_locks(cramped, host_folder):
     make_files(host_folder, 1, 8)
     hoard = "lock = open('0')\nfor byte in range(40): lockf(lock, LOCK_SH, 1, 2 * byte)"

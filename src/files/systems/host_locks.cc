@@ -78,16 +78,14 @@ void HostLocks::release(Owner owner, const LockRange& range) {
 
 Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
   tidy();
-  for (const Lock& lock : state_.locks()) {
+  for (Lock& lock : *state_.mutable_locks()) {
     if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
-    // Whoever opens that file again, as for another connection, vouches for it by a new lock.
-    const auto is_newer = [&](const Lock& other) {
-      return other.scope() == lock.scope() && other.id() > lock.id() && other.gaps().empty();
-    };
-    if (!lock.scope().empty() &&
-        (path == lock.scope() || std::ranges::any_of(state_.locks(), is_newer)))
-      continue;
     if (lock.retaking() != 0) return blocked();
+    // A new copy of that file, as for another connection, fits whatever is opened after it.
+    if (path == lock.scope()) {
+      if (!lock.is_lost()) lock.clear_gaps();
+      continue;
+    }
     const auto has_change = [&](const SavedHostLocks::Gap& gap) {
       return gap.began_ns() <= status.changed.count() && status.changed.count() <= gap.ended_ns();
     };
