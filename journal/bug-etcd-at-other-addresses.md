@@ -16,6 +16,8 @@ by name or by address, it moves its data to `data.old` and starts empty. The sit
 turn the check off. A copy that keeps one member's address still joins. So does one whose old hosts cannot be resolved and whose ports are the same.
 
 **Failed attempts.** With only the certificates mended, an emptied member could not join a cluster whose hosts were spelled otherwise. It now starts with the others' own list.
+A member that was stopped just after it made its log names no peers, so its certificate lacked its old host and nobody could dial it. The test met that once under load.
+The certificate now covers its first address too. That was checked with a script, on a log cut back to its header.
 Rejected: to empty each member whose own address has changed. Two that moved together would then wait for ever for the third, which has no quorum.
 
 **Second reader.** Respelled the host and back, with an emptied member each time and a rotation of the key between. No data was set aside, and the site became healthy.

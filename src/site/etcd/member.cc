@@ -22,6 +22,8 @@ constexpr std::uint64_t log_file_bytes = 64'000'000;
 
 Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
 
+Path address_file(const Part& member) { return member.dir() / "address"; }
+
 /// What it holds for the next file of its log.
 std::uint64_t spare_bytes(const Part& member) {
   std::uint64_t bytes = 0;
@@ -39,6 +41,9 @@ Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
   // Its peers dial it by the name that their data has, though site.toml may now spell it otherwise.
   std::set<std::string> hosts{self.address.host};
   for (const io::Address& peer : recorded_peers(self)) hosts.insert(peer.host);
+  // One that was stopped just after it made its log has no list of members yet.
+  const auto first = io::Address::parse(read_file(address_file(self)).value_or(""));
+  if (first) hosts.insert(first->host);
   const auto made = control::derive_certificates(context.keys.keys(), {hosts.begin(), hosts.end()});
   std::vector<std::string> options{
       "--client-cert-auth", "--peer-client-cert-auth",
@@ -119,8 +124,6 @@ Result<> await_room(const PartContext& context) {
     context.run_for(500ms);
   }
 }
-
-Path address_file(const Part& member) { return member.dir() / "address"; }
 
 void note_address(const Part& member) {
   // A member must start on a full disk.
