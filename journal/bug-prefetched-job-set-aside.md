@@ -12,8 +12,8 @@ the message that the close had returned, and work on it beside the next taker. I
 
 **Test.** `test_a_change_counts_for_a_job_that_was_fetched_ahead_only_once_it_is_read` and `test_a_job_that_has_gone_back_with_its_queue_is_not_given`.
 
-**Cost.** The node keeps one number for each handle. So an unread take is still set aside if a later one on its handle was read before the change.
+**Cost.** None seen. `bug-passed-over-take-set-aside.md` and `bug-take-outlives-its-queue.md` have what this fix left open.
 
 **Failed attempts.** The node turned such a take's outcome into `ECANCELED`. The simulator's check that a program gets the result which its server recorded failed, rightly.
 
-**Second reader.** None yet.
+**Second reader.** Tried nine ways to read, leave or drop a take with six ways to end, logged and parallel. In all 108, a job that had been read and paid was set aside, and an unread one waited. C was not tried.

@@ -80,6 +80,13 @@ bool Requests::abandon_if_held_up(CallId call) {
   return true;
 }
 
+void Requests::on_closed(HandleId handle) {
+  held_.on_closed(handle);
+  for (auto& [call, request] : requests_) {
+    if (request.is_take && request.handle == handle) request.is_let_go = true;
+  }
+}
+
 void Requests::abandon(int owner) {
   for (const auto& [call, request] : std::exchange(requests_, {})) {
     if (request.owner != owner) {
@@ -148,6 +155,7 @@ void Requests::save(SavedKernel& saved) const {
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
     if (request.lets_go_of) entry.set_lets_go_of(*request.lets_go_of);
     entry.set_is_take(request.is_take);
+    entry.set_is_let_go(request.is_let_go);
     entry.set_is_waiting_take(request.is_waiting_take);
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
     entry.set_is_giving_up(request.is_giving_up);
@@ -163,6 +171,7 @@ void Requests::restore(const SavedKernel& saved) {
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
     if (entry.has_lets_go_of()) request.lets_go_of = entry.lets_go_of();
     request.is_take = entry.is_take();
+    request.is_let_go = entry.is_let_go();
     request.is_waiting_take = entry.is_waiting_take();
     request.is_waiting_dequeue = entry.is_waiting_dequeue();
     request.is_giving_up = entry.is_giving_up();

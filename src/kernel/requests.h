@@ -12,7 +12,9 @@
 namespace perdure::kernel {
 
 /// The rest of outside::calls_max is kept for files, so that uncollected results never block them.
-inline constexpr std::size_t requests_max = outside::calls_max - 256;
+constexpr std::size_t requests_max(bool is_old_emulation) {
+  return (is_old_emulation ? outside::old_calls_max : outside::calls_max) - 256;
+}
 
 /// A call that a program has started through perdure.h, and whose outcome it has not yet taken.
 struct Request {
@@ -31,6 +33,8 @@ struct Request {
   /// The message of an ack, a release or a set-aside.
   std::optional<std::int64_t> lets_go_of;
   bool is_take = false;
+  /// A take whose handle has closed. That lets go of its message, which another taker may now have.
+  bool is_let_go = false;
   bool is_waiting_take = false;
   bool is_waiting_dequeue = false;
   /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
@@ -42,7 +46,9 @@ class Requests {
  public:
   explicit Requests(outside::Outside& outside) : outside_(outside) {}
 
-  [[nodiscard]] bool full() const { return requests_.size() >= requests_max; }
+  [[nodiscard]] bool full(bool is_old_emulation) const {
+    return size() >= requests_max(is_old_emulation);
+  }
   [[nodiscard]] std::size_t size() const { return requests_.size(); }
   void add(CallId call, Request request);
   /// Null unless `owner` started it and has not taken its outcome. It lasts until the next change.
@@ -60,6 +66,7 @@ class Requests {
   /// Ends a wait for a message that stands behind another on its handle, and so might never be
   /// answered. False if it is no such wait.
   bool abandon_if_held_up(CallId call);
+  void on_closed(HandleId handle);
   /// Nobody will take these results. The calls themselves still run.
   void abandon(int owner);
 

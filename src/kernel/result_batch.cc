@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "calls/protocol.h"
 #include "kernel/objects/handle.h"
 #include "kernel/system.h"
 
@@ -26,8 +27,16 @@ std::size_t bytes_of(const calls::Outcome& outcome) {
 
 }  // namespace
 
+const outside::Answer* answer_to_give(const Syscall& call, CallId id) {
+  static const outside::Answer let_go{
+      .outcome = calls::refusal(EBADF, "the queue has been closed, and has let go of the job")};
+  const outside::Answer* answer = call.outside().answer(id);
+  if (answer == nullptr || answer->outcome.error() != 0 || call.is_old_emulation()) return answer;
+  return call.system().requests().find(id, call.process().id)->is_let_go ? &let_go : answer;
+}
+
 bool ResultBatch::add(CallId id) {
-  const outside::Answer* answer = call_.outside().answer(id);
+  const outside::Answer* answer = answer_to_give(call_, id);
   if (answer != nullptr && bytes_of(answer->outcome) > buffer_size_ - bytes_.size()) return false;
 
   perdure_result& result = results_.emplace_back(blank_result(id));
@@ -107,7 +116,7 @@ Result<> ResultBatch::deliver(Address results) {
 
 std::unexpected<Error> ResultBatch::refuse(CallId id, Address result_at) const {
   perdure_result result = blank_result(id);
-  result.message.size = bytes_of(call_.outside().answer(id)->outcome);
+  result.message.size = bytes_of(answer_to_give(call_, id)->outcome);
   const Result<> written = call_.write(result_at, result);
   return written ? fail(ERANGE) : std::unexpected(written.error());
 }

@@ -8,6 +8,9 @@
 
 namespace perdure::kernel {
 
+/// For a request of the calling process. A take whose message has been let go of fails instead.
+[[nodiscard]] const outside::Answer* answer_to_give(const Syscall& call, CallId id);
+
 /// Lays out calls' results as perdure.h gives them. None is used up until `deliver` succeeds.
 class ResultBatch {
  public:

@@ -46,7 +46,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   thread_local calls::Operation operation;
   TRY(read_operation(call, request, operation));
   Requests& requests = call.system().requests();
-  if (requests.full()) return fail(EAGAIN);
+  if (requests.full(call.is_old_emulation())) return fail(EAGAIN);
   const CallId id = TRY(call.outside().call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;

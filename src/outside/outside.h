@@ -16,7 +16,9 @@
 namespace perdure::outside {
 
 /// Calls that have been started and not yet forgotten, for each process.
-inline constexpr std::size_t calls_max = 4096;
+inline constexpr std::size_t calls_max = 4096 + 256;
+/// Release 0.1.0's, which holds while its logs replay.
+inline constexpr std::size_t old_calls_max = 4096;
 inline constexpr std::size_t append_bytes_max = 1 << 20;
 
 /// The streams of standard output and error. A journal's name holds no slash.

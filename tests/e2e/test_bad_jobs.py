@@ -1,5 +1,6 @@
 """A message whose taker fails, and the commands that deal with it."""
 
+import errno
 import fcntl
 import json
 import os
@@ -180,6 +181,23 @@ def test_a_change_counts_for_a_job_that_was_fetched_ahead_only_once_it_is_read(s
     assert at_rest(site) == left
 
 
+@pytest.mark.parametrize("rest, aside", [
+    ("pay()", ["last"]),
+    ("pay(); jobs.handle.close()", ["last"]),
+    ("pay(); coming.wait()", ["last"]),
+    ("pay(); coming.wait(); pay()", ["next", "last"]),
+])
+def test_a_job_that_was_passed_over_is_not_set_aside_with_a_later_one(site, rest, aside):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext\nlast")
+    work(site, f"job.ack(); {FETCH_AHEAD}last = jobs.take(); {rest}; linger()")
+    site.wait_for_lines("w", 1)
+    site.run("pause", "w")
+    site.run("kill", "w")
+
+    assert at_rest(site) == (2 - len(aside), 0, len(aside))
+    assert [one["body"] for one in site.json("queue", "list", "jobs")["messages"]] == aside
+
+
 @pytest.mark.parametrize("fetch", [
     FETCH_AHEAD, "coming = jobs._start_take(perdure._library.Op.TAKE); "])
 def test_a_job_that_has_gone_back_with_its_queue_is_not_given(site, fetch):
@@ -189,6 +207,20 @@ def test_a_job_that_has_gone_back_with_its_queue_is_not_given(site, fetch):
 
     assert at_rest(site) == (1, 0, 0)
     assert "has let go of the job" in site.run("logs", "w").stderr
+
+
+@pytest.mark.parametrize("fetch", [
+    FETCH_AHEAD, "coming = jobs._start_take(perdure._library.Op.TAKE); "])
+def test_the_runtime_itself_withholds_a_job_that_has_gone_back(site, fetch):
+    """The result is read as a C program reads it."""
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"job.ack(); {fetch}jobs.handle.close(); "
+               "raw = perdure._calls._Receiver(); (_,) = raw.claim(coming._number); "
+               "print(raw.result.error, flush=True); os._exit(0)")
+    site.run("wait", "w", check=False)
+
+    assert site.run("logs", "w").stdout == f"{errno.EBADF}\n"
+    assert at_rest(site) == (1, 0, 0)
 
 
 def test_a_finalizer_can_use_the_library_as_the_interpreter_ends(site):

@@ -20,7 +20,7 @@ HOG = ("--mount", "/report=storage-0", "--grant", "ledger-0", "--", PROGRAMS / "
     ("processes", (), [256 - 1], "EAGAIN"),
     ("output", ("--disk", "16MiB"), [15], "EDQUOT"),
     ("journal", ("--disk", "16MiB"), [16], "EDQUOT"),
-    ("calls", (), [3840], "EAGAIN"),
+    ("calls", (), [4096], "EAGAIN"),
 ])
 def test_a_hog_is_refused_at_its_limit(lone, what, options, counts, error):
     with neighbours(lone):

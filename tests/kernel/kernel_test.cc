@@ -191,8 +191,8 @@ INSTANTIATE_TEST_SUITE_P(CrashingEvery, Calls, ::testing::Values(0, 1));
 
 TEST(Overload, RefusesCallsWithNoEffectUntilResultsAreCollected) {
   Process run(scenario("flood"));
-  EXPECT_EQ(run.finish(), (Outcome{0, "started 3840, then EAGAIN, collected 3840\n"}));
-  EXPECT_EQ(run.outside.echoes, 3840);
+  EXPECT_EQ(run.finish(), (Outcome{0, "started 4096, then EAGAIN, collected 4096\n"}));
+  EXPECT_EQ(run.outside.echoes, 4096);
 }
 
 TEST(Library, FailsWithEnosysOutsidePerdure) {

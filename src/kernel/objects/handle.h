@@ -15,7 +15,7 @@ class Handle final : public files::File {
   Handle(HandleId id, files::Vfs& vfs, Requests& requests)
       : File(O_RDWR), id_(id), vfs_(vfs), requests_(requests) {}
   ~Handle() override {
-    requests_.held().on_closed(id_);
+    requests_.on_closed(id_);
     vfs_.release(id_);
   }
 

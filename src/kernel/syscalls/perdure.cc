@@ -37,7 +37,7 @@ Reply sys_attach(Syscall& call, Address server_at) {
 Reply sys_attach_start(Syscall& call, Address server_at) {
   const std::string server = TRY(call.read_string(server_at, name_bytes_max));
   Requests& requests = call.system().requests();
-  if (requests.full()) return fail(EAGAIN);
+  if (requests.full(call.is_old_emulation())) return fail(EAGAIN);
   const CallId id = TRY(call.outside().attach(server, ""));
   requests.add(id, {.owner = call.process().id});
   return id.value();
@@ -58,7 +58,7 @@ bool needs_locks(const perdure_request& request) {
 }
 
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
-  if (count > outside::calls_max) return fail(E2BIG);
+  if (count > requests_max(false)) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
   // It cannot wait once it has started any.
@@ -109,7 +109,7 @@ Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buff
   const CallId id{number};
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
   const outside::Answer* answer =
-      requests.ready().contains(id) ? call.outside().answer(id) : nullptr;
+      requests.ready().contains(id) ? answer_to_give(call, id) : nullptr;
   if (answer == nullptr || answer->outcome.error() != 0 || answer->opened) return fail(ENOMSG);
   ResultBatch batch(call, buffer, buffer_size);
   if (!batch.add(id)) return batch.refuse(id, result);
@@ -235,7 +235,8 @@ Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address 
 
 Reply sys_journal_start(Syscall& call, Address name, Address data, std::size_t size) {
   Requests& requests = call.system().requests();
-  if (!call.thread().progress->repeated_attempt && requests.full()) return fail(EAGAIN);
+  if (!call.thread().progress->repeated_attempt && requests.full(call.is_old_emulation()))
+    return fail(EAGAIN);
   const std::uint64_t end = TRY(append_once(call, name, data, size));
   const Result<CallId> sync = call.outside().sync_streams();
   // The bytes are in, so it is too late to refuse.

@@ -159,8 +159,8 @@ Call* CallTable::find(CallId id) const {
   return found == calls_.end() ? nullptr : found->second.get();
 }
 
-Result<> CallTable::check_room() const {
-  if (calls_.size() >= outside::calls_max || unanswered_bytes_ >= unanswered_bytes_max) {
+Result<> CallTable::check_room(std::size_t count_max) const {
+  if (calls_.size() >= count_max || unanswered_bytes_ >= unanswered_bytes_max) {
     return fail(EAGAIN);
   }
   return {};

@@ -52,7 +52,7 @@ class CallTable {
   [[nodiscard]] const std::string& input_digest() const { return input_digest_; }
 
   /// EAGAIN if the program has too many calls, or too many bytes unanswered.
-  [[nodiscard]] Result<> check_room() const;
+  [[nodiscard]] Result<> check_room(std::size_t count_max = outside::calls_max) const;
   /// The ID that `add` will give.
   [[nodiscard]] CallId next_call() const { return last_call_.next(); }
   /// As outside::LoanTerms::next_call.

@@ -13,7 +13,7 @@ namespace perdure::process {
 namespace {
 
 constexpr std::size_t stream_read_bytes_max = 1 << 20;
-constexpr std::ptrdiff_t abandoned_calls_max = outside::calls_max / 4;
+constexpr std::ptrdiff_t abandoned_calls_max = 1024;
 
 bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
   const auto mounts = [&](const outside::Mount& mount) {
@@ -83,6 +83,10 @@ void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
   }
 }
 
+Result<> LoggedCalls::check_room() const {
+  return table_->check_room(is_old_emulation_ ? outside::old_calls_max : outside::calls_max);
+}
+
 Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
   if (!may_attach(history_.spec(), std::string(server), folder)) {
     return fail(EACCES, "{} was not granted; run with --grant {}", server, server);
@@ -92,7 +96,7 @@ Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view fol
 
 Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operation) {
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
-  TRY(table_->check_room());
+  TRY(check_room());
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
   if (call->is_dequeue() && !is_old_emulation_) {
@@ -105,7 +109,7 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
 }
 
 Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
-  TRY(table_->check_room());
+  TRY(check_room());
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
   if (call->is_answered) return start(std::move(call));
@@ -140,7 +144,7 @@ Result<CallId> LoggedCalls::read_input() {
     upgrade_point_.on_change();
     return start(SavedCall::INPUT, {}, {});
   }
-  TRY(table_->check_room());
+  TRY(check_room());
   return start(answered_call(outcome_of(std::string())));
 }
 
@@ -153,7 +157,7 @@ Result<CallId> LoggedCalls::read_stream(std::string_view stream, std::uint64_t o
 
 Result<CallId> LoggedCalls::start(Target target, std::string_view server,
                                   const calls::Operation& operation) {
-  TRY(table_->check_room());
+  TRY(check_room());
   return start(table_->prepare(target, server, operation));
 }
 
@@ -216,6 +220,7 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
   if (is_old_emulation_ || !call.has_message()) return std::nullopt;
   // A close lets go of what was taken.
   if (call.is_take() && !table_->handles().contains(call.handle)) return std::nullopt;
+  if (call.is_take()) takes_.on_undone(call);
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
   CallPtr back = table_->prepare(spare, undoing_of(call));

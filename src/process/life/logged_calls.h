@@ -76,6 +76,7 @@ class LoggedCalls {
   };
 
   void save_closes(Image& image) const;
+  [[nodiscard]] Result<> check_room() const;
   CallId start(CallPtr prepared);
   void release_held(HandleId handle);
   void log_sending(const Call& call, std::uint64_t fingerprint);

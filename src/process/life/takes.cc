@@ -5,6 +5,23 @@
 #include "perdure/ops.h"
 
 namespace perdure::process {
+namespace {
+
+void mark_acted_on(calls::Parting::Takes& takes) {
+  takes.set_acted_on(takes.seen());
+  takes.clear_untouched();
+  for (const std::uint64_t take : takes.unread()) {
+    if (take < takes.seen()) takes.add_untouched(take);
+  }
+}
+
+void drop_unread(calls::Parting::Takes& takes, std::uint64_t take) {
+  auto& unread = *takes.mutable_unread();
+  const auto found = std::ranges::find(std::as_const(unread), take);
+  if (found != unread.cend()) unread.erase(found);
+}
+
+}  // namespace
 
 void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
   const calls::Parting& saved = checkpoint.parting();
@@ -46,12 +63,12 @@ bool Takes::changes_something(const Call& call) {
 
 void Takes::on_change() {
   if (!std::exchange(has_fresh_, false)) return;
-  for (auto& [id, takes] : handles_) takes.set_acted_on(takes.seen());
+  for (auto& [id, takes] : handles_) mark_acted_on(takes);
 }
 
 void Takes::on_change_for(HandleId handle) {
   const auto found = handles_.find(handle);
-  if (found != handles_.end()) found->second.set_acted_on(found->second.seen());
+  if (found != handles_.end()) mark_acted_on(found->second);
 }
 
 void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
@@ -65,10 +82,10 @@ void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
     if (lets_go && held_ > 0) --held_;
   }
   if (code != PERDURE_OP_TAKE || outcome.error() != 0 || call.forgotten) return;
-  const auto found = handles_.find(call.handle);
-  if (found == handles_.end()) return;
+  calls::Parting::Takes& takes = handles_[call.handle];
+  takes.set_handle(call.handle.value());
+  takes.add_unread(call.sequence);
   // A restore that knew no better has counted this one too.
-  calls::Parting::Takes& takes = found->second;
   takes.set_seen(std::min(takes.seen(), call.sequence - 1));
   takes.set_acted_on(std::min(takes.acted_on(), takes.seen()));
 }
@@ -79,7 +96,13 @@ void Takes::on_given(CallId id, const CallTable& table) {
   calls::Parting::Takes& takes = handles_[call.handle];
   takes.set_handle(call.handle.value());
   takes.set_seen(std::max(takes.seen(), call.sequence));
+  drop_unread(takes, call.sequence);
   has_fresh_ = true;
+}
+
+void Takes::on_undone(const Call& take) {
+  const auto found = handles_.find(take.handle);
+  if (found != handles_.end()) drop_unread(found->second, take.sequence);
 }
 
 calls::Claims Takes::claims(const CallTable& table) const {

@@ -26,6 +26,8 @@ class Takes {
   void on_answered(const Call& call, const calls::Outcome& outcome);
   /// The program has read the answer of a call that is still in the table.
   void on_given(CallId id, const CallTable& table);
+  /// Its message is being given back.
+  void on_undone(const Call& take);
   /// The call has left the table.
   void on_claimed(CallId dequeue) { latest_claim_ = std::max(latest_claim_, dequeue); }
 

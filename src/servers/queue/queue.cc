@@ -314,12 +314,15 @@ class Queues final : public kit::Service {
     messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
     const Parting::Takes takes = takes_on(parting, taken.holder.handle);
     const bool is_tracked = parting.manner() == Parting::TRACKED;
+    const auto is_covered = [&](std::uint64_t latest, const auto& exceptions) {
+      return taken.sequence <= latest && std::ranges::count(exceptions, taken.sequence) == 0;
+    };
     if (parting.manner() == Parting::UNKNOWN) {
       set_aside(context, taken, "its taker was ended, and may have changed something");
-    } else if (is_tracked && taken.sequence <= takes.acted_on()) {
+    } else if (is_tracked && is_covered(takes.acted_on(), takes.untouched())) {
       set_aside(context, taken, "its taker changed something, and left without an ack");
     } else if (parting.manner() == Parting::UPGRADED ||
-               (is_tracked && taken.sequence > takes.seen())) {
+               (is_tracked && !is_covered(takes.seen(), takes.unread()))) {
       --taken.deliveries;
       put_back(context, taken);
     } else {
