@@ -97,8 +97,27 @@ def test_etcd_waits_for_room_and_then_serves_unaided(empty_site):
         fill(disk)
         site.run("up")
         eventually(lambda: "etcd member" in site.run("status", check=False).stdout)
-        assert all(part["pid"] for part in site.parts().values())
+        # A member that finds room, and loses it to another part, dies and is launched again.
+        eventually(lambda: all(part["pid"] for part in site.parts().values()), "every part")
 
         (disk / "ballast").unlink()
 
         eventually(lambda: "etcd member" not in site.run("status", check=False).stdout)
+
+
+def test_etcd_that_dies_for_want_of_room_returns_though_its_death_freed_some(empty_site):
+    site = empty_site.up(nodes=3)
+    site.run("down")
+    (site.work / "etcd").write_text(f"""#!/bin/sh
+mkdir {site.work}/died 2>/dev/null || exec {shutil.which("etcd")} "$@"
+until [ -e {site.work}/go ]; do sleep 0.01; done
+echo '{{"level":"fatal","msg":"failed to read WAL","error":"no space left on device"}}' >&2
+exit 1
+""")
+    (site.work / "etcd").chmod(0o755)
+    site.run("up", env={**site.env, "PATH": f"{site.work}:{site.env['PATH']}"})
+    eventually(lambda: "etcd member" in site.run("status", check=False).stdout)
+
+    (site.work / "go").touch()
+
+    eventually(lambda: "etcd member" not in site.run("status", check=False).stdout, "its return")

@@ -19,6 +19,7 @@ namespace perdure::site {
 namespace {
 
 constexpr std::string_view rollback_panic = "\npanic: tocommit(";
+constexpr std::string_view no_space = "no space left on device";
 constexpr std::uint64_t full_below_bytes = 4 << 20;
 
 class Keeper {
@@ -45,10 +46,12 @@ class Keeper {
   }
 
  private:
-  /// One that has never made its log would only fail again, and its starter says why.
+  /// One that has never made its log would only fail again, and its starter says why. A death can
+  /// free room, so the disk need not be full any more.
   [[nodiscard]] bool has_died_of_full_disk() const {
     const auto disk = io::space_of(member_.dir());
-    return saw_death_ && disk && disk->free_bytes < full_below_bytes && has_log(member_);
+    const bool is_full = disk && disk->free_bytes < full_below_bytes;
+    return saw_death_ && (saw_no_space_ || is_full) && has_log(member_);
   }
 
   void relay() {
@@ -60,7 +63,8 @@ class Keeper {
     std::ignore = write_all(STDERR_FILENO, text);
     saw_rollback_ |= tail_.append(text).contains(rollback_panic);
     saw_death_ |= tail_.contains("\npanic: ") || tail_.contains(R"("level":"fatal")");
-    tail_.erase(0, tail_.size() - std::min(tail_.size(), rollback_panic.size()));
+    saw_no_space_ |= tail_.contains(no_space);
+    tail_.erase(0, tail_.size() - std::min(tail_.size(), no_space.size()));
   }
 
   void look() {
@@ -98,6 +102,7 @@ class Keeper {
   std::string tail_ = "\n";
   bool saw_rollback_ = false;
   bool saw_death_ = false;
+  bool saw_no_space_ = false;
   bool has_killed_ = false;
   std::unique_ptr<io::Port> port_;
   std::optional<PartService> service_;
