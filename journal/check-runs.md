@@ -38,10 +38,10 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
 | `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
 | `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
-| `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [still open](bug-large-checkpoints-starve.md) |
+| `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [since fixed](bug-large-checkpoints-starve.md) |
 | `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, [since mended](bug-judge-blames-down-for-a-move.md). That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge did not ask whether that came after `down` |
 | `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
-| `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, but it is still open |
+| `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, by luck |
 | `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](bug-check-disk-confirms-a-lost-write.md) |
 | `slow-disk` | 11 | One process that dirties 16 MiB had a checkpoint 31 s old | As in run 2 |
 | `refusals` | 12 | The `rename` of a new folder gave `ENOSPC`, 63 s after the disk had room again. The calls around it succeeded | **New.** A failed write is remembered by inode number, even after its file is gone. A script shows it if a write to an unlinked file fails, and a later folder gets that number: each `rename` of it fails. The record has no inode numbers, so we infer that this was the cause |
