@@ -22,3 +22,7 @@ Now a member notes its address in its folder, and refuses to start elsewhere whi
 A copy that starts while the original is stopped, or that was made under 0.1.0, [founds an etcd of its own](bug-etcd-at-other-addresses.md).
 Another started a copy with other ports beside the original, also with one of the original's members stopped. It was refused both times. With a key of its own it started. The original stayed healthy in all three.
 A sound site became healthy after a restart, a crash and a move of its folder, and with an empty `address`, a garbled one and an emptied member.
+
+**Still open.** Release 0.1.0 stored no [token](two-sites.md), so nothing tells a copy of its site from a move. If the copy starts first and changes the data in their PostgreSQL or Redis, the original is refused.
+`tests/known_issues/copy-of-an-old-site-takes-its-database.sh` removes the tokens of a new site to show that on Redis: the copy dequeues the original's job. A site that release 0.1.0 itself had made gave the same result.
+No fix was tried, nor was PostgreSQL.

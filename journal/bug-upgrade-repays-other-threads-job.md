@@ -22,3 +22,6 @@ that the server let go of it, and the test has such a refusal.
 
 **Still open.** A job that a child or thread had taken before it ended bars every point until somebody acknowledges or releases it, or its queue is closed (`tests/known_issues/dead-holder-bars-upgrades.py`).
 To forget it would repeat a payment that its taker had made. It should be set aside, but a farewell cannot yet tell the server so of one message.
+
+So does a job whose `ack` another thread has started, and whose result it never reads (`tests/known_issues/unread-ack-bars-upgrades.py`). The program has not been told that the server let go of it,
+so the upgrade fails and leaves the program as it is. Python's `Job.ack()` always reads the result, so the script starts the call on the queue's handle. No fix was tried.
