@@ -8,15 +8,18 @@
 
 **Fix.** A checkpoint counts the messages that its process holds. If the old program may hold any, the new one's first take or count of a queue is a change, and waits until they are back.
 
-**Test.** `test_a_taken_job_is_back_in_its_place`, `test_a_taken_job_is_back_before`, and `test_a_take_is_no_change_if` for the other side.
+That count missed a message that a queue handed to a waiting `take` just as the life ended, and a stall of the queue's server made that moment long.
+So the node now withdraws such takes, then asks their servers whether the process holds anything (`HoldingCheck`), and only then records the upgrade point.
 
-**Cost.** After such a take the old program cannot carry on. A process from release 0.1.0 is assumed to hold messages. A message that a queue hands to a waiting `take`
-at the very moment of the upgrade is not counted, and returns at the new program's first change or at the end of its watch.
+**Test.** `test_a_taken_job_is_back_in_its_place`, `test_a_taken_job_is_back_before` and `test_a_job_that_meets_the_waiting_take`. The two `test_a_take_is_no_change_if` are for the other side.
 
-**Still open.** That moment lasts for as long as the queue's server stalls, and the jobs are then done out of order (`tests/known_issues/upgrade-reorders-a-waiting-take.sh`). To count every waiting take as holding a message
-would keep any idle worker's failed upgrade from being undone. A cancel would show to the old program if it carried on. So the new program's first take would have to ask the queue whether the old one
-holds a message, and no call of a node can ask that. This was not built.
+**Cost.** After such a take the old program cannot carry on. An idle worker's upgrade waits up to 5 s for the answer, and shows as `resuming` meanwhile.
+If the server is silent for that long, still runs 0.1.0 or has over 4,096 takers, the worker is assumed to hold a message.
+
+**Failed attempts.** None was built. To count every waiting take as holding a message would keep any idle worker's failed upgrade from being undone.
+A cancel would show to the old program if it carried on. A question asked before the withdrawal could be overtaken by a message.
 
 **Second reader.** The order of jobs held through crashes before and in the watch, and when the new program took a job and failed.
 A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.
 Another ran that case again on the mended build, and the worker did its job.
+The question about waiting takes has had no second reader. Not tried: a broken connection that the server has yet to notice, on which the old take still waits.

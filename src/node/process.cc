@@ -137,7 +137,32 @@ void Process::on_life_changed() {
                                remote::in_words(now - checkpoint_age_.taken_at()), *took / 1ms));
 }
 
+/// A waiting take may be given a message until its server learns that the life is over. So the
+/// question follows the withdrawal of that take, on the same connection.
+void Process::on_life_parted() {
+  std::set<std::string> servers;
+  for (const process::Call& call : life_->dispatcher().table().unanswered()) {
+    if (call.is_take()) servers.insert(call.server->name);
+  }
+  drop_life();
+  if (servers.empty()) return reach_point(false);
+  const auto check = std::make_shared<process::HoldingCheck>(
+      facilities_.loop, facilities_.client, *history_, servers,
+      std::bind_front(&Process::reach_point, this));
+  retry_ = Hold([check] {});
+}
+
+void Process::reach_point(bool may_hold_more) {
+  retry_ = {};
+  watchers_.notify();
+  process::Upgrade detail;
+  detail.set_holds_messages(may_hold_more || history_->checkpoint().messages_held() > 0);
+  upgrades_.on_input(*this, UpgradeInput::point, std::move(detail));
+  if (!is_dormant()) begin_life();
+}
+
 void Process::on_life_ended(Life::End end, std::string reason) {
+  if (end == Life::End::parted) return on_life_parted();
   drop_life();
   watchers_.notify();
   if (end == Life::End::exited) {
@@ -150,11 +175,6 @@ void Process::on_life_ended(Life::End end, std::string reason) {
     process::ShardLog& log = history_->log();
     log.is_committed() ? note() : log.when_committed(log.appended(), std::move(note));
     return remains_.say_farewell();
-  }
-  if (end == Life::End::parted) {
-    upgrades_.on_input(*this, UpgradeInput::point);
-    if (!is_dormant()) begin_life();
-    return;
   }
   spdlog::warn("{}: {}", history_->spec().name(), reason);
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));

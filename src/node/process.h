@@ -111,6 +111,9 @@ class Process {
   void begin_life();
   void begin_life_if_still_owner();
   void drop_life();
+  void on_life_parted();
+  /// `may_hold_more` is of messages that its checkpoint has not counted.
+  void reach_point(bool may_hold_more);
   void on_life_ended(process::Life::End end, std::string reason);
   void on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at);
   void stop_at_checkpoint(Task done);
@@ -145,7 +148,7 @@ class Process {
 
   Instant feeder_seen_at_;
   std::optional<Instant> stopping_since_;
-  /// Set while it waits to begin a life.
+  /// Set while it waits to begin a life, or to hear what it holds at its upgrade point.
   Hold retry_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;

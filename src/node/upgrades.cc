@@ -41,10 +41,11 @@ std::string failure_of(const Process& process) {
                      reason.empty() ? "" : fmt::format(" ({})", reason));
 }
 
-void record(History& history, Upgrade::Stage stage, std::string failure = {}) {
+void record(History& history, Upgrade::Stage stage, std::string failure = {},
+            bool holds_messages = false) {
   Upgrade moved = history.upgrade();
   moved.set_stage(stage);
-  if (stage == Upgrade::REACHED) moved.set_holds_messages(history.checkpoint().messages_held() > 0);
+  if (stage == Upgrade::REACHED) moved.set_holds_messages(holds_messages);
   moved.set_failure(std::move(failure));
   if (stage != Upgrade::ASKED && stage != Upgrade::REACHED) moved.clear_spec();
   history.append(std::move(moved));
@@ -138,7 +139,7 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
     case UpgradeStep::record_point:
       INVARIANT(process.is_at_rest());
       process.note_event("upgraded", "to " + history.upgrade().spec().executable_path());
-      return record(history, Upgrade::REACHED);
+      return record(history, Upgrade::REACHED, {}, detail.holds_messages());
     case UpgradeStep::start_successor:
       return shard_.adopt(History::create(
           history.log(), process::stored_id<ProcessId>(history.upgrade().successor()),

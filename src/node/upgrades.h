@@ -16,7 +16,8 @@ class Upgrades {
  public:
   explicit Upgrades(Shard& shard) : shard_(shard) {}
 
-  /// `detail` is the Upgrade that a request asks for. For a withdrawal it may give a failure.
+  /// `detail` is the Upgrade that a request asks for. For a withdrawal it may give a failure, and
+  /// for a point it says whether the old program holds messages.
   void on_input(Process& process, UpgradeInput input, process::Upgrade detail = {});
   /// Takes the step that is due for the process that has this name, if any is.
   void review(const std::string& name);

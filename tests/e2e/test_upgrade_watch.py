@@ -1,6 +1,8 @@
 """What passes from an old program to a new one, and what `upgrade` says of the new one's watch."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -250,3 +252,55 @@ def test_wait_goes_on_when_a_parked_program_gives_way_to_the_old_one(lone):
         said = lone.refusal("upgrade", "p", "--watch", 3600, "--", PROGRAMS / "intruder", "memory")
         lone.run("kill", "p")
         assert "memory limit" in said and waiter.wait(PATIENCE_S) == 137
+
+
+IDLE_WORKER = """
+jobs = perdure.Queue.open("queue-0", "jobs")
+while True:
+    perdure.upgrade_point()
+    job = jobs.take()
+    print(job.body.decode())
+    job.ack()
+"""
+
+
+def test_a_job_that_meets_the_waiting_take_of_a_parting_program_keeps_its_place(lone):
+    start(lone, IDLE_WORKER)
+    lone.run("run", "--detach", "--name", "producer", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", "--grant", "queue-0", *python("v1", """
+jobs = perdure.Queue.open("queue-0", "jobs")
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+jobs.enqueue("first")
+while tuple(jobs.length()) != (0, 0): time.sleep(0.01)
+print("ready")
+signal.sigwait([signal.SIGUSR1])
+calls = [jobs.start_enqueue(body) for body in "abc"]
+print("sent")
+for call in calls: call.wait()
+"""))
+    lone.wait_for_lines("producer", 2)
+    old = lone.wait_for("p", lambda one: one["pid"])
+    server = lone.parts()["queue-0"]["pid"]
+    os.kill(server, signal.SIGSTOP)
+    try:
+        lone.run("kill", "-s", "USR1", "producer")
+        lone.wait_for_lines("producer", 3)
+        with upgrading(lone, "v2", IDLE_WORKER):
+            lone.wait_for("p", lambda one: one["pid"] != old["pid"])
+            os.kill(server, signal.SIGCONT)
+            lone.wait_for_lines("p", 6)
+    finally:
+        os.kill(server, signal.SIGCONT)
+    assert lone.run("logs", "p").stdout.split() == ["v1", "first", "v2", "a", "b", "c"]
+
+
+def test_a_take_is_no_change_if_the_old_program_waited_for_a_job_in_vain(lone):
+    lone.run("queue", "enqueue", "spare", "job")
+    lone.run("queue", "enqueue", "jobs", "first")
+    start(lone, IDLE_WORKER)
+    printed(lone, "first")
+    assert "so the old one carries on" in lone.refusal(
+        "upgrade", "p", "--watch", 3600,
+        *python("v2", "perdure.Queue.open('queue-0', 'spare').take()\nsys.exit(3)"))
+    lone.run("queue", "enqueue", "jobs", "second")
+    printed(lone, "second")

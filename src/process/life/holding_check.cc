@@ -1,6 +1,7 @@
 #include "process/life/holding_check.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "calls/holdings.pb.h"
 #include "calls/protocol.h"
@@ -23,7 +24,7 @@ bool denies_holding(const calls::Outcome& outcome, ProcessId process) {
 }  // namespace
 
 HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
-                           std::function<void(bool)> done)
+                           const std::set<std::string>& servers, std::function<void(bool)> done)
     : process_(history.id()),
       done_(std::move(done)),
       patience_(loop, [this] { finish(unanswered_ > 0); }) {
@@ -42,7 +43,7 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
   request->set_process(process_.bytes());
   *request->mutable_operation() =
       calls::make_operation(PERDURE_OP_HOLDINGS, {}, {query.SerializeAsString()});
-  for (const std::string& server : history.checkpoint().servers()) {
+  for (const std::string& server : servers) {
     session_->send(CallId{++unanswered_}, server, request);
   }
   patience_.set_after(unanswered_ > 0 ? patience : 0s);
@@ -56,7 +57,7 @@ void HoldingCheck::on_outcome(const calls::Outcome& outcome) {
 void HoldingCheck::finish(bool may_hold) {
   patience_.cancel();
   session_.reset();
-  done_(may_hold);
+  std::exchange(done_, nullptr)(may_hold);
 }
 
 }  // namespace perdure::process

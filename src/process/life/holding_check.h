@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <memory>
+#include <set>
+#include <string>
 
 #include "calls/client.h"
 #include "io/timer.h"
@@ -9,12 +11,13 @@
 
 namespace perdure::process {
 
-/// Asks a process's servers whether it holds any message, for one that has no count of its own.
+/// Asks servers whether a process holds any message, where its own count cannot tell.
 class HoldingCheck {
  public:
   /// Calls `done` once, and never from here. `may_hold` is true unless every server has denied it.
+  /// `done` may destroy the check.
   HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
-               std::function<void(bool may_hold)> done);
+               const std::set<std::string>& servers, std::function<void(bool may_hold)> done);
 
  private:
   void on_outcome(const calls::Outcome& outcome);

@@ -33,13 +33,16 @@ const char* Life::upgrade_obstacle() const {
 
 // The saving stays open meanwhile, so any step of the program makes it begin again.
 void Life::check_holdings() {
-  holding_check_.emplace(facilities_.loop, facilities_.client, history_, [this](bool may_hold) {
+  auto done = [this](bool may_hold) {
     when_settled([this, may_hold] {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
       checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
     });
-  });
+  };
+  const auto& servers = history_.checkpoint().servers();
+  holding_check_.emplace(facilities_.loop, facilities_.client, history_,
+                         std::set(servers.begin(), servers.end()), std::move(done));
 }
 
 void Life::on_parting_checkpoint() {
