@@ -13,7 +13,7 @@ Only a file that is gone is locked without asking. Locks on folders and empty fi
 The first replaces the test that demanded the refusal of those locks. The known issue's script now exits with 0.
 
 **Cost.** A descriptor on the node for each lock, and a call to release it. A durable reader now holds up the host's writers, as on Linux. After a resume, a holder of a whole file's lock cannot open
-any host file that changed during the outage, whether or not the lock guards it, until it lets go. A removal or a swapped folder in that time is not noticed. The checkpoint has new fields.
+any host file that changed during the outage, whether or not the lock guards it, until it lets go. A removal in that time is not noticed. The checkpoint has new fields.
 
 **Failed attempts.** Refusing all such locks stopped the readers of a host's SQLite file. Refusing every file that changed after the lock, without holding it, was not built: a reader of a busy database could never open its log.
 
@@ -22,8 +22,12 @@ with a log, read nothing torn through four crashes each. But a sleeping holder w
 The gap now begins with the outage, which only the testers' two scripts show. Another found that a folder which was open before the gap could be listed torn, and that a lock whose file had been replaced kept a gap with no end.
 `test_so_is_a_listing_of_an_open_folder_but_no_later_file` has both, and failed at the first without the mend.
 
-**Still open.** A link or folder that a writer swaps in during an outage or a pause is not noticed (`tests/known_issues/swap-passes-a-host-lock.sh`). Only the opened file's time is looked at. No fix was tried.
-The folders' times would refuse every file below any busy folder, so the image would have to record their identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).
+**Swapped links and folders.** Only the opened file's time was looked at, so an older version could be swapped in. The node now also reports the time of change of each link on the way, and of each folder that looks renamed:
+its two times differ, which a new entry undoes, and its parent was modified no earlier. One in the gap gives `ENOLCK`. That costs a number in the log for each, and refuses a folder that got a `chmod` in the gap if its parent was modified afterwards.
+`test_so_is_what_lies_past_a_swapped_link_or_folder_but_not_past_a_busy_one` failed without it. A first attempt judged only opens, and that test showed a `chdir` passing the link. It has had no second reader.
+
+**Still open.** A folder that is swapped in and then gets a new entry has the times of any busy folder (`tests/known_issues/swap-passes-a-host-lock.sh`).
+To tell them apart, the image would have to record the folders' identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).
 
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
 That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.

@@ -21,6 +21,15 @@ bool shows_host_internals(int fd) {
          system.f_type == SYSFS_MAGIC;
 }
 
+/// A new entry leaves a folder's two times equal, and a chmod leaves its parent's alone. A rename
+/// does neither.
+bool may_have_arrived(const struct stat& child, const struct stat& parent) {
+  if (!S_ISDIR(child.st_mode)) return S_ISLNK(child.st_mode);
+  constexpr std::int64_t tick_ns = 10'000'000;
+  const std::int64_t changed = nanoseconds(child.st_ctim);
+  return changed != nanoseconds(child.st_mtim) && changed <= nanoseconds(parent.st_mtim) + tick_ns;
+}
+
 class Lookup {
  public:
   explicit Lookup(const Bounds& bounds) : bounds_(bounds) {}
@@ -32,6 +41,9 @@ class Lookup {
       const std::string name = std::move(names_.front());
       names_.pop_front();
       Found next = TRY(open_child(name));
+      if (name != ".." && may_have_arrived(next.status, here_.status)) {
+        arrivals_.push_back({next.path, nanoseconds(next.status.st_ctim)});
+      }
       if (S_ISLNK(next.status.st_mode) && (follow || !names_.empty())) {
         if (++links_ > links_max) return fail(ELOOP);
         TRY(go_to(TRY(link_target(next))));
@@ -40,6 +52,7 @@ class Lookup {
       }
     }
     if (here_.path.empty()) here_.path = "/";
+    here_.arrivals = std::move(arrivals_);
     return std::move(here_);
   }
 
@@ -92,10 +105,16 @@ class Lookup {
   /// The root's path is empty here.
   Found here_;
   Names names_;
+  std::vector<Arrival> arrivals_;
   int links_ = 0;
 };
 
 }  // namespace
+
+std::int64_t nanoseconds(const timespec& time) {
+  constexpr std::int64_t seconds_max = INT64_MAX / 1'000'000'000 - 1;
+  return std::clamp(time.tv_sec, -seconds_max, seconds_max) * 1'000'000'000 + time.tv_nsec;
+}
 
 Result<FileId> FileId::at(int folder, const char* path) {
   struct statx status{};

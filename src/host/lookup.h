@@ -36,13 +36,23 @@ struct Bounds {
   [[nodiscard]] bool hides(const Found& found) const;
 };
 
+/// A link or folder that may have come to its path at its time of change.
+struct Arrival {
+  std::string path;
+  std::int64_t changed_ns = 0;
+};
+
 struct Found {
   /// Without links. If `fd` is empty, this is instead the covered path to carry on with.
   std::string path;
   /// Opened with O_PATH: a regular file, a folder or a link.
   Fd fd;
   struct stat status{};
+  /// On the way to it, itself included.
+  std::vector<Arrival> arrivals;
 };
+
+[[nodiscard]] std::int64_t nanoseconds(const timespec& time);
 
 /// Resolves an absolute path one name at a time, so that every step is checked against `bounds`
 /// and no link can be swapped in behind a check.

@@ -21,9 +21,8 @@ namespace {
 /// A listing is sent in pages of about this size.
 constexpr std::size_t page_bytes = 128 << 10;
 
-std::int64_t nanoseconds(const timespec& time) {
-  constexpr std::int64_t seconds_max = INT64_MAX / 1'000'000'000 - 1;
-  return std::clamp(time.tv_sec, -seconds_max, seconds_max) * 1'000'000'000 + time.tv_nsec;
+void add_arrivals(calls::Outcome& outcome, const Found& found) {
+  for (const Arrival& arrival : found.arrivals) outcome.add_numbers(arrival.changed_ns);
 }
 
 void add_status(calls::Outcome& outcome, const Found& found) {
@@ -32,6 +31,7 @@ void add_status(calls::Outcome& outcome, const Found& found) {
   add(status.st_ino, status.st_mode, status.st_nlink, status.st_size, nanoseconds(status.st_atim),
       nanoseconds(status.st_mtim), nanoseconds(status.st_ctim), status.st_uid, status.st_gid,
       status.st_dev, identity_of(found), own_machine());
+  add_arrivals(outcome, found);
 }
 
 /// Opens the very file that was found, with the thread's rights.
@@ -121,6 +121,7 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
     }
     case query_read_link:
       reply.outcome.add_strings(TRY(link_target(found)));
+      add_arrivals(reply.outcome, found);
       return {};
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
@@ -141,12 +142,15 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
   std::ignore = own_machine();
   const Hold rights = TRY(assume_rights(viewer.uid, viewer.gid));
   std::string path = query.strings(0);
+  std::string start;
   if (query.numbers_size() >= 5) {
-    const std::string start = path.substr(0, query.numbers(2));
-    path.replace(0, start.size(),
-                 TRY(find_again(start, query.numbers(3), query.numbers(4), bounds)));
+    const std::string old_start = path.substr(0, query.numbers(2));
+    start = TRY(find_again(old_start, query.numbers(3), query.numbers(4), bounds));
+    path.replace(0, old_start.size(), start);
   }
-  const Found found = TRY(look_up(path, query.numbers(0) != 0, bounds));
+  Found found = TRY(look_up(path, query.numbers(0) != 0, bounds));
+  // An open folder is the same one wherever it has been moved.
+  std::erase_if(found.arrivals, [&](const Arrival& one) { return is_within(start, one.path); });
   Reply reply;
   reply.outcome.add_strings(found.path);
   if (!found.fd) {

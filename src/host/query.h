@@ -25,7 +25,8 @@ namespace perdure::host {
 /// for that, and its identity and machine, as `find_again` of identity.h takes them.
 ///
 /// STAT stands for the numbers: inode, mode, links, size, atime, mtime and ctime in ns, uid, gid,
-/// device, identity and machine.
+/// device, identity and machine, and then ARRIVALS. Those are the times of `Found::arrivals` past
+/// the open file.
 enum Query : std::uint32_t {
   /// -> (STAT)
   query_stat = 1,
@@ -33,7 +34,7 @@ enum Query : std::uint32_t {
   query_open = 2,
   /// The argument is the mode of access(2).
   query_access = 3,
-  /// -> (; path, target)
+  /// -> (ARRIVALS; path, target)
   query_read_link = 4,
   /// A third string is the name to start after. -> (1 if more follow; path, entries), with the
   /// entries as in PERDURE_OP_LIST.

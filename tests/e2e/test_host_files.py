@@ -212,6 +212,34 @@ def test_what_a_writer_changed_while_no_node_held_the_lock_is_refused(lone, host
     assert list(reader) == ["ENOLCK", "done"]
 
 
+def test_so_is_what_lies_past_a_swapped_link_or_folder_but_not_past_a_busy_one(lone, host_folder):
+    for name in "set", "next", "still", "still/busy", "still/shut":
+        (host_folder / name).mkdir()
+        make_files(host_folder / name, 1, 8)
+    (host_folder / "link").symlink_to("set")
+    (host_folder / "steady").symlink_to("still")
+    made = (host_folder / "steady").lstat().st_ctime
+    eventually(lambda: time.time() > made + 0.1)
+    refused = ["open('link/0')", "os.chdir('link')", "os.readlink('link')", "open('set/0')"]
+    allowed = ["open('steady/busy/0'); open('still/shut/0'); os.open('0', 0, dir_fd=kept)",
+               "lock.close(); open('link/0'); open('set/0')"]
+    reader = steps(lone, host_folder,
+                   "kept = os.open('set', 0); lock = open('still/0'); flock(lock, LOCK_SH)",
+                   *refused, *allowed)
+    assert next(reader) == "done"
+
+    lone.run("down")
+    (host_folder / "link").unlink()
+    (host_folder / "link").symlink_to("still")
+    (host_folder / "set").rename(host_folder / "old")
+    (host_folder / "next").rename(host_folder / "set")
+    (host_folder / "still/busy/new").touch()
+    (host_folder / "still/shut").chmod(0o755)
+    lone.run("up")
+
+    assert list(reader) == ["ENOLCK"] * len(refused) + ["done"] * len(allowed)
+
+
 def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
     make_files(host_folder, 2, 8)
     reader = steps(lone, host_folder,

@@ -76,7 +76,7 @@ void HostLocks::release(Owner owner, const LockRange& range) {
   }
 }
 
-Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
+Result<> HostLocks::allow_reading(std::string_view path, const std::vector<Duration>& changes) {
   tidy();
   for (Lock& lock : *state_.mutable_locks()) {
     if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
@@ -87,11 +87,14 @@ Result<> HostLocks::allow_reading(std::string_view path, const Status& status) {
       continue;
     }
     const auto has_change = [&](const SavedHostLocks::Gap& gap) {
-      return gap.began_ns() <= status.changed.count() && status.changed.count() <= gap.ended_ns();
+      return std::ranges::any_of(changes, [&](Duration time) {
+        return gap.began_ns() <= time.count() && time.count() <= gap.ended_ns();
+      });
     };
     if (std::ranges::none_of(lock.gaps(), has_change)) continue;
     return refuse(
-        "a host file was refused, since it changed while no node held the program's shared lock");
+        "a host file was refused, since it or the way to it changed while no node held the "
+        "program's shared lock");
   }
   return {};
 }

@@ -26,8 +26,9 @@ class HostLocks {
   /// The node lets go of a lock once none of its bytes is left. This calls nothing in Outside.
   void release(Owner owner, const LockRange& range = {});
 
-  /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file.
-  Result<> allow_reading(std::string_view path, const Status& status);
+  /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file
+  /// at one of the times when it, or the way to it, changed.
+  Result<> allow_reading(std::string_view path, const std::vector<Duration>& changes);
   /// If not, that refuses nothing.
   [[nodiscard]] bool has_gaps();
   /// Tells the operator why, once, and gives ENOLCK.

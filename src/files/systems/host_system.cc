@@ -66,8 +66,17 @@ Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uin
   });
 }
 
+/// How many numbers of STAT precede its ARRIVALS.
+constexpr int status_size = 12;
+
+std::vector<Duration> arrivals_in(const calls::Outcome& outcome, int first) {
+  std::vector<Duration> times;
+  for (int at = first; at < outcome.numbers_size(); ++at) times.emplace_back(outcome.numbers(at));
+  return times;
+}
+
 Identity identity_in(const calls::Outcome& outcome) {
-  if (outcome.numbers_size() < 12) return {};
+  if (outcome.numbers_size() < status_size) return {};
   return {static_cast<std::uint64_t>(outcome.numbers(10)),
           static_cast<std::uint64_t>(outcome.numbers(11))};
 }
@@ -191,7 +200,7 @@ class HostFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override {
     if (locks_->has_gaps()) {
       const calls::Outcome& now = *TRY(outcome_of(*TRY(ask(memo, host::query_stat, ""))));
-      TRY(locks_->allow_reading(path().text(), TRY(parse_host_status(now))));
+      TRY(locks_->allow_reading(path().text(), {TRY(parse_host_status(now)).changed}));
     }
     return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
   }
@@ -288,7 +297,12 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
 }
 
 Result<Status> HostSystem::stat(Place& place) {
-  Status status = TRY(parse_host_status(TRY(ask(place, host::query_stat))->outcome));
+  const calls::Outcome& outcome = TRY(ask(place, host::query_stat))->outcome;
+  Status status = TRY(parse_host_status(outcome));
+  // A chdir or a ".." carries on from here, by a path that no longer has the links.
+  if (S_ISDIR(status.mode) && place.follow && outcome.numbers_size() > status_size) {
+    TRY(locks_.allow_reading(place.path, arrivals_in(outcome, status_size)));
+  }
   status.size += preface_of(services_, place.path, status).size();
   return status;
 }
@@ -302,9 +316,12 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   Status status = TRY(parse_host_status(TRY(answer)->outcome));
   TRY(check_existing(status, flags));
   const std::optional<FileId> pinned = (*answer)->pinned;
+  std::vector<Duration> changes = arrivals_in((*answer)->outcome, status_size);
+  if (S_ISDIR(status.mode) && !changes.empty()) TRY(locks_.allow_reading(place.path, changes));
   if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
-    TRY(locks_.allow_reading(place.path, status));
+    changes.push_back(status.changed);
+    TRY(locks_.allow_reading(place.path, changes));
     // The file may have changed between the host's stat and its pinning.
     const image::PinnedFile file = services_.outside.pinned(*pinned);
     status.size = file.size;
@@ -330,6 +347,7 @@ Result<> HostSystem::access(Place& place, int mode) {
 Result<std::string> HostSystem::read_link(Place& place) {
   const calls::Outcome& outcome = TRY(ask(place, host::query_read_link))->outcome;
   if (outcome.strings_size() < 2) return fail(EIO);
+  if (!outcome.numbers().empty()) TRY(locks_.allow_reading(place.path, arrivals_in(outcome, 0)));
   return outcome.strings(1);
 }
 
