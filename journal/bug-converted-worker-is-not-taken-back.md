@@ -17,3 +17,5 @@ The command said "too late to go back to the old one", and the old program's sta
 
 **Second reader.** Five workers of 0.1.0 (idle, polling, threaded, parallel, and holding a job) each had an upgrade undone and a second one pass, and each job was paid once. The failed program took no job.
 With their ledger away, the first upgrade took 5 to 10 s for four of them, against 0.5 s before.
+
+**Further reader.** Failed upgrades of workers from 0.1.0 (logged, parallel, with a busy thread) were undone unless a job was held, and a cancel, pause, signal or crash beside a frozen queue lost no process.

@@ -12,6 +12,10 @@ The member had died of "no space left on device", and was still dead a second la
 **Test.** `test_etcd_that_dies_for_want_of_room_returns_though_its_death_freed_some`, which failed without the fix.
 The older test looked at one instant, which may now fall between a death and the next launch. It waits for every part to run, so a member that stays dead still fails it.
 
-**Cost.** On a disk with free bytes that takes no writes, as for a quota, a member is launched again and again.
+**Cost.** By reading, under a quota that has room for a small file but not for its log, a member is launched again and again, and `down` can miss it.
 
 **Failed attempts.** None.
+
+**Second reader.** On a disk with no free inode the member was launched about 20 times a second and served once room returned, but 6 of 15 `down`s left it running.
+So a member now also waits until it can make a file, and `test_etcd_waits_for_a_free_inode_too` failed without that.
+The reader found the older test as strict for a member that stays dead, but no longer able to catch such a loop.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A C program started exactly 4,096 enqueues, used a mount meanwhile, and after two crashes each had happened once.

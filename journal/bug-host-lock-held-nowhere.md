@@ -32,3 +32,6 @@ To tell them apart, the image would have to record the folders' identities, as [
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
 That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.
 An idle holder was refused a file that had changed 3 or 5 s before a crash, in three of five runs. Its running time is recorded only now and then, so nothing shows that the lock was still held. That stays.
+
+**Further reader.** A new SQLite connection is still refused its log after an outage if an earlier one was closed beside one that stays open.
+SQLite reuses the closed descriptor, so no `open` ends the gap. That stays (`tests/known_issues/reused-descriptor-is-refused-its-log.sh`), since the descriptor's old copy need not fit the new log.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** From C, logged and parallel, through two crashes, only jobs that were collected before a change were set aside, also among 4,096 takes.

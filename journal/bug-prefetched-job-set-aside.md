@@ -17,3 +17,6 @@ the message that the close had returned, and work on it beside the next taker. I
 **Failed attempts.** The node turned such a take's outcome into `ECANCELED`. The simulator's check that a program gets the result which its server recorded failed, rightly.
 
 **Second reader.** Tried nine ways to read, leave or drop a take with six ways to end, logged and parallel. In all 108, a job that had been read and paid was set aside, and an unread one waited. C was not tried.
+
+**Further reader.** A C worker that read its job with `perdure_peek`, changed something and exited had the job given back and done twice.
+An exit now gives back only a take that was never read. `test_an_exit_does_not_give_back_a_job_that_was_peeked_at_and_acted_on` failed without that.

@@ -16,3 +16,5 @@ memory to share with a host process: Too many open files". It stayed so after th
 **Failed attempts.** None.
 
 **Second reader.** Cut the limit of one node of three to 3 for 26 s, and killed the host processes of a logged and a parallel program there. Both resumed once it was raised, and their output was whole.
+
+**Further reader.** Killed two programs and their children on a node with 3 descriptors, and raised the limit step by step for 35 s; neither was parked, and both ended rightly.

@@ -23,3 +23,5 @@ To treat a rival as proof of an old copy would condemn both of two folders that 
 
 **Second reader.** Ran both cases again on real processes, and each paid once. Ten starts of two folders together each left one serving. Restarts, rebinds, wipes and an upgrade from 0.1.0
 admitted the ledger as before. A minute of moves and stale copies amid faults lost none of 12,000 payments. With one owner's disk stalled, a restart took 16 s, where it had taken 8 s.
+
+**Further reader.** Thirty rounds of killing a sole ledger, and again around its next start, beside killed or frozen nodes and names, never fenced it or lost a payment; two halves were not tried.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** Changing the outcome in the table of calls was begun and dropped: the simulator checks that it holds what the server recorded.
 
-**Second reader.** None yet.
+**Second reader.** From C, through two crashes, `perdure_finish` and `perdure_collect` gave `EBADF` after a close, while a take outlived a `dup` or a fork and a dequeue outlived its close.

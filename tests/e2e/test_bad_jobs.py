@@ -181,6 +181,16 @@ def test_a_change_counts_for_a_job_that_was_fetched_ahead_only_once_it_is_read(s
     assert at_rest(site) == left
 
 
+@pytest.mark.parametrize("rest, left", [("pay()", (0, 0, 1)), ("pass", (1, 0, 0))])
+def test_an_exit_does_not_give_back_a_job_that_was_peeked_at_and_acted_on(site, rest, left):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"job.ack(); {FETCH_AHEAD}perdure._calls._Receiver().peek(coming._number); "
+         f"{rest}; os._exit(0)")
+    site.run("wait", "w")
+
+    assert at_rest(site) == left
+
+
 @pytest.mark.parametrize("rest, aside", [
     ("pay()", ["last"]),
     ("pay(); jobs.handle.close()", ["last"]),

@@ -121,3 +121,20 @@ exit 1
     (site.work / "go").touch()
 
     eventually(lambda: "etcd member" not in site.run("status", check=False).stdout, "its return")
+
+
+def test_etcd_waits_for_a_free_inode_too(empty_site):
+    site = empty_site
+    with mounted(site, "-t", "tmpfs", "-o", "size=1g,nr_inodes=1000", "tmpfs") as disk:
+        site.up(nodes=3).run("down")
+        (disk / "ballast").mkdir()
+        with pytest.raises(OSError, match="No space"):
+            for number in range(1000):
+                (disk / "ballast" / str(number)).touch()
+        site.run("up", "--no-wait", "--only", "etcd-0")
+        eventually(lambda: "waiting until" in (site.dir / "etcd-0/log").read_text(), "its wait")
+
+        shutil.rmtree(disk / "ballast")
+        site.run("up")
+
+        eventually(lambda: "etcd member" not in site.run("status", check=False).stdout)

@@ -295,6 +295,7 @@ void LoggedCalls::claim(CallId id) {
 void LoggedCalls::abandon(CallId id) {
   const Call* call = table_->find(id);
   if (call == nullptr || !call->has_message()) return forget(id);
+  if (call->is_take() && takes_.was_given(*call)) return forget(id);
   undo(*call, false);
   table_->erase(id);
 }

@@ -100,6 +100,12 @@ void Takes::on_given(CallId id, const CallTable& table) {
   has_fresh_ = true;
 }
 
+bool Takes::was_given(const Call& take) const {
+  const auto found = handles_.find(take.handle);
+  return found != handles_.end() && take.sequence <= found->second.seen() &&
+         std::ranges::count(found->second.unread(), take.sequence) == 0;
+}
+
 void Takes::on_undone(const Call& take) {
   const auto found = handles_.find(take.handle);
   if (found != handles_.end()) drop_unread(found->second, take.sequence);

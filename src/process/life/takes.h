@@ -26,6 +26,8 @@ class Takes {
   void on_answered(const Call& call, const calls::Outcome& outcome);
   /// The program has read the answer of a call that is still in the table.
   void on_given(CallId id, const CallTable& table);
+  /// The program has read this take's answer, though the call is still in the table.
+  [[nodiscard]] bool was_given(const Call& take) const;
   /// Its message is being given back.
   void on_undone(const Call& take);
   /// The call has left the table.

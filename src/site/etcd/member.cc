@@ -113,14 +113,26 @@ std::vector<std::string> environment_for_etcd() {
   return kept;
 }
 
+/// Free bytes do not show a want of inodes, or a quota.
+bool takes_a_file(const Part& member) {
+  const Path probe = member.dir() / "probe";
+  const Result<> made = replace_file(probe, "x");
+  ::unlink(probe.c_str());
+  return made || (made.error().code != ENOSPC && made.error().code != EDQUOT);
+}
+
 /// etcd takes the space for the next file of its log as it starts, and dies without it.
 Result<> await_room(const PartContext& context) {
   constexpr std::uint64_t needed_bytes = 72 << 20;
   if (!has_log(context.part)) return {};
   for (bool is_first = true;; is_first = false) {
     const std::uint64_t free_bytes = TRY(io::space_of(log_folder(context.part))).free_bytes;
-    if (free_bytes + spare_bytes(context.part) >= needed_bytes) return {};
-    if (is_first) spdlog::warn("waiting until {} MiB of the disk are free", needed_bytes >> 20);
+    if (free_bytes + spare_bytes(context.part) >= needed_bytes && takes_a_file(context.part)) {
+      return {};
+    }
+    if (is_first) {
+      spdlog::warn("waiting until {} MiB of the disk and an inode are free", needed_bytes >> 20);
+    }
     context.run_for(500ms);
   }
 }
