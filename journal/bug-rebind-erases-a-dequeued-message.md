@@ -12,6 +12,9 @@
 
 **Cost.** After a rebind the operator also finds the latest message of each living consumer, which most likely had it. They name no taker.
 
+**The lab.** `dark-rack` rebinds a queue server, and then broke P5: the checker counted those messages as still in their queues.
+It had left them out while they were kept as dequeued, and now also does once a rebind has set them aside for that reason. Any other message that is set aside still counts.
+
 **Failed attempts.** None.
 
 **Second reader.** On SQLite and on Redis, a rebind set aside the unread message and a living consumer's latest, and none of an ended consumer. The unread one was requeued in its place after a crash.

@@ -27,7 +27,11 @@ void copy_data(kit::redis::Database& from, File& to) {
   to.script(
       "CREATE TABLE queues (id INTEGER PRIMARY KEY, name);"
       "CREATE TABLE messages (id INTEGER PRIMARY KEY, queue, body);"
-      "CREATE TABLE dequeued (id INTEGER PRIMARY KEY)");
+      "CREATE TABLE dequeued (id INTEGER PRIMARY KEY);"
+      "CREATE TABLE aside (id INTEGER PRIMARY KEY, reason)");
+  from.scan("aside", [&](std::string_view id, std::string_view fields) {
+    to.run("REPLACE INTO aside VALUES (?, ?)", number_in(id), fields);
+  });
   from.scan("dequeued", [&](std::string_view id, std::string_view) {
     to.run("REPLACE INTO dequeued VALUES (?)", number_in(id));
   });

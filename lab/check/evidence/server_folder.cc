@@ -57,11 +57,14 @@ Result<> load_files(const Path& root, ServerData& data) {
   return {};
 }
 
+/// A dequeued message has left its queue. The server keeps it until it is claimed, and a rebind
+/// sets it aside. If no call dequeued it, the replay misses it.
 void load_queues(Database& database, ServerData& data) {
   database.each<std::string, std::int64_t, std::string_view>(
       "SELECT queues.name, messages.id, body FROM messages"
       " LEFT JOIN queues ON queues.id = messages.queue"
-      " WHERE messages.id NOT IN (SELECT id FROM dequeued) ORDER BY messages.id",
+      " WHERE messages.id NOT IN (SELECT id FROM dequeued UNION"
+      " SELECT id FROM aside WHERE reason LIKE '%rebound, and its dequeuer%') ORDER BY messages.id",
       [&](const std::string& queue, std::int64_t id, std::string_view body) {
         data.queues[queue].push_back({id, hash64(body)});
       });
