@@ -19,3 +19,5 @@ The older test looked at one instant, which may now fall between a death and the
 **Second reader.** On a disk with no free inode the member was launched about 20 times a second and served once room returned, but 6 of 15 `down`s left it running.
 So a member now also waits until it can make a file, and `test_etcd_waits_for_a_free_inode_too` failed without that.
 The reader found the older test as strict for a member that stays dead, but no longer able to catch such a loop.
+
+**Later reader.** A member with no or one free inode waited and served once room returned, one with two or three started, and 25 s of repeated `up` and `down` left none running.

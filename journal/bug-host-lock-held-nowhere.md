@@ -35,3 +35,5 @@ An idle holder was refused a file that had changed 3 or 5 s before a crash, in t
 
 **Further reader.** A new SQLite connection is still refused its log after an outage if an earlier one was closed beside one that stays open.
 SQLite reuses the closed descriptor, so no `open` ends the gap. That stays (`tests/known_issues/reused-descriptor-is-refused-its-log.sh`), since the descriptor's old copy need not fit the new log.
+
+**Later reader.** After a crash, nine ways to read, run or enter a swapped link or folder were all refused, but so were unchanged files below a folder that had got only a `chmod` or an empty `cp -an`, once its parent was modified.

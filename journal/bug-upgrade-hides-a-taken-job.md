@@ -23,3 +23,6 @@ A cancel would show to the old program if it carried on. A question asked before
 A worker that asked for its queue's length before its first take saw no job and exited, since at first only a take counted.
 Another ran that case again on the mended build, and the worker did its job.
 The question about waiting takes has had no second reader. Not tried: a broken connection that the server has yet to notice, on which the old take still waits.
+
+**Later reader.** Jobs kept their order through a kill, pause, cancel, drain, freeze or crash during the wait, and through 155 upgrades amid 54 faults (SQLite and Redis), but a signal sent during the wait reached the new program before it had a handler, and ended the worker.
+That is open (`tests/known_issues/signal-in-an-upgrades-wait-ends-the-worker.sh`). Left to try: a signal ends the wait and begins the old program's life again.
