@@ -28,6 +28,7 @@ void copy_data(kit::redis::Database& from, File& to) {
       "CREATE TABLE queues (id INTEGER PRIMARY KEY, name);"
       "CREATE TABLE messages (id INTEGER PRIMARY KEY, queue, body);"
       "CREATE TABLE dequeued (id INTEGER PRIMARY KEY);"
+      "CREATE TABLE waiting (id);"  // Redis lists none: a message waits unless it is elsewhere.
       "CREATE TABLE aside (id INTEGER PRIMARY KEY, reason)");
   from.scan("aside", [&](std::string_view id, std::string_view fields) {
     to.run("REPLACE INTO aside VALUES (?, ?)", number_in(id), fields);
