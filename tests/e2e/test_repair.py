@@ -197,17 +197,28 @@ def test_calls_and_failovers_carry_on_while_the_control_plane_is_down(bank, sile
     assert_nothing_lost(bank)
 
 
-def assert_control_store_is_rebuilt(site, impostor):
+def has_restored_all(site, _refusal):
+    return any("are back in the control store" in (site.dir / name / "log").read_text()
+               for name in NAMES)
+
+
+def has_stored_the_bound_volume(site, refusal):
+    """The impostor's own arrival may put its binding back, and no log tells of that."""
+    volume = bytes.fromhex(refusal.split("is bound to volume ")[1][:32])
+    return any(volume in file.read_bytes() for file in site.dir.glob("etcd-*/data/member/snap/db"))
+
+
+def assert_control_store_is_rebuilt(site, impostor, is_rebuilt=has_restored_all):
     """`impostor` is a server whose folder is not the one that its name is bound to."""
     site.run("up", "--except", impostor)
-    assert f"perdure server rebind {impostor}" in site.refusal("up")
+    refusal = site.refusal("up")
+    assert f"perdure server rebind {impostor}" in refusal
     eventually(lambda: is_in_order(site))
     expect_payments(site)
 
     # This needs the plan to be back in etcd.
     eventually(lambda: site.run("node", "retire", "node-0", "--undo", check=False).returncode == 0)
-    eventually(lambda: any("are back in the control store" in (site.dir / name / "log").read_text()
-                           for name in NAMES))
+    eventually(lambda: is_rebuilt(site, refusal))
     wipe(site, *NAMES)
     assert f"perdure server rebind {impostor}" in site.refusal("up")
     assert_nothing_lost(site)
@@ -275,4 +286,4 @@ def test_an_etcd_from_a_backup_undoes_no_rebind(bank):
         shutil.rmtree(bank.dir / name)
         (bank.work / name).rename(bank.dir / name)
 
-    assert_control_store_is_rebuilt(bank, "queue-0")
+    assert_control_store_is_rebuilt(bank, "queue-0", has_stored_the_bound_volume)
