@@ -10,5 +10,7 @@
 
 **Test.** The same seed made the same look, and passed. `call_a_dead_part_healthy` still fails a spoiled record.
 
+**Cost.** None in the product.
+
 **Second reader.** By reading, it is as strict. Two rare false reports remain: if only the coordinator knows of the retirement yet, and if all five nodes are
 killed, when `site-down` lists nothing else.

@@ -14,4 +14,7 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Under a paying program, took away the role's right to the schema, to all tables, to `accounts`, to `entries`, to connect and to log in, for 2.5 s each.
+The running ledger waited and went on by itself. A new start without the first two exited and named the right. All 473 payments were there once.
+A renamed schema was called lost, and served again once it was back.
+But row security hides rows with no error. Forced on `versions` or `kit_pages`, it made the ledger advise accepting a loss. On `accounts` it gave the program "no account is named".

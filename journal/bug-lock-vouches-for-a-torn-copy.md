@@ -10,7 +10,7 @@ With a database in WAL mode, it laid a later log over the old copy. A lock on an
 **Fix.** A lock asks the host. If the file has been written since its `open`, it gives `ENOLCK`. If a writer's lock is in its way, it gives `EAGAIN`, or `ENOLCK` in place of a wait.
 A lock on a folder or an empty file can only be meant to guard other files, and is refused by name.
 
-**Test.** In `tests/e2e/test_host_files.py`: the two named `test_no_lock_vouches`, `test_a_writers_lock_excludes_only_its_own_bytes` and `test_a_lock_that_could_only_guard_other_files`.
+**Test.** In `tests/e2e/test_host_files.py`: the two named `test_no_lock_vouches`, and `test_a_writers_lock_excludes_only_its_own_bytes`. The test of the refused locks went with that refusal.
 
 **Cost.** A call to the host for each lock. For a `flock`, the node holds the same lock for an instant.
 

@@ -21,7 +21,7 @@ only once, and removed `b`. An `exec` now makes the process a stranger to its ea
 Another found the guard too wide: after one lost line of `exec >> log`, no child could remove anything, so SQLite failed on a
 healthy server. Now a write to descriptor 1 or 2 waits for its answer and fails as on Linux, unless it is of whole 4 KiB blocks.
 While a file is open, only a lost write of whole blocks holds up other processes. The tests are `AShellsLineFailsAtOnceAndHoldsUpNothing`,
-`ALineThatFailedLeavesNoHole` and `ALostLineOfAnOpenLogStopsNoRemovalByAnother`, and those above now write a block.
+`ALineThatFailedLeavesNoHole` and `ALostLineOfAnOpenLogStopsNoRemovalByAnother` ([since replaced](bug-short-lost-write.md)), and those above now write a block.
 On a busy machine, in one run each, 1,000 `echo`s into a mounted file took 1.2 s in place of 0.1 s, and 3.2 s in place of 0.2 s
 with `--parallel`.
 

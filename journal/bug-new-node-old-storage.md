@@ -17,3 +17,6 @@
 
 **Second reader.** Found that the first fix, which did not look, truncated the file that had taken an unlinked one's name: `SuchAServerOpensNoOtherFileInPlaceOfAnOpenOne`.
 Of 19 groups of shell, Python, SQLite and git operations, only that and `fallocate` differed from a new server.
+Another compared 16 more cases under a server of 0.1.0 and a new one: renamed and removed working folders, paths from two open folders, and `/proc/self/fd` of renamed files.
+None reached a wrong file. One differed: reopening a replaced file through `/proc/self/fd` gave `ENOENT`, and left its successor alone.
+A shell's loop of `mv` and appends in a working folder lost no line through two kills of the node, one of the old server, and that server's upgrade.

@@ -19,6 +19,8 @@ So a fix must act before the instruction runs. These ways were weighed:
 
 Only the last covers every program, and a user can choose it.
 
+**Fix.** None is possible, as above.
+
 **Test.** `tests/known_issues/rdrand-parks-a-program.py`.
 
 **Failed attempts.** The first and third ways were tried as far as their scan, outside the node. In the code of Debian's libc, Python, GnuTLS, libgcrypt, libcrypto and libstdc++, a search for the bytes of `rdrand` and `rdseed` found

@@ -15,6 +15,7 @@
 **The lab.** `dark-rack` rebinds a queue server, and then broke P5: the checker counted those messages as still in their queues.
 It had left them out while they were kept as dequeued, and now also does once a rebind has set them aside for that reason. Any other message that is set aside still counts.
 A second reader agreed that the checker was wrong, and saw two gaps, now closed: it also asks that the disk was rebound, and that the message does not wait as well.
+`KeptMessage.*` shows the excuse, and four cases that still break P5. Two of those failed under the first rule.
 
 **Failed attempts.** None.
 

@@ -10,4 +10,8 @@ an empty standard error, which holds only if it ends sooner.
 
 **Fix.** The test allows that one line, and no other. Its kills, workload and other checks are unchanged.
 
+**Test.** That test itself.
+
+**Cost.** None in the product.
+
 **Second reader.** Approved the change by reading, and noted that its pattern allows the notice more than once.

@@ -10,6 +10,8 @@ The process had resumed with the right memory, and the node had logged its blobs
 **Fix.** The test waits for the line that tells of a fetch, which follows either finder. It still demands a right resume, on the rotten node.
 `test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes` forces the failed tries.
 
+**Test.** That test itself.
+
 **Cost.** None in the product.
 
 **Second reader.** Agreed with the cause, by reading, and saw that a resume on another node would pass. The test now checks the node, as that reader proposed.

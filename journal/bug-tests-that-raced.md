@@ -8,7 +8,7 @@
 | The tests of who may use the site's ports were refused a connection | `up` does not wait for etcd, and they dialled it before it listened | `Site.await_etcd` |
 | `timers` printed another line than on Linux | It read the process's CPU clock before the thread's, and allowed 1 ms between them | It reads the thread's first |
 
-No limit, load or assertion changed.
+**Test.** Each of those tests itself. **Cost.** None in the product. No limit, load or assertion changed.
 
 `test_a_frozen_server_is_named_with_the_file` expected its writer to be stuck in a `write`. Since `fsync` became a call of its
 own, the server may freeze in that one, so the test now takes either name.
