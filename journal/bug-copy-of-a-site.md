@@ -23,6 +23,22 @@ A copy that starts while the original is stopped, or that was made under 0.1.0, 
 Another started a copy with other ports beside the original, also with one of the original's members stopped. It was refused both times. With a key of its own it started. The original stayed healthy in all three.
 A sound site became healthy after a restart, a crash and a move of its folder, and with an empty `address`, a garbled one and an emptied member.
 
-**Still open.** Release 0.1.0 stored no [token](two-sites.md), so nothing tells a copy of its site from a move. If the copy starts first and changes the data in their PostgreSQL or Redis, the original is refused.
-`tests/known_issues/copy-of-an-old-site-takes-its-database.sh` removes the tokens of a new site to show that on Redis: the copy dequeues the original's job. A site that release 0.1.0 itself had made gave the same result.
-No fix was tried, nor was PostgreSQL.
+## A copy of a site of release 0.1.0 took its database
+
+**How it showed.** That release stored no [token](two-sites.md). If a copy of its folder started first and changed the data in their PostgreSQL or Redis, the original was refused.
+
+**Cause.** A search of two sites that 0.1.0 had made, of one node and of three, found their path in no file, etcd's among them. So a copy's bytes are those of a move.
+
+**Fix.** Two things outside those bytes differ. The database's epoch is the time of the last take-over, and the original's `lock` files were born before it. A copy's were born after it,
+unless the original has started again, and then the copy's name service lacks that incarnation. In either case the server exits and changes nothing. A site that has moved says so with the file `not-a-copy`.
+
+**Test.** `test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone`, on both databases, and `test_such_a_site_moves_to_another_disk_on_its_operators_word`. All failed before.
+Sites that 0.1.0 itself made on Redis, of one node and of three, opened in place, after a crash, after restarts, while running, after `mv`, and with the server on a bare machine. Copies by `cp -a`, `cp -r` and `tar` were refused, and their originals kept their job.
+
+**Cost.** One step for a site that goes to another disk between its last start under 0.1.0 and its first under a later release. By reading, also for one whose last start under 0.1.0 never reached the name service.
+
+**What no fix can tell.** Take an image of a stopped site's disk, and start it on another machine. In one case the first disk has been destroyed, and in the other it starts tomorrow.
+The bytes, inodes, times and database are equal, and the first case must be served. That holds with tokens too. By reading, a copy also passes if it keeps the times of files on a file system
+with no time of birth, or is written over the `lock` files of an older site.
+
+**Second reader.** None yet.

@@ -18,6 +18,7 @@ namespace perdure::cli {
 namespace {
 
 using site::Kind;
+using Made = std::optional<std::chrono::system_clock::time_point>;
 
 struct Options {
   PartChoice choice;
@@ -60,8 +61,9 @@ void look_for_new_url(const site::Site& site, site::Part& part) {
 }
 
 Result<> serve_from_database(const site::Context& context, io::Port& port, site::Part part,
-                             bool follows_site_file) {
+                             bool follows_site_file, Made folders_made) {
   kit::external::Claim claim = make_claim(context, part);
+  claim.folders_made = folders_made;
   bool is_first = true;
   Result<> ending = serving::serve(context, port, part, [&] {
     if (!std::exchange(is_first, false) && follows_site_file) look_for_new_url(context.site, part);
@@ -75,7 +77,7 @@ Result<> serve_from_database(const site::Context& context, io::Port& port, site:
 }
 
 /// The folder is that of the server which this one is about to fence, until that has ended.
-Result<> take_over(const site::Site& site, const site::Part& part) {
+Result<> take_over(const site::Site& site, const site::Part& part, Made folders_made) {
   const site::Context context = TRY(site::Context::open(site));
   const auto port = TRY(context.network->listen(part.address));
   const auto service = context.serve_as(part.name, *port);
@@ -87,7 +89,7 @@ Result<> take_over(const site::Site& site, const site::Part& part) {
     timer = context.loop->after(100ms, inherit_folder);
   };
   inherit_folder();
-  return serve_from_database(context, *port, part, false);
+  return serve_from_database(context, *port, part, false, folders_made);
 }
 
 Result<> serve(const Options& options, Kind kind) {
@@ -98,12 +100,14 @@ Result<> serve(const Options& options, Kind kind) {
   // site's.
   TRY(site::check_no_twin_runs(
       site, part.database.empty() ? site::Purpose::start : site::Purpose::command));
+  // Before this start makes a lock, as it does on a spare machine.
+  const Made made = part.database.empty() ? Made() : site::oldest_lock(site, part);
   // One that `up` has launched twice must not fence its twin.
-  if (!options.database.empty() && site::holder_of(part)) return take_over(site, part);
+  if (!options.database.empty() && site::holder_of(part)) return take_over(site, part, made);
 
   const site::PartContext context = TRY(site::PartContext::open(std::move(site), part));
   if (!part.database.empty()) {
-    return serve_from_database(context, *context.port, part, options.database.empty());
+    return serve_from_database(context, *context.port, part, options.database.empty(), made);
   }
   return serving::serve(context, *context.port, part,
                         [&] { return open_in_folder(context.site, part); });

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -138,6 +139,24 @@ Result<Fd> lock_folder(const Part& part) {
   return fail(EBUSY,
               "{} is already running, as process {}, and its folder {} is in use; stop it first",
               part.name, holder_of(part).value_or(0), part.dir().string());
+}
+
+std::optional<std::chrono::system_clock::time_point> oldest_lock(const Site& site,
+                                                                 const Part& own) {
+  std::optional<std::chrono::system_clock::time_point> oldest;
+  const auto look_at = [&](const Part& part) {
+    struct statx lock{};
+    if (::statx(AT_FDCWD, lock_file(part).c_str(), 0, STATX_BTIME | STATX_MTIME, &lock) != 0)
+      return;
+    // Nothing writes to it, so with no time of birth only a copy that keeps times is missed.
+    const statx_timestamp time =
+        (lock.stx_mask & STATX_BTIME) != 0 ? lock.stx_btime : lock.stx_mtime;
+    const std::chrono::system_clock::time_point made(time.tv_sec * 1s + time.tv_nsec * 1ns);
+    oldest = std::min(oldest.value_or(made), made);
+  };
+  look_at(own);
+  std::ranges::for_each(site.parts, look_at);
+  return oldest;
 }
 
 Result<std::optional<pid_t>> find_holder(const Part& part) {

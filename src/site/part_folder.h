@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <optional>
 #include <string>
 
@@ -19,6 +20,10 @@ Result<> check_user(const Site& site, const Part& part);
 /// passes through exec, and a child must close the descriptor. A folder in a newer format is
 /// refused.
 Result<Fd> lock_folder(const Part& part);
+
+/// When the first of the locks that the site's parts or `own` have here was made. A rename keeps
+/// that time, and no copy does. Nothing if none has run here.
+std::optional<std::chrono::system_clock::time_point> oldest_lock(const Site& site, const Part& own);
 
 /// The process that runs on the part's folder. Asking does not disturb one that is starting. It
 /// fails if this process cannot tell, or could not name it.

@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+from pathlib import Path
 
 import pytest
 from caller import Caller
@@ -75,6 +77,53 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
 
     assert "belongs to another copy of this site" in original.refusal("up")
     assert read(copy, server, "two") == "1"
+
+
+def stop_as_the_first_release_did(site, database, server):
+    site.run("down")
+    (site.dir / server / "token").unlink()
+    if database.kind == "postgres":
+        database.sql("DELETE FROM ledger_0.versions WHERE owner = 'site'")
+    else:
+        url = f"redis://default:{database.password}@{database.address}"
+        subprocess.run(["redis-cli", "-u", url, "-e", "HDEL", "perdure:{queue-0}:versions", "site"],
+                       check=True)
+
+
+def old_site(site, database, server):
+    site.run("up", "--nodes=1", f"--{database.kind}=file:{database.folder}/url")
+    write(site, server, "one")
+    stop_as_the_first_release_did(site, database, server)
+    return site
+
+
+@pytest.mark.parametrize("kind, server", KINDS)
+@pytest.mark.parametrize("has_run_since", [False, True], ids=["stopped", "run-since"])
+def test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone(
+        make_site, make_database, kind, server, has_run_since):  # noqa: F811
+    database = make_database(kind).start()
+    original, copy = old_site(make_site(), database, server), make_site()
+    copy_site(original, copy)
+    if has_run_since:
+        original.run("up")
+        stop_as_the_first_release_did(original, database, server)
+
+    assert "may be a copy" in copy.refusal("up")
+
+    move(original)
+    original.run("up")
+    assert read(original, server, "one") == "1"
+
+
+def test_such_a_site_moves_to_another_disk_on_its_operators_word(make_site,
+                                                                 make_database):  # noqa: F811
+    original, moved = old_site(make_site(), make_database("redis").start(), "queue-0"), make_site()
+    copy_site(original, moved)
+
+    Path(re.search("`touch (.*)`", moved.refusal("up"))[1]).touch()
+
+    moved.run("up")
+    assert read(moved, "queue-0", "one") == "1"
 
 
 def test_a_site_keeps_its_database_through_a_new_key(empty_site, make_database):  # noqa: F811
