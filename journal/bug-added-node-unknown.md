@@ -21,3 +21,5 @@ coordinator, in case one has moved. A command that misses shards says which memb
 **Set aside.** The first attempt recalled addresses by the members at the start of each saved log, which lack the
 added nodes.
 The second kept only what a coordinator had told, and not what the node had read in an edited site.toml.
+
+**Second reader.** Ran the original cases again, which passed, and tried nothing new.

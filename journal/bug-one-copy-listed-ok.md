@@ -18,3 +18,5 @@ nodes, so they need no etcd.
 
 **Set aside.** The last member of etcd does not found a new cluster by itself when the others are empty. Two disks
 that are mounted late look the same, and would return as a rival cluster.
+
+**Second reader.** Ran the original case again, which passed, and tried nothing new.

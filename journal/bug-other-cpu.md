@@ -16,3 +16,5 @@ nodes all start at the same instant, still parks processes at a failover.
 
 **Set aside.** Converting the saved registers is not enough: a program sizes its own buffers by the layout that it
 saw.
+
+**Second reader.** Ran the original case again, which passed, and tried nothing new.

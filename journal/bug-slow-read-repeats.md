@@ -12,3 +12,5 @@ slow one runs on a worker, but the lock's tick came between, and was quick.
 **Test.** `SlowCalls.OneThatStalledTheLoopDoesNotAgainAfterAQuickOne`.
 
 **Cost.** In that minute each batch pays for a change of threads. That was not measured.
+
+**Second reader.** Ran the original case again, which passed, and tried nothing new.
