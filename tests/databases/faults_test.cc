@@ -181,6 +181,17 @@ TEST_F(Postgres, ASchemaThatItMayNotUseIsNotTakenForAnEmptyOne) {
   EXPECT_EQ(started.error().code, kit::external::refusal);
 }
 
+TEST_F(Postgres, NorOneWhoseRowsAPolicyHides) {
+  database.sql("CREATE ROLE reader IN ROLE pg_read_all_data, pg_write_all_data");
+  database.sql("ALTER TABLE subject.versions ENABLE ROW LEVEL SECURITY");
+  database.sql("ALTER ROLE CURRENT_USER SET role = reader");
+
+  const Result<> started = server.restart();
+
+  ASSERT_THAT(complaint(started), HasSubstr("row-level security"));
+  EXPECT_EQ(started.error().code, kit::external::refusal);
+}
+
 TEST_F(Postgres, AMigrationMayBeSilentForLongerThanACommit) {
   const auto other = must(kit::postgres::Database::open(database.url(), Driver::server_name));
   must(other->declare("notes", 1, "CREATE TABLE notes ();"));

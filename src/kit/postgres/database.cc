@@ -33,7 +33,8 @@ constexpr const char* session_settings = R"(
     ('statement_timeout', '0'), ('lock_timeout', '0'), ('plan_cache_mode', 'force_generic_plan'),
     ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
     ('jit', 'off'), ('tcp_keepalives_idle', '10'), ('tcp_keepalives_interval', '5'),
-    ('tcp_keepalives_count', '4'), ('tcp_user_timeout', '30000')) AS settings (name, value))";
+    ('tcp_keepalives_count', '4'), ('tcp_user_timeout', '30000'),
+    ('row_security', 'off')) AS settings (name, value))";
 
 // A server that has vanished holds its place, and any locks, until TCP gives up on it.
 constexpr const char* end_earlier_sessions = R"(
