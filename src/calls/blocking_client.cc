@@ -89,7 +89,9 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
   return outcome;
 }
 
-void BlockingClient::save_positions_on(io::Network& network, std::vector<io::Address> nodes) {
+void BlockingClient::save_positions_on(io::Network& network, std::vector<io::Address> nodes,
+                                       bool names_may_split) {
+  names_may_split_ = names_may_split;
   saver_.emplace(loop_, network, std::move(nodes));
 }
 
@@ -111,17 +113,21 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
     return fail(ETIMEDOUT, "{} has answered, but {} is not confirmed, and may or may not last: {}",
                 server, is_change ? "the change" : "what it showed", why);
   };
+  bool is_cut_off = false;
   // A copy that was checked before the position was saved has not been checked against it. So the
   // server's latest incarnation must answer once more, which it does only if it has that position.
   for (const Instant since = loop_.now(); loop_.now() - since < patience_;) {
     const std::optional<std::uint64_t> latest =
         save(server, seen, is_change ? patience_ : names_lag_max);
     if (!latest && is_change) return unconfirmed("no shard has recorded it; see `perdure status`");
+    const PositionSaver::Hearsay hearsay = saver_->hearsay();
+    is_cut_off = !latest && hearsay.is_cut_off && names_may_split_;
+    if (is_cut_off) continue;
     const auto answered = exchange_without_handle(server, make_operation(PERDURE_OP_ATTACH));
     if (!answered) return unconfirmed(answered.error().message);
     const Sighting now = client_.last_seen(server);
     if (now.volume() != seen.volume()) return unconfirmed("the server has been rebound");
-    if (now.incarnation() >= latest.value_or(0)) {
+    if (now.incarnation() >= latest.value_or(hearsay.incarnation)) {
       saved = seen;
       return {};
     }
@@ -132,7 +138,8 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
     });
     while (!has_rested) loop_.run();
   }
-  return unconfirmed("another copy of the server is starting");
+  return unconfirmed(is_cut_off ? "most nodes are out of reach, and may have replaced the server"
+                                : "another copy of the server is starting");
 }
 
 std::optional<std::uint64_t> BlockingClient::save(const std::string& server, const Sighting& seen,

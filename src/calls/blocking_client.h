@@ -27,8 +27,11 @@ class BlockingClient {
 
   /// From now on a write succeeds only once the site would refuse any copy of the server's disk
   /// that lacks it. That needs a node that owns a shard. The same goes for what any other call
-  /// shows, but with no such node it waits for the name service instead.
-  void save_positions_on(io::Network& network, std::vector<io::Address> nodes);
+  /// shows, but with no such node it waits for the name service instead. If most nodes are out of
+  /// reach it fails, since the rest of the site may have replaced the server. They cannot have if
+  /// the name service is a single replica.
+  void save_positions_on(io::Network& network, std::vector<io::Address> nodes,
+                         bool names_may_split = true);
   void set_patience(Duration patience) { patience_ = patience; }
 
   /// Opens a server's root or a folder under it. A server of another `kind` is an error.
@@ -78,6 +81,7 @@ class BlockingClient {
   std::optional<PositionSaver> saver_;
   /// By server: no copy that lacks this is served, or it lacks only this client's own handles.
   std::map<std::string, Sighting> saved_;
+  bool names_may_split_ = true;
   bool has_changed_any_ = false;
 };
 

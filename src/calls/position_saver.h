@@ -27,6 +27,15 @@ class PositionSaver {
   /// Hold gives it up.
   Hold save(const std::string& server, const Sighting& seen, Done done);
 
+  /// What the nodes have shown since the last `save` began, though none may have saved.
+  struct Hearsay {
+    /// Most of those that were asked have neither answered nor been found stopped.
+    bool is_cut_off = false;
+    /// The latest that any has heard of.
+    std::uint64_t incarnation = 0;
+  };
+  [[nodiscard]] Hearsay hearsay() const;
+
  private:
   void ask();
   void ask_next_after(Duration pause);
@@ -42,6 +51,9 @@ class PositionSaver {
   /// The one that was asked last.
   std::size_t node_;
   std::size_t asked_ = 0;
+  /// By node, of those that were asked.
+  std::map<std::size_t, bool> is_in_reach_;
+  std::uint64_t incarnation_ = 0;
   SaveRequest request_;
   Done done_;
   Hold next_;

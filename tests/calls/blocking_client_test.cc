@@ -62,7 +62,9 @@ struct BlockingWithNode : Blocking {
   void on_request(std::string_view bytes) {
     calls::SaveRequest request;
     request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    if (is_cut_off) return;
     if (request.seen().incarnation() > 0) {
+      if (has_hung_disk) return;
       saved = request.seen().commit();
       if (meanwhile) std::exchange(meanwhile, nullptr)();
     }
@@ -80,6 +82,8 @@ struct BlockingWithNode : Blocking {
                  .on_close = [](const Error&) {}});
   });
   std::function<void()> meanwhile;
+  bool is_cut_off = false;
+  bool has_hung_disk = false;
   std::uint64_t saved = 0;
   calls::BlockingClient tool{loop, *client, "tool"};
 };
@@ -109,6 +113,21 @@ TEST_F(BlockingWithNode, AWriteFailsIfACopyWasAdmittedBeforeItsPositionWasSaved)
 
   ASSERT_FALSE(outcome);
   EXPECT_THAT(outcome.error().message, HasSubstr("the change is not confirmed"));
+}
+
+TEST_F(BlockingWithNode, AReadFailsIfMostNodesAreOutOfReachButNotIfTheyAreSlow) {
+  const HandleId jobs = open_jobs(tool);
+  tool.set_patience(1s);
+
+  is_cut_off = true;
+  const auto outcome = tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH));
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("most nodes are out of reach"));
+
+  is_cut_off = false;
+  has_hung_disk = true;
+  tool.set_patience(10s);
+  EXPECT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)));
 }
 
 TEST_F(BlockingWithNode, WhatAReadOrARefusalShowsIsSavedThoughItsWriterSavedNothing) {

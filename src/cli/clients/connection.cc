@@ -111,7 +111,8 @@ Connection::Connection(const site::Context& context, std::vector<std::string> pe
                                  context.site.addresses_of(site::Kind::names))),
       calls_(*context.loop, *client_, caller_name),
       peers_(std::move(peers)) {
-  calls_.save_positions_on(*context.network, context.site.addresses_of(site::Kind::node));
+  calls_.save_positions_on(*context.network, context.site.addresses_of(site::Kind::node),
+                           context.site.addresses_of(site::Kind::names).size() > 1);
 }
 
 Result<> Connection::attach(const std::string& server, site::Kind kind) {
