@@ -110,6 +110,14 @@ TEST_F(KeptMessage, NorIfItWaitsAsWell) {
   EXPECT_THAT(verdict(), ElementsAre("P5"));
 }
 
+TEST_F(KeptMessage, NorIfTheRebindCameBeforeItsDequeue) {
+  start_server("second volume");
+  dequeue();
+  start_server("second volume");
+  set_aside(rebinds_reason);
+  EXPECT_THAT(verdict(), ElementsAre("P5"));
+}
+
 TEST_F(KeptMessage, NorIfNoCallDequeuedIt) {
   start_server("second volume");
   set_aside(rebinds_reason);

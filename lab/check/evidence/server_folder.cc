@@ -32,9 +32,11 @@ Row row_of(const kit::AuditRow& audit) {
           numbers_of(results), results.strings().empty() ? hash64("") : results.strings(0).hash())};
 }
 
-/// Gives the volumes under which the server has started. A rebind begins a new one.
-Result<std::set<std::uint64_t>> load_audit(const Path& copy, Disk& disk) {
+/// Gives the messages that a rebind has set aside: in the first start of a later volume.
+Result<std::set<std::int64_t>> load_audit(const Path& copy, Disk& disk) {
   std::set<std::uint64_t> volumes;
+  std::set<std::int64_t> set_aside;
+  bool is_rebinding = false;
   std::uint64_t rows = 0;
   std::uint64_t last = 0;
   TRY(kit::sqlite::read_audit(copy, 0, [&](const kit::AuditRow& audit) {
@@ -42,14 +44,18 @@ Result<std::set<std::uint64_t>> load_audit(const Path& copy, Disk& disk) {
     last = audit.position;
     if (audit.kind == kit::audit_kind::start) {
       disk.starts.push_back({audit.position, audit.incarnation});
-      if (!audit.results.strings().empty()) volumes.insert(audit.results.strings(0).hash());
-    } else if (audit.kind == kit::audit_kind::write && audit.code != PERDURE_OP_CLOSE) {
-      disk.rows.push_back(row_of(audit));
+      is_rebinding = !audit.results.strings().empty() &&
+                     volumes.insert(audit.results.strings(0).hash()).second && volumes.size() > 1;
+    } else if (audit.kind == "set_aside" && is_rebinding) {
+      set_aside.insert(audit.results.numbers(0));
+    } else if (audit.kind == kit::audit_kind::write) {
+      is_rebinding = false;
+      if (audit.code != PERDURE_OP_CLOSE) disk.rows.push_back(row_of(audit));
     }
   }));
   if (rows == 0 && !disk.destroyed) return fail(EINVAL, "it has no audit table");
   if (rows != last) return fail(EINVAL, "its audit table lacks {} rows", last - rows);
-  return volumes;
+  return set_aside;
 }
 
 Result<> load_files(const Path& root, ServerData& data) {
@@ -64,17 +70,18 @@ Result<> load_files(const Path& root, ServerData& data) {
 
 /// A dequeued message has left its queue. The server keeps it until it is claimed, and a rebind
 /// sets it aside. If no call dequeued it, the replay misses it.
-void load_queues(Database& database, bool was_rebound, ServerData& data) {
-  database.each<std::string, std::int64_t, std::string_view>(
-      "SELECT queues.name, messages.id, body FROM messages"
+void load_queues(Database& database, const std::set<std::int64_t>& by_rebinds, ServerData& data) {
+  database.each<std::string, std::int64_t, std::string_view, std::int64_t>(
+      "SELECT queues.name, messages.id, body, messages.id IN"
+      " (SELECT id FROM aside WHERE reason LIKE '%rebound, and its dequeuer%'"
+      " AND id NOT IN (SELECT id FROM waiting)) FROM messages"
       " LEFT JOIN queues ON queues.id = messages.queue"
-      " WHERE messages.id NOT IN (SELECT id FROM dequeued UNION"
-      " SELECT id FROM aside WHERE ? AND reason LIKE '%rebound, and its dequeuer%'"
-      " AND id NOT IN (SELECT id FROM waiting)) ORDER BY messages.id",
-      [&](const std::string& queue, std::int64_t id, std::string_view body) {
-        data.queues[queue].push_back({id, hash64(body)});
-      },
-      std::int64_t{was_rebound});
+      " WHERE messages.id NOT IN (SELECT id FROM dequeued) ORDER BY messages.id",
+      [&](const std::string& queue, std::int64_t id, std::string_view body, std::int64_t is_aside) {
+        if (is_aside == 0 || !by_rebinds.contains(id)) {
+          data.queues[queue].push_back({id, hash64(body)});
+        }
+      });
 }
 
 void load_ledger(Database& database, ServerData& data) {
@@ -92,12 +99,12 @@ Result<> load_server_folder(const Path& copy, Disk& disk) {
   const Path file = kit::sqlite::database_file(copy);
   // A disk can be wiped twice with no start between.
   if (disk.destroyed && !std::filesystem::exists(file)) return {};
-  const std::set<std::uint64_t> volumes = TRY(load_audit(copy, disk));
+  const std::set<std::int64_t> by_rebinds = TRY(load_audit(copy, disk));
   if (disk.destroyed) return {};
   if (disk.server.kind == trace::ServerKind::storage) return load_files(copy / "files", disk.data);
   const auto database = TRY(Database::open(file, Database::Mode::read_only));
   if (disk.server.kind == trace::ServerKind::queue) {
-    load_queues(*database, volumes.size() > 1, disk.data);
+    load_queues(*database, by_rebinds, disk.data);
   } else {
     load_ledger(*database, disk.data);
   }
