@@ -149,6 +149,9 @@ Expected<Reply> receive(perdure_result& raw, Wait wait) {
     buffer.resize(raw.message.size);
     status = perdure_finish(raw.call, 0, &raw, buffer.data(), buffer.size());
   }
+  if (status == -ENOENT) {
+    return failure(ECHILD, "the call belongs to the process that started it", true);
+  }
   if (status < 0) return failure(-status);
   if (raw.error != 0) {
     return failure(raw.error, text_of(raw.message), (raw.flags & PERDURE_EFFECT_UNKNOWN) != 0);

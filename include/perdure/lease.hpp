@@ -39,12 +39,14 @@ class Lease {
         token_(other.token_),
         term_(other.term_),
         acquirer_(other.acquirer_),
+        sender_(other.sender_),
         sent_(std::exchange(other.sent_, std::nullopt)) {}
   Lease& operator=(Lease other) noexcept {
     std::swap(handle_, other.handle_);
     std::swap(token_, other.token_);
     std::swap(term_, other.term_);
     std::swap(acquirer_, other.acquirer_);
+    std::swap(sender_, other.sender_);
     std::swap(sent_, other.sent_);
     return *this;
   }
@@ -54,10 +56,10 @@ class Lease {
 
   /// The term counts from when the last confirmed request was sent, since the grantor's began no
   /// earlier. Running time misses the time spent down, so after a resume nothing is left until a
-  /// renewal that was sent since then succeeds.
+  /// renewal that was sent since then succeeds. The same goes for a child after a fork.
   [[nodiscard]] Nanoseconds remaining() const {
     const Expected<perdure_status> now = status();
-    if (!sent_ || !now || now->resumes != sent_->resumes) return {};
+    if (!sent_ || !now || now->resumes != sent_->resumes || ::getpid() != sender_) return {};
     return std::max(term_ - Nanoseconds(now->running_ns - sent_->running_ns), Nanoseconds{});
   }
   [[nodiscard]] bool held() const { return remaining() > Nanoseconds{}; }
@@ -67,7 +69,10 @@ class Lease {
     const Expected<perdure_status> sent = status();
     if (!sent) return std::unexpected(sent.error());
     Expected<> outcome = ask(PERDURE_OP_LEASE_RENEW);
-    if (outcome) sent_ = *sent;
+    if (outcome && sent_) {
+      sent_ = *sent;
+      sender_ = ::getpid();
+    }
     if (!outcome && outcome.error().code == ENOLCK) sent_.reset();
     return outcome;
   }
@@ -95,6 +100,7 @@ class Lease {
   std::int64_t token_;
   Nanoseconds term_;
   pid_t acquirer_ = ::getpid();
+  pid_t sender_ = acquirer_;
   /// Empty once the lease is known to have ended.
   std::optional<perdure_status> sent_;
 };

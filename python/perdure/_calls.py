@@ -134,6 +134,8 @@ class _Receiver:
             self._buffer = ctypes.create_string_buffer(self.result.message.size)
             ending = _library.finish(self.result.call, 0, self.result, self._buffer,
                                      len(self._buffer))
+        if ending == -errno.ENOENT:
+            raise CallError(errno.ECHILD, "the call belongs to the process that started it", True)
         checked(ending)
 
     def peek(self, number: ctypes.c_int64) -> bool:

@@ -20,7 +20,8 @@ class Lease(Unique):
         self._handle = handle.under(0)
         self._term = term
         self._sent: Status | None = sent
-        self._entered_by = os.getpid()
+        self._has_ended = False
+        self._sent_by = self._entered_by = os.getpid()
 
     @classmethod
     def acquire(cls, handle: Handle, name: str, term: float) -> Self:
@@ -33,10 +34,12 @@ class Lease(Unique):
         """The term counts from when the last confirmed request was sent.
 
         Running time misses the time spent down, so after a resume nothing is left until a renewal
-        that was sent since then succeeds.
+        that was sent since then succeeds. The same goes for a child after a fork.
         """
         sent, now = self._sent, status()
-        if sent is None or now.resumes != sent.resumes or self._handle.fileno() < 0:
+        if self._has_ended or self._handle.fileno() < 0:
+            return 0
+        if sent is None or now.resumes != sent.resumes or os.getpid() != self._sent_by:
             return 0
         return max(self._term - (now.running_s - sent.running_s), 0)
 
@@ -50,13 +53,13 @@ class Lease(Unique):
             self._handle.call(Op.LEASE_RENEW, [self.token])
         except CallError as error:
             if error.errno == errno.ENOLCK:
-                self._sent = None
+                self._has_ended = True
             raise
-        self._sent = sent
+        self._sent, self._sent_by = sent, os.getpid()
 
     def release(self) -> None:
         """ENOLCK if the lease had ended already."""
-        self._sent = None
+        self._has_ended = True
         self._handle.call(Op.LEASE_RELEASE, [self.token])
 
     def __getstate__(self) -> dict[str, object]:

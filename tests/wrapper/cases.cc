@@ -189,6 +189,29 @@ TEST(Lease, AChildThatLeavesItsScopeDoesNotReleaseIt) {
   EXPECT_EQ(error_of(Lease::acquire(queue.handle(), "depot", 1h)), 0);
 }
 
+TEST(Lease, AChildsCopyIsNotHeldUntilTheChildRenewsIt) {
+  Lease lease = Lease::acquire(open_queue("inherited").handle(), "depot", 1h).value();
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(!lease.held() && lease.renew() && lease.held() ? 0 : 1);
+  int ending = -1;
+  ASSERT_EQ(::waitpid(child, &ending, 0), child);
+  EXPECT_EQ(ending, 0);
+  EXPECT_TRUE(lease.held());
+}
+
+TEST(Call, AChildIsNotToldThatItsParentsCallWasRefused) {
+  auto call = open_queue("parental").start_enqueue("tour");
+  const pid_t child = ::fork();
+  if (child == 0) {
+    const auto outcome = call.wait();
+    ::_exit(error_of(outcome) == ECHILD && outcome.error().effect_unknown ? 0 : 1);
+  }
+  int ending = -1;
+  ASSERT_EQ(::waitpid(child, &ending, 0), child);
+  EXPECT_EQ(ending, 0);
+  EXPECT_EQ(error_of(call.wait()), 0);
+}
+
 TEST(Lease, ItOutlastsTheOneUnderWhichItWasAcquired) {
   const Queue queue = open_queue("nested");
   Lease outer = Lease::acquire(queue.handle(), "depot", 1h).value();

@@ -12,6 +12,7 @@ import signal
 import threading
 import unittest
 import weakref
+from unittest import mock
 
 import perdure
 from perdure import Lease, Ledger, Queue
@@ -217,6 +218,41 @@ class Cases(unittest.TestCase):
         if not child:
             os._exit(0)
         Lease.acquire(queue.handle, "depot", 3600)
+
+    def test_a_childs_copy_is_not_held_until_the_child_renews_it(self):
+        with Lease.acquire(open_queue("inherited").handle, "depot", 3600) as lease:
+            if (child := os.fork()) == 0:
+                was_held = lease.held()
+                lease.renew()
+                os._exit(0 if lease.held() and not was_held else 1)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+            self.assertTrue(lease.held())
+
+    def test_a_renewal_in_flight_does_not_undo_a_release(self):
+        lease = Lease.acquire(open_queue("overtaken").handle, "depot", 3600)
+        call = perdure.Handle.call
+
+        def release_once_answered(handle, *request):
+            reply = call(handle, *request)
+            patch.stop()
+            lease.release()
+            return reply
+
+        patch = mock.patch.object(perdure.Handle, "call", release_once_answered)
+        patch.start()
+        lease.renew()
+        self.assertFalse(lease.held())
+
+    def test_a_child_is_not_told_that_its_parents_call_was_refused(self):
+        with open_queue("parental").start_enqueue("tour") as call:
+            if (child := os.fork()) == 0:
+                try:
+                    call.wait()
+                except perdure.CallError as error:
+                    os._exit(0 if error.errno == errno.ECHILD and error.effect_unknown else 1)
+                os._exit(2)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+            call.wait()
 
     def test_a_lease_outlasts_the_one_under_which_it_was_acquired(self):
         queue = open_queue("nested")
