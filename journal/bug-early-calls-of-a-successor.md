@@ -9,7 +9,7 @@
 **Fix.** A shard notes which servers have yet to answer the farewell of any process of a name (`history/farewells.h`). The next process's calls to such a server
 stay at its gate until it has. Calls to other servers go ahead.
 
-**Test.** `AHeldRouteLetsNothingOutUntilItIsReleased`, which tests new code. The race itself needs a frozen disk. It was seen to fail before the fix and to pass after, but is not in the suite.
+**Test.** `AHeldRouteLetsNothingOutUntilEachHoldIsReleased`, which tests new code. The race itself needs a frozen disk. It was seen to fail before the fix and to pass after, but is not in the suite.
 
 **Cost.** A look-up in a map that is nearly always empty, for each call. Not measured.
 

@@ -9,6 +9,8 @@
 namespace perdure::process {
 namespace {
 
+using Awaited = calls::Gate::Awaited;
+
 constexpr Duration wait_check_every = 200ms;
 constexpr Duration wait_check_slack = 50ms;
 
@@ -137,17 +139,16 @@ void Dispatcher::await_farewells(const KnownServer& server) {
   Farewells& farewells = view_.history.log().farewells();
   const std::string& name = view_.history.spec().name();
   const calls::Route& route = *server.route;
-  if (!farewells.is_pending(name, server.name) || gate_.is_held(&route)) return;
-  gate_.hold(route);
-  farewells.after(name, server.name, lifetime_.guard([this, &route] { gate_.release(route); }));
+  if (!farewells.is_pending(name, server.name) || !gate_.hold(route, Awaited::farewell)) return;
+  farewells.after(name, server.name,
+                  lifetime_.guard([this, &route] { gate_.release(route, Awaited::farewell); }));
 }
 
 void Dispatcher::await_quorum(const calls::Route& route) {
   ShardLog& log = view_.history.log();
   const Instant now = facilities_.loop.now();
-  if (log.is_in_touch(now) || gate_.is_held(&route)) return;
-  gate_.hold(route);
-  log.get_in_touch(now, lifetime_.guard([this, &route] { gate_.release(route); }));
+  if (log.is_in_touch(now) || !gate_.hold(route, Awaited::quorum)) return;
+  log.get_in_touch(now, lifetime_.guard([this, &route] { gate_.release(route, Awaited::quorum); }));
 }
 
 bool Dispatcher::waits_for_server(const Call& call) const {
