@@ -25,4 +25,5 @@ Another ran that case again on the mended build, and the worker did its job.
 The question about waiting takes has had no second reader. Not tried: a broken connection that the server has yet to notice, on which the old take still waits.
 
 **Later reader.** Jobs kept their order through a kill, pause, cancel, drain, freeze or crash during the wait, and through 155 upgrades amid 54 faults (SQLite and Redis), but a signal sent during the wait reached the new program before it had a handler, and ended the worker.
-That is open (`tests/known_issues/signal-in-an-upgrades-wait-ends-the-worker.sh`). Left to try: a signal ends the wait and begins the old program's life again.
+A signal now ends the wait and begins the old program's life again, which counts as a resume. It takes the signal, and stops at its next point.
+`test_the_old_program_takes_a_signal_that_comes_while_its_queue_is_asked` passes in seconds, and had not ended after 100 s without that.

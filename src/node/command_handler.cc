@@ -401,6 +401,8 @@ void CommandHandler::signal(JobPtr job, Process& process) {
         fail(EBUSY, "{0} is not running, so it cannot take a signal; `perdure resume {0}` first",
              name));
   }
+  // Otherwise it would reach the new program before that has a handler.
+  process.turn_back_from_point();
   if (process.live() == nullptr)
     return retry_on_change(std::move(job), process, &CommandHandler::act);
   // It may end a new program through no fault of the program's own.

@@ -150,6 +150,11 @@ void Process::on_life_parted() {
       facilities_.loop, facilities_.client, *history_, servers,
       std::bind_front(&Process::reach_point, this));
   retry_ = Hold([check] {});
+  holding_check_ = check;
+}
+
+void Process::turn_back_from_point() {
+  if (!holding_check_.expired()) begin_life();
 }
 
 void Process::reach_point(bool may_hold_more) {

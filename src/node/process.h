@@ -78,6 +78,8 @@ class Process {
   void end_without_life(std::string reason = {});
   /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
   void restart();
+  /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.
+  void turn_back_from_point();
   [[nodiscard]] Remains& remains() { return remains_; }
   void report(std::string text);
   void note_event(std::string_view kind, std::string_view text) const;
@@ -150,6 +152,7 @@ class Process {
   std::optional<Instant> stopping_since_;
   /// Set while it waits to begin a life, or to hear what it holds at its upgrade point.
   Hold retry_;
+  std::weak_ptr<process::HoldingCheck> holding_check_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
   Hold kill_deadline_;
