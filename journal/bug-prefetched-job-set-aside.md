@@ -22,4 +22,4 @@ the message that the close had returned, and work on it beside the next taker. I
 An exit now gives back only a take that was never read. `test_an_exit_does_not_give_back_a_job_that_was_peeked_at_and_acted_on` failed without that.
 
 **Later reader.** From C, with seven ways to end, a take that was peeked at and acted on was always set aside and an unread one returned, but a dequeued message that was peeked at and acted on returned and was done twice.
-That is open (`tests/known_issues/peeked-dequeue-is-done-twice.py`). Only `perdure_finish` claims a dequeued message, since Python peeks so that a kill before it loses nothing.
+That is [a bug of its own](bug-peeked-dequeue-done-twice.md).

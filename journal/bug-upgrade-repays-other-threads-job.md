@@ -20,8 +20,13 @@ But a job whose `ack` had been refused no longer counted as held, and was paid a
 A thread's ack was refused under a lease that had lapsed, and its job was paid again. A message now counts as held until the program has been told
 that the server let go of it, and the test has such a refusal.
 
-**Still open.** A job that a child or thread had taken before it ended bars every point until somebody acknowledges or releases it, or its queue is closed (`tests/known_issues/dead-holder-bars-upgrades.py`).
-To forget it would repeat a payment that its taker had made. It should be set aside, but a farewell cannot yet tell the server so of one message.
+**What the fix broke.** A job that a child or thread had taken before it ended barred every point. To forget it would repeat a payment that its taker had made.
+Now a point counts if all held jobs are such, and the farewell judges them as an exit does: set aside if anything has changed since, and else returned.
+An ended thread may only have fetched its job for another, so then the program must also be waiting in a `take`. If that other thread has yet to finish the job, it can be set aside.
+A queue server of release 0.1.0 sets nothing aside, so its jobs still bar the point (not run). `test_an_upgrade_judges_an_ended_takers_job_as_an_exit_does` failed before, and `test_a_busy_program_is_not_upgraded_with` is for the other side.
 
-So does a job whose `ack` another thread has started, and whose result it never reads (`tests/known_issues/unread-ack-bars-upgrades.py`). The program has not been told that the server let go of it,
-so the upgrade fails and leaves the program as it is. Python's `Job.ack()` always reads the result, so the script starts the call on the queue's handle. No fix was tried.
+A job whose `ack` another thread had started, and never read, barred every point too. A point now takes account of acks that have succeeded
+(`test_an_ack_lets_go_of_a_job_though_its_result_is_never_read`, which failed before).
+
+**What it missed.** A job that another thread had only read with `perdure_peek` did not count as held. It does now, until it is given back
+(`test_a_point_does_not_count_while_another_thread_has_peeked_at_a_job`, which failed before).

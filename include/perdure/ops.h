@@ -159,8 +159,8 @@ enum {
   PERDURE_OP_DISCARD = 0x20e,
   /* (deliveries, above 0) -> (). A new queue's limit is 3. */
   PERDURE_OP_LIMIT_DELIVERIES = 0x20f,
-  /* Sent by the runtime. (number of a dequeue's call) -> (). That dequeue's program was never given
-   * its message, which returns to its place. */
+  /* Sent by the runtime. (number of a dequeue's call, 1 if it may have been acted on) -> (). Its
+   * program never claimed its message, which returns to its place, or with 1 is set aside. */
   PERDURE_OP_UNDO_DEQUEUE = 0x210,
   /* () -> (), once a message is waiting. */
   PERDURE_OP_AWAIT_MESSAGE = 0x211 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT

@@ -89,7 +89,9 @@ int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* resu
                    size_t buffer_size);
 
 /* Copies the result of a call that has succeeded, and keeps it, so that a message can still be
- * given back. -ENOMSG if there is no such result, or if it opens a handle. -ERANGE as above. */
+ * given back. If the program then changes something, and leaves without doing that or finishing the
+ * call, the message is set aside. -ENOMSG if there is no such result, or if it opens a handle.
+ * -ERANGE as above. */
 int perdure_peek(int64_t call, struct perdure_result* result, void* buffer, size_t buffer_size);
 
 /* Starts one call and waits for it, which is quicker than those two in turn. If it returns -ERANGE

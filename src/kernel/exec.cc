@@ -98,7 +98,7 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
     if (each != &thread) end_thread(system, *each);
   }
   system.make_leader(thread);
-  system.requests().abandon(process.id);
+  system.requests().abandon(process.id, true);
 
   process.space->forget(thread);
   process.space = std::move(space);

@@ -31,7 +31,7 @@ void release(System& system, Process& process, int wait_status) {
     end_thread(system, *thread);
   }
   system.vfs().on_heard(process.id);
-  system.requests().abandon(process.id);
+  system.requests().abandon(process.id, !system.ending);
   prepare_handles_for_exit(system, process);
   process.descriptors = {};
   process.context.folder = process.context.program = nullptr;

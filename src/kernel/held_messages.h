@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <concepts>
 #include <cstdint>
 #include <map>
 
@@ -13,9 +14,15 @@ namespace perdure::kernel {
 /// Which thread was given each message that the image has taken, and has not let go of.
 class HeldMessages {
  public:
-  void on_taken(HandleId handle, std::int64_t message, int thread) {
-    holders_.emplace(message, Holder{handle, thread});
-  }
+  struct Holder {
+    HandleId handle;
+    int thread = 0;
+    int process = 0;
+    /// A server of release 0.1.0 gives every message back.
+    bool can_be_set_aside = false;
+  };
+
+  void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
   /// At the result of an ack or the like. Another handle than the taker's may release it, and two
   /// servers may use one ID.
   void on_let_go(HandleId handle, std::int64_t message, int error) {
@@ -32,9 +39,8 @@ class HeldMessages {
     std::erase_if(holders_, [&](const auto& held) { return held.second.handle == handle; });
   }
 
-  [[nodiscard]] bool has_holder_beside(int thread) const {
-    return std::ranges::any_of(holders_,
-                               [&](const auto& held) { return held.second.thread != thread; });
+  [[nodiscard]] bool are_all(const std::predicate<Holder> auto& test) const {
+    return std::ranges::all_of(holders_, [&](const auto& held) { return test(held.second); });
   }
 
   void save(SavedKernel& saved) const {
@@ -43,20 +49,18 @@ class HeldMessages {
       entry.set_handle(holder.handle.value());
       entry.set_message(message);
       entry.set_thread(holder.thread);
+      entry.set_process(holder.process);
+      entry.set_can_be_set_aside(holder.can_be_set_aside);
     }
   }
   void restore(const SavedKernel& saved) {
     for (const SavedHeldMessage& entry : saved.held_messages()) {
-      on_taken(HandleId{entry.handle()}, entry.message(), entry.thread());
+      on_taken(entry.message(), {HandleId{entry.handle()}, entry.thread(), entry.process(),
+                                 entry.can_be_set_aside()});
     }
   }
 
  private:
-  struct Holder {
-    HandleId handle;
-    int thread = 0;
-  };
-
   std::multimap<std::int64_t, Holder> holders_;
 };
 

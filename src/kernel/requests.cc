@@ -57,8 +57,30 @@ void Requests::on_reported(CallId call) {
   }
 }
 
+void Requests::on_read(CallId call, int thread) {
+  Request& request = requests_.at(call);
+  if (!request.is_take || request.holds) return;
+  const auto& numbers = outside_.answer(call)->outcome.numbers();
+  if (numbers.empty()) return;
+  request.holds = numbers[0];
+  // Release 0.1.0 gives no count of deliveries.
+  held_.on_taken(numbers[0], {request.handle, thread, request.owner, numbers.size() > 1});
+}
+
+void Requests::follow_unread_acks() {
+  for (const CallId call : ready_) {
+    Request& request = requests_.at(call);
+    const outside::Answer* answer = request.lets_go_of ? outside_.answer(call) : nullptr;
+    if (answer == nullptr || answer->outcome.error() != 0) continue;
+    held_.on_let_go(request.handle, *request.lets_go_of, 0);
+    request.lets_go_of.reset();
+  }
+}
+
 Result<CallId> Requests::give_back(CallId call) {
   const CallId back = TRY(outside_.give_back(call));
+  const Request& request = requests_.at(call);
+  if (request.holds) held_.on_let_go(request.handle, *request.holds, 0);
   ready_.erase(call);
   requests_.erase(call);
   return back;
@@ -87,7 +109,7 @@ void Requests::on_closed(HandleId handle) {
   }
 }
 
-void Requests::abandon(int owner) {
+void Requests::abandon(int owner, bool is_survived) {
   for (const auto& [call, request] : std::exchange(requests_, {})) {
     if (request.owner != owner) {
       requests_.emplace_hint(requests_.end(), call, request);
@@ -95,6 +117,7 @@ void Requests::abandon(int owner) {
     }
     const outside::Answer* answer = outside_.answer(call);
     if (answer != nullptr && answer->opened) outside_.close(*answer->opened);
+    if (is_survived) outside_.expect_work_on(call);
     outside_.abandon(call);
     ready_.erase(call);
   }
@@ -154,6 +177,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_awaited(request.awaited);
     if (request.journal_end) entry.set_journal_end(*request.journal_end);
     if (request.lets_go_of) entry.set_lets_go_of(*request.lets_go_of);
+    if (request.holds) entry.set_holds(*request.holds);
     entry.set_is_take(request.is_take);
     entry.set_is_let_go(request.is_let_go);
     entry.set_is_waiting_take(request.is_waiting_take);
@@ -170,6 +194,7 @@ void Requests::restore(const SavedKernel& saved) {
                entry.timing(), entry.awaited()};
     if (entry.has_journal_end()) request.journal_end = entry.journal_end();
     if (entry.has_lets_go_of()) request.lets_go_of = entry.lets_go_of();
+    if (entry.has_holds()) request.holds = entry.holds();
     request.is_take = entry.is_take();
     request.is_let_go = entry.is_let_go();
     request.is_waiting_take = entry.is_waiting_take();

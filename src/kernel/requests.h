@@ -32,6 +32,8 @@ struct Request {
   std::optional<std::uint64_t> journal_end;
   /// The message of an ack, a release or a set-aside.
   std::optional<std::int64_t> lets_go_of;
+  /// The message of a take, once the program has read it.
+  std::optional<std::int64_t> holds;
   bool is_take = false;
   /// A take whose handle has closed. That lets go of its message, which another taker may now have.
   bool is_let_go = false;
@@ -67,8 +69,9 @@ class Requests {
   /// answered. False if it is no such wait.
   bool abandon_if_held_up(CallId call);
   void on_closed(HandleId handle);
-  /// Nobody will take these results. The calls themselves still run.
-  void abandon(int owner);
+  /// Nobody will take these results. The calls themselves still run. `is_survived` says that
+  /// some program runs on in the image, which may know what the owner has peeked at.
+  void abandon(int owner, bool is_survived);
 
   /// Call before serving anything, after each change in Outside.
   void refresh();
@@ -80,6 +83,10 @@ class Requests {
   /// True if `refresh` would find a new result. This one does scan.
   [[nodiscard]] bool has_news() const;
 
+  /// One of its owner's threads has read this call's result, which has no error.
+  void on_read(CallId call, int thread);
+  /// Lets go of the messages whose ack or the like has succeeded, though nobody has read that.
+  void follow_unread_acks();
   [[nodiscard]] HeldMessages& held() { return held_; }
 
   void save(SavedKernel& saved) const;

@@ -104,9 +104,7 @@ Result<> ResultBatch::deliver(Address results) {
         INVARIANT(call_.process().descriptors.put(result.opened, handle, true).has_value());
     }
     const Request& request = *requests.find(id, call_.process().id);
-    if (request.is_take && result.error == 0 && result.number_count > 0) {
-      requests.held().on_taken(request.handle, result.numbers[0], call_.thread().id);
-    }
+    if (result.error == 0) requests.on_read(id, call_.thread().id);
     if (request.lets_go_of)
       requests.held().on_let_go(request.handle, *request.lets_go_of, result.error);
     requests.on_reported(id);

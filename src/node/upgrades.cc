@@ -161,7 +161,10 @@ void Upgrades::commit(Process& successor) {
   Process& predecessor = *predecessor_of(successor);
   process::Checkpoint remains = predecessor.history().remains();
   remains.clear_streams();
-  remains.mutable_parting()->set_manner(calls::Parting::UPGRADED);
+  // What nobody has vouched for is judged as at an exit.
+  if (!predecessor.history().checkpoint().takers_have_ended()) {
+    remains.mutable_parting()->set_manner(calls::Parting::UPGRADED);
+  }
   Standing standing;
   standing.set_state(Standing::PURGED);
   predecessor.history().append(std::move(remains), std::move(standing));

@@ -75,6 +75,9 @@ struct Answer {
   std::optional<FileId> pinned;
 };
 
+/// Who took the messages that an image holds at an upgrade point.
+enum class Takers : std::uint8_t { this_thread, ended_processes, ended_threads };
+
 /// The only way from an emulated kernel to anything that it cannot compute itself.
 ///
 /// Every result comes from the image or the log, so a replay that makes the same calls gets the
@@ -159,8 +162,10 @@ class Outside {
   [[nodiscard]] virtual std::span<const CallId> take_news() = 0;
   /// Asks the server to answer ECANCELED if it has not yet run the call.
   virtual void cancel(CallId call) = 0;
-  /// The program has read the answer and keeps it. It may act on a taken message from now on.
+  /// The program has read the answer and keeps it. It may act on a message from now on.
   virtual void note_peek(CallId /*call*/) {}
+  /// If it has peeked at that dequeue's message, it may have passed it to somebody who acts later.
+  virtual void expect_work_on(CallId /*call*/) {}
   /// Drops the answer. An unanswered call still runs, and a handle that it opens is closed.
   virtual void forget(CallId call) = 0;
   /// The same, for an answer that the program was never given. A message goes back to its queue.
@@ -192,7 +197,7 @@ class Outside {
 
   /// The program is at an upgrade point. True if the thread must wait there, which only that of a
   /// parallel process can be asked to: any other is simply not run on.
-  virtual bool pass_upgrade_point() { return false; }
+  virtual bool pass_upgrade_point(Takers /*takers*/) { return false; }
   /// Costs a log entry.
   virtual bool read_upgrade_wanted() { return false; }
   /// An upgrade has started the program, and can be undone until that first asks for a change. It

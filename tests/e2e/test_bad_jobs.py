@@ -247,6 +247,49 @@ last.lease = perdure.Lease.acquire(jobs.handle, "depot", 3600)
     assert counts(site) == (1, 0, 0), site.run("logs", "w").stderr
 
 
+PEEK = FETCH_AHEAD.replace("take", "dequeue") + "perdure._calls._Receiver().peek(coming._number); "
+
+
+@pytest.mark.parametrize("rest, left", [
+    ("pay()", (0, 0, 1)),
+    ("os.execv('/bin/true', ['true'])", (0, 0, 1)),
+    ("pass", (1, 0, 0)),
+    ("pay(); coming.close()", (1, 0, 0)),
+    ("pay(); coming.wait()", (0, 0, 0)),
+])
+def test_an_exit_sets_aside_a_dequeued_message_that_was_peeked_at_and_acted_on(site, rest, left):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"job.ack(); {PEEK}{rest}; os._exit(0)")
+    site.run("wait", "w")
+
+    assert at_rest(site) == left
+
+
+@pytest.mark.parametrize("ending", ["pause", "park"])
+def test_a_peek_at_a_dequeued_message_counts_after_a_crash(site, ending):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
+    work(site, f"""job.ack(); {PEEK}print("peeked", flush=True)
+import mmap
+areas = [mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE) for _ in range(8)]
+while not os.path.exists("/m/go"): time.sleep(0.05)
+pay()
+for area in areas * {ending == "park"}:
+    for _ in range(32): area.write(b"x" * (1 << 20))
+linger()""", "--memory", "128MiB", "--checkpoint-every", "3600")
+    site.wait_for_lines("w", 1)
+    site.run("checkpoint", "w")
+    site.kill("node-0")
+    site.run("up")
+    (site.dir / "storage-0/files/go").touch()
+    if ending == "pause":
+        site.wait_for_lines("w", 2)
+        site.run("pause", "w")
+    site.wait_for_state("w", "paused", "parked")
+    site.run("kill", "w")
+
+    eventually(lambda: counts(site) == (0, 0, 1), "the message to be set aside")
+
+
 def test_a_rebind_keeps_a_dequeued_message_that_may_never_have_been_given(site):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="current\nnext")
     work(site, f"job.ack(); {FETCH_AHEAD.replace('take', 'dequeue')}linger()")

@@ -169,6 +169,87 @@ threading.Thread(target=work).start()
     lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
 
 
+def test_an_ack_lets_go_of_a_job_though_its_result_is_never_read(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+def work():
+    jobs = perdure.Queue.open("queue-0", "jobs")
+    unread = jobs.handle.start(perdure._library.Op.ACK, [jobs.take().id], decode=bool)
+    print("acked")
+    time.sleep(1e6)
+threading.Thread(target=work).start()
+{IDLE}""")
+    printed(lone, "acked")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+
+def test_a_point_does_not_count_while_another_thread_has_peeked_at_a_job(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import select, threading
+def work():
+    jobs = perdure.Queue.open("queue-0", "jobs")
+    coming = jobs.start_take()
+    select.select([jobs.handle], [], [])
+    print(perdure._calls._Receiver().peek(coming._number))
+    while not os.path.exists("/d/done"): time.sleep(0.05)
+    coming.close()
+    time.sleep(1e6)
+threading.Thread(target=work).start()
+{IDLE}""")
+    printed(lone, "True")
+    lone.refusal("upgrade", "p", "--timeout", 1, *python("v2", IDLE))
+
+    raise_flag(lone, "done")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+
+IN_CHILD = "os.wait() if os.fork() else (work(), os._exit(1))"
+IN_THREAD = "thread = threading.Thread(target=work); thread.start(); thread.join()"
+PAY = "perdure.journal('paid').append('x')"
+
+
+@pytest.mark.parametrize("taker, change, options, left", [
+    (IN_CHILD, PAY, (), "0 0"),
+    (IN_CHILD, PAY, ("--parallel=2",), "0 0"),
+    (IN_CHILD, "pass", (), "1 0"),
+    (IN_THREAD, PAY, (), "0 0"),
+])
+def test_an_upgrade_judges_an_ended_takers_job_as_an_exit_does(lone, taker, change, options, left):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+jobs = perdure.Queue.open("queue-0", "jobs")
+def work(): jobs.take(); {change}
+{taker}
+perdure.upgrade_point()
+print("idle")
+jobs.take()""", *options)
+    printed(lone, "idle")
+    lone.run("checkpoint", "p")
+    lone.kill("node-0")
+    lone.run("up")
+
+    lone.run("upgrade", "p", "--watch", 3600,
+             *python("v2", "print(*perdure.Queue.open('queue-0', 'jobs').length())"))
+    assert lone.run("logs", "p").stdout.splitlines()[-1] == left
+    assert lone.json("queue", "length", "jobs").get("set_aside", 0) == (change == PAY)
+
+
+def test_a_busy_program_is_not_upgraded_with_a_job_that_an_ended_thread_has_fetched(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+jobs = perdure.Queue.open("queue-0", "jobs")
+work = jobs.take
+{IN_THREAD}
+print("fetched")
+{IDLE}""")
+    printed(lone, "fetched")
+    lone.refusal("upgrade", "p", "--timeout", 1, *python("v2", IDLE))
+
+
 def test_the_boot_clock_keeps_past_outages_through_upgrades(lone):
     code = f"print(time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic())\n{IDLE}"
     start(lone, code)
@@ -292,6 +373,28 @@ for call in calls: call.wait()
     finally:
         os.kill(server, signal.SIGCONT)
     assert lone.run("logs", "p").stdout.split() == ["v1", "first", "v2", "a", "b", "c"]
+
+
+def test_the_old_program_takes_a_signal_that_comes_while_its_queue_is_asked(lone):
+    code = f"""
+signal.signal(signal.SIGUSR1, lambda *_: print("signal"))
+coming = perdure.Queue.open("queue-0", "jobs").start_take()
+print("waiting")
+{IDLE}"""
+    start(lone, code)
+    printed(lone, "waiting")
+    old = lone.wait_for("p", lambda one: one["pid"])
+    server = lone.parts()["queue-0"]["pid"]
+    os.kill(server, signal.SIGSTOP)
+    try:
+        with upgrading(lone, "v2", code):
+            lone.wait_for("p", lambda one: one["pid"] != old["pid"])
+            lone.run("kill", "-s", "USR1", "p")
+            os.kill(server, signal.SIGCONT)
+            printed(lone, "v2")
+    finally:
+        os.kill(server, signal.SIGCONT)
+    assert lone.run("logs", "p").stdout.split()[:4] == ["v1", "waiting", "signal", "v2"]
 
 
 def test_a_take_is_no_change_if_the_old_program_waited_for_a_job_in_vain(lone):

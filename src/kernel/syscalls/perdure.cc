@@ -105,7 +105,7 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
 Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buffer,
                std::size_t buffer_size) {
   if (call.is_old_emulation()) return fail(ENOSYS);
-  const Requests& requests = call.system().requests();
+  Requests& requests = call.system().requests();
   const CallId id{number};
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
   const outside::Answer* answer =
@@ -114,6 +114,7 @@ Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buff
   ResultBatch batch(call, buffer, buffer_size);
   if (!batch.add(id)) return batch.refuse(id, result);
   TRY(batch.show(result));
+  requests.on_read(id, call.thread().id);
   call.outside().note_peek(id);
   return 0;
 }
@@ -270,10 +271,29 @@ Reply sys_open_resumed(Syscall& call) {
   return TRY(call.process().descriptors.add(file, true));
 }
 
+/// Nothing if the point does not count. A thread can vouch only for its own messages.
+std::optional<outside::Takers> takers_at_point(const Syscall& call) {
+  using Holder = HeldMessages::Holder;
+  System& system = call.system();
+  const HeldMessages& held = system.requests().held();
+  const auto is_own = [&](const Holder& holder) { return holder.thread == call.thread().id; };
+  const auto has_ended = [&](const Holder& holder) {
+    return holder.can_be_set_aside && system.find_thread(holder.thread) == nullptr;
+  };
+  const auto is_of_ended_process = [&](const Holder& holder) {
+    const Process* process = system.find_process(holder.process);
+    return process == nullptr || process->wait_status;
+  };
+  if (!held.are_all(is_own)) system.requests().follow_unread_acks();
+  if (held.are_all(is_own)) return outside::Takers::this_thread;
+  if (!held.are_all(has_ended)) return std::nullopt;
+  return held.are_all(is_of_ended_process) ? outside::Takers::ended_processes
+                                           : outside::Takers::ended_threads;
+}
+
 Reply sys_upgrade_point(Syscall& call) {
-  // An upgrade returns every message as untouched. A thread can vouch only for its own.
-  if (call.system().requests().held().has_holder_beside(call.thread().id)) return 0;
-  if (call.outside().pass_upgrade_point()) return waiting_through_signals();
+  const std::optional<outside::Takers> takers = takers_at_point(call);
+  if (takers && call.outside().pass_upgrade_point(*takers)) return waiting_through_signals();
   return 0;
 }
 

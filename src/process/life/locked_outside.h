@@ -71,6 +71,7 @@ class LockedOutside final : public outside::Outside {
   void forget(CallId call) override { return locked()->forget(call); }
   void abandon(CallId call) override { return locked()->abandon(call); }
   void note_peek(CallId call) override { locked()->note_peek(call); }
+  void expect_work_on(CallId call) override { locked()->expect_work_on(call); }
   Result<CallId> give_back(CallId call) override { return locked()->give_back(call); }
   [[nodiscard]] bool has_room_to_abandon() const override {
     return locked()->has_room_to_abandon();
@@ -93,7 +94,9 @@ class LockedOutside final : public outside::Outside {
     return locked()->stream_end(stream);
   }
   [[nodiscard]] std::vector<std::string> journals() const override { return locked()->journals(); }
-  bool pass_upgrade_point() override { return locked()->pass_upgrade_point(); }
+  bool pass_upgrade_point(outside::Takers takers) override {
+    return locked()->pass_upgrade_point(takers);
+  }
   bool read_is_on_trial() override { return locked()->read_is_on_trial(); }
   bool read_upgrade_wanted() override { return locked()->read_upgrade_wanted(); }
   void report(std::string event) override { return locked()->report(std::move(event)); }

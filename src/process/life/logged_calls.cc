@@ -29,13 +29,14 @@ bool is_runtimes_own(std::uint32_t code) {
          code == PERDURE_OP_STAND_BY;
 }
 
-/// What returns the message that the call has got.
-calls::Operation undoing_of(const Call& call) {
+/// What returns the message that the call has got, or sets it aside.
+calls::Operation undoing_of(const Call& call, bool is_acted_on) {
   const calls::Outcome& got = call.answer.outcome;
   if (call.is_take()) return calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1});
   if (!got.is_kept()) return calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)});
-  return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE,
-                               {static_cast<std::int64_t>(call.id.value())});
+  const auto dequeue = static_cast<std::int64_t>(call.id.value());
+  if (is_acted_on) return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {dequeue, 1});
+  return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {dequeue});
 }
 
 }  // namespace
@@ -221,9 +222,12 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
   // A close lets go of what was taken.
   if (call.is_take() && !table_->handles().contains(call.handle)) return std::nullopt;
   if (call.is_take()) takes_.on_undone(call);
+  // Only the program itself can give back what it may have acted on.
+  const bool is_acted_on = !is_awaited && takes_.is_acted_on(call.id);
+  if (!is_acted_on) takes_.forget_peek(call.id);
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
-  CallPtr back = table_->prepare(spare, undoing_of(call));
+  CallPtr back = table_->prepare(spare, undoing_of(call, is_acted_on));
   back->forgotten = !is_awaited;
   back->gives_back = back->code != PERDURE_OP_ENQUEUE;
   const CallId id = start(std::move(back));
@@ -274,6 +278,7 @@ void LoggedCalls::forget(CallId id) {
   Call* call = table_->find(id);
   if (call == nullptr) return;
   takes_.on_given(id, *table_);
+  takes_.forget_peek(id);
   if (call->has_message() && call->is_dequeue()) upgrade_point_.on_message_dequeued();
   if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
   call->forgotten = true;
@@ -284,10 +289,14 @@ void LoggedCalls::forget(CallId id) {
   if (live()) dispatcher_->on_forgotten(*call);
 }
 
-// A process that is killed with no life has only its log to tell of this.
 void LoggedCalls::claim(CallId id) {
   table_->erase(id);
   takes_.on_claimed(id);
+  log_claims(id);
+}
+
+// A process that is killed with no life has only its log to tell of them.
+void LoggedCalls::log_claims(CallId id) {
   tape_.observe(Entry::kClaims, id.value(),
                 [&](Entry& entry) { *entry.mutable_claims() = takes_.claims(*table_); });
 }
@@ -296,6 +305,8 @@ void LoggedCalls::abandon(CallId id) {
   const Call* call = table_->find(id);
   if (call == nullptr || !call->has_message()) return forget(id);
   if (call->is_take() && takes_.was_given(*call)) return forget(id);
+  // A server of release 0.1.0 has nothing left to set aside.
+  if (takes_.is_acted_on(id) && !call->answer.outcome.is_kept()) return forget(id);
   undo(*call, false);
   table_->erase(id);
 }

@@ -49,6 +49,9 @@ class LoggedCalls {
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();
 
+  /// `id` is the dequeue that has changed them.
+  void log_claims(CallId id);
+
   /// Acts on an answer or a timeout.
   void apply(const Entry& event);
 

@@ -40,6 +40,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   save_files(draft);
   *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
+  draft.checkpoint.set_takers_have_ended(takers_have_ended_);
   draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }
@@ -146,8 +147,11 @@ void LoggedOutside::take_readings(std::span<std::int64_t> readings, bool has_cpu
 }
 
 // The program cannot tell whether it was held here, so nothing need be logged.
-bool LoggedOutside::pass_upgrade_point() {
+bool LoggedOutside::pass_upgrade_point(outside::Takers takers) {
+  takers_have_ended_ = takers != outside::Takers::this_thread;
   upgrade_point_.on_arrival();
+  // An ended thread may have handed its job to another, so only a wait for more work counts.
+  if (takers == outside::Takers::ended_threads) upgrade_point_.on_proceed();
   return is_parallel() && history_.is_at(Upgrade::ASKED) &&
          upgrade_point_.is_reached(calls_.table(), false);
 }

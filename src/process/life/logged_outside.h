@@ -133,7 +133,8 @@ class LoggedOutside final : public outside::Outside {
   void cancel(CallId id) override { calls_.cancel(id); }
   void forget(CallId id) override { calls_.forget(id); }
   void abandon(CallId id) override { calls_.abandon(id); }
-  void note_peek(CallId id) override { takes_.on_given(id, calls_.table()); }
+  void note_peek(CallId id) override { takes_.on_peeked(id, calls_.table()); }
+  void expect_work_on(CallId id) override { takes_.expect_work_on(id); }
   Result<CallId> give_back(CallId id) override { return calls_.give_back(id); }
   [[nodiscard]] bool has_room_to_abandon() const override { return calls_.has_room_to_abandon(); }
   void close(HandleId handle) override { calls_.close(handle); }
@@ -153,7 +154,7 @@ class LoggedOutside final : public outside::Outside {
     return streams_.end(stream);
   }
   [[nodiscard]] std::vector<std::string> journals() const override { return streams_.journals(); }
-  bool pass_upgrade_point() override;
+  bool pass_upgrade_point(outside::Takers takers) override;
   bool read_upgrade_wanted() override;
   bool read_is_on_trial() override;
   void report(std::string event) override { events_.on_report(std::move(event)); }
@@ -172,9 +173,11 @@ class LoggedOutside final : public outside::Outside {
   std::uint64_t memory_bytes_max_ = history_.spec().memory_bytes_max();
 
   bool has_changed_ = false;
+  /// As in the Checkpoint.
+  bool takers_have_ended_ = history_.checkpoint().takers_have_ended();
   Tape tape_;
   UpgradePoint upgrade_point_;
-  Takes takes_;
+  Takes takes_{[this](CallId dequeue) { calls_.log_claims(dequeue); }};
   PinnedFiles files_;
   LoggedClocks clocks_;
   LoggedStreams streams_;

@@ -31,6 +31,8 @@ void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
   latest_claim_ = CallId{saved.claims().latest()};
+  for (const std::uint64_t call : saved.claims().peeked()) peeked_.emplace(call);
+  for (const std::uint64_t call : saved.claims().acted_on()) acted_on_.emplace(call);
   if (saved.manner() == calls::Parting::TRACKED) return;
   // Nobody kept track before this checkpoint, so any write may have been a take that was acted on.
   for (const auto& [id, handle] : table.handles()) {
@@ -62,6 +64,7 @@ bool Takes::changes_something(const Call& call) {
 }
 
 void Takes::on_change() {
+  while (!peeked_.empty()) expect_work_on(*peeked_.begin());
   if (!std::exchange(has_fresh_, false)) return;
   for (auto& [id, takes] : handles_) mark_acted_on(takes);
 }
@@ -74,6 +77,7 @@ void Takes::on_change_for(HandleId handle) {
 void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
   if (call.target != SavedCall::SERVER) return;
   if (call.code == PERDURE_OP_CLOSE) handles_.erase(call.handle);
+  if (call.undoes) forget_peek(*call.undoes);
   const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
   if (outcome.error() == 0) {
     const bool lets_go =
@@ -100,6 +104,18 @@ void Takes::on_given(CallId id, const CallTable& table) {
   has_fresh_ = true;
 }
 
+void Takes::on_peeked(CallId id, const CallTable& table) {
+  on_given(id, table);
+  const Call& call = *table.find(id);
+  if (call.is_dequeue() && call.has_message() && !is_acted_on(id)) peeked_.insert(id);
+}
+
+void Takes::expect_work_on(CallId dequeue) {
+  if (peeked_.erase(dequeue) == 0) return;
+  acted_on_.insert(dequeue);
+  on_dequeue_acted_on_(dequeue);
+}
+
 bool Takes::was_given(const Call& take) const {
   const auto found = handles_.find(take.handle);
   return found != handles_.end() && take.sequence <= found->second.seen() &&
@@ -114,6 +130,8 @@ void Takes::on_undone(const Call& take) {
 calls::Claims Takes::claims(const CallTable& table) const {
   calls::Claims claims;
   claims.set_latest(latest_claim_.value());
+  for (const CallId call : peeked_) claims.add_peeked(call.value());
+  for (const CallId call : acted_on_) claims.add_acted_on(call.value());
   if (latest_claim_ == CallId{}) return claims;
   for (const Call& call : table.calls()) {
     const bool may_have_message = !call.is_answered || call.answer.outcome.is_kept();

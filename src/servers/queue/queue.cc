@@ -103,10 +103,12 @@ class Queues final : public kit::Service {
       recall(call.context, taken, call.parting);
     }
     const ProcessId process = call.holder.process;
-    if (call.parting.has_claims()) erase_claimed(process, call.parting.claims());
+    const calls::Claims& claims = call.parting.claims();
+    if (call.parting.has_claims()) erase_claimed(process, claims);
     if (call.code() == PERDURE_OP_CLOSE) return;
     for (const Dequeued& one : messages_->dequeued_by(process, every_call)) {
-      call.parting.has_claims() ? put_back(call, one) : erase(one);
+      const bool is_acted_on = std::ranges::binary_search(claims.acted_on(), one.call);
+      call.parting.has_claims() ? undo(call, one, is_acted_on) : erase(one);
     }
   }
 
@@ -241,7 +243,9 @@ class Queues final : public kit::Service {
   Outcome undo_dequeue(const Call& call) {
     const auto dequeue = static_cast<std::uint64_t>(call.number(0));
     const std::vector<Dequeued> found = messages_->dequeued_by(call.holder.process, dequeue);
-    if (!found.empty() && found.back().call == dequeue) put_back(call, found.back());
+    if (!found.empty() && found.back().call == dequeue) {
+      undo(call, found.back(), call.number(1) == 1);
+    }
     return success();
   }
 
@@ -256,10 +260,13 @@ class Queues final : public kit::Service {
     messages_->erase(one.queue, one.id);
   }
 
-  void put_back(const Call& call, const Dequeued& one) {
+  void undo(const Call& call, const Dequeued& one, bool is_acted_on) {
     changed_.push_back(one.queue);
     messages_->erase_dequeued(one);
-    put_back(call.context, Taken{call.holder, one.queue, one.id, one.deliveries});
+    Taken taken{call.holder, one.queue, one.id, one.deliveries};
+    if (!is_acted_on) return put_back(call.context, taken);
+    taken.taker = call.process_name;
+    set_aside(call.context, taken, "its dequeuer peeked at it, and may have changed something");
   }
 
   Result<Outcome> take(const Call& call) {
