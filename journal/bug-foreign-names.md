@@ -23,8 +23,15 @@ At first such a replica exited after 15 s. A second reader found that this faile
 At first too, such a node deleted its table. That reader lost the bindings so, in a move with empty replicas and an empty etcd, and an empty queue was served. A node now keeps it:
 `test_a_node_that_has_moved_keeps_a_table_that_it_cannot_check` failed before.
 
-**Still open.** A foreign table is believed if the control store has no bindings, which `tests/known_issues/foreign-names-fill-an-empty-etcd.sh` shows. By reading, so is a node's or one of release 0.1.0
-while etcd is away, and one that an earlier site left in the same place under the same key.
+**A third fix.** A table was still believed if the control store had no bindings, and a node's or an unmarked one while it was away. An empty store now gets 3 s to be filled by the other replicas.
+Failing that, the tables of most nodes stand in for it. A table that nothing could check is checked again at the next start. Both cases for `names-0` of `test_nor_if_only_the_other_parts_know_better` hung without that.
+So a site that has moved and has an empty etcd starts 3 s later, once.
+
+The script that had shown this stopped its site within 0.5 s of its founding, before the node had saved a table. That site had no record of its bindings, and its ledger was refused with no foreign table too.
+With a pause of 1 s, it failed before the fix and passed after.
+
+**Still open.** `tests/known_issues/foreign-names-pass-unchecked.sh` shows two cases. A table that an earlier site left in the same place under the same key is never doubted. One of release 0.1.0 is believed
+if etcd is away at the first start after the upgrade, when no node has a table. Either needs a start that waits for etcd.
 
 **Failed attempts.** None was built, but these were worked through:
 
@@ -32,7 +39,7 @@ while etcd is away, and one that an earlier site left in the same place under th
 |---|---|
 | Ask the control store at every start | Each restart would wait for etcd |
 | Drop every table that cannot be checked | A site that moves to new machines with a fresh etcd looks the same to each part, and would lose its only record of the bindings |
-| With no bindings, compare with the other parts' tables | They make the same check before they listen, so a site that has moved would wait for itself |
+| Let any one other part's table decide | One foreign node would make a site that has moved drop all its own |
 
 **Second reader.** Rotated the key three times on three nodes, with restarts between. No table was dropped. Found that
 `last-key` is written only at a start: after a rotation, every restart of a node took 15 s for as long as etcd had no quorum,

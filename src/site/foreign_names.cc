@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "names/bindings.h"
 #include "names/cache.h"
+#include "names/replica/recall.h"
 
 namespace perdure::site {
 namespace {
@@ -56,20 +57,38 @@ std::set<std::string> volumes_in(const Entries& entries) {
   return volumes;
 }
 
-/// With no patience given, it tries until it succeeds.
+/// With no patience given, it tries until it succeeds. Other replicas soon fill an empty store.
 Result<Entries> read_bindings(const Context& context, std::optional<Duration> patience) {
   const auto control = context.control_store();
   const Instant began = context.loop->now();
   for (bool is_first = true;; is_first = false) {
     auto bindings = context.wait_for<Entries>(
         [&](auto done) { names::list_bindings(*control, std::move(done)); });
-    if (bindings || (patience && context.loop->now() - began >= *patience)) return bindings;
-    if (is_first) {
+    const Duration waited = context.loop->now() - began;
+    if (bindings ? !bindings->empty() || waited >= short_patience
+                 : patience && waited >= *patience) {
+      return bindings;
+    }
+    if (is_first && !bindings) {
       spdlog::warn("the table of names may be another site's, and waits for the control store: {}",
                    bindings.error().message);
     }
     context.run_for(100ms);
   }
+}
+
+/// From the control store, or failing that from the tables of most nodes. Never empty.
+Result<Entries> find_bindings(const Context& context, std::optional<Duration> patience) {
+  Entries recalled;
+  const names::Recall recall(*context.loop, *context.network, context.site.addresses_of(Kind::node),
+                             [&](const names::Batch& batch) {
+                               recalled.insert(recalled.end(), batch.entries().begin(),
+                                               batch.entries().end());
+                             });
+  Result<Entries> bindings = read_bindings(context, patience);
+  if (bindings && !bindings->empty()) return bindings;
+  if (recall.is_done() && !recalled.empty()) return recalled;
+  return bindings ? fail(ENOENT, "the control store has no bindings") : bindings;
 }
 
 bool is_foreign(const Entries& table, const Entries& bindings) {
@@ -98,7 +117,7 @@ Result<> drop_foreign_names(const Context& context, const Part& part) {
     std::optional patience = last.empty() || knows_key ? short_patience : control_patience;
     // A node's store must not wait for etcd, and only a replica that has no table takes a node's.
     if (has_moved && part.kind == Kind::names) patience.reset();
-    const Result<Entries> bindings = read_bindings(context, patience);
+    const Result<Entries> bindings = find_bindings(context, patience);
     // It may be the last record of the bindings, so it never goes unchecked.
     if (!bindings) {
       spdlog::warn("{} cannot be checked: {}", file.string(), bindings.error().message);

@@ -12,8 +12,8 @@ namespace perdure::site {
 ///
 /// The file `last-key` names the key that the folder last ran under, and where. Only if it is
 /// missing, names another place, or a key that this machine has never held, is the control store
-/// asked, and a table that shares no volume with its bindings goes. The Hold keeps that file
-/// current through a rotation.
+/// asked, and a table that shares no volume with its bindings goes. If it is away or has none,
+/// the tables of most nodes stand in. The Hold keeps that file current through a rotation.
 Result<Hold> guard_names(const Context& context, const Part& part);
 
 }  // namespace perdure::site

@@ -197,6 +197,34 @@ def test_nor_while_the_control_store_cannot_be_read(make_site):
     assert read(site, "ledger-0", "one") == "1"
 
 
+def await_table(site, node):
+    eventually(lambda: (table := site.dir / node / "names").exists()
+               and b"ledger-0" in table.read_bytes(), "the saving of the table")
+
+
+@pytest.mark.parametrize("part, loss", [("names-0", "empty"), ("node-0", "empty"),
+                                        ("names-0", "away")])
+def test_nor_if_only_the_other_parts_know_better(make_site, part, loss):
+    other, site = make_site().up(nodes=1), make_site().up(nodes=1)
+    write(site, "ledger-0", "one")
+    for one in (other, site):
+        await_table(one, "node-0")
+        one.run("down")
+    table = "cache" if part == "names-0" else "names"
+    for file in (table, "last-key"):
+        shutil.copy(other.dir / part / file, site.dir / part)
+    if loss == "empty":
+        shutil.rmtree(site.dir / "control/bindings")
+    else:
+        (site.dir / part / "last-key").unlink()
+        (site.dir / "control/bindings/queue-0.item").write_text("junk")
+
+    site.run("up", "--no-wait")
+
+    eventually(lambda: "is another site's table" in (site.dir / part / "log").read_text())
+    assert read(site, "ledger-0", "one") == "1"
+
+
 def move(site):
     site.dir = site.dir.rename(site.dir.with_name("moved"))
     site.env["PERDURE_DIR"] = str(site.dir)
@@ -216,8 +244,7 @@ def test_a_site_that_has_moved_starts_before_its_etcd(empty_site):
 
 def test_a_node_that_has_moved_keeps_a_table_that_it_cannot_check(lone):
     write(lone, "ledger-0", "one")
-    eventually(lambda: (table := lone.dir / "node-0/names").exists()
-               and b"ledger-0" in table.read_bytes(), "the saving of the table")
+    await_table(lone, "node-0")
     lone.run("down")
     move(lone)
     shutil.rmtree(lone.dir / "names-0")
