@@ -12,6 +12,10 @@ using process::Upgrade;
 
 /// For a program to act on an answer that came after the end of its watch.
 constexpr Duration extension_min = 500ms;
+/// A watched process is reviewed at each tick, so a longer gap is a stall of the node.
+constexpr Duration review_gap_max = 500ms;
+/// A program that reads the host's files without a break must pass too.
+constexpr Duration loading_max = 1min;
 
 constexpr std::string_view early_end = "its first process had ended with status ";
 
@@ -63,22 +67,39 @@ UpgradeInput Upgrades::news_of(const Process& process) {
                                                           : UpgradeInput::no_news;
 }
 
+Instant Upgrades::follow_watch(const Process& process) {
+  const Instant began = process.restarts().life_began();
+  Watch& watch = watches_[process.history().id()];
+  if (watch.life_began != began) watch = {.life_began = began, .looked_at = began};
+  const auto end = [&] {
+    return began + Duration(process.history().upgrade().watch_ns()) + watch.stalled + watch.loading;
+  };
+  const Instant now = process.facilities().loop.now();
+  if (watch.looked_at < end()) {
+    const Duration awake = std::min(now - watch.looked_at, review_gap_max);
+    watch.stalled += now - watch.looked_at - awake;
+    if (process.live()->awaits_host()) watch.loading = std::min(watch.loading + awake, loading_max);
+  }
+  watch.looked_at = now;
+  return end();
+}
+
 /// A program that has exited, or that waits for a server, has not shown that it can run.
 bool Upgrades::has_passed_watch(const Process& process) {
   const process::Life* life = process.live();
-  const Instant now = process.facilities().loop.now();
-  const Instant end =
-      process.restarts().life_began() + Duration(process.history().upgrade().watch_ns());
-  if (life == nullptr || !life->has_kernel() || now < end) return false;
-  const ProcessId id = process.history().id();
+  if (life == nullptr || !life->has_kernel()) return false;
+  const Instant end = follow_watch(process);
+  Watch& watch = watches_.at(process.history().id());
+  const Instant now = watch.looked_at;
+  if (now < end) return false;
   for (const process::Call& call : life->dispatcher().table().unanswered()) {
     if (!life->dispatcher().waits_for_server(call) || call.may_wait() || call.timed_out ||
         call.started_at >= end)
       continue;
-    extended_[id] = now + std::max(end - call.started_at, extension_min);
+    watch.extended_to = now + std::max(end - call.started_at, extension_min);
     return false;
   }
-  return !extended_.contains(id) || now >= extended_[id];
+  return now >= watch.extended_to;
 }
 
 bool Upgrades::is_going_back(Process& process) const {
@@ -86,7 +107,7 @@ bool Upgrades::is_going_back(Process& process) const {
 }
 
 void Upgrades::abandon_watch(Process& process) {
-  extended_.erase(process.history().id());
+  watches_.erase(process.history().id());
   constexpr const char* reason = "another upgrade has taken its place";
   if (phase_of(process) == UpgradePhase::on_trial) return process.end_without_life(reason);
   record(process.history(), Upgrade::FAILED, reason);
@@ -122,7 +143,7 @@ void Upgrades::review(const std::string& name) {
 void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
   History& history = process.history();
   const UpgradePhase phase = phase_of(process);
-  if (input >= UpgradeInput::success) extended_.erase(history.id());
+  if (input >= UpgradeInput::success) watches_.erase(history.id());
   switch (next_step(phase, input)) {
     case UpgradeStep::none:
       return;

@@ -28,7 +28,20 @@ class Upgrades {
   [[nodiscard]] bool is_going_back(Process& process) const;
 
  private:
+  /// What has held up the watch of one life.
+  struct Watch {
+    Instant life_began;
+    Instant looked_at;
+    /// For which the node stood still, and for which the program waited for the host's files.
+    Duration stalled{};
+    Duration loading{};
+    /// Its later end, if a server has held it up.
+    Instant extended_to{};
+  };
+
   [[nodiscard]] UpgradeInput news_of(const Process& process);
+  /// Brings its Watch up to now, and gives the end that follows from that.
+  Instant follow_watch(const Process& process);
   [[nodiscard]] bool has_passed_watch(const Process& process);
   [[nodiscard]] UpgradePhase phase_of(const Process& process) const;
   /// Null once nothing is left of it.
@@ -37,8 +50,7 @@ class Upgrades {
   void go_back(Process& successor);
 
   Shard& shard_;
-  /// The later ends of watches that a server has held up.
-  std::map<ProcessId, Instant> extended_;
+  std::map<ProcessId, Watch> watches_;
 };
 
 void describe_upgrade(const process::History& history, remote::ProcessInfo& info);

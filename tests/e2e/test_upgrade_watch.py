@@ -327,6 +327,23 @@ def test_a_program_does_not_pass_its_watch_while_it_waits_for_a_server(lone):
         assert command.wait(PATIENCE_S) == 1 or not has_called_in_time
 
 
+def test_a_freeze_of_the_node_does_not_count_for_the_watch(lone):
+    start(lone, IDLE)
+    node, watch_s, asked_at = lone.parts()["node-0"]["pid"], 3, time.monotonic()
+    failing = "while not os.path.exists('/d/go'): time.sleep(0.01)\ntime.sleep(0.3)\nsys.exit(3)"
+    with upgrading(lone, "v2", failing, watch_s) as command:
+        printed(lone, "v2")
+        os.kill(node, signal.SIGSTOP)
+        try:
+            time.sleep(watch_s)
+            raise_flag(lone, "go")
+        finally:
+            os.kill(node, signal.SIGCONT)
+        status = command.wait(PATIENCE_S)
+    # On a stalled machine it may have run for the whole watch, of which a freeze can take 0.5 s.
+    assert status == 1 or time.monotonic() - asked_at >= 2 * watch_s - 0.5
+
+
 def test_wait_goes_on_when_a_parked_program_gives_way_to_the_old_one(lone):
     start(lone, IDLE, "--memory", "32MiB")
     with lone.start("wait", "p") as waiter:
