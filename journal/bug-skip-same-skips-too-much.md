@@ -18,3 +18,7 @@
 **Second reader.** Edited a mounted script, upgraded four processes of which one was paused, and killed the site. The repeat with `--skip-same`
 upgraded just that one, and a third command none. It was the same for processes that 0.1.0 had started, and a node of 0.1.0 was refused with nothing
 changed.
+
+**Later reader.** A process that was still watched got no mark, so after another edit the advised `--skip-same` gave 0 and left the previous script running. It is now marked too, and
+a command that has waited out an earlier one's watch asks again (`test_skip_same_does_not_skip_one_that_was_watched_when_its_script_changed`, which failed before).
+That costs a needless restart if an interrupted command is first repeated without `--skip-same`.

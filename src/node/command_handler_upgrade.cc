@@ -59,9 +59,7 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
     return job->responder.refuse({EINVAL, checked.error().message});
   }
   if (asked.only_announces()) {
-    // One that is watched has only just been started.
-    if (!process.has_ended() && !history.is_outdated() && !history.is_at(Upgrade::WATCHED) &&
-        are_same(spec, history.spec())) {
+    if (!process.has_ended() && !history.is_outdated() && are_same(spec, history.spec())) {
       process.history().mark_outdated();
     }
     return confirm(std::move(job), {});
@@ -74,8 +72,9 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
   // A successor that has failed must stop a repeat of its command too.
   const bool has_failed = !is_running && history.is_at(Upgrade::FAILED) &&
                           history.upgrade().successor() == history.id().bytes();
-  const bool is_redone =
-      (asked.even_if_same() || history.is_outdated()) && !process.has_ended() && !has_failed;
+  // The command waits out a watch, and then asks again.
+  const bool is_due = history.is_outdated() && !history.is_at(Upgrade::WATCHED);
+  const bool is_redone = (asked.even_if_same() || is_due) && !process.has_ended() && !has_failed;
   if (!is_repeat && !is_redone && are_same(spec, history.spec())) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
     reply.set_has_program(true);

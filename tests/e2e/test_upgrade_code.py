@@ -72,6 +72,27 @@ def test_skip_same_skips_only_those_that_the_repeated_command_has_upgraded(lone,
         eventually(lambda: lone.run("logs", "p-1").stdout.endswith(f"{version}\n"))
 
 
+def test_skip_same_does_not_skip_one_that_was_watched_when_its_script_changed(lone, script):
+    def release(version):
+        lone.run("storage", "put", "-", "pay.py", input=SCRIPT.format(version))
+
+    words = command("/m/pay.py")
+    release("v1")
+    lone.run("run", "--detach", "--name", "p", "--bundle", "app", "--env",
+             f"PYTHONPATH={script.parent}", "--mount", "/m=storage-0", *words)
+    lone.wait_for_lines("p", 1)
+    release("v2")
+    with lone.start("upgrade", "p", "--watch", 2, *words):
+        lone.wait_for_lines("p", 2)
+        lone.run("pause", "p")
+    release("v3")
+    assert "--skip-same" in lone.refusal("upgrade", "p", *words)
+    lone.run("resume", "--detach", "p")
+
+    assert lone.run("upgrade", "p", "--watch", 0, "--skip-same", *words).stdout == "1 upgraded\n"
+    eventually(lambda: lone.run("logs", "p").stdout == "v1\nv2\nv3\n", "the third version")
+
+
 def test_a_script_in_tmp_is_uploaded_again(lone, script):
     with tempfile.NamedTemporaryFile(dir="/tmp", suffix=".py") as file:
         loose = Path(file.name)

@@ -104,6 +104,8 @@ Result<> Rollout::ask_more() {
 void Rollout::begin_turn(const remote::Reply& reply, const std::string& successor) {
   const ProcessInfo& process = reply.process();
   Turn turn{process.upgrade().successor(), fleet_.loop().now()};
+  turn.is_earlier_watch = reply.has_program();
+  const bool was_watched = asked_again_.erase(process.name()) > 0;
   // An earlier command may have begun the same upgrade.
   const auto under_way = reply.has_program() ? UpgradeInfo::watched : UpgradeInfo::asked;
   if (turn.successor == successor || is_at(process, under_way)) {
@@ -114,7 +116,7 @@ void Rollout::begin_turn(const remote::Reply& reply, const std::string& successo
     complain(process, process.upgrade().failure());
     ++tally_.failed;
   } else {
-    ++tally_.had_it;
+    ++(was_watched ? tally_.upgraded : tally_.had_it);
   }
 }
 
@@ -156,6 +158,10 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
     return false;
   } else if (is_at(process, UpgradeInfo::failed)) {
     judge_failure(process, turn);
+  } else if (is_at(process, UpgradeInfo::done) && turn.is_earlier_watch) {
+    // A command that came during that watch may have left it to be started afresh.
+    asked_again_.insert(process.name());
+    waiting_.push_front(process.name());
   } else if (is_at(process, UpgradeInfo::done)) {
     ++tally_.upgraded;
   } else if (process.state() == ProcessInfo::paused) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ class Rollout {
     Instant asked_at;
     bool is_asked = true;
     bool is_withdrawn = false;
+    /// Its new program was running already when this command asked.
+    bool is_earlier_watch = false;
   };
 
   [[nodiscard]] remote::Request request_to_upgrade(const std::string& name) const;
@@ -71,6 +74,8 @@ class Rollout {
   Pace pace_;
   std::size_t total_;
   std::deque<std::string> waiting_;
+  /// Those of them that have passed an earlier command's watch.
+  std::set<std::string> asked_again_;
   std::map<std::string, Turn> turns_;
   Tally tally_;
   Progress progress_;
