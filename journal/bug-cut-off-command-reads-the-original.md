@@ -6,8 +6,8 @@
 
 **Cause.** When no shard recorded a read within 2.5 s, the command took any incarnation, so that data can be read while the nodes are stopped.
 
-**Fix.** It now does so only if at least half of the nodes that it asked have answered or refused the connection, and it wants the latest incarnation that any of them knows.
-Otherwise it goes on asking, and then fails and says why. A node that is slow to save is asked a question that needs no disk. With one names replica nothing changes, since that has admitted every server.
+**Fix.** It now does so only if at least half of the nodes, in at least half of the racks, have answered or refused the connection, and it wants the latest incarnation that any of them knows.
+Otherwise it goes on asking, and then fails and says why. After 1 s, every silent node is asked a question that needs no disk. With one names replica nothing changes, since that has admitted every server.
 
 **Test.** `AReadFailsIfMostNodesAreOutOfReachButNotIfTheyAreSlow`, which failed without the fix. The tester's script passes, and so does `test_files_and_queues_can_be_read_while_no_node_runs`.
 
@@ -16,4 +16,5 @@ that admitted the copy have all been stopped, and the command's replicas are sti
 
 **Failed attempts.** Rejected: to fail every read that no shard records. An operator could then not look at a ledger while the nodes are stopped.
 
-**Second reader.** None yet.
+**Second reader.** Found that the first version counted only nodes, and only those that it had got round to. A cut-off rack with 3 of 6 nodes, or 14 of 29, still read the old balance.
+The script for the first passes now, and `AReadFailsIfOnlyOneLargeRackIsInReach` keeps that case.

@@ -89,7 +89,7 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
   return outcome;
 }
 
-void BlockingClient::save_positions_on(io::Network& network, std::vector<io::Address> nodes,
+void BlockingClient::save_positions_on(io::Network& network, std::vector<PositionSaver::Node> nodes,
                                        bool names_may_split) {
   names_may_split_ = names_may_split;
   saver_.emplace(loop_, network, std::move(nodes));
@@ -138,8 +138,9 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
     });
     while (!has_rested) loop_.run();
   }
-  return unconfirmed(is_cut_off ? "most nodes are out of reach, and may have replaced the server"
-                                : "another copy of the server is starting");
+  return unconfirmed(is_cut_off
+                         ? "most nodes or racks are out of reach, and may have replaced the server"
+                         : "another copy of the server is starting");
 }
 
 std::optional<std::uint64_t> BlockingClient::save(const std::string& server, const Sighting& seen,

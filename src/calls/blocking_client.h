@@ -30,7 +30,7 @@ class BlockingClient {
   /// shows, but with no such node it waits for the name service instead. If most nodes are out of
   /// reach it fails, since the rest of the site may have replaced the server. They cannot have if
   /// the name service is a single replica.
-  void save_positions_on(io::Network& network, std::vector<io::Address> nodes,
+  void save_positions_on(io::Network& network, std::vector<PositionSaver::Node> nodes,
                          bool names_may_split = true);
   void set_patience(Duration patience) { patience_ = patience; }
 

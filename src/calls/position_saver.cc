@@ -1,7 +1,6 @@
 #include "calls/position_saver.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/invariant.h"
@@ -13,10 +12,11 @@ namespace {
 constexpr Duration node_patience = 200ms;
 /// After every node has been asked.
 constexpr Duration rest = 50ms;
+constexpr Duration probe_after = 1s;
 
 }  // namespace
 
-PositionSaver::PositionSaver(io::Loop& loop, io::Network& network, std::vector<io::Address> nodes)
+PositionSaver::PositionSaver(io::Loop& loop, io::Network& network, std::vector<Node> nodes)
     : loop_(loop), network_(network), nodes_(std::move(nodes)) {
   INVARIANT(!nodes_.empty());
   node_ = loop_.random() % nodes_.size();
@@ -28,37 +28,51 @@ Hold PositionSaver::save(const std::string& server, const Sighting& seen, Done d
   *request_.mutable_seen() = seen;
   done_ = std::move(done);
   asked_ = 0;
-  is_in_reach_.clear();
+  in_reach_.clear();
   incarnation_ = 0;
   ask();
+  probing_ = loop_.after(probe_after, [this] { probe_the_silent(); });
   return Hold([this] {
+    probing_ = {};
     done_ = nullptr;
     next_ = {};
   });
 }
 
 PositionSaver::Hearsay PositionSaver::hearsay() const {
-  const auto silent = std::ranges::count(is_in_reach_ | std::views::values, false);
-  return {.is_cut_off = 2 * silent > std::ssize(is_in_reach_), .incarnation = incarnation_};
+  std::set<std::string_view> racks;
+  std::set<std::string_view> racks_in_reach;
+  for (const Node& node : nodes_) racks.insert(node.rack);
+  for (const std::size_t node : in_reach_) racks_in_reach.insert(nodes_[node].rack);
+  return {.is_cut_off =
+              2 * in_reach_.size() < nodes_.size() || 2 * racks_in_reach.size() < racks.size(),
+          .incarnation = incarnation_};
+}
+
+io::Link& PositionSaver::link_to(std::size_t node) {
+  std::unique_ptr<io::Link>& link = links_[node];
+  if (!link) {
+    link = network_.dial(nodes_[node].address, save_service);
+    link->start({.on_message = std::bind_front(&PositionSaver::on_reply, this, node),
+                 .on_close = std::bind_front(&PositionSaver::on_close, this, node)});
+  }
+  return *link;
 }
 
 void PositionSaver::ask() {
   ++asked_;
-  std::unique_ptr<io::Link>& link = links_[node_];
-  if (!link) {
-    link = network_.dial(nodes_[node_], save_service);
-    link->start({.on_message = std::bind_front(&PositionSaver::on_reply, this, node_),
-                 .on_close = std::bind_front(&PositionSaver::on_close, this, node_)});
-  }
-  link->send(request_.SerializeAsString());
-  // An owner with a slow disk is not cut off. It answers a request with no position at once.
-  if (!is_in_reach_[node_] && asked_ > 1) {
-    SaveRequest probe;
-    probe.set_server(request_.server());
-    probe.mutable_seen()->set_volume(request_.seen().volume());
-    link->send(probe.SerializeAsString());
-  }
+  link_to(node_).send(request_.SerializeAsString());
   ask_next_after(node_patience);
+}
+
+/// An owner with a slow disk is not cut off. It answers a request with no position at once.
+void PositionSaver::probe_the_silent() {
+  SaveRequest probe;
+  probe.set_server(request_.server());
+  probe.mutable_seen()->set_volume(request_.seen().volume());
+  for (std::size_t node = 0; node < nodes_.size(); ++node) {
+    if (!in_reach_.contains(node)) link_to(node).send(probe.SerializeAsString());
+  }
 }
 
 void PositionSaver::ask_next_after(Duration pause) {
@@ -71,14 +85,14 @@ void PositionSaver::ask_next_after(Duration pause) {
 void PositionSaver::on_reply(std::size_t node, std::string_view bytes) {
   SaveReply reply;
   if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
-  is_in_reach_[node] = true;
+  in_reach_.insert(node);
   if (reply.number() != request_.number()) return;
   incarnation_ = std::max(incarnation_, reply.incarnation());
   reply.is_saved() ? finish(node, reply.incarnation()) : on_declined(node);
 }
 
 void PositionSaver::on_close(std::size_t node, const Error& error) {
-  if (error.code == ECONNREFUSED) is_in_reach_[node] = true;
+  if (error.code == ECONNREFUSED) in_reach_.insert(node);
   // A node that has yet to be upgraded keeps no positions, and may own every shard.
   error.code == EPROTONOSUPPORT ? finish(node, 0) : on_declined(node);
   links_.erase(node);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,12 @@ class PositionSaver {
   /// Gets SaveReply's `incarnation`.
   using Done = std::function<void(std::uint64_t incarnation)>;
 
-  PositionSaver(io::Loop& loop, io::Network& network, std::vector<io::Address> nodes);
+  struct Node {
+    io::Address address;
+    std::string rack;
+  };
+
+  PositionSaver(io::Loop& loop, io::Network& network, std::vector<Node> nodes);
 
   /// One at a time. With an empty sighting, it only finds a node that owns a shard. Dropping the
   /// Hold gives it up.
@@ -29,7 +35,7 @@ class PositionSaver {
 
   /// What the nodes have shown since the last `save` began, though none may have saved.
   struct Hearsay {
-    /// Most of those that were asked have neither answered nor been found stopped.
+    /// Most nodes, or all in most racks, have neither answered nor been found stopped.
     bool is_cut_off = false;
     /// The latest that any has heard of.
     std::uint64_t incarnation = 0;
@@ -37,7 +43,9 @@ class PositionSaver {
   [[nodiscard]] Hearsay hearsay() const;
 
  private:
+  io::Link& link_to(std::size_t node);
   void ask();
+  void probe_the_silent();
   void ask_next_after(Duration pause);
   void on_reply(std::size_t node, std::string_view bytes);
   void on_close(std::size_t node, const Error& error);
@@ -46,17 +54,17 @@ class PositionSaver {
 
   io::Loop& loop_;
   io::Network& network_;
-  std::vector<io::Address> nodes_;
+  std::vector<Node> nodes_;
   std::map<std::size_t, std::unique_ptr<io::Link>> links_;
   /// The one that was asked last.
   std::size_t node_;
   std::size_t asked_ = 0;
-  /// By node, of those that were asked.
-  std::map<std::size_t, bool> is_in_reach_;
+  std::set<std::size_t> in_reach_;
   std::uint64_t incarnation_ = 0;
   SaveRequest request_;
   Done done_;
   Hold next_;
+  Hold probing_;
 };
 
 }  // namespace perdure::calls

@@ -57,7 +57,7 @@ TEST_F(Blocking, CarriesOnAcrossARestartAndLeavesOnlyItsData) {
 
 /// A node that is slow to save a position: `meanwhile` happens first.
 struct BlockingWithNode : Blocking {
-  BlockingWithNode() { tool.save_positions_on(*network, {node->address()}); }
+  BlockingWithNode() { tool.save_positions_on(*network, {{node->address()}}); }
 
   void on_request(std::string_view bytes) {
     calls::SaveRequest request;
@@ -122,12 +122,31 @@ TEST_F(BlockingWithNode, AReadFailsIfMostNodesAreOutOfReachButNotIfTheyAreSlow) 
   is_cut_off = true;
   const auto outcome = tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH));
   ASSERT_FALSE(outcome);
-  EXPECT_THAT(outcome.error().message, HasSubstr("most nodes are out of reach"));
+  EXPECT_THAT(outcome.error().message, HasSubstr("most nodes or racks are out of reach"));
 
   is_cut_off = false;
   has_hung_disk = true;
   tool.set_patience(10s);
   EXPECT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)));
+}
+
+TEST_F(BlockingWithNode, AReadFailsIfOnlyOneLargeRackIsInReach) {
+  const HandleId jobs = open_jobs(tool);
+  const io::Address stopped = network->listen({"127.0.0.1", 0}).value()->address();
+  std::vector<calls::PositionSaver::Node> nodes(3, {stopped, "large"});
+  std::vector<std::unique_ptr<io::Link>> ignored;
+  const auto silent = network->listen({"127.0.0.1", 0}).value();
+  const Hold ignoring = silent->serve(std::string(calls::save_service), [&](auto accepted) {
+    ignored.push_back(std::move(accepted));
+  });
+  for (const char* rack : {"a", "b", "c"}) nodes.push_back({silent->address(), rack});
+  tool.save_positions_on(*network, nodes);
+  tool.set_patience(1s);
+
+  const auto outcome = tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH));
+
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("out of reach"));
 }
 
 TEST_F(BlockingWithNode, WhatAReadOrARefusalShowsIsSavedThoughItsWriterSavedNothing) {

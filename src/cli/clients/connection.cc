@@ -111,7 +111,11 @@ Connection::Connection(const site::Context& context, std::vector<std::string> pe
                                  context.site.addresses_of(site::Kind::names))),
       calls_(*context.loop, *client_, caller_name),
       peers_(std::move(peers)) {
-  calls_.save_positions_on(*context.network, context.site.addresses_of(site::Kind::node),
+  std::vector<calls::PositionSaver::Node> nodes;
+  for (const site::Part& node : context.site.parts_of(site::Kind::node)) {
+    nodes.push_back({node.address, node.machine->rack});
+  }
+  calls_.save_positions_on(*context.network, std::move(nodes),
                            context.site.addresses_of(site::Kind::names).size() > 1);
 }
 
