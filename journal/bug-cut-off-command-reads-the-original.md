@@ -18,3 +18,5 @@ that admitted the copy have all been stopped, and the command's replicas are sti
 
 **Second reader.** Found that the first version counted only nodes, and only those that it had got round to. A cut-off rack with 3 of 6 nodes, or 14 of 29, still read the old balance.
 The script for the first passes now, and `AReadFailsIfOnlyOneLargeRackIsInReach` keeps that case.
+That reader then mended the cut while the read waited. The copy vouched for the original's position, and the old balance was shown. A read is now sent again if another incarnation has vouched for it:
+`AReadIsRepeatedIfAnotherIncarnationVouchesForIt`, which failed before.

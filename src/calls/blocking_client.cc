@@ -76,17 +76,26 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
   request.set_sequence(open.sequence);
   *request.mutable_capability() = open.capability;
   *request.mutable_operation() = std::move(operation);
+  if (!is_write) return read(open.server, request);
   Outcome outcome = TRY(exchange(open.server, std::move(request)));
-  if (is_write) session_->settle(open.server, handle, open.sequence, false);
+  session_->settle(open.server, handle, open.sequence, false);
   const bool has_succeeded = outcome.error() == 0;
-  if (is_write && (!is_change || !has_succeeded)) {
+  if (!is_change || !has_succeeded) {
     Sighting& saved = saved_[open.server];
     saved.set_commit(saved.commit() + 1);
   }
-  if (!is_write || is_change || !has_succeeded) {
-    TRY(save_position(open.server, is_change && has_succeeded));
-  }
+  if (is_change || !has_succeeded) TRY(save_position(open.server, is_change && has_succeeded));
   return outcome;
+}
+
+Result<Outcome> BlockingClient::read(const std::string& server, const Request& request) {
+  while (true) {
+    Outcome outcome = TRY(exchange(server, request));
+    const std::uint64_t answerer = client_.last_seen(server).incarnation();
+    TRY(save_position(server, false));
+    // A copy that has the original's position may have had writes since, before this read began.
+    if (client_.last_seen(server).incarnation() == answerer) return outcome;
+  }
 }
 
 void BlockingClient::save_positions_on(io::Network& network, std::vector<PositionSaver::Node> nodes,

@@ -54,6 +54,7 @@ class BlockingClient {
     std::uint64_t sequence = 0;
   };
 
+  Result<Outcome> read(const std::string& server, const Request& request);
   Result<Outcome> exchange(const std::string& server, Request request);
   Result<Outcome> exchange_without_handle(const std::string& server, Operation operation);
   Result<> find_saver(const std::string& server);

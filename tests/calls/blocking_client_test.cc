@@ -149,6 +149,18 @@ TEST_F(BlockingWithNode, AReadFailsIfOnlyOneLargeRackIsInReach) {
   EXPECT_THAT(outcome.error().message, HasSubstr("out of reach"));
 }
 
+TEST_F(BlockingWithNode, AReadIsRepeatedIfAnotherIncarnationVouchesForIt) {
+  const HandleId jobs = open_jobs(tool);
+  calls::BlockingClient writer(loop, *client, "writer");
+  ASSERT_TRUE(writer.call(open_jobs(writer), make_operation(PERDURE_OP_ENQUEUE, {}, {"one"})));
+  meanwhile = [&] { start_server(); };
+
+  EXPECT_THAT(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)).value(), HasNumbers(1, 0));
+
+  // Only what a call has shown is saved, and the restart has taken a position.
+  EXPECT_EQ(saved, client->last_seen("queue-0").commit());
+}
+
 TEST_F(BlockingWithNode, WhatAReadOrARefusalShowsIsSavedThoughItsWriterSavedNothing) {
   const HandleId jobs = open_jobs(tool);
   calls::BlockingClient writer(loop, *client, "writer");
