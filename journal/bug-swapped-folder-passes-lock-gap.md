@@ -22,5 +22,10 @@ Taking every unrecorded folder with a time in the gap for swapped would refuse a
 Holders that had renamed, removed or relinked their own folders carried on. But a move in the same gap hid a swapped link, and after a kill a swapped folder too.
 Links are now judged in a copy too. `HoldersWay.AndSoItIsInACopyOfTheServer` failed without that.
 
-**Still open.** A folder that is swapped in after a crash, in a root that is then copied (`tests/known_issues/move-hides-a-swapped-folder.sh`). A copy keeps no identity and no time of change, and a crash leaves no notes of the files' bytes.
-So nothing in the copy tells it from the right folder. Refusing every unread file there would fail each innocent holder after a move.
+**A copy after a crash.** A copy keeps no identity and no time of change, and a crash left no notes of the files' bytes. The server now commits a digest of each file that a holder opens, or closes after writing.
+The start of a copy compares those. `HoldersWay.ThroughASwappedFolderIsAnotherInACopyToo` failed without that, and `IsTheSameInACopyAfterItsOwnChanges` guards against refusing too much.
+It costs two reads of 4 KiB and a row for each such call; not measured. After both a crash and a move, a holder is also refused a file that another program changed earlier, until it reads that again. It has had no second reader.
+
+**Still open.** In such a copy, a file of the swapped folder that the holder had never opened (`tests/known_issues/move-hides-a-swapped-folder.sh`, which now overwrites one).
+Nothing tells it from the right file. Refusing every unread file would fail each innocent holder after a move, and refusing the neighbours of a changed one would fail them after any host's write; neither was built.
+A mark on each folder, in an extended attribute, was not built either: `cp -a current next` would copy it.

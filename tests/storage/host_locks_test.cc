@@ -253,8 +253,14 @@ class HoldersWay : public HostsLocks {
     restart();
   }
   int overwrite(std::string_view path) { return ask(PERDURE_OP_TRUNCATE, {0}, {path}); }
+  void write(std::string_view path, std::string_view bytes) {
+    const Handle file = open(path);
+    ASSERT_EQ(append(file, bytes), 0);
+    close(file);
+  }
 
   static constexpr auto swap = "mv state old && mv next state && touch state/done";
+  static constexpr auto move = "cd ../.. && mv server old && cp -a old server";
 };
 
 TEST_F(HoldersWay, ThroughAFolderThatWasSwappedAndAddedToIsAnother) {
@@ -300,8 +306,41 @@ TEST_F(HoldersWay, ThroughALinkThatWasTurnedIsAnother) {
 TEST_F(HoldersWay, AndSoItIsInACopyOfTheServer) {
   take_lock();
   ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"current/deep/count"}), ELOOP);
-  while_down("ln -sfn next current && cd ../.. && mv server old && cp -a old server");
+  while_down(fmt::format("ln -sfn next current && {}", move));
   EXPECT_EQ(overwrite("next/deep/count"), EIO);
+}
+
+TEST_F(HoldersWay, ThroughASwappedFolderIsAnotherInACopyToo) {
+  for (const char* name : {"next/deep/count", "next/deep/written"}) put(name, "6");
+  take_lock();
+  close(open("state/deep/count"));
+  write("state/deep/written", "5");
+  stop();
+  restart();
+  while_down(fmt::format("{} && {}", swap, move));
+
+  EXPECT_EQ(overwrite("state/deep/count"), EIO);
+  EXPECT_EQ(overwrite("state/deep/written"), EIO);
+  ASSERT_EQ(read(open("state/deep/count")), "6");
+  EXPECT_EQ(overwrite("state/deep/count"), 0);
+}
+
+TEST_F(HoldersWay, IsTheSameInACopyAfterItsOwnChanges) {
+  const auto names = {"state/deep/count", "next/deep/count", "written", "cut", "replaced"};
+  for (const char* name : {"written", "cut", "replaced"}) put(name, "1");
+  put("next/deep/count", "2");
+  take_lock();
+  for (const char* name : names) close(open(name));
+  write("written", "3");
+  write("draft", "4");
+  ASSERT_EQ(overwrite("cut"), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"draft", "replaced"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {RENAME_EXCHANGE}, {"state", "next"}), 0);
+  stop();
+  restart();
+  while_down(move);
+
+  for (const char* name : names) EXPECT_EQ(overwrite(name), 0) << name;
 }
 
 TEST_F(HoldersWay, IsTheSameAfterACopyIntoItOrANewMode) {

@@ -153,6 +153,10 @@ Result<Outcome> open(Request& request) {
   const std::int64_t size = request.editor.size_of(id, Stamp::of(status).size);
   outcome.set_numbers(size_index, (flags & O_TRUNC) != 0 ? 0 : size);
   grant(request, id, flags, outcome);
+  if (request.call.operation.lease_token() != 0) {
+    request.lock_gaps.seen().note(request.call.holder.process, *place.entry,
+                                  !request.editor.edits(id));
+  }
   if ((flags & O_TRUNC) != 0) TRY(resize(request, id, *place.entry, status, 0));
   return outcome;
 }
@@ -210,6 +214,7 @@ Result<Outcome> truncate(Request& request) {
   TRY(may_have_size(file, request.call.number(0)));
   const Status status = TRY(file.status());
   TRY(request.may_overwrite(file, status));
+  request.lock_gaps.seen().note(request.call.holder.process, file, false);
   TRY(resize(request, request.objects.admit(file), file, status, request.call.number(0)));
   return kit::success();
 }

@@ -8,6 +8,7 @@
 #include "kit/sqlite/database.h"
 #include "servers/storage/gap_versions.h"
 #include "servers/storage/relocation.h"
+#include "servers/storage/seen_files.h"
 #include "servers/storage/ways.h"
 
 namespace perdure::servers::storage {
@@ -22,9 +23,11 @@ class LockGaps {
         tree_(tree),
         objects_(objects),
         versions_(database, tree, objects),
-        ways_(database, tree) {}
+        ways_(database, tree),
+        seen_(database, tree) {}
 
   [[nodiscard]] Ways& ways() { return ways_; }
+  [[nodiscard]] SeenFiles& seen() { return seen_; }
 
   /// Gives every process that holds a lock the gap from the last server's end until now. That time
   /// is of a file in the server's `folder`. The files under the root may have another clock.
@@ -89,6 +92,8 @@ class LockGaps {
                                                  const Status& status) const;
   /// At a start: marks the folders on callers' ways that the latest gap has touched.
   void judge_ways(const Gap& gap);
+  /// At the start of a copy after a crash: marks the files that are not as holders last saw them.
+  void judge_seen_files();
   void mark_for_all(const std::string& text);
   /// Whether the folder may have been renamed in that gap, which leaves no time in its files.
   [[nodiscard]] bool may_have_moved(const Holder& holder, const Gap& gap, const Inode& folder,
@@ -107,6 +112,7 @@ class LockGaps {
   Objects& objects_;
   GapVersions versions_;
   Ways ways_;
+  SeenFiles seen_;
   std::map<ProcessId, Holder> holders_;
   /// By identity, the time in a gap that a caller has last given each file.
   std::map<std::string, std::int64_t> set_times_;
