@@ -33,6 +33,13 @@ Result<> WriteBehind::wait_for_room(std::uint64_t device, std::size_t size) {
 
 Result<> WriteBehind::start(Target target, const calls::Operation& write, bool moves_cursor) {
   lost_.on_written(target.file);
+  // This must not overtake what is held back. A server runs an image's calls in their order.
+  for (Write& other : in_flight_) {
+    if (author_.process != 0 && other.target.handle != target.handle &&
+        other.target.file.device == target.file.device) {
+      hasten(other);
+    }
+  }
   if (join(target.handle, write, moves_cursor)) return {};
   const std::size_t size = write.strings(0).size();
   const auto is_its_own = [&](const Write& other) { return other.target.handle == target.handle; };
@@ -62,6 +69,10 @@ bool WriteBehind::join(HandleId handle, const calls::Operation& write, bool move
   return true;
 }
 
+void WriteBehind::hasten(Write& write) {
+  if (std::exchange(write.sequel, 0) != 0) outside_.hasten(write.call);
+}
+
 CallId WriteBehind::newest() const {
   return in_flight_.empty() ? CallId{} : in_flight_.back().call;
 }
@@ -83,7 +94,7 @@ Result<> WriteBehind::wait_for_earlier(Memo& memo, Key mark, Matches matches) {
   Result<> result;
   for (Write& write : in_flight_) {
     if (write.call > last || !matches(write)) continue;
-    if (std::exchange(write.sequel, 0) != 0) outside_.hasten(write.call);
+    hasten(write);
     result = blocked();
   }
   return result;

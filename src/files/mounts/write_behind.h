@@ -115,6 +115,7 @@ class WriteBehind {
   Result<> wait_for_earlier(Memo& memo, Key mark, Matches matches);
   [[nodiscard]] bool precedes(const Write& write, std::uint64_t device) const;
   [[nodiscard]] bool join(HandleId handle, const calls::Operation& write, bool moves_cursor);
+  void hasten(Write& write);
   void finish(const Write& write, const calls::Outcome& outcome);
 
   outside::Outside& outside_;
