@@ -167,14 +167,14 @@ TEST(Mount, AnOpenFolderIsStillItselfAfterSomeoneElseRenamesIt) {
 TEST(Mount, AWorkingFolderServesWhileItsServerIsOfTheFirstRelease) {
   Process process({"/data"});
   process.outside.storage.knows_only_names = true;
-  ASSERT_TRUE(process.make_folder("/data/work"));
-  ASSERT_TRUE(process.enter("/data/work"));
+  ASSERT_TRUE(process.make_folder("/data/inner"));
+  ASSERT_TRUE(process.enter("/data/inner"));
   ASSERT_TRUE(process.write_whole("f", "text"));
 
   EXPECT_EQ(error_of(process.rename("f", "/data/g")), 0);
   EXPECT_EQ(error_of(process.rename("/data/g", "h")), 0);
-  EXPECT_EQ(process.read_whole("../work/h").value_or(""), "text");
-  EXPECT_EQ(process.read_link("/proc/self/cwd").value_or(""), "/data/work");
+  EXPECT_EQ(process.read_whole("../inner/h").value_or(""), "text");
+  EXPECT_EQ(process.read_link("/proc/self/cwd").value_or(""), "/data/inner");
 }
 
 TEST(Mount, SuchAServerOpensNoOtherFileInPlaceOfAnOpenOne) {
