@@ -12,8 +12,10 @@
 
 **Cost.** None.
 
-**Still open.** A regular file that reuses the number is refused until it is written to, unless it was made with `O_EXCL` or `O_TRUNC` (`tests/known_issues/new-file-inherits-a-lost-write.sh`).
+**Regular files.** One that reused the number was refused too, until it was written to. A loss now ends when its author closes a file that has no name. And while any write is lost, an `open` with `O_CREAT` first asks whether the file exists.
+`MountedWrites.NorIsANewFileWhoeverRemovedTheOldOneOrMadeTheNew` failed in both of its cases without that. Each costs a `stat`, only while a write is lost.
+A number is still taken for spoiled if another program both removes the closed file and makes the new one.
 
-**Failed attempts.** None was built. An empty file cannot be told from one whose first write was lost, unless the server's answer gives an identity beyond the number.
+**Failed attempts.** None was built. A time of birth in the server's answers would cover that too, but a redo after a power cut gives the same file a new one, and its loss would be forgotten.
 
 **Second reader.** None yet.

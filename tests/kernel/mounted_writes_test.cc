@@ -1,5 +1,6 @@
 // A write on a mount returns before it is answered. Who waits for it, and who hears if it fails.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sysexits.h>
 
@@ -76,6 +77,27 @@ for name in "abcdefgh": os.mkdir(name), os.rename(name, name * 2)
   run.outside.storage.fail_writes_with(ENOSPC);
 
   EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
+}
+
+TEST(MountedWrites, NorIsANewFileWhoeverRemovedTheOldOneOrMadeTheNew) {
+  for (const bool host_makes : {false, true}) {
+    SCOPED_TRACE(host_makes);
+    Process run(after_a_write(std::string(host_makes ? "os.unlink('f')" : "") + R"(
+fails(os.fsync, fd), fails(os.close, other), fails(os.close, fd), os.stat("."), time.sleep(1)
+for name in "abcdefgh": os.close(os.open(name, os.O_CREAT)), os.rename(name, name * 2)
+)"));
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.lets_time_pass = false;
+    ASSERT_EQ(run.advance(), State::blocked);
+
+    std::filesystem::remove(run.folder.path() / "f");
+    for (const char name : std::string_view(host_makes ? "abcdefgh" : "")) {
+      ASSERT_TRUE(open_file(run.folder.path() / std::string(1, name), O_WRONLY | O_CREAT));
+    }
+    run.lets_time_pass = true;
+
+    EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
+  }
 }
 
 TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {

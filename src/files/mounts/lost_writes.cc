@@ -104,13 +104,21 @@ void LostWrites::on_emptied(MountedInode file) {
   std::erase_if(losses_, [&](const Loss& loss) { return loss.file == file; });
 }
 
+void LostWrites::on_unnamed(MountedInode file) {
+  for (Loss& loss : losses_) loss.is_removed |= loss.file == file;
+}
+
 /// One that is still open can still be written, read and synced.
 void LostWrites::on_removed(MountedInode file) {
+  on_unnamed(file);
   std::erase_if(losses_,
                 [&](const Loss& loss) { return loss.file == file && loss.handle == HandleId{}; });
 }
 
 void LostWrites::on_closed(HandleId handle) {
+  std::erase_if(losses_, [&](const Loss& loss) {
+    return loss.handle == handle && loss.is_removed && loss.is_told;
+  });
   for (Loss& loss : losses_) {
     if (loss.handle != handle) continue;
     report_if_untold(loss);
@@ -176,6 +184,7 @@ void LostWrites::save(SavedWrites& saved) const {
     entry.set_is_told(loss.is_told);
     entry.set_is_warned(loss.is_warned);
     entry.set_has_refused_author(loss.has_refused_author);
+    entry.set_is_removed(loss.is_removed);
   }
 }
 
@@ -188,7 +197,8 @@ void LostWrites::restore(const SavedWrites& saved) {
                        entry.error(),
                        entry.is_told(),
                        entry.is_warned(),
-                       entry.has_refused_author()});
+                       entry.has_refused_author(),
+                       entry.is_removed()});
   }
 }
 

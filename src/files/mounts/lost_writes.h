@@ -53,6 +53,8 @@ class LostWrites {
 
   void on_written(MountedInode file);
   void on_emptied(MountedInode file);
+  /// An open file is found to have no name.
+  void on_unnamed(MountedInode file);
   void on_removed(MountedInode file);
   void on_closed(HandleId handle);
   void on_thread_ended(int thread);
@@ -81,6 +83,8 @@ class LostWrites {
     bool is_warned = false;
     /// `allow_destroying` has refused the author's process.
     bool has_refused_author = false;
+    /// Its file has no name, so its number is free once it is closed.
+    bool is_removed = false;
 
     [[nodiscard]] bool is_known() const { return is_told || is_warned; }
     [[nodiscard]] bool is_by_program_of(Author asker) const {

@@ -172,14 +172,16 @@ Result<FileRef> Mount::create(Memo& memo, std::string_view path) {
   const Reply reply =
       TRY(ask_root(memo, make_operation(PERDURE_OP_OPEN, {flags, S_IRUSR | S_IWUSR}, {path})));
   if (reply.outcome->error() != 0) return fail(error_in(*reply.outcome));
-  return file_from(memo, reply, flags, fmt::format("{}/{}", spec().path(), path));
+  return file_from(memo, reply, true, flags, fmt::format("{}/{}", spec().path(), path));
 }
 
-Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, int flags, std::string path) {
+Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, bool is_new, int flags,
+                                 std::string path) {
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
   // A new file may also have the number of one that somebody else has removed.
-  if (!S_ISREG(status.mode) || ((flags & (O_TRUNC | O_EXCL)) != 0 && status.size == 0)) {
+  const bool starts_empty = (is_new || (flags & (O_TRUNC | O_EXCL)) != 0) && status.size == 0;
+  if (!S_ISREG(status.mode) || starts_empty) {
     writes_.lost().on_emptied(MountedInode::of(status));
   }
   return std::make_shared<MountedFile>(Opening{services_, flags, std::move(path), status}, *this,
@@ -348,8 +350,16 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     TRY(existing);
   }
   if ((flags & O_TRUNC) != 0) TRY(allow_destroying(place));
+  Memo& memo = place.caller.memo;
+  // No answer says that the file is new, and it may get the number of a spoiled one that is gone.
+  bool is_new = false;
+  if ((flags & (O_CREAT | O_EXCL | O_TRUNC)) == O_CREAT && TRY(is_any_write_lost(memo))) {
+    const Result<Status> existing = stat(place);
+    if (!existing && existing.error().code < 0) return std::unexpected(existing.error());
+    is_new = !existing && existing.error().code == ENOENT;
+  }
   const Reply reply = TRY(ask_to_open(place, flags, mode));
-  return file_from(place.caller.memo, reply, flags, place.path);
+  return file_from(memo, reply, is_new, flags, place.path);
 }
 
 Result<Space> Mount::space(Memo& memo) {

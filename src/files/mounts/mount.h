@@ -105,7 +105,8 @@ class Mount final : public FileSystem {
   /// ESTALE while another folder has taken the place of the one that was attached before.
   Result<HandleId> attached_root();
   [[nodiscard]] bool is_another(const calls::Capability& folder) const;
-  Result<FileRef> file_from(Memo& memo, const Reply& reply, int flags, std::string path);
+  Result<FileRef> file_from(Memo& memo, const Reply& reply, bool is_new, int flags,
+                            std::string path);
 
   Services& services_;
   WriteBehind& writes_;

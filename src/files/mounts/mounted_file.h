@@ -55,6 +55,7 @@ class MountedFile final : public NamedFile {
   Result<> allow_overwriting(Memo& memo, std::uint64_t offset, std::string_view bytes);
   /// For what the program did earlier through other handles, and this one's calls must follow.
   Result<> wait_for_turn(Memo& memo);
+  Result<> note_removal_if_spoiled(Memo& memo);
   /// Waits for the file's writes, and fails if it is spoiled. With no asker that tells nobody.
   Result<> confirm_writes(Memo& memo, std::optional<Author> asker);
   /// An I/O error may mean that the image's locks are lost, which the next write must then say.
