@@ -26,14 +26,18 @@ The gap now begins with the outage, which only the testers' two scripts show. An
 its two times differ, which a new entry undoes, and its parent was modified no earlier. One in the gap gives `ENOLCK`. That costs a number in the log for each, and refuses a folder that got a `chmod` in the gap if its parent was modified afterwards.
 `test_so_is_what_lies_past_a_swapped_link_or_folder_but_not_past_a_busy_one` failed without it. A first attempt judged only opens, and that test showed a `chdir` passing the link. It has had no second reader.
 
-**Still open.** A folder that is swapped in and then gets a new entry has the times of any busy folder (`tests/known_issues/swap-passes-a-host-lock.sh`).
-To tell them apart, the image would have to record the folders' identities, as [the storage server does](bug-swapped-folder-passes-lock-gap.md).
+**Folders that the holder has been through.** Times could tell neither a swap that a new entry followed, nor a `chmod` or an empty `cp -an` from a rename. Under a lock the image now records each folder's inode number and each link's target,
+by its name and its parent's identity, so another host's folders are simply unknown. `test_a_folder_that_the_holder_has_been_through_is_not_judged_by_its_times` failed without that.
+It costs a holder five numbers in the log for each folder of a path, and others none. A holder with a gap is also refused a folder that was made before the gap and swapped in after it, unless it had passed that name in between. It has had no second reader.
+
+**Still open.** A folder that the holder first enters after the gap is still judged by its times, with both errors (`tests/known_issues/swap-passes-a-host-lock.sh`, which now does that).
+Taking each such folder for swapped if it and its parent were busy in the gap was not built: after a long pause that would refuse most of a home folder.
 
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
 That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.
-An idle holder was refused a file that had changed 3 or 5 s before a crash, in three of five runs. Its running time is recorded only now and then, so nothing shows that the lock was still held. That stays.
+An idle holder was refused a file that had changed 3 or 5 s before a crash, in three of five runs. That has [a file of its own](bug-idle-holder-refused-after-a-crash.md).
 
-**Further reader.** A new SQLite connection is still refused its log after an outage if an earlier one was closed beside one that stays open.
-SQLite reuses the closed descriptor, so no `open` ends the gap. That stays (`tests/known_issues/reused-descriptor-is-refused-its-log.sh`), since the descriptor's old copy need not fit the new log.
+**Further reader.** A new SQLite connection was refused its log after an outage if an earlier one was closed beside one that stays open. That has [a file of its own](bug-reused-descriptor-reads-a-later-log.md).
 
 **Later reader.** After a crash, nine ways to read, run or enter a swapped link or folder were all refused, but so were unchanged files below a folder that had got only a `chmod` or an empty `cp -an`, once its parent was modified.
+The record of folders above has ended that wherever the holder had been before.

@@ -6,4 +6,12 @@
 
 **Cause.** An idle program's running time is recorded only now and then, so nothing shows that the lock was still held when the file changed.
 
-**Still open.** `tests/known_issues/idle-holder-is-refused-a-file.sh` shows it. With 2.5 s between the write and the crash, five runs each showed it within two rounds. With 4 s, one run of two missed it in three rounds. A clean stop does not show it.
+**Fix.** The holder of a lock on a host's file counts as a sleeper, whose running time its shard logs twice a second.
+
+**Test.** `test_but_not_what_changed_before_a_crash_while_the_holder_was_idle`, which failed without the fix. The finder's script passes.
+
+**Cost.** An entry in the shard's tick for each such holder. The gap still begins up to two seconds before a crash.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.

@@ -26,6 +26,12 @@ struct LockRange {
   [[nodiscard]] bool excludes(const LockRange& other) const;
 };
 
+/// Whether it lies in the bytes that SQLite's file format sets aside for locks.
+[[nodiscard]] constexpr bool is_sqlites(const LockRange& range) {
+  constexpr std::uint64_t start = 1 << 30;
+  return range.start >= start && range.end <= start + 512;
+}
+
 /// What one owner holds in one file, in order. No two overlap, and neighbours of a type are joined.
 using LockRanges = std::vector<LockRange>;
 

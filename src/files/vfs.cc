@@ -150,6 +150,8 @@ bool Vfs::has_unconfirmed_locks() const {
                              [](const auto& one) { return one.second.needs_confirming(); });
 }
 
+bool Vfs::holds_host_locks() const { return parts_->host.locks().holds_any(); }
+
 std::vector<std::string> Vfs::servers_with_locks() const {
   std::vector<std::string> servers;
   for (const auto& [server, locks] : parts_->locks) {

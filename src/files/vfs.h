@@ -109,6 +109,7 @@ class Vfs {
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;
+  [[nodiscard]] bool holds_host_locks() const;
   /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
   /// after a resume or a refusal.
   Result<> confirm_locks(Memo& memo);

@@ -9,6 +9,8 @@
 #include <climits>
 #include <deque>
 
+#include "base/hash.h"
+#include "host/identity.h"
 #include "host/paths.h"
 
 namespace perdure::host {
@@ -21,18 +23,31 @@ bool shows_host_internals(int fd) {
          system.f_type == SYSFS_MAGIC;
 }
 
-/// A new entry leaves a folder's two times equal, and a chmod leaves its parent's alone. A rename
-/// does neither.
-bool may_have_arrived(const struct stat& child, const struct stat& parent) {
-  if (!S_ISDIR(child.st_mode)) return S_ISLNK(child.st_mode);
+Step step_to(const Found& child, const Found& parent, std::string_view name) {
   constexpr std::int64_t tick_ns = 10'000'000;
-  const std::int64_t changed = nanoseconds(child.st_ctim);
-  return changed != nanoseconds(child.st_mtim) && changed <= nanoseconds(parent.st_mtim) + tick_ns;
+  const std::int64_t changed = nanoseconds(child.status.st_ctim);
+  Step step{.name = static_cast<std::int64_t>(hash64(name, identity_of(parent))),
+            .renamed_ns = changed,
+            // A rename changes both.
+            .there_by_ns = std::min(changed, nanoseconds(parent.status.st_ctim) + tick_ns)};
+  if (S_ISLNK(child.status.st_mode)) {
+    step.sign = static_cast<std::int64_t>(hash64(link_target(child).value_or("")));
+    return step;
+  }
+  step.sign = static_cast<std::int64_t>(child.status.st_ino);
+  step.born_ns = static_cast<std::int64_t>(FileId::at(child.fd.get(), "").value_or(FileId{}).born);
+  // A new entry leaves a folder's two times equal, and a chmod leaves its parent's alone. A rename
+  // does neither.
+  if (changed == nanoseconds(child.status.st_mtim) ||
+      changed > nanoseconds(parent.status.st_mtim) + tick_ns) {
+    step.renamed_ns = 0;
+  }
+  return step;
 }
 
 class Lookup {
  public:
-  explicit Lookup(const Bounds& bounds) : bounds_(bounds) {}
+  Lookup(const Bounds& bounds, bool notes_way) : bounds_(bounds), notes_way_(notes_way) {}
 
   Result<Found> run(std::string_view path, bool follow) {
     TRY(go_to(path));
@@ -41,8 +56,8 @@ class Lookup {
       const std::string name = std::move(names_.front());
       names_.pop_front();
       Found next = TRY(open_child(name));
-      if (name != ".." && may_have_arrived(next.status, here_.status)) {
-        arrivals_.push_back({next.path, nanoseconds(next.status.st_ctim)});
+      if (notes_way_ && name != ".." && !S_ISREG(next.status.st_mode)) {
+        way_.emplace_back(next.path, step_to(next, here_, name));
       }
       if (S_ISLNK(next.status.st_mode) && (follow || !names_.empty())) {
         if (++links_ > links_max) return fail(ELOOP);
@@ -52,7 +67,7 @@ class Lookup {
       }
     }
     if (here_.path.empty()) here_.path = "/";
-    here_.arrivals = std::move(arrivals_);
+    here_.way = std::move(way_);
     return std::move(here_);
   }
 
@@ -102,10 +117,11 @@ class Lookup {
   }
 
   const Bounds& bounds_;
+  bool notes_way_;
   /// The root's path is empty here.
   Found here_;
   Names names_;
-  std::vector<Arrival> arrivals_;
+  decltype(Found::way) way_;
   int links_ = 0;
 };
 
@@ -123,7 +139,8 @@ Result<FileId> FileId::at(int folder, const char* path) {
   }
   FileId id{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
   if ((status.stx_mask & STATX_BTIME) != 0) {
-    id.born = static_cast<std::uint64_t>(status.stx_btime.tv_sec) << 30 | status.stx_btime.tv_nsec;
+    id.born = static_cast<std::uint64_t>(
+        nanoseconds({status.stx_btime.tv_sec, status.stx_btime.tv_nsec}));
   }
   return id;
 }
@@ -135,9 +152,9 @@ bool Bounds::hides(const Found& found) const {
   });
 }
 
-Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds) {
+Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds, bool notes_way) {
   if (!path.starts_with('/') || path.contains('\0')) return fail(EINVAL);
-  return Lookup(bounds).run(path, follow);
+  return Lookup(bounds, notes_way).run(path, follow);
 }
 
 Result<std::string> link_target(const Found& link) {

@@ -18,7 +18,7 @@ struct Found;
 struct FileId {
   dev_t device = 0;
   ino_t inode = 0;
-  /// Tells it from a later one with its inode. It is 0 if the file system does not say.
+  /// In ns. Tells it from a later one with its inode. It is 0 if the file system does not say.
   std::uint64_t born = 0;
 
   /// As statx(2) finds it.
@@ -36,10 +36,18 @@ struct Bounds {
   [[nodiscard]] bool hides(const Found& found) const;
 };
 
-/// A link or folder that may have come to its path at its time of change.
-struct Arrival {
-  std::string path;
-  std::int64_t changed_ns = 0;
+/// A link or folder that a look-up has passed.
+struct Step {
+  /// Stands for its name in that very parent.
+  std::int64_t name = 0;
+  /// Stands for a folder's inode number, or a link's target.
+  std::int64_t sign = 0;
+  /// Its time of change if its times suggest a rename, and otherwise 0.
+  std::int64_t renamed_ns = 0;
+  /// It has had that name since then at least.
+  std::int64_t there_by_ns = 0;
+  /// 0 for a link, or if the file system does not say.
+  std::int64_t born_ns = 0;
 };
 
 struct Found {
@@ -48,15 +56,16 @@ struct Found {
   /// Opened with O_PATH: a regular file, a folder or a link.
   Fd fd;
   struct stat status{};
-  /// On the way to it, itself included.
-  std::vector<Arrival> arrivals;
+  /// If asked for: the steps to it, itself included, with their paths.
+  std::vector<std::pair<std::string, Step>> way;
 };
 
 [[nodiscard]] std::int64_t nanoseconds(const timespec& time);
 
 /// Resolves an absolute path one name at a time, so that every step is checked against `bounds`
 /// and no link can be swapped in behind a check.
-[[nodiscard]] Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds);
+[[nodiscard]] Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds,
+                                    bool notes_way = false);
 
 [[nodiscard]] Result<std::string> link_target(const Found& link);
 

@@ -21,8 +21,18 @@ namespace {
 /// A listing is sent in pages of about this size.
 constexpr std::size_t page_bytes = 128 << 10;
 
-void add_arrivals(calls::Outcome& outcome, const Found& found) {
-  for (const Arrival& arrival : found.arrivals) outcome.add_numbers(arrival.changed_ns);
+std::int64_t clock_ns() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+}
+
+void add_way(calls::Outcome& outcome, const Found& found, std::string_view start) {
+  for (const auto& [path, step] : found.way) {
+    // An open folder is the same one wherever it has been moved.
+    if (is_within(start, path)) continue;
+    for (const auto number :
+         {step.name, step.sign, step.renamed_ns, step.there_by_ns, step.born_ns})
+      outcome.add_numbers(number);
+  }
 }
 
 void add_status(calls::Outcome& outcome, const Found& found) {
@@ -31,7 +41,6 @@ void add_status(calls::Outcome& outcome, const Found& found) {
   add(status.st_ino, status.st_mode, status.st_nlink, status.st_size, nanoseconds(status.st_atim),
       nanoseconds(status.st_mtim), nanoseconds(status.st_ctim), status.st_uid, status.st_gid,
       status.st_dev, identity_of(found), own_machine());
-  add_arrivals(outcome, found);
 }
 
 /// Opens the very file that was found, with the thread's rights.
@@ -95,8 +104,7 @@ Result<> add_lock(const calls::Operation& query, const Found& found, Reply& repl
   outcome.add_numbers(static_cast<std::int64_t>(status.st_ino));
   outcome.add_numbers(static_cast<std::int64_t>(status.st_dev));
   outcome.add_numbers(nanoseconds(status.st_mtim));
-  outcome.add_numbers(std::chrono::system_clock::now().time_since_epoch() /
-                      std::chrono::nanoseconds(1));
+  outcome.add_numbers(clock_ns());
   if (query.numbers(1) == 1 && S_ISREG(status.st_mode)) reply.to_pin = TRY(open_found(found));
   return {};
 }
@@ -121,7 +129,6 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
     }
     case query_read_link:
       reply.outcome.add_strings(TRY(link_target(found)));
-      add_arrivals(reply.outcome, found);
       return {};
     case query_list:
       return add_page(reply.outcome, found, query.strings_size() > 2 ? query.strings(2) : "");
@@ -148,9 +155,9 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
     start = TRY(find_again(old_start, query.numbers(3), query.numbers(4), bounds));
     path.replace(0, old_start.size(), start);
   }
-  Found found = TRY(look_up(path, query.numbers(0) != 0, bounds));
-  // An open folder is the same one wherever it has been moved.
-  std::erase_if(found.arrivals, [&](const Arrival& one) { return is_within(start, one.path); });
+  const bool tells_way = can_tell_way(query.code()) && query.numbers(1) == 1;
+  const std::int64_t began_ns = clock_ns();
+  const Found found = TRY(look_up(path, query.numbers(0) != 0, bounds, tells_way));
   Reply reply;
   reply.outcome.add_strings(found.path);
   if (!found.fd) {
@@ -159,6 +166,10 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
   }
   if (bounds.hides(found) && query.code() != query_stat) return fail(EACCES);
   TRY(describe(query, found, reply));
+  if (tells_way) {
+    reply.outcome.add_numbers(began_ns);
+    add_way(reply.outcome, found, start);
+  }
   return reply;
 }
 

@@ -25,16 +25,16 @@ namespace perdure::host {
 /// for that, and its identity and machine, as `find_again` of identity.h takes them.
 ///
 /// STAT stands for the numbers: inode, mode, links, size, atime, mtime and ctime in ns, uid, gid,
-/// device, identity and machine, and then ARRIVALS. Those are the times of `Found::arrivals` past
-/// the open file.
+/// device, identity and machine. WAY is there only if the argument is 1: the clock in ns before the
+/// look-up, and the five numbers of each `Step` past the open file.
 enum Query : std::uint32_t {
-  /// -> (STAT)
+  /// -> (STAT, WAY)
   query_stat = 1,
-  /// -> (STAT), and pins a regular file.
+  /// -> (STAT, WAY), and pins a regular file.
   query_open = 2,
   /// The argument is the mode of access(2).
   query_access = 3,
-  /// -> (ARRIVALS; path, target)
+  /// -> (WAY; path, target)
   query_read_link = 4,
   /// A third string is the name to start after. -> (1 if more follow; path, entries), with the
   /// entries as in PERDURE_OP_LIST.
@@ -50,6 +50,10 @@ enum Query : std::uint32_t {
   /// Has only that name. The node answers it.
   query_unlock = 7,
 };
+
+[[nodiscard]] constexpr bool can_tell_way(std::uint32_t query) {
+  return query == query_stat || query == query_open || query == query_read_link;
+}
 
 /// Whose eyes the host is seen with.
 struct Viewer {

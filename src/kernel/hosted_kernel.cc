@@ -63,6 +63,8 @@ std::vector<std::string> HostedKernel::servers_with_locks() const {
   return system_.vfs().servers_with_locks();
 }
 
+bool HostedKernel::holds_host_locks() const { return system_.vfs().holds_host_locks(); }
+
 int HostedKernel::host_pid() const {
   const std::vector<Space*> spaces = system_.spaces();
   return spaces.empty() ? 0 : spaces.front()->guest().host_pid();

@@ -26,6 +26,7 @@ class HostedKernel : public Kernel {
   [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override;
   [[nodiscard]] Ending ending() const override;
   [[nodiscard]] std::vector<std::string> servers_with_locks() const override;
+  [[nodiscard]] bool holds_host_locks() const override;
   [[nodiscard]] int early_status() const override {
     return system_.aftermath ? system_.aftermath->ending.status : 0;
   }

@@ -119,6 +119,7 @@ class Kernel {
   [[nodiscard]] virtual int early_status() const { return 0; }
   /// The servers on which the program holds file locks.
   [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
+  [[nodiscard]] virtual bool holds_host_locks() const { return false; }
   /// A write on a mount has failed, and the program has not been told.
   [[nodiscard]] virtual bool has_untold_failure() const = 0;
   /// The program has yet to take a signal that `signal` gave it.

@@ -1,8 +1,10 @@
 """The host files that a program holds cost its node descriptors and memory, so they are bounded."""
 
+import contextlib
 import fcntl
 import os
 import socket
+import sqlite3
 import time
 
 import pytest
@@ -212,6 +214,21 @@ def test_what_a_writer_changed_while_no_node_held_the_lock_is_refused(lone, host
     assert list(reader) == ["ENOLCK", "done"]
 
 
+def test_but_not_what_changed_before_a_crash_while_the_holder_was_idle(lone, host_folder):
+    make_files(host_folder, 1, 8)
+    reader = steps(lone, host_folder, "lock = open('0'); flock(lock, LOCK_SH)", "open('news')")
+    assert next(reader) == "done"
+    (host_folder / "news").touch()
+    # The gap begins up to two seconds before the outage.
+    eventually(lambda: time.time() > (host_folder / "news").stat().st_ctime + 2)
+    lone.run("run", "--", "sleep", "0.5")
+
+    lone.kill()
+    lone.run("up")
+
+    assert next(reader) == "done"
+
+
 def test_so_is_what_lies_past_a_swapped_link_or_folder_but_not_past_a_busy_one(lone, host_folder):
     for name in "set", "next", "still", "still/busy", "still/shut":
         (host_folder / name).mkdir()
@@ -238,6 +255,37 @@ def test_so_is_what_lies_past_a_swapped_link_or_folder_but_not_past_a_busy_one(l
     lone.run("up")
 
     assert list(reader) == ["ENOLCK"] * len(refused) + ["done"] * len(allowed)
+
+
+def test_a_folder_that_the_holder_has_been_through_is_not_judged_by_its_times(lone, host_folder):
+    for name in "set", "next", "touched", "remade":
+        (host_folder / name).mkdir()
+        make_files(host_folder / name, 1, 8)
+    (host_folder / "link").symlink_to("touched")
+    made = (host_folder / "link").lstat().st_ctime
+    eventually(lambda: time.time() > made + 0.1)
+    reader = steps(lone, host_folder,
+                   "lock = open('touched/0'); flock(lock, LOCK_SH); open('set/0'); open('link/0'); "
+                   "open('remade/0')",
+                   "open('set/0')", "open('set/0')", "open('link/0'); open('remade/later')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    (host_folder / "touched").chmod(0o755)
+    (host_folder / "link").unlink()
+    (host_folder / "link").symlink_to("touched")
+    (host_folder / "remade").rename(host_folder / "older")
+    (host_folder / "remade").mkdir()
+    (host_folder / "set").rename(host_folder / "old")
+    (host_folder / "next").rename(host_folder / "set")
+    (host_folder / "set/new").touch()
+    lone.run("up")
+
+    assert next(reader) == "ENOLCK"
+    (host_folder / "set/later").touch()
+    assert next(reader) == "ENOLCK"
+    (host_folder / "remade/later").touch()
+    assert next(reader) == "done"
 
 
 def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
@@ -267,6 +315,43 @@ def test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again(lone, 
     lone.run("up")
 
     assert list(reader) == ["ENOLCK", "done"]
+
+
+@pytest.mark.parametrize("changed, outcome", [("0-wal", "done"), ("0", "ENOLCK")])
+def test_sqlites_lock_bars_its_log_only_if_the_database_has_changed(lone, host_folder, changed,
+                                                                    outcome):
+    make_files(host_folder, 1, 8)
+    os.utime(host_folder / "0", (0, 0))
+    reader = steps(lone, host_folder, "kept = open('0'); lockf(kept, LOCK_SH, 510, 2**30 + 2)",
+                   "open('0-wal')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    for name in "0-wal", changed:
+        (host_folder / name).write_text("written.")
+    lone.run("up")
+
+    assert next(reader) == outcome
+
+
+def test_a_descriptor_that_sqlite_uses_again_gets_no_log_of_a_later_database(lone, host_folder):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        commit = "insert into t values(1); pragma wal_checkpoint(truncate)"
+        host.executescript(f"pragma journal_mode=wal; create table t(a); {commit}")
+        os.utime(host_folder / "db", (0, 0))
+        reader = steps(lone, host_folder, """import sqlite3
+def count(rows):
+    db = sqlite3.connect('file:db?mode=ro', uri=True)
+    try: assert db.execute('select count(*) from t').fetchall() == [(rows,)]
+    except sqlite3.OperationalError: db.close(); raise OSError(errno.EIO, '')
+    return db
+kept = count(1); count(1).close()""", "count(2).close()", "count(3)", "kept.close(); count(3)")
+        assert next(reader) == "done"
+
+        host.execute("insert into t values(1)")
+        assert next(reader) == "done"
+        host.executescript(commit)
+        assert list(reader) == ["EIO", "done"]
 
 
 def test_programs_share_a_part_of_their_nodes_descriptors_for_locks(cramped, host_folder):

@@ -15,12 +15,7 @@ calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file
              static_cast<std::int64_t>(range.start), static_cast<std::int64_t>(range.end)});
 }
 
-bool are_sqlites(const LockRanges& held) {
-  constexpr std::uint64_t start = 1 << 30;
-  constexpr std::uint64_t end = start + 512;
-  return std::ranges::any_of(
-      held, [](const LockRange& range) { return range.start >= start && range.end <= end; });
-}
+bool are_sqlites(const LockRanges& held) { return std::ranges::any_of(held, is_sqlites); }
 
 constexpr Duration letting_go_patience = 10s;
 

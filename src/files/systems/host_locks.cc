@@ -21,6 +21,14 @@ constexpr Duration retry_pause = 100ms;
 constexpr int time_index = 4;
 constexpr int life_index = 5;
 
+std::uint64_t version_of(std::uint64_t inode, std::uint64_t device, Duration modified) {
+  return Key("version", inode, device, modified.count()).value();
+}
+
+bool is_log_of(const SavedHostLocks::Lock& lock, std::string_view path) {
+  return lock.has_database() && !lock.ranges().empty() && path == lock.scope() + "-wal";
+}
+
 }  // namespace
 
 std::uint64_t HostLocks::next_id() {
@@ -62,6 +70,11 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
       lock->set_held_at_ns(outcome.numbers(time_index) - tick.count());
       // One on some bytes guards their file, and those that continue its name, as a journal does.
       if (range.start != 0 || range.end != LockRange::no_end) lock->set_scope(path);
+      if (is_sqlites(range)) {
+        lock->set_database(
+            version_of(outcome.numbers(1), outcome.numbers(2), Duration(outcome.numbers(3))));
+        lock->set_new_copies(1);
+      }
     }
   }
   TRY(is_kept);
@@ -76,7 +89,7 @@ void HostLocks::release(Owner owner, const LockRange& range) {
   }
 }
 
-Result<> HostLocks::allow_reading(std::string_view path, const std::vector<Duration>& changes) {
+Result<> HostLocks::allow_reading(std::string_view path, const std::vector<HostChange>& changes) {
   tidy();
   for (Lock& lock : *state_.mutable_locks()) {
     if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
@@ -86,10 +99,10 @@ Result<> HostLocks::allow_reading(std::string_view path, const std::vector<Durat
       if (!lock.is_lost()) lock.clear_gaps();
       continue;
     }
+    // That lock keeps no writer from the log anyway. See `allow_open`.
+    if (is_log_of(lock, path)) continue;
     const auto has_change = [&](const SavedHostLocks::Gap& gap) {
-      return std::ranges::any_of(changes, [&](Duration time) {
-        return gap.began_ns() <= time.count() && time.count() <= gap.ended_ns();
-      });
+      return std::ranges::any_of(changes, [&](const auto& one) { return one.may_lie_in(gap); });
     };
     if (std::ranges::none_of(lock.gaps(), has_change)) continue;
     return refuse(
@@ -97,6 +110,29 @@ Result<> HostLocks::allow_reading(std::string_view path, const std::vector<Durat
         "program's shared lock");
   }
   return {};
+}
+
+Result<> HostLocks::allow_open(std::string_view path,
+                               const std::function<Result<Status>(const std::string&)>& stat) {
+  std::vector<Lock*> locks;
+  for (Lock& lock : *state_.mutable_locks()) {
+    if (lock.has_database() && path == lock.scope()) lock.set_new_copies(lock.new_copies() + 1);
+    if (is_log_of(lock, path)) locks.push_back(&lock);
+  }
+  if (locks.empty()) return {};
+  bool has_new_copy = false;
+  for (Lock* lock : locks) {
+    if (lock->new_copies() == 0) continue;
+    lock->set_new_copies(lock->new_copies() - 1);
+    has_new_copy = true;
+  }
+  if (has_new_copy) return {};
+  const Status now = TRY(stat(locks.front()->scope()));
+  const std::uint64_t version = version_of(now.inode, now.device, now.modified);
+  if (std::ranges::count(locks, version, &Lock::database) > 0) return {};
+  return refuse(
+      "the log of a host's database was refused, since the database has changed after the program "
+      "opened it; close all connections to it first");
 }
 
 bool HostLocks::has_gaps() {
@@ -124,6 +160,19 @@ void HostLocks::tidy() {
     if (next->retaking() != 0) outside.forget(CallId{next->retaking()});
     next = locks.erase(next);
   }
+  if (locks.empty()) ways_.clear();
+}
+
+SavedHostLocks HostLocks::save() const {
+  SavedHostLocks saved = state_;
+  ways_.save(saved);
+  return saved;
+}
+
+void HostLocks::restore(const SavedHostLocks& saved) {
+  state_ = saved;
+  state_.clear_steps();
+  ways_.restore(saved);
 }
 
 void HostLocks::keep(Lock& lock) {
@@ -136,6 +185,7 @@ void HostLocks::keep(Lock& lock) {
     const bool has_new_gap = was_held && lock.gaps_size() < gaps_max;
     if (has_new_gap) lock.add_gaps()->set_began_ns(lock.held_at_ns());
     lock.mutable_gaps()->rbegin()->set_ended_ns(INT64_MAX);
+    lock.clear_new_copies();
     lock.clear_outage_ns();
     if (has_new_gap && resumes.count == lock.held_in() + 1 && lock.has_away_ns()) {
       lock.set_outage_ns(resumes.away.count() - lock.away_ns());

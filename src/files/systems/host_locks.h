@@ -2,6 +2,7 @@
 
 #include "files/file.h"
 #include "files/state.pb.h"
+#include "files/systems/host_ways.h"
 #include "files/tree/services.h"
 
 namespace perdure::files {
@@ -28,16 +29,23 @@ class HostLocks {
 
   /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file
   /// at one of the times when it, or the way to it, changed.
-  Result<> allow_reading(std::string_view path, const std::vector<Duration>& changes);
-  /// If not, that refuses nothing.
+  Result<> allow_reading(std::string_view path, const std::vector<HostChange>& changes);
+  /// The last step of a regular file's open. SQLite gives a new connection the descriptor of a
+  /// closed one, whose copy of the database fits a new log only if the database is unchanged.
+  Result<> allow_open(std::string_view path,
+                      const std::function<Result<Status>(const std::string& path)>& stat);
+  /// If so, each look-up asks for its way, and gives that to `ways`.
+  [[nodiscard]] bool holds_any() const { return !state_.locks().empty(); }
+  [[nodiscard]] HostWays& ways() { return ways_; }
+  /// If not, `allow_reading` refuses nothing.
   [[nodiscard]] bool has_gaps();
   /// Tells the operator why, once, and gives ENOLCK.
   Result<> refuse(const std::string& why);
   /// Tells the node of releases, and takes the locks again after a resume.
   void tidy();
 
-  [[nodiscard]] const SavedHostLocks& save() const { return state_; }
-  void restore(const SavedHostLocks& saved) { state_ = saved; }
+  [[nodiscard]] SavedHostLocks save() const;
+  void restore(const SavedHostLocks& saved);
 
  private:
   using Lock = SavedHostLocks::Lock;
@@ -49,6 +57,7 @@ class HostLocks {
 
   Services& services_;
   SavedHostLocks state_;
+  HostWays ways_;
   std::set<std::string> reported_;
 };
 

@@ -66,14 +66,8 @@ Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uin
   });
 }
 
-/// How many numbers of STAT precede its ARRIVALS.
+/// How many numbers of STAT precede its WAY.
 constexpr int status_size = 12;
-
-std::vector<Duration> arrivals_in(const calls::Outcome& outcome, int first) {
-  std::vector<Duration> times;
-  for (int at = first; at < outcome.numbers_size(); ++at) times.emplace_back(outcome.numbers(at));
-  return times;
-}
 
 Identity identity_in(const calls::Outcome& outcome) {
   if (outcome.numbers_size() < status_size) return {};
@@ -200,7 +194,8 @@ class HostFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override {
     if (locks_->has_gaps()) {
       const calls::Outcome& now = *TRY(outcome_of(*TRY(ask(memo, host::query_stat, ""))));
-      TRY(locks_->allow_reading(path().text(), {TRY(parse_host_status(now)).changed}));
+      TRY(locks_->allow_reading(path().text(),
+                                {HostChange::at(TRY(parse_host_status(now)).changed)}));
     }
     return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
   }
@@ -284,8 +279,11 @@ void HostSystem::add_kinds(Restorer& restorer) {
 Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query, int argument) {
   const auto* anchor = dynamic_cast<HostFile*>(place.anchor.get());
   const Start start{place.anchor_size, anchor != nullptr ? anchor->identity() : Identity{}};
-  const outside::Answer* answer = TRY(
-      ask_host(services_, place.caller.memo, query, place.path, place.follow, argument, "", start));
+  Memo& memo = place.caller.memo;
+  if (host::can_tell_way(query))
+    argument = static_cast<int>(memo.first(Key("holds a host lock"), locks_.holds_any() ? 1 : 0));
+  const outside::Answer* answer =
+      TRY(ask_host(services_, memo, query, place.path, place.follow, argument, "", start));
   const calls::Outcome& outcome = answer->outcome;
   if (outcome.error() == EXDEV && !outcome.strings().empty()) {
     return place.through_link(place.path.size(), outcome.strings(0));
@@ -301,7 +299,7 @@ Result<Status> HostSystem::stat(Place& place) {
   Status status = TRY(parse_host_status(outcome));
   // A chdir or a ".." carries on from here, by a path that no longer has the links.
   if (S_ISDIR(status.mode) && place.follow && outcome.numbers_size() > status_size) {
-    TRY(locks_.allow_reading(place.path, arrivals_in(outcome, status_size)));
+    TRY(locks_.allow_reading(place.path, locks_.ways().pass(outcome, status_size)));
   }
   status.size += preface_of(services_, place.path, status).size();
   return status;
@@ -316,12 +314,17 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   Status status = TRY(parse_host_status(TRY(answer)->outcome));
   TRY(check_existing(status, flags));
   const std::optional<FileId> pinned = (*answer)->pinned;
-  std::vector<Duration> changes = arrivals_in((*answer)->outcome, status_size);
+  std::vector<HostChange> changes = locks_.ways().pass((*answer)->outcome, status_size);
   if (S_ISDIR(status.mode) && !changes.empty()) TRY(locks_.allow_reading(place.path, changes));
   if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
-    changes.push_back(status.changed);
+    changes.push_back(HostChange::at(status.changed));
     TRY(locks_.allow_reading(place.path, changes));
+    TRY(locks_.allow_open(place.path, [&](const std::string& path) -> Result<Status> {
+      const auto now =
+          ask_host(services_, place.caller.memo, host::query_stat, path, true, 0, "", {});
+      return parse_host_status(*TRY(outcome_of(*TRY(now))));
+    }));
     // The file may have changed between the host's stat and its pinning.
     const image::PinnedFile file = services_.outside.pinned(*pinned);
     status.size = file.size;
@@ -347,7 +350,8 @@ Result<> HostSystem::access(Place& place, int mode) {
 Result<std::string> HostSystem::read_link(Place& place) {
   const calls::Outcome& outcome = TRY(ask(place, host::query_read_link))->outcome;
   if (outcome.strings_size() < 2) return fail(EIO);
-  if (!outcome.numbers().empty()) TRY(locks_.allow_reading(place.path, arrivals_in(outcome, 0)));
+  if (!outcome.numbers().empty())
+    TRY(locks_.allow_reading(place.path, locks_.ways().pass(outcome, 0)));
   return outcome.strings(1);
 }
 

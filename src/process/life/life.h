@@ -81,9 +81,9 @@ class Life {
   [[nodiscard]] bool awaits_host() const { return outside_.awaits_host(); }
   /// The offset in standard input that it waits for.
   [[nodiscard]] std::optional<std::uint64_t> wanted_input() const;
-  /// If it has a timer set: its running time, less the host's monotonic clock.
+  /// If it `logs_sleep`: its running time, less the host's monotonic clock.
   [[nodiscard]] std::optional<Duration> sleepers_offset() const;
-  /// Its running time, if it has a timer set and the log has not had that for a while.
+  /// Its running time, if it `logs_sleep` and the log has not had that for a while.
   [[nodiscard]] std::optional<Duration> unlogged_sleep() const;
 
   void feed(std::string bytes) { outside_.dispatcher()->feed(std::move(bytes)); }
@@ -143,6 +143,9 @@ class Life {
   void wind_up();
   /// What is due a few times a second while the program runs.
   void check_on_program();
+  /// A timer must not start over after a crash, and the log is all that shows until when a lock on
+  /// a host's file was held.
+  [[nodiscard]] bool logs_sleep() const { return outside_.alarm() || holds_host_locks_; }
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
 
@@ -213,6 +216,7 @@ class Life {
   int early_status_ = 0;
   mutable int host_pid_ = 0;
   std::vector<std::string> lock_servers_;
+  bool holds_host_locks_ = false;
   std::optional<HoldingCheck> holding_check_;
   Lifetime lifetime_;
 };
