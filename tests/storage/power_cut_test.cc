@@ -89,6 +89,20 @@ class PowerCut : public StorageTest,
   LoopDisk disk_{scratch_.path() / "disk"};
 };
 
+TEST_P(PowerCut, ARedoneWriteKeepsTheTimeThatWasSeen) {
+  const auto seen_time = [&] { return call(root_, PERDURE_OP_STAT, {1}, {"target"}).numbers(5); };
+  write(open_old("target", "original"), 0, "answered");
+  const std::int64_t seen = seen_time();
+  write(open("other"), 0, "later");
+  for (int cuts = 0; cuts < 2; ++cuts) {
+    wait_for_file_clock();
+    cut();
+    restart();
+    EXPECT_EQ(get("target"), "answered");
+    EXPECT_EQ(seen_time(), seen);
+  }
+}
+
 TEST_P(PowerCut, ABackupThatIsPutBackStaysAndTheAnsweredBytesAreSaved) {
   write(open_old("report", "original"), 0, "answered");
   cut();

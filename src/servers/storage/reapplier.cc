@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "servers/storage/rules.h"
 
@@ -19,6 +20,17 @@ bool overlaps(const Intent& edit, std::int64_t from, std::int64_t to) {
 }
 
 bool is_another(Author author) { return author == Author::other || author == Author::restorer; }
+
+/// Whether the edits leave the time of modification to the clock.
+bool are_timed_by_clock(Edits edits) {
+  for (const Edit& edit : std::views::reverse(edits)) {
+    if (changes_bytes(edit.intent)) return true;
+    if (edit.intent.kind() == Intent::SET_TIMES && edit.intent.mtime_ns() != INT64_MIN) {
+      return edit.intent.is_touch();
+    }
+  }
+  return false;
+}
 
 /// Where these bytes stand by themselves in what has been appended to a file: first, or as whole
 /// lines, or anywhere if they are too many to be a part of another program's by chance.
@@ -166,7 +178,12 @@ Result<> Reapplier::recover(Edits edits) {
       spdlog::error("cannot save what a redo replaces: {}", saved.error().message);
     }
   }
-  return make_all(edits);
+  TRY(make_all(edits));
+  // Programs have seen the time that the edits gave the file, and `make` goes by it.
+  if (edits.back().left && are_timed_by_clock(edits)) {
+    std::ignore = file_.set_times(INT64_MIN, edits.back().left->modified_ns);
+  }
+  return {};
 }
 
 // The other program did not see what the crash took. Its own bytes stay, and the edits' go wherever
