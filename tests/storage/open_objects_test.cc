@@ -63,6 +63,28 @@ TEST_F(OpenObjects, LocatingTellsOfARemovalAndShowsNothingOutsideTheHandlesFolde
   EXPECT_EQ(locate(root_, job).error(), ENOENT);
 }
 
+TEST_F(OpenObjects, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
+  const auto status = [&](const std::string& path) {
+    return call(root_, PERDURE_OP_STAT, {1}, {path});
+  };
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0750}, {"spool"}), 0);
+  const std::string old = hold("spool");
+  const kit::Outcome before = status(old);
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {1}, {"spool"}), 0);
+  settle();
+  EXPECT_EQ(status(old).numbers(0), before.numbers(0));
+  EXPECT_EQ(status(old).numbers(1), before.numbers(1));
+
+  for (const std::string life : {"first", "second"}) {
+    for (int count = 0; count < 20; ++count) {
+      const std::string successor = fmt::format("{}-{}", life, count);
+      ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0750}, {successor}), 0);
+      EXPECT_NE(status(successor).numbers(0), status(old).numbers(0)) << successor;
+    }
+    restart();
+  }
+}
+
 TEST_F(OpenObjects, OneThatTheCallerHasNotOpenedCannotBeNamed) {
   fs::create_directories(files() / "mine");
   const Handle mine = attach("mine").value();

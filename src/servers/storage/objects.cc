@@ -153,9 +153,18 @@ ObjectState Objects::state_of(ObjectId id) {
 }
 
 std::uint64_t Objects::number_of(const Inode& inode) {
+  if (const auto id = inode.is_folder() ? id_of(inode) : std::nullopt; id && is_kept(*id)) {
+    return number_of(*id);
+  }
   if (const auto number = numbers_.fixed(inode)) return *number;
   const auto id = id_of(inode);
   return id ? number_of(*id) : numbers_.made_up(inode);
+}
+
+std::uint64_t Objects::number_of(ObjectId id) {
+  const ObjectState state = state_of(id);
+  const bool may_be_reused = state.is_kept && state.is_folder && !removed_folders_.contains(id);
+  return may_be_reused ? number_from(identity_of(id)) : state.number;
 }
 
 void Objects::hold(ProcessId process, ObjectId id) {
@@ -184,6 +193,7 @@ void Objects::release_all(std::optional<ProcessId> process) {
 void Objects::forget_if_unused(ObjectId id) {
   if (is_held(id)) return;
   open_.erase(id);
+  removed_folders_.erase(id);
   if (has_intents_(id)) return;
   if (is_kept(id)) doubtful_.push_back(id);
   table().erase(id);
@@ -329,6 +339,8 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
   };
   if (inode.is_folder()) {
     TRY(checked(::mkdir(path.c_str(), 0700)));
+    TRY(checked(::chmod(path.c_str(), (TRY(inode.status()).stx_mode & ACCESSPERMS) | S_IRWXU)));
+    if (removed_folders_.size() < open_max_ / 8) removed_folders_.insert_or_assign(id, inode);
   } else if (!link(inode)) {
     // It is on another file system. A copy is the same file only if no other name is left.
     const Status status = TRY(inode.status());

@@ -77,7 +77,7 @@ class Objects {
     return numbers_.is_hosts(folder, number);
   }
   /// The number that an object's file had when it was opened, which passes to a copy.
-  [[nodiscard]] std::uint64_t number_of(ObjectId id) { return state_of(id).number; }
+  [[nodiscard]] std::uint64_t number_of(ObjectId id);
 
   void hold(ProcessId process, ObjectId id);
   [[nodiscard]] bool is_held(ObjectId id);
@@ -157,6 +157,8 @@ class Objects {
   std::unordered_map<ObjectId, Open> open_;
   /// Past this many, the least recently used object gives up its descriptors.
   std::size_t open_max_ = within_descriptor_limit(512);
+  /// The folders that kept objects stand in for. While one is open, no other gets its number.
+  std::unordered_map<ObjectId, Inode> removed_folders_;
   std::uint64_t uses_ = 0;
   /// The files that this batch has closed a handle to. It may yet write to them.
   std::vector<Inode> released_;
