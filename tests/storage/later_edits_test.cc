@@ -74,6 +74,33 @@ TEST_F(Rebooted, AnEmptiedFileStaysEmpty) {
   EXPECT_EQ(get("log"), "");
 }
 
+TEST_F(Rebooted, ACutThatTheMountFinishedIsNotAnotherPrograms) {
+  for (const std::string kept : {"", "the "}) {
+    put("plan", "the old plan");
+    const Handle plan = open("plan");
+    ASSERT_EQ(call(plan, PERDURE_OP_TRUNCATE, {std::ssize(kept)}, {""}).error(), 0);
+    const auto marked = fs::last_write_time(files() / "plan");
+    write(plan, std::ssize(kept), "new plan");
+    crash();
+    fs::last_write_time(folder() / "applied", marked);
+    fs::resize_file(files() / "plan", kept.size());
+    restart();
+    EXPECT_EQ(get("plan"), kept + "new plan");
+    settle();
+  }
+}
+
+TEST_F(Rebooted, ButOneIsIfTheDiskShowsThatTheServersOwnHadEnded) {
+  put("plan", "old");
+  const Handle plan = open("plan", O_WRONLY | O_TRUNC);
+  wait_for_file_clock();
+  write(plan, 0, "new");
+  crash();
+  put("plan", "");
+  restart();
+  EXPECT_EQ(get("plan"), "");
+}
+
 TEST_F(Rebooted, AnOlderVersionThatWasPutBackWithItsTimeStays) {
   put("report", "first");
   write(open("report"), 0, "third");

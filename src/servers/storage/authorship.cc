@@ -62,6 +62,22 @@ bool follows_holder(const Intent& last, const Status& status, const Progress::Fo
                                            modified > to_ns(progress.status.stx_mtime));
 }
 
+/// Whether the file has the size of a cut that its disk's journal may not have seen end.
+bool is_as_a_cut_leaves_it(Edits edits, const Status& status, const Progress::Found& progress) {
+  if (to_ns(status.stx_ctime) != to_ns(status.stx_mtime)) return false;
+  // The journal went on past the cut if it has a later time for the mark. Other calls set that
+  // during a long cut, but no edit follows one until it is synced.
+  std::int64_t done_ns = INT64_MAX;
+  for (const Edit& edit : std::views::reverse(edits)) {
+    if (edit.left && &edit != &edits.back()) done_ns = edit.left->changed_ns;
+    const bool has_ended =
+        is_on_own_disk(status, progress) && to_ns(progress.status.stx_mtime) > done_ns;
+    if (cuts(edit.intent) && edit.intent.offset() == Stamp::of(status).size && !has_ended)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Author last_author(Edits edits, const Status& status, const Progress::Found& progress,
@@ -98,16 +114,17 @@ Author last_author(Edits edits, const Status& status, const Progress::Found& pro
     return (may_be_cut && is_swept) || is_redone ? Author::unknown : Author::restorer;
   }
   if (has_known_time) return Author::server;
-  if (may_be_cut && !is_redone && follows_holder(edits.back().intent, status, progress)) {
-    return Author::other;
-  }
+  const Author other =
+      may_be_cut && is_as_a_cut_leaves_it(edits, status, progress) ? Author::mount : Author::other;
+  if (may_be_cut && !is_redone && follows_holder(edits.back().intent, status, progress))
+    return other;
 
   // A power cut can keep the time that reserving room gave the file, for a write that never
   // committed.
   const bool may_have_reserved = may_be_cut && circumstances.is_held &&
                                  !seems_flushed(edits, status, progress) &&
                                  modified > times.back() && modified - moment_ns < times.back();
-  return knows_last && !may_have_reserved ? Author::other : Author::unknown;
+  return knows_last && !may_have_reserved ? other : Author::unknown;
 }
 
 bool seems_flushed(Edits edits, const Status& status, const Progress::Found& progress) {

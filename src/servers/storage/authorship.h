@@ -25,6 +25,8 @@ enum class Author : std::uint8_t {
   server,
   /// A crash has taken the record of the server's last times, or the like.
   unknown,
+  /// Most likely the mount: ext4 then finishes a cut that its journal ends in, and sets the time.
+  mount,
   other,
   /// Another program, which then set an earlier time: a backup has been put back.
   restorer,

@@ -47,7 +47,9 @@ std::optional<std::int64_t> find_whole(std::string_view appended, std::string_vi
 }  // namespace
 
 Result<Reapplier::Report> Reapplier::redo(Edits edits) {
-  report_.is_rewritten = is_another(author_of(edits));
+  // Another program's write in place looks like the mount's work, and no lock may outlast that.
+  report_.is_rewritten =
+      is_another(author_of(edits)) || (author_of(edits) == Author::mount && status_.stx_size > 0);
   if (circumstances_.may_be_old && author_of(edits) != Author::server &&
       to_ns(status_.stx_ctime) > edits.front().intent.found().changed_ns()) {
     TRY(set_aside(edits));
@@ -172,7 +174,7 @@ Result<> Reapplier::recover(Edits edits) {
           : !foreign.empty();
   const bool has_grown = Stamp::of(status_).size > sizes.most && sizes.has_cut();
   if (has_later_bytes || has_grown) return merge(edits, Author::unknown);
-  if (author == Author::unknown || (!foreign.empty() && !sizes.has_cut())) {
+  if (author != Author::server || (!foreign.empty() && !sizes.has_cut())) {
     // What it would have saved is most likely the version before the edits.
     if (const auto saved = save_present(edits, TRY(survey(edits, Doubt::counts_as_lost))); !saved) {
       spdlog::error("cannot save what a redo replaces: {}", saved.error().message);
