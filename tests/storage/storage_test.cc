@@ -259,6 +259,22 @@ TEST_F(Storage, AProgramCanBeRunOnceItIsClosedEvenInTheBatchOfItsLastWrite) {
   EXPECT_TRUE(shell("server/files/run"));
 }
 
+TEST_F(Storage, ATouchTakesItsTimeFromTheClockOfTheWrites) {
+  const Handle data = open("data");
+  close(open("stamp"));
+  const auto time_of = [&](const char* name) {
+    return std::filesystem::last_write_time(files() / name);
+  };
+
+  for (const std::int64_t callers_time : {std::int64_t{1}, INT64_MAX / 2}) {
+    append(data, "x");
+    ASSERT_EQ(ask(PERDURE_OP_SET_TIMES, {1, callers_time, callers_time, 1}, {"stamp"}), 0);
+    EXPECT_LE(time_of("data"), time_of("stamp"));
+    append(data, "x");
+    EXPECT_GE(time_of("data"), time_of("stamp"));
+  }
+}
+
 TEST_F(Storage, NothingCanBeMadeInARemovedFolder) {
   serve("/");
   const std::string gone = (scratch_.path() / "gone").relative_path();

@@ -271,10 +271,13 @@ Result<Outcome> set_times(Request& request) {
   Intent intent = make_intent(Intent::SET_TIMES);
   intent.set_is_touch(request.call.number(3) != 0 && !is_ours(TRY(target.status())));
   TRY(intent.is_touch() ? may_access(target, W_OK) : may_edit_attributes(target));
-  intent.set_atime_ns(request.call.number(1));
-  intent.set_mtime_ns(request.call.number(2));
+  // The caller's clock would put the present out of order with the times of its writes.
+  const auto now_ns = request.call.number(3) != 0 ? request.tree.root().clock_ns() : std::nullopt;
+  const std::int64_t modified_ns = now_ns.value_or(request.call.number(2));
+  intent.set_atime_ns(now_ns.value_or(request.call.number(1)));
+  intent.set_mtime_ns(modified_ns);
   TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
-  request.lock_gaps.note_time_set(target.identity(), request.call.number(2));
+  request.lock_gaps.note_time_set(target.identity(), modified_ns);
   return kit::success();
 }
 

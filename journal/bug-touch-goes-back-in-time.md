@@ -1,0 +1,17 @@
+# `touch` on a mount gave a time out of order with the program's writes
+
+**How it showed.** A write and then a `touch` of another file left the first file newer, in over half of 200 rounds. The other order was wrong in about a tenth. There was no fault, and release 0.1.0 does the same.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The time came from the node's clock, before the call had waited for earlier writes. Those get the time of the server's file system.
+
+**Fix.** When both times are set to the present, the server reads its file system's clock, and logs that time.
+
+**Test.** `Storage.ATouchTakesItsTimeFromTheClockOfTheWrites`, which failed without the fix. The finder's script finds no round wrong.
+
+**Cost.** A nameless file for each `touch`. The caller's time still serves if the root cannot take one, and for `touch -m` or `-a`.
+
+**Failed attempts.** None.
+
+**Second reader.** None yet.
