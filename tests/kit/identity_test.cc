@@ -105,6 +105,7 @@ TEST_F(Identity, TheRuntimesOperationsAreRefusedWithTheWaitBitAndKeepTheirPlace)
 TEST_F(Identity, NameServiceIsVouchedOnlyPositionsOnTheLineage) {
   names::Position position = world.names.entry(ledger.name).position();
   position.set_commit(ledger.audit().size());
+  world.names.frozen = true;
   ledger.restart();
   EXPECT_TRUE(world.names.last_registration.on_lineage(position));
 
@@ -113,6 +114,19 @@ TEST_F(Identity, NameServiceIsVouchedOnlyPositionsOnTheLineage) {
   world.run_for(1s);
 
   EXPECT_TRUE(ledger.fatal);
+}
+
+TEST_F(Identity, AReplicaThatLagsDoesNotCondemnAServerThatWasAdmitted) {
+  names::Position original = world.names.entry(ledger.name).position();
+  original.set_commit(ledger.audit().size() + 100);
+  ledger.restart();
+
+  EXPECT_TRUE(world.names.last_registration.on_lineage(original));
+  EXPECT_THAT(life.call(root, transfer(1)), Succeeds());
+
+  names::Position rival = world.names.entry(ledger.name).position();
+  rival.set_nonce(rival.nonce() + 1);
+  EXPECT_FALSE(world.names.last_registration.on_lineage(rival));
 }
 
 TEST_F(Identity, RefusalByTheNameServiceStopsTheServer) {

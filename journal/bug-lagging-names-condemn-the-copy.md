@@ -1,0 +1,18 @@
+# A names replica that lagged condemned a serving ledger
+
+**How it showed.** A machine with a ledger and a names replica was cut off, and a lease ran out there. A copy of the ledger was admitted elsewhere, and paid. When the network returned,
+that replica challenged the copy with the original's position. The copy marked itself as old, the original was refused as superseded, and only a rebind helped.
+
+**Found by.** A tester of the fences, with a random load.
+
+**Cause.** A server condemned its data at any challenge that it failed, even after its admission.
+
+**Fix.** Once it is admitted, a server vouches to a replica for any position of an earlier incarnation. Every shard has been asked by then, so nobody was told of a commit that it lacks. A client's own position still condemns it.
+
+**Test.** `AReplicaThatLagsDoesNotCondemnAServerThatWasAdmitted`, which failed without the fix. The tester's script passed 2 of 2. `NameServiceIsVouchedOnlyPositionsOnTheLineage` had its server admitted at once, and now holds that back.
+
+**Cost.** By reading, where shards keep no positions, as beside nodes of release 0.1.0, a second replica can no longer stop an old copy that the first has admitted.
+
+**Failed attempts.** Rejected: to leave such a challenge unanswered. That replica would not judge the server again, and might be the only one left.
+
+**Second reader.** None yet.
