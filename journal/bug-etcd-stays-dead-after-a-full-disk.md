@@ -12,7 +12,11 @@ The member had died of "no space left on device", and was still dead a second la
 **Test.** `test_etcd_that_dies_for_want_of_room_returns_though_its_death_freed_some`, which failed without the fix.
 The older test looked at one instant, which may now fall between a death and the next launch. It waits for every part to run, so a member that stays dead still fails it.
 
-**Cost.** By reading, under a quota that has room for a small file but not for its log, a member is launched again and again, and `down` can miss it.
+**A second fix.** This kernel has no quotas, so a seccomp filter stood in for one that has room for a small file but not for the log. With `ENOSPC` from `fallocate`, the member died about 20 times a second.
+With `EDQUOT` it stayed dead. None of four `down`s missed it. A member now waits until it can reserve a file of its log, and the keeper knows both messages.
+`test_etcd_waits_while_a_quota_has_no_room_for_its_log` failed before. No real quota was tried.
+
+**Cost.** A start that finds no spare file of the log reserves and frees 64 MB first. Not measured.
 
 **Failed attempts.** None.
 

@@ -1,6 +1,9 @@
 """Servers whose disks are full start, answer, and can be freed by commands. They need root."""
 
+import ctypes
+import errno
 import shutil
+import struct
 
 import pytest
 from conftest import eventually
@@ -105,13 +108,14 @@ def test_etcd_waits_for_room_and_then_serves_unaided(empty_site):
         eventually(lambda: "etcd member" not in site.run("status", check=False).stdout)
 
 
-def test_etcd_that_dies_for_want_of_room_returns_though_its_death_freed_some(empty_site):
+@pytest.mark.parametrize("why", ["no space left on device", "disk quota exceeded"])
+def test_etcd_that_dies_for_want_of_room_returns_though_its_death_freed_some(empty_site, why):
     site = empty_site.up(nodes=3)
     site.run("down")
     (site.work / "etcd").write_text(f"""#!/bin/sh
 mkdir {site.work}/died 2>/dev/null || exec {shutil.which("etcd")} "$@"
 until [ -e {site.work}/go ]; do sleep 0.01; done
-echo '{{"level":"fatal","msg":"failed to read WAL","error":"no space left on device"}}' >&2
+echo '{{"level":"fatal","msg":"failed to read WAL","error":"{why}"}}' >&2
 exit 1
 """)
     (site.work / "etcd").chmod(0o755)
@@ -121,6 +125,32 @@ exit 1
     (site.work / "go").touch()
 
     eventually(lambda: "etcd member" not in site.run("status", check=False).stdout, "its return")
+
+
+def refuse_fallocate():
+    """As a quota does that has room for small files. Not every kernel has quotas."""
+    load_number, if_equal, give, fallocate = 0x20, 0x15, 0x06, 285
+    rules = ctypes.create_string_buffer(struct.pack(
+        "HBBI" * 4, load_number, 0, 0, 0, if_equal, 0, 1, fallocate,
+        give, 0, 0, 0x50000 | errno.EDQUOT, give, 0, 0, 0x7fff0000))
+    set_seccomp, as_filter = 22, 2
+    program = struct.pack("HP", 4, ctypes.addressof(rules))
+    assert ctypes.CDLL(None).prctl(set_seccomp, as_filter, program) == 0
+
+
+def test_etcd_waits_while_a_quota_has_no_room_for_its_log(empty_site):
+    site = empty_site.up(nodes=3)
+    site.await_etcd()
+    eventually(lambda: list(site.dir.glob("etcd-0/data/member/wal/*.wal")), "its log")
+    site.kill("etcd-0")
+    for spare in site.dir.glob("etcd-0/data/member/wal/*.tmp"):
+        spare.unlink()
+
+    site.run("up", "--no-wait", "--only", "etcd-0", preexec_fn=refuse_fallocate)
+
+    log = site.dir / "etcd-0/log"
+    eventually(lambda: "waiting until" in log.read_text() or "quota exceeded" in log.read_text())
+    assert "quota exceeded" not in log.read_text()
 
 
 def test_etcd_waits_for_a_free_inode_too(empty_site):

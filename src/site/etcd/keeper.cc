@@ -20,6 +20,7 @@ namespace {
 
 constexpr std::string_view rollback_panic = "\npanic: tocommit(";
 constexpr std::string_view no_space = "no space left on device";
+constexpr std::string_view no_quota = "disk quota exceeded";
 constexpr std::uint64_t full_below_bytes = 4 << 20;
 
 class Keeper {
@@ -63,7 +64,7 @@ class Keeper {
     std::ignore = write_all(STDERR_FILENO, text);
     saw_rollback_ |= tail_.append(text).contains(rollback_panic);
     saw_death_ |= tail_.contains("\npanic: ") || tail_.contains(R"("level":"fatal")");
-    saw_no_space_ |= tail_.contains(no_space);
+    saw_no_space_ |= tail_.contains(no_space) || tail_.contains(no_quota);
     tail_.erase(0, tail_.size() - std::min(tail_.size(), no_space.size()));
   }
 

@@ -114,11 +114,17 @@ std::vector<std::string> environment_for_etcd() {
 }
 
 /// Free bytes do not show a want of inodes, or a quota.
-bool takes_a_file(const Part& member) {
+bool takes_a_log_file(const Part& member) {
+  const auto is_refusal = [](int code) { return code == ENOSPC || code == EDQUOT; };
   const Path probe = member.dir() / "probe";
-  const Result<> made = replace_file(probe, "x");
+  const Result<Fd> file = open_file(probe, O_WRONLY | O_CREAT);
+  if (!file) return !is_refusal(file.error().code);
   ::unlink(probe.c_str());
-  return made || (made.error().code != ENOSPC && made.error().code != EDQUOT);
+  const off_t size = has_taken_its_space(member) ? 1 : log_file_bytes;
+  const bool has_room = ::fallocate(file->get(), 0, 0, size) == 0 || !is_refusal(errno);
+  // Some file systems free a removed file's blocks only later.
+  std::ignore = ::ftruncate(file->get(), 0);
+  return has_room;
 }
 
 /// etcd takes the space for the next file of its log as it starts, and dies without it.
@@ -127,7 +133,7 @@ Result<> await_room(const PartContext& context) {
   if (!has_log(context.part)) return {};
   for (bool is_first = true;; is_first = false) {
     const std::uint64_t free_bytes = TRY(io::space_of(log_folder(context.part))).free_bytes;
-    if (free_bytes + spare_bytes(context.part) >= needed_bytes && takes_a_file(context.part)) {
+    if (free_bytes + spare_bytes(context.part) >= needed_bytes && takes_a_log_file(context.part)) {
       return {};
     }
     if (is_first) {
