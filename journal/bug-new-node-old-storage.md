@@ -20,3 +20,6 @@ Of 19 groups of shell, Python, SQLite and git operations, only that and `falloca
 Another compared 16 more cases under a server of 0.1.0 and a new one: renamed and removed working folders, paths from two open folders, and `/proc/self/fd` of renamed files.
 None reached a wrong file. One differed: reopening a replaced file through `/proc/self/fd` gave `ENOENT`, and left its successor alone.
 A shell's loop of `mv` and appends in a working folder lost no line through two kills of the node, one of the old server, and that server's upgrade.
+
+**Still open.** `tests/known_issues/old-storage-refuses-fallocate.sh` shows that `EOPNOTSUPP`, with a real server of 0.1.0 or with a stand-in. That release looked at the size and then wrote the last byte.
+Its server has no operation that extends a file only if it is shorter, so each way round could overwrite, cut off or pad another program's bytes. None was built.

@@ -25,3 +25,7 @@ To treat a rival as proof of an old copy would condemn both of two folders that 
 admitted the ledger as before. A minute of moves and stale copies amid faults lost none of 12,000 payments. With one owner's disk stalled, a restart took 16 s, where it had taken 8 s.
 
 **Further reader.** Thirty rounds of killing a sole ledger, and again around its next start, beside killed or frozen nodes and names, never fenced it or lost a payment; two halves were not tried.
+
+**Still open.** `tests/known_issues/halves-refuse-a-restarted-folder.sh` stops both folders, mends the network, and starts one. A replica of the other half knows the other's start, so this one takes itself for an old copy: 3 of 3.
+With both replicas up, the first folder was refused in 2 of 5 runs. In the one of those that went on to start the second, that was refused too, which leaves only a rebind. No fix was tried:
+a replica cannot tell a start that confirmed nothing from one that did, and to ignore its word would let real old copies pass.
