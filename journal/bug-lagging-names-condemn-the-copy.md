@@ -7,7 +7,7 @@ that replica challenged the copy with the original's position. The copy marked i
 
 **Cause.** A server condemned its data at any challenge that it failed, even after its admission.
 
-**Fix.** Once it is admitted, a server vouches to a replica for any position of an earlier incarnation. Every shard has been asked by then, so nobody was told of a commit that it lacks. A client's own position still condemns it.
+**Fix.** Once it is admitted, a server vouches to a replica for any position of an earlier incarnation. Every shard has been asked by then, so nobody was told of a commit that it lacks. A node's own position still condemns it.
 
 **Test.** `AReplicaThatLagsDoesNotCondemnAServerThatWasAdmitted`, which failed without the fix. The tester's script passed 2 of 2. `NameServiceIsVouchedOnlyPositionsOnTheLineage` had its server admitted at once, and now holds that back.
 
@@ -15,4 +15,5 @@ that replica challenged the copy with the original's position. The copy marked i
 
 **Failed attempts.** Rejected: to leave such a challenge unanswered. That replica would not judge the server again, and might be the only one left.
 
-**Second reader.** None yet.
+**Second reader.** Had a command do the same. It had only attached to the original, and waited for a node. A command's position was [marked as unconfirmed](bug-woken-node-condemns-the-copy.md) only once it began to save one.
+It now is from its first call: `WhatItHasOnlyOpenedOnTheOriginalCondemnsNoCopy`, which failed before.

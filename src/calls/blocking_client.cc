@@ -117,7 +117,6 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
   Sighting& saved = saved_[server];
   const bool is_saved = seen.nonce() == saved.nonce() && seen.commit() <= saved.commit();
   if (!saver_ || (is_saved && !is_change)) return {};
-  client_.channel_to(server).never_condemn();
   const auto unconfirmed = [&](std::string_view why) {
     return fail(ETIMEDOUT, "{} has answered, but {} is not confirmed, and may or may not last: {}",
                 server, is_change ? "the change" : "what it showed", why);
@@ -206,6 +205,8 @@ Result<Outcome> BlockingClient::exchange_without_handle(const std::string& serve
 
 Result<Outcome> BlockingClient::exchange(const std::string& server, Request request) {
   if (broken_) return std::unexpected(*broken_);
+  // All that it has reported is in a shard's log, which each admission is checked against.
+  if (saver_) client_.channel_to(server).never_condemn();
   request.set_process(process_.bytes());
   watch(server, loop_.now(), !is_read(request.operation()));
   last_call_ = last_call_.next();

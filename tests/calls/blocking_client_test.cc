@@ -161,6 +161,23 @@ TEST_F(BlockingWithNode, AReadIsRepeatedIfAnotherIncarnationVouchesForIt) {
   EXPECT_EQ(saved, client->last_seen("queue-0").commit());
 }
 
+TEST_F(BlockingWithNode, WhatItHasOnlyOpenedOnTheOriginalCondemnsNoCopy) {
+  const ScratchFolder copy;
+  std::filesystem::copy(folder.path(), copy.path());
+  const HandleId jobs = open_jobs(tool);
+  server.reset();
+  std::filesystem::remove_all(folder.path());
+  std::filesystem::copy(copy.path(), folder.path());
+  start_server();
+  bool is_condemned = false;
+  on_fatal = [&] { is_condemned = true; };
+  tool.set_patience(500ms);
+
+  EXPECT_FALSE(tool.call(jobs, make_operation(PERDURE_OP_ENQUEUE, {}, {"one"})));
+
+  EXPECT_FALSE(is_condemned);
+}
+
 TEST_F(BlockingWithNode, WhatAReadOrARefusalShowsIsSavedThoughItsWriterSavedNothing) {
   const HandleId jobs = open_jobs(tool);
   calls::BlockingClient writer(loop, *client, "writer");
