@@ -9,13 +9,14 @@
 #include "files/tree/status.h"
 #include "files/tree/walk.h"
 #include "files/vfs_parts.h"
+#include "host/paths.h"
 
 namespace perdure::files {
 namespace {
 
 /// A final slash or dot asks for the folder behind a link.
 PathAt following_to_folder(PathAt path) {
-  path.follow = path.follow || path.text.ends_with('/') || path.text.ends_with("/.");
+  path.follow = path.follow || host::asks_for_folder(path.text);
   return path;
 }
 

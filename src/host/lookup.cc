@@ -51,6 +51,7 @@ class Lookup {
 
   Result<Found> run(std::string_view path, bool follow) {
     TRY(go_to(path));
+    bool wants_folder = false;
     while (!names_.empty()) {
       if (heads_for_covered_path()) return Found{.path = path_ahead(names_.end())};
       const std::string name = std::move(names_.front());
@@ -61,11 +62,14 @@ class Lookup {
       }
       if (S_ISLNK(next.status.st_mode) && (follow || !names_.empty())) {
         if (++links_ > links_max) return fail(ELOOP);
-        TRY(go_to(TRY(link_target(next))));
+        const std::string target = TRY(link_target(next));
+        wants_folder |= names_.empty() && asks_for_folder(target);
+        TRY(go_to(target));
       } else {
         here_ = std::move(next);
       }
     }
+    if (wants_folder && !S_ISDIR(here_.status.st_mode)) return fail(ENOTDIR);
     if (here_.path.empty()) here_.path = "/";
     here_.way = std::move(way_);
     return std::move(here_);

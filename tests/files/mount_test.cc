@@ -249,5 +249,20 @@ TEST(Mount, AtTheRootItLeavesOurOwnFoldersInPlace) {
               ElementsAre("dev", "f", "no", "perdure", "proc", "sys", "tmp", "var"));
 }
 
+TEST(Mount, ALinkWhoseTargetEndsInASlashLeadsOnlyToAFolder) {
+  Process process({"/data"});
+  ASSERT_TRUE(process.enter("/data"));
+  ASSERT_TRUE(process.make_folder("folder"));
+  ASSERT_TRUE(process.write_whole("folder/f", "text"));
+  ASSERT_TRUE(process.make_symlink("way", "folder/"));
+  ASSERT_TRUE(process.make_symlink("old", "way/f/."));
+  ASSERT_TRUE(process.make_symlink("fresh", "new/"));
+
+  EXPECT_EQ(process.read_whole("way/f").value_or(""), "text");
+  EXPECT_EQ(error_of(process.open("way", O_RDONLY)), 0);
+  EXPECT_EQ(error_of(process.open("old", O_RDONLY)), ENOTDIR);
+  EXPECT_EQ(error_of(process.open("fresh", O_WRONLY | O_CREAT)), EISDIR);
+}
+
 }  // namespace
 }  // namespace perdure::testing

@@ -41,6 +41,16 @@ TEST_F(HostQuery, AnOpenGivesTheFileAndItsPathWithoutLinks) {
   EXPECT_EQ(read_all(reply.to_pin.get()).value(), "text");
 }
 
+TEST_F(HostQuery, ALinkWhoseTargetEndsInASlashLeadsOnlyToAFolder) {
+  ASSERT_TRUE(replace_file(folder / "f", "text"));
+  fs::create_symlink("./", folder / "here");
+  fs::create_symlink("f/", folder / "old");
+
+  EXPECT_EQ(error_of(query_open, folder / "here"), 0);
+  EXPECT_EQ(error_of(query_open, folder / "here/f"), 0);
+  EXPECT_EQ(error_of(query_open, folder / "old"), ENOTDIR);
+}
+
 TEST_F(HostQuery, AHiddenFolderOrFileCannotBeReachedByAnyName) {
   fs::create_directory(folder / "site");
   ASSERT_TRUE(replace_file(folder / "site/data", "secret"));

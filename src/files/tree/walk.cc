@@ -36,6 +36,7 @@ Walk::Walk(const Services& services, const Caller& caller, std::string_view purp
   settled_ = saved.settled();
   anchor_ = saved.anchor();
   links_ = static_cast<int>(saved.links());
+  link_wants_folder_ = saved.link_wants_folder();
 }
 
 Walk::~Walk() {
@@ -45,11 +46,13 @@ Walk::~Walk() {
   saved.set_settled(settled_);
   saved.set_anchor(anchor_);
   saved.set_links(links_);
+  saved.set_link_wants_folder(link_wants_folder_);
   caller_.memo.set_note(key_, saved.SerializeAsString());
 }
 
 bool Walk::wants_folder() const {
-  return given_.text.ends_with('/') || last_name() == "." || last_name() == "..";
+  return link_wants_folder_ || given_.text.ends_with('/') || last_name() == "." ||
+         last_name() == "..";
 }
 
 std::string_view Walk::last_name() const {
@@ -119,6 +122,8 @@ Result<> Walk::replace_link(std::size_t size, std::string_view target) {
   if (++links_ > host::links_max) return fail(ELOOP);
   if (target.empty()) return fail(ENOENT);
   const std::string rest = path_.substr(std::min(size, path_.size()));
+  link_wants_folder_ |=
+      rest.empty() && host::asks_for_folder(target) && !services_.is_old_emulation();
   // The file system found no link above this one.
   const std::size_t parent = size_of_parent(std::string_view(path_).substr(0, size));
   settled_ = target.starts_with('/') ? 0 : parent;

@@ -49,7 +49,7 @@ class Walk {
   /// They name a link to this open file, which anchors paths.
   Result<> replace_link(std::size_t size, const std::shared_ptr<NamedFile>& target);
 
-  /// The path was given with a final slash or dot.
+  /// The path was given with a final slash or dot, or ends in a link whose target has one.
   [[nodiscard]] bool wants_folder() const;
   /// The last name of the path as it was given.
   [[nodiscard]] std::string_view last_name() const;
@@ -83,6 +83,7 @@ class Walk {
   /// out of date.
   std::size_t anchor_ = 0;
   int links_ = 0;
+  bool link_wants_folder_ = false;
 };
 
 }  // namespace perdure::files
