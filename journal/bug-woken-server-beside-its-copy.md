@@ -23,12 +23,7 @@ on 5 of its first 20 seeds. The other two guard plain use. The real site above p
 **Cost.** A server's restart waits for one small file to be synced on the nodes that answer. Each node sends each peer about 40 bytes for it, twice, and as much for every
 server that has restarted at the start of a session. After a copy is refused, owners that were not asked also stay away from the original for 3 s.
 
-**Still open.**
-
-- If only two members have the fence, one of them loses its disk and the other stays away, the rest do not know of it. To ask for a third would hold back
-  every server that restarts while two nodes of a shard are down.
-  `tests/known_issues/wiped-node-forgets-a-fence.sh` shows it on five nodes, with the name service away too. In three runs of three, a command emptied an account on the copy, and eight processes
-  then paid from it on the original. None did when the node kept its disk. Nor when it was wiped with no reboot, probably since its old sockets still delivered the fence.
+A fence that only two members had could be lost with a disk: [that bug](bug-fence-lost-with-a-disk.md) has its own file.
 
 **Failed attempts.**
 

@@ -3,7 +3,10 @@
  * replicas is the witness. docs/design/old-copies.md has the rules.
  *
  * Bounds: COMMAND is 1 if a command makes the write, and 0 if a process does. OLD_DISK is 1 if one
- * replica's disk may be old as well. BESIDE is 1 if the original runs on beside the copy.
+ * replica's disk may be old as well. BESIDE is 1 if the original runs on beside the copy. With
+ * LOSS at 1, a replica may then lose its fence with its disk.
+ *
+ * The round of questions is a start's second one, whose fences never lapse.
  */
 
 #include "checking.pml"
@@ -20,7 +23,8 @@ mtype = {
   save_before_success, /* a command has its position committed */
   confirm_after_save,  /* and then hears from a server that has the write */
   fence_before_ack,    /* an owner hears of a replica's fence before it counts that replica */
-  keep_fence           /* a replica that has answered has its fence on its disk */
+  keep_fence,          /* a replica that has answered has its fence on its disk */
+  fence_on_quorum      /* a copy whose original may run waits for a quorum's answers */
 };
 
 hidden byte exposed_write_is_served;
@@ -42,6 +46,7 @@ byte log_of[REPLICAS];
 byte old = NOBODY;
 /* Its node calls the original no more. */
 bool fenced[REPLICAS];
+bool is_disk_lost;
 
 /* By ballot. An owner may not know that it has been replaced. */
 byte owner[3] = NOBODY;
@@ -121,6 +126,15 @@ inline testify(r) {
   position_is_told = position_is_told || (best == REPLY && (!is_purged || keeps(outlast_process)))
 }
 
+/* Its proof hears from all but `absent`, and gets their fences with their logs. */
+inline refill(r, absent) {
+  fenced[r] = false;
+  each(i, 0, REPLICAS - 1) {
+    fenced[r] = fenced[r] || (i != absent && fenced[i])
+  };
+  is_disk_lost = true
+}
+
 inline judge() {
   count = 0;
   best = 0;
@@ -130,6 +144,7 @@ inline judge() {
   };
   is_admitted = !keeps(ask_shards) ||
       (count >= (keeps(enough_answers) -> 2 : 1) + (old_has_answered && keeps(spare_answer)) &&
+       (count >= QUORUM || !LOSS || !keeps(fence_on_quorum)) &&
        (answering_owner >= (keeps(latest_owner) -> best / 3 : 1) || best % 3 != WRITING ||
         !keeps(wait_while_writing)) &&
        (copy_has_write || !position_is_told))
@@ -139,6 +154,8 @@ inline judge() {
 #define calls_original(b) (server_runs && !fenced[owner[b]])
 #define may_follow(r, b) (owner[b] != NOBODY && promise[r] <= b && r != old)
 #define may_stand(r, absent) (owner[2] == NOBODY && r != absent && (old == NOBODY || old == absent))
+#define may_lose(r, absent) \
+  (LOSS && !is_disk_lost && fenced[r] && r != absent && r != owner[1] && r != owner[2])
 
 #define ballot_steps(b) \
   :: d_step { !COMMAND && owned[b] && written[b] == EMPTY -> written[b] = WRITING } \
@@ -157,6 +174,8 @@ inline judge() {
   :: d_step { copy_runs && !is_admitted && answer[r] == NO_ANSWER -> testify(r) } \
   :: d_step { !keeps(keep_fence) && fenced[r] && r != owner[1] && r != owner[2] -> \
               fenced[r] = false } \
+  :: d_step { may_lose(1, r) -> refill(1, r) } \
+  :: d_step { may_lose(2, r) -> refill(2, r) } \
   :: d_step { OLD_DISK && old == NOBODY && server_runs && r != owner[1] && r != owner[2] -> \
               old = r; ballot_of[r] = 1; log_of[r] = EMPTY }
 

@@ -24,6 +24,8 @@ struct Registration {
   io::Address address;
   /// The volume has been written to. No site takes it but the one that has a name bound to it.
   bool has_served = false;
+  /// Nothing shows that the incarnation before it has ended, so its folder may be a copy.
+  bool original_may_run = false;
   std::optional<OpenDatabase> open_database;
   /// Who is told that it runs, for as long as no replica answers it.
   std::vector<io::Address> nodes;

@@ -8,6 +8,7 @@
 #include "io/priority.h"
 #include "kit/external/database.h"
 #include "kit/freeze_watch.h"
+#include "serving/last_run.h"
 #include "site/monitoring/exporter.h"
 
 namespace perdure::serving {
@@ -34,32 +35,46 @@ struct Current {
   }
 };
 
-Result<> serve_incarnation(const site::Context& context, io::Port& port, const std::string& name,
+/// Tells the name service whether the incarnation before this one may still run.
+kit::Register register_from(const site::Context& context, const site::Part& part) {
+  return [&](names::Registration registration, names::Registrar::Events events) {
+    const std::uint64_t incarnation = registration.incarnation;
+    registration.original_may_run = !has_run_ended(part, incarnation - 1);
+    events.on_accepted = [&part, incarnation, then = std::move(events.on_accepted)] {
+      note_run(part, incarnation);
+      then();
+    };
+    const kit::Register enrol = kit::register_with(*context.loop, *context.network,
+                                                   context.site.addresses_of(site::Kind::names),
+                                                   context.site.addresses_of(site::Kind::node));
+    return enrol(std::move(registration), std::move(events));
+  };
+}
+
+Result<> serve_incarnation(const site::Context& context, io::Port& port, const site::Part& part,
                            kit::Program program, Current& current) {
+  const std::string& name = part.name;
   Result<> ending;
   kit::FreezeWatch freezes;
-  kit::ServerOptions options{
-      .name = name,
-      .audit = context.site.audit,
-      .time_frozen = [&] { return freezes.total(); },
-      .register_server = kit::register_with(*context.loop, *context.network,
-                                            context.site.addresses_of(site::Kind::names),
-                                            context.site.addresses_of(site::Kind::node)),
-      .on_ready =
-          [&] {
-            current.is_registered = true;
-            spdlog::info("registered at {}", port.address().text());
-          },
-      .on_waiting =
-          [&](const std::string& reason) {
-            if (std::exchange(current.complaint, reason) == reason) return;
-            spdlog::warn("{} waits: {}", name, reason);
-          },
-      .on_fatal =
-          [&](const Error& error) {
-            ending = std::unexpected(error);
-            context.loop->stop();
-          }};
+  kit::ServerOptions options{.name = name,
+                             .audit = context.site.audit,
+                             .time_frozen = [&] { return freezes.total(); },
+                             .register_server = register_from(context, part),
+                             .on_ready =
+                                 [&] {
+                                   current.is_registered = true;
+                                   spdlog::info("registered at {}", port.address().text());
+                                 },
+                             .on_waiting =
+                                 [&](const std::string& reason) {
+                                   if (std::exchange(current.complaint, reason) == reason) return;
+                                   spdlog::warn("{} waits: {}", name, reason);
+                                 },
+                             .on_fatal =
+                                 [&](const Error& error) {
+                                   ending = std::unexpected(error);
+                                   context.loop->stop();
+                                 }};
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
@@ -110,7 +125,7 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
     Result<kit::Program> program = open();
     was_let_in |= program.has_value();
     const Instant began = loop.now();
-    Result<> ending = program ? serve_incarnation(context, port, name, std::move(*program), current)
+    Result<> ending = program ? serve_incarnation(context, port, part, std::move(*program), current)
                               : std::unexpected(std::move(program).error());
     const int code = ending ? 0 : ending.error().code;
     if (code == ENOSPC && !current.has_begun && ++full_starts < full_starts_max) {

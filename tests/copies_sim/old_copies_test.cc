@@ -399,6 +399,44 @@ TEST_F(ReplacedServer, MembersRememberItThroughAPowerCut) {
   expect_no_write_to_the_original();
 }
 
+/// Some nodes are cut off as the copy starts. Of the others, one then has a wiped or an old disk,
+/// and two stay away, as does the name service.
+class ForgottenFence : public ReplacedServer,
+                       public ::testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(ForgottenFence, OnlyOneOfTheTwoFoldersServes) {
+  const auto [is_wiped, nodes_cut_off] = GetParam();
+  const sim::Disk::Image old_disk = site.nodes[2].disk().image();
+  for (int node = 0; node < nodes_cut_off; ++node)
+    site.world.fabric.isolate(site.nodes[node].host());
+  site.start_twin(true);
+  site.world.clock.run_for(5s);
+  const std::size_t before = site.load.exposed.size();
+
+  for (const std::size_t node : {1, 2, 3, 4}) site.nodes[node].cut_power();
+  site.nodes[2].disk().restore(is_wiped ? sim::Disk::Image{} : old_disk);
+  heal_all_but_names(site);
+  restart({1, 2});
+  site.load.shards = 1;
+  site.world.clock.run_for(10s);
+
+  EXPECT_NE(site.twin_fate.is_admitted, site.load.exposed.size() > before);
+}
+
+INSTANTIATE_TEST_SUITE_P(WipedOrOld, ForgottenFence,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(1, 2)));
+
+TEST_F(ReplacedServer, ACopyWaitsForAQuorumOfEachShardAndSaysWhy) {
+  for (const std::size_t node : {0, 1}) site.nodes[node].cut_power();
+  site.start_twin(true);
+  site.world.clock.run_for(5s);
+  EXPECT_THAT(site.twin_fate.waits_for, HasSubstr("shard 0: 2 of the 3 replicas needed"));
+
+  site.start_node(1);
+
+  EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
+}
+
 TEST_F(ReplacedServer, MembersThatWereOnlyToldRememberItToo) {
   site.world.fabric.isolate(site.nodes[0].host());
   cut_from_names({1});

@@ -160,14 +160,22 @@ struct NamesProgram {
   names::Replica replica;
 };
 
+kit::Register register_from(sim::Machine& machine, bool original_may_run) {
+  return [&machine, original_may_run](names::Registration registration, auto events) {
+    registration.original_may_run = original_may_run;
+    return kit::register_with(machine.loop(), machine.network(), names_addresses)(
+        std::move(registration), std::move(events));
+  };
+}
+
 struct LedgerProgram {
-  LedgerProgram(sim::Machine& machine, const Path& folder, Fate& fate)
+  LedgerProgram(sim::Machine& machine, const Path& folder, Fate& fate,
+                bool original_may_run = false)
       : port(machine.network().listen({machine.host(), 1}).value()),
         server(kit::serve(machine.loop(), *port, servers::open_ledger(folder).value(),
                           {.name = ledger_name,
                            .audit = true,
-                           .register_server = kit::register_with(machine.loop(), machine.network(),
-                                                                 names_addresses),
+                           .register_server = register_from(machine, original_may_run),
                            .on_ready = [&fate] { fate.is_admitted = true; },
                            .on_waiting = [&fate](const auto& reason) { fate.waits_for = reason; },
                            .on_fatal = [&fate](const Error& error) { fate.failure = error; }})
@@ -275,13 +283,13 @@ void Site::stop_ledger() {
   ledger.kill();
 }
 
-void Site::start_twin() {
+void Site::start_twin(bool is_wary) {
   for (const sim::Machine& each : names) {
     world.fabric.cut(each.host(), ledger.host());
     world.fabric.cut(ledger.host(), each.host());
   }
   twin.disk().restore(ledger.disk().image());
-  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate);
+  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, is_wary);
 }
 
 void Site::propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members) {

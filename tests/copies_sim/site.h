@@ -48,7 +48,8 @@ class Site {
   void stop_ledger();
   /// Starts a copy of the ledger's disk on another machine. The original runs on, and is cut off
   /// from the name service, so that nothing tells it to stop.
-  void start_twin();
+  /// Unless it `is_wary`, it does not say that the original may run, so the fewest nodes admit it.
+  void start_twin(bool is_wary = false);
   /// Asks the node, which must own the shard, to give it these members.
   void propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members);
   /// Ends every fault, and starts the nodes and name replicas that are stopped.

@@ -104,6 +104,35 @@ def test_three_replicas_refuse_a_copy_and_with_fewer_a_server_waits_and_says_why
         eventually(lambda: "is an old copy" in books.log())
 
 
+def test_with_two_nodes_down_a_server_restarts_in_place_but_its_copy_waits(site):
+    folder = site.dir / "ledger-0"
+
+    def log():
+        return (folder / "log").read_text()
+
+    def await_admissions(count):
+        eventually(lambda: log().count("registered") == count, f"admission {count}")
+
+    def are_proven():
+        return all(line.endswith(" ok")
+                   for line in site.run("shard", "list", check=False).stdout.splitlines()[1:] or [""])
+
+    await_admissions(1)
+    eventually(are_proven, "every replica's proof")
+    site.kill("node-0", "node-1", "ledger-0")
+    site.run("up", "--only", "ledger-0", "--no-wait")
+    await_admissions(2)
+
+    site.kill("ledger-0")
+    shutil.copytree(folder.rename(site.work / "original"), folder)
+    site.run("up", "--only", "ledger-0", "--no-wait")
+    eventually(lambda: "last run has ended" in log() or log().count("registered") > 2)
+    assert log().count("registered") == 2
+
+    site.run("up", "--only", "node-0", "--no-wait")
+    await_admissions(3)
+
+
 def test_a_command_changes_nothing_while_no_shard_could_record_it(lone):
     lone.run("ledger", "open", "customer", 100)
     lone.run("ledger", "open", "carrier")

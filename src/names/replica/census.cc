@@ -59,7 +59,7 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
     const auto& [shard, answers] = *next;
     std::optional<Gap> gap;
     if (!answers.empty()) {
-      gap = judge(shard, answers);
+      gap = judge(shard, answers, terms.needs_quorums);
     } else if (!terms.all_heard && terms.unable.empty()) {
       gap = {.shard = shard, .lacks_answers = true, .reason = "none of its nodes has answered"};
     } else if (!has_any_replica_ && terms.unable.empty()) {
@@ -76,7 +76,7 @@ std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
   return gaps;
 }
 
-std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) {
+std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers, bool needs_quorum) {
   const auto status_of = [](const auto& entry) -> auto& { return entry.second.replica.status(); };
   const auto& best = *std::ranges::max_element(
       answers, {}, [&](const auto& entry) { return rank_of(status_of(entry)); });
@@ -102,8 +102,9 @@ std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) 
     const auto count = [&](auto test) {
       return static_cast<std::size_t>(std::ranges::count_if(members, test));
     };
+    const std::size_t quorum = store::quorum_of(members.size());
     // So many have a member in common with every quorum.
-    const std::size_t fewest = members.size() - store::quorum_of(members.size()) + 1;
+    const std::size_t fewest = members.size() - quorum + 1;
     // One that is unproven may be old.
     const std::size_t needed = fewest + 1;
     const bool all_answered = count([&](NodeId node) { return has_heard(node); }) == members.size();
@@ -113,7 +114,8 @@ std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) 
     are_enough_read &= count(is_read) >= std::min(needed, count(counts));
     // An only member is proven as soon as it knows that the shard has gained no others.
     const bool is_all_there_is = all_answered && (members.size() > 1 || count(counts) == 0);
-    if (count(counts) >= needed || count(is_proven) >= fewest || is_all_there_is) continue;
+    const bool knows_enough = count(counts) >= needed || count(is_proven) >= fewest;
+    if (is_all_there_is || (knows_enough && (!needs_quorum || count(counts) >= quorum))) continue;
     // It has answered, so it is asked again soon.
     if (all_answered) {
       gap.reason = "its only member has yet to prove that its disk is not old";
@@ -121,7 +123,8 @@ std::optional<Census::Gap> Census::judge(ShardId shard, const Answers& answers) 
     }
     gap.lacks_answers = true;
     gap.reason = fmt::format("{} of the {} replicas needed have answered with their data",
-                             count(counts), needed);
+                             count(counts), knows_enough ? quorum : needed);
+    if (knows_enough) gap.reason += ", and nothing shows that this server's last run has ended";
     return gap;
   }
   if (has_owner) return std::nullopt;

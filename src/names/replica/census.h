@@ -32,6 +32,9 @@ class Census {
     bool all_heard = false;
     /// Nodes of a release that keeps no positions. Their shards are not waited for.
     std::set<NodeId> unable;
+    /// An earlier incarnation may still run. Only the fences stop it, so like any record they must
+    /// be on a quorum of each shard to outlast a disk that is lost.
+    bool needs_quorums = false;
   };
 
   explicit Census(std::uint64_t shard_count);
@@ -52,7 +55,7 @@ class Census {
   };
   using Answers = std::map<NodeId, Answer>;
 
-  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers);
+  [[nodiscard]] std::optional<Gap> judge(ShardId shard, const Answers& answers, bool needs_quorum);
 
   void resize(std::uint64_t shard_count);
 

@@ -49,6 +49,7 @@ class Registry {
     /// The control store has been read since it announced itself.
     bool binding_is_fresh = false;
     bool has_served = false;
+    bool original_may_run = false;
     /// Why it was last told that it waits.
     std::string waits_for;
     /// Its next message after this is answered, to show that the replica lives.

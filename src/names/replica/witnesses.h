@@ -37,14 +37,16 @@ class Witnesses {
   /// Nodes have been added or moved.
   void set_nodes(const std::map<NodeId, io::Address>& nodes);
 
-  /// With `has_passed`, the nodes never go back to an earlier incarnation. The Hold must not
-  /// outlive this object.
-  Hold ask(const Entry& server, Events events, bool has_passed = false);
+  /// With `has_passed`, the nodes never go back to an earlier incarnation. With
+  /// `needs_quorums`, a quorum of each shard must have its fence. The Hold must not outlive this
+  /// object.
+  Hold ask(const Entry& server, Events events, bool has_passed = false, bool needs_quorums = false);
 
  private:
   struct Question {
     Inquiry::Server server;
     Events events;
+    bool needs_quorums = false;
     bool is_open = true;
     /// By the round's earlier censuses.
     Position highest;
@@ -53,6 +55,8 @@ class Witnesses {
 
   struct Round {
     Questions questions;
+    /// The same for all of its questions.
+    bool needs_quorums;
     Census census;
     Instant began;
     /// How long after `census_began` its answers count.
@@ -78,7 +82,8 @@ class Witnesses {
   };
 
   void begin_round_soon();
-  void begin_round();
+  void begin_rounds();
+  void begin_round(bool needs_quorums);
   void ask_all(Round& round);
   /// Asks afresh, as the answers so far are too old for a verdict.
   void recount(Round& round);
