@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration readings_life = 5s;
 constexpr Duration review_pause = 500ms;
+/// The fence of a volume that has lost its name. No incarnation gets that far.
+constexpr std::uint64_t given_up = std::uint64_t{1} << 62;
 
 void raise(names::Position& highest, const calls::Sighting* seen) {
   if (seen == nullptr) return;
@@ -32,6 +34,10 @@ store::wire::Fence make_fence(const std::string& name, const std::string& volume
   fence.set_incarnation(incarnation);
   fence.set_admitted(admitted);
   return fence;
+}
+
+bool is_former(const names::Entry& entry, const std::string& volume) {
+  return std::ranges::count(entry.former_volumes(), volume) > 0;
 }
 
 store::wire::Fence fence_for(const names::Inquiry::Server& server) {
@@ -87,6 +93,9 @@ void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
     store::wire::Fence& fence = *list.add_fences() = fence_for(server);
     // It is about to be refused, and must not stop the start that came first.
     if (store_.fences()->has_rival(fence)) fence.clear_admitted();
+    for (const std::string& volume : server.former_volumes()) {
+      *list.add_fences() = make_fence(server.name(), volume, given_up, given_up);
+    }
   }
   store_.fences()->raise(list);
   store_.fences()->when_kept(caller.lifetime.guard(
@@ -94,6 +103,8 @@ void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
 }
 
 void Witness::on_fence(const store::wire::Fence& fence) {
+  const names::Entry& entry = client_.channel_to(fence.name()).entry();
+  if (fence.admitted() == given_up && is_former(entry, fence.volume())) return;
   client_.expect(fence.name(), fence.volume(), fence.incarnation());
   Unsettled& known = unsettled_[{fence.name(), fence.volume()}];
   known = {std::max(known.incarnation, fence.incarnation()),
@@ -106,8 +117,9 @@ void Witness::review_fences() {
   for (const auto& [key, fence] : std::exchange(unsettled_, {})) {
     const auto& [name, volume] = key;
     const names::Entry& entry = client_.channel_to(name).entry();
-    if (std::ranges::count(entry.former_volumes(), volume) > 0) {
-      store_.fences()->lower(make_fence(name, volume, 0));
+    if (is_former(entry, volume)) {
+      // It is kept for the peers whose tables are behind.
+      *admissions.add_fences() = make_fence(name, volume, given_up, given_up);
       continue;
     }
     const std::uint64_t announced = entry.volume() == volume ? entry.position().incarnation() : 0;
@@ -185,7 +197,11 @@ void Witness::save(Caller& caller, const calls::SaveRequest& request) {
     calls::SaveReply message;
     message.set_number(request.number());
     message.set_is_saved(is_saved);
-    message.set_incarnation(client_.latest_incarnation(request.server(), request.seen().volume()));
+    const std::string& volume = request.seen().volume();
+    const bool is_given_up =
+        !volume.empty() && is_former(client_.channel_to(request.server()).entry(), volume);
+    message.set_incarnation(is_given_up ? given_up
+                                        : client_.latest_incarnation(request.server(), volume));
     caller.link->send(message.SerializeAsString());
   };
   const std::vector<process::ShardLog*> logs = owned_();

@@ -12,28 +12,29 @@ namespace {
 Path run_file(const site::Part& part) { return part.dir() / "last-run"; }
 
 /// One line. None unless this process holds the folder, as one that takes over a database may not.
-std::optional<std::string> describe_run(const site::Part& part, std::uint64_t incarnation) {
+std::optional<std::string> describe_run(const site::Part& part, VolumeId volume,
+                                        std::uint64_t incarnation) {
   const Result<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
   struct stat lock {};
   if (!boot || !site::published_address(part, ::getpid()) ||
       ::stat((part.dir() / "lock").c_str(), &lock) != 0) {
     return std::nullopt;
   }
-  return fmt::format("{} {} {} {}", incarnation, lock.st_dev, lock.st_ino, *boot);
+  return fmt::format("{} {} {} {} {}", volume.hex(), incarnation, lock.st_dev, lock.st_ino, *boot);
 }
 
 }  // namespace
 
-void note_run(const site::Part& part, std::uint64_t incarnation) {
-  const std::optional<std::string> run = describe_run(part, incarnation);
+void note_run(const site::Part& part, VolumeId volume, std::uint64_t incarnation) {
+  const std::optional<std::string> run = describe_run(part, volume, incarnation);
   if (!run) return;
   // In place, which takes no space on a full disk. If it fails, the next start needs more answers.
   const Result<Fd> file = open_file(run_file(part), O_WRONLY | O_CREAT);
   if (file) std::ignore = write_all(file->get(), *run);
 }
 
-bool has_run_ended(const site::Part& part, std::uint64_t incarnation) {
-  const std::optional<std::string> run = describe_run(part, incarnation);
+bool has_run_ended(const site::Part& part, VolumeId volume, std::uint64_t incarnation) {
+  const std::optional<std::string> run = describe_run(part, volume, incarnation);
   return run && read_file(run_file(part)).value_or("").starts_with(*run);
 }
 

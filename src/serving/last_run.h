@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/id.h"
 #include "site/site.h"
 
 // The file `last-run` in a server's folder names its last admitted incarnation, and the lock that
@@ -8,10 +9,10 @@
 namespace perdure::serving {
 
 /// This process has been admitted as that incarnation.
-void note_run(const site::Part& part, std::uint64_t incarnation);
+void note_run(const site::Part& part, VolumeId volume, std::uint64_t incarnation);
 
 /// Whether that incarnation has surely ended, since it held the very lock that this process holds.
 /// After a reboot nothing shows that: the whole disk may be a copy.
-bool has_run_ended(const site::Part& part, std::uint64_t incarnation);
+bool has_run_ended(const site::Part& part, VolumeId volume, std::uint64_t incarnation);
 
 }  // namespace perdure::serving

@@ -38,10 +38,11 @@ struct Current {
 /// Tells the name service whether the incarnation before this one may still run.
 kit::Register register_from(const site::Context& context, const site::Part& part) {
   return [&](names::Registration registration, names::Registrar::Events events) {
+    const VolumeId volume = registration.volume;
     const std::uint64_t incarnation = registration.incarnation;
-    registration.original_may_run = !has_run_ended(part, incarnation - 1);
-    events.on_accepted = [&part, incarnation, then = std::move(events.on_accepted)] {
-      note_run(part, incarnation);
+    registration.original_may_run = !has_run_ended(part, volume, incarnation - 1);
+    events.on_accepted = [&part, volume, incarnation, then = std::move(events.on_accepted)] {
+      note_run(part, volume, incarnation);
       then();
     };
     const kit::Register enrol = kit::register_with(*context.loop, *context.network,

@@ -437,6 +437,38 @@ TEST_F(ReplacedServer, ACopyWaitsForAQuorumOfEachShardAndSaysWhy) {
   EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
 }
 
+/// The name has been bound to a copy, or to an empty folder.
+class ReboundServer : public ReplacedServer, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(ReboundServer, AnOwnerThatWakesLaterIsToldToLeaveTheOldVolumeAlone) {
+  site.world.fabric.isolate(site.nodes[0].host());
+  site.start_rebound_twin(GetParam());
+  ASSERT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
+  site.world.clock.run_for(5s);
+  heal_all_but_names(site);
+  site.world.clock.run_for(100ms);
+
+  calls::Client& woken = *site.clients[0];
+  const calls::Sighting seen = woken.last_seen("ledger-0");
+  EXPECT_GT(woken.latest_incarnation("ledger-0", seen.volume()), seen.incarnation());
+}
+
+TEST_P(ReboundServer, AnOwnerThatWasNotAskedWritesOnlyToTheNewVolume) {
+  cut_from_names({0});
+  site.start_rebound_twin(GetParam());
+  ASSERT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
+  site.load.exposed.clear();
+  site.load.shards = 1;
+  site.world.clock.run_for(5s);
+
+  site.mend();
+
+  EXPECT_TRUE(site.await_exposed(5));
+  EXPECT_TRUE(std::ranges::includes(site.read_twin_accounts(), site.load.exposed));
+}
+
+INSTANTIATE_TEST_SUITE_P(CopyOrEmpty, ReboundServer, ::testing::Bool());
+
 TEST_F(ReplacedServer, MembersThatWereOnlyToldRememberItToo) {
   site.world.fabric.isolate(site.nodes[0].host());
   cut_from_names({1});

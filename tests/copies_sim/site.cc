@@ -6,6 +6,7 @@
 #include "calls/make_client.h"
 #include "calls/protocol.h"
 #include "kit/sqlite/open.h"
+#include "names/bindings.h"
 #include "names/replica/replica.h"
 #include "node/witness.h"
 #include "servers/ledger/ledger.h"
@@ -195,6 +196,17 @@ struct Proposer {
   std::unique_ptr<io::Link> link;
 };
 
+struct Rebinder {
+  Rebinder(sim::Machine& machine, testing::ControlData& data, const names::Entry& known,
+           VolumeId volume)
+      : control(machine.loop(), data) {
+    names::rebind(control, known, volume,
+                  [](const Result<>& done) { INVARIANT(done.has_value()); });
+  }
+
+  testing::MemoryStore control;
+};
+
 std::set<std::string> stop_and_read(sim::Machine& machine, const Path& folder) {
   machine.disk().freeze_after(0, nullptr);
   machine.kill();
@@ -283,11 +295,25 @@ void Site::stop_ledger() {
   ledger.kill();
 }
 
-void Site::start_twin(bool is_wary) {
+void Site::cut_ledger_from_names() {
   for (const sim::Machine& each : names) {
     world.fabric.cut(each.host(), ledger.host());
     world.fabric.cut(ledger.host(), each.host());
   }
+}
+
+void Site::start_rebound_twin(bool is_empty) {
+  cut_ledger_from_names();
+  if (!is_empty) twin.disk().restore(ledger.disk().image());
+  sim::Machine operators(world, "operator");
+  operators.start<Rebinder>(control_, caches_[0].front(),
+                            kit::sqlite::renew_volume(twin_folder_.path()).value());
+  world.clock.run_for(20ms);
+  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, true);
+}
+
+void Site::start_twin(bool is_wary) {
+  cut_ledger_from_names();
   twin.disk().restore(ledger.disk().image());
   twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, is_wary);
 }

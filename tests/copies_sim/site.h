@@ -50,6 +50,8 @@ class Site {
   /// from the name service, so that nothing tells it to stop.
   /// Unless it `is_wary`, it does not say that the original may run, so the fewest nodes admit it.
   void start_twin(bool is_wary = false);
+  /// The same, after an operator has bound the name to the copy, or to an empty folder.
+  void start_rebound_twin(bool is_empty);
   /// Asks the node, which must own the shard, to give it these members.
   void propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members);
   /// Ends every fault, and starts the nodes and name replicas that are stopped.
@@ -73,6 +75,7 @@ class Site {
 
  private:
   void create_shards();
+  void cut_ledger_from_names();
 
   bool asks_shards_;
   testing::ControlData control_;
