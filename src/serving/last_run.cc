@@ -15,7 +15,7 @@ Path run_file(const site::Part& part) { return part.dir() / "last-run"; }
 std::optional<std::string> describe_run(const site::Part& part, VolumeId volume,
                                         std::uint64_t incarnation) {
   const Result<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
-  struct stat lock {};
+  struct stat lock{};
   if (!boot || !site::published_address(part, ::getpid()) ||
       ::stat((part.dir() / "lock").c_str(), &lock) != 0) {
     return std::nullopt;
