@@ -114,8 +114,8 @@ def test_with_two_nodes_down_a_server_restarts_in_place_but_its_copy_waits(site)
         eventually(lambda: log().count("registered") == count, f"admission {count}")
 
     def are_proven():
-        return all(line.endswith(" ok")
-                   for line in site.run("shard", "list", check=False).stdout.splitlines()[1:] or [""])
+        shards = site.run("shard", "list", check=False).stdout.splitlines()[1:]
+        return shards and all(line.endswith(" ok") for line in shards)
 
     await_admissions(1)
     eventually(are_proven, "every replica's proof")
