@@ -21,7 +21,10 @@ second refuses data that has none. The plan in etcd makes coordinators agree on 
 
 **Cost.** One sync of the folder in a disk's life, or two. A backup from before the seal is refused where it used to be refilled. An empty
 node that meets the foreign disk first joins the wrong site, and must be emptied again, as `status` says: `tests/known_issues/empty-node-joins-another-site.sh`.
-No fix was tried. An ID kept beside site.toml is lost with a wiped machine, and to ask for two peers' word would shut out a node whose site has one sound disk left.
+
+**Failed attempts.** In a site of over two nodes, an empty store took an ID only from a coordinator or from two peers. The script then passed, but eleven tests of the store failed, six of them `GrownShard`'s.
+A shard's only member must hear from every node at its start, and an empty node that has heard only from it refused the session. So a grown site would wait for etcd, which is far likelier than this fault.
+Not tried: an ID kept beside site.toml, which is lost with a wiped machine, and dropping what a store has learnt but not proven, which may be the last copy.
 
 **Second reader.** Gave a four-node site one, two and three foreign node folders, and two foreign members of etcd. With its own
 folders back, it ran its processes each time, but three foreign nodes left their drain behind. Two holes showed. A foreign names
