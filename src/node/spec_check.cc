@@ -42,7 +42,16 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
       outside::stored_input(one) != outside::stored_input(other)) {
     return false;
   }
+  // Release 0.1.0 did not add these to a personal site's processes.
+  const auto is_added = [&](const outside::Mount& mount) {
+    return std::ranges::any_of(spawn.spec().mounts(), [&](const outside::Mount& added) {
+      return added.has_private_temporaries() && added.path() == mount.path() &&
+             added.server() == mount.server() && added.folder() == mount.folder();
+    });
+  };
   for (outside::Spec* spec : {&one, &other}) {
+    auto& mounts = *spec->mutable_mounts();
+    mounts.erase(std::ranges::remove_if(mounts, is_added).begin(), mounts.end());
     spec->clear_environment();
     spec->clear_umask();
     spec->clear_circumstances();

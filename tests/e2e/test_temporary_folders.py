@@ -33,6 +33,21 @@ def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix
     assert (prefix / "data").read_text() == "precious"
 
 
+def test_a_run_repeats_one_that_was_started_without_those_mounts(empty_site):
+    """As release 0.1.0 started a personal site's."""
+    site, file = empty_site, empty_site.dir / "site.toml"
+    site.run("run", "--", "true")
+    personal = file.read_text()
+    file.write_text(personal.replace("personal = true", "personal = false"))
+    run, program = ("run", "--detach", "--name", "p"), ("--", "sleep", 1000)
+    site.run(*run, "--mount", f"{site.work}=storage-0:{site.work}", "--workdir", site.work,
+             *program)
+    file.write_text(personal)
+
+    site.run(*run, *program)
+    assert "another program" in site.refusal(*run, "--mount", "/m=storage-0", *program)
+
+
 def test_a_write_by_another_thread_is_not_lost_in_a_move_to_the_host(empty_site, prefix):
     program = """
 import contextlib, os, sys, tempfile, threading
