@@ -93,6 +93,21 @@ def test_skip_same_does_not_skip_one_that_was_watched_when_its_script_changed(lo
     eventually(lambda: lone.run("logs", "p").stdout == "v1\nv2\nv3\n", "the third version")
 
 
+def test_a_name_that_means_another_file_in_the_working_folder_is_refused(empty_site):
+    site, elsewhere = empty_site, empty_site.work / "next"
+    shutil.copytree(BUILD / "python/perdure", site.work / "perdure")
+    (site.work / "pay.py").write_text(SCRIPT.format("v1"))
+    elsewhere.mkdir()
+    (elsewhere / "pay.py").write_text(SCRIPT.format("v2"))
+    site.run("run", "--detach", "--name", "p", "--env", "PYTHONPATH=.", *command("pay.py"))
+    site.wait_for_lines("p", 1)
+
+    assert "keeps its working folder" in site.refusal("upgrade", "p", "--watch", 0,
+                                                      *command("pay.py"), cwd=elsewhere)
+    assert upgraded(site, *command("pay.py")) == "v1\n"
+    assert upgraded(site, *command("next/pay.py")) == "v2\n"
+
+
 def test_a_script_in_tmp_is_uploaded_again(lone, script):
     with tempfile.NamedTemporaryFile(dir="/tmp", suffix=".py") as file:
         loose = Path(file.name)

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <set>
 
 #include "base/seconds.h"
@@ -102,6 +103,35 @@ Result<> add_new_bundles(Fleet& fleet, Program& program, RunSpecOptions options,
   return fail(added.error().code, "{}; {}", added.error().message, advice);
 }
 
+/// On a personal site `run` reads a relative name from here, but a process keeps its own folder.
+Result<> check_relative_names(Fleet& fleet, const std::vector<std::string>& command,
+                              const std::vector<std::string>& names) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  std::vector<Path> files;
+  for (const Path word : std::span(command).subspan(1)) {
+    if (word.is_relative() && fs::is_regular_file(word, ignored)) files.push_back(word);
+  }
+  if (files.empty()) return {};
+  std::vector<remote::Request> requests;
+  for (const std::string& name : names) requests.emplace_back(request_for(name)).mutable_inspect();
+  for (const auto& reply : fleet.ask_all(std::move(requests))) {
+    // Its own turn meets any failure again.
+    if (!reply || reply->process().state() >= remote::ProcessInfo::exited) continue;
+    const Path folder = reply->inspection().spec().working_folder();
+    for (const Path& file : files) {
+      if (!fs::exists(folder / file, ignored) || fs::equivalent(folder / file, file, ignored)) {
+        continue;
+      }
+      return fail(EINVAL,
+                  "{0} keeps its working folder, so it would get {1}/{2} and not the {2} here; "
+                  "give the whole path, or upgrade from that folder",
+                  reply->process().name(), folder.string(), file.string());
+    }
+  }
+  return {};
+}
+
 Result<int> upgrade(const Options& options) {
   if (options.selection.patterns.empty() || options.spec.command.empty() != options.cancel) {
     return fail(EINVAL,
@@ -120,6 +150,7 @@ Result<int> upgrade(const Options& options) {
   });
   const auto describe = [](remote::Request& one) { one.set_command(remote::Request::DESCRIBE); };
   if (const int status = ask_each(fleet, plain, describe); status != 0) return status;
+  if (fleet.site().personal) TRY(check_relative_names(fleet, options.spec.command, names));
   if (!options.keep_bundles) TRY(add_new_bundles(fleet, program, options.spec, names));
 
   Rollout::Pace pace{.batch = options.batch, .watch = from_seconds(options.watch_s)};

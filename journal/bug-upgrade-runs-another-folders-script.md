@@ -1,0 +1,17 @@
+# An upgrade from another folder ran the old folder's script
+
+**How it showed.** On a personal site, `upgrade -- python3 a.py` in a new release's folder gave 0, and the process ran the old folder's `a.py`.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A process keeps its working folder, though `run` takes the current one.
+
+**Fix.** There, the command refuses an argument that names a file in the current folder and another in the process's.
+
+**Test.** `test_a_name_that_means_another_file_in_the_working_folder_is_refused`, which failed before.
+
+**Cost.** One more request for each process, if an argument names a file here. It does not see a name inside a word, as in `sh -c` or `python3 -m`.
+
+**Failed attempts.** None. To move the process to the new folder would move its data files too.
+
+**Second reader.** None yet.
