@@ -20,6 +20,9 @@ that fails now fails the watch (`test_a_program_fails_its_watch_though_a_helper_
 
 A tester of the operator's tools had a failing program pass, because its node froze for the whole watch, or took that long to store a host file of 400 MB for it.
 Each review of a watch now gives back any gap over 0.5 s since the last, and the time since then if the program waits for the host's files, up to a minute of that in all.
-`test_a_freeze_of_the_node_does_not_count_for_the_watch` failed before. The large file has no test here: the tester's case failed before, and passes now.
+`test_a_freeze_does_not_count_for_the_watch` failed before. The large file has no test here: the tester's case failed before, and passes now.
 With the default watch, upgrading an idle Python worker took 2.5 s instead of 2.2 s, and one that looks up host files without a break 6 s (one run each, on a busy machine).
-Time in which the program is ready to run, and the host gives it no core, still counts.
+
+A busy host did the same: ten workers on one core beside three spinners were all "upgraded" to a Python that fails at an import. Until a program first passes an upgrade point,
+time in which it is not blocked now counts only as far as it was given CPU time, within that same minute. All ten were then undone. After the first point a wait for a core still counts,
+or else a worker that is busy with calls, and uses little CPU time itself, would be watched for a minute.

@@ -14,7 +14,7 @@ using process::Upgrade;
 constexpr Duration extension_min = 500ms;
 /// A watched process is reviewed at each tick, so a longer gap is a stall of the node.
 constexpr Duration review_gap_max = 500ms;
-/// A program that reads the host's files without a break must pass too.
+/// A program that waits for the host without a break must pass too.
 constexpr Duration loading_max = 1min;
 
 constexpr std::string_view early_end = "its first process had ended with status ";
@@ -78,7 +78,15 @@ Instant Upgrades::follow_watch(const Process& process) {
   if (watch.looked_at < end()) {
     const Duration awake = std::min(now - watch.looked_at, review_gap_max);
     watch.stalled += now - watch.looked_at - awake;
-    if (process.live()->awaits_host()) watch.loading = std::min(watch.loading + awake, loading_max);
+    const process::Life& life = *process.live();
+    Duration waited = life.awaits_host() ? awake : 0ns;
+    // A start counts only for the CPU time that it is given, which a busy host stretches.
+    if (!life.upgrade_point().has_arrived()) {
+      const Duration cpu_time = life.kernel() ? life.kernel()->host_cpu_time() : watch.cpu_time;
+      const Duration used = std::max(cpu_time - std::exchange(watch.cpu_time, cpu_time), 0ns);
+      if (life.may_be_loading()) waited = awake - used;
+    }
+    watch.loading = std::clamp<Duration>(watch.loading + waited, 0ns, loading_max);
   }
   watch.looked_at = now;
   return end();

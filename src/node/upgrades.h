@@ -32,9 +32,11 @@ class Upgrades {
   struct Watch {
     Instant life_began;
     Instant looked_at;
-    /// For which the node stood still, and for which the program waited for the host's files.
+    /// For which the node stood still, and for which the program waited for the host.
     Duration stalled{};
     Duration loading{};
+    /// The program's, as last read.
+    Duration cpu_time{};
     /// Its later end, if a server has held it up.
     Instant extended_to{};
   };

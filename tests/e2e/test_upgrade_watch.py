@@ -327,18 +327,21 @@ def test_a_program_does_not_pass_its_watch_while_it_waits_for_a_server(lone):
         assert command.wait(PATIENCE_S) == 1 or not has_called_in_time
 
 
-def test_a_freeze_of_the_node_does_not_count_for_the_watch(lone):
+@pytest.mark.parametrize("frozen", ["node", "program"])
+def test_a_freeze_does_not_count_for_the_watch(lone, frozen):
+    """A frozen program stands for one that a busy host gives no core."""
     start(lone, IDLE)
-    node, watch_s, asked_at = lone.parts()["node-0"]["pid"], 3, time.monotonic()
-    failing = "while not os.path.exists('/d/go'): time.sleep(0.01)\ntime.sleep(0.3)\nsys.exit(3)"
+    watch_s, asked_at = 3, time.monotonic()
+    failing = "while not os.path.exists('/d/go'): sum(range(10**6))\ntime.sleep(0.3)\nsys.exit(3)"
     with upgrading(lone, "v2", failing, watch_s) as command:
         printed(lone, "v2")
-        os.kill(node, signal.SIGSTOP)
+        pid = (lone.parts()["node-0"] if frozen == "node" else lone.wait_for("p", bool))["pid"]
+        os.kill(pid, signal.SIGSTOP)
         try:
             time.sleep(watch_s)
             raise_flag(lone, "go")
         finally:
-            os.kill(node, signal.SIGCONT)
+            os.kill(pid, signal.SIGCONT)
         status = command.wait(PATIENCE_S)
     # On a stalled machine it may have run for the whole watch, of which a freeze can take 0.5 s.
     assert status == 1 or time.monotonic() - asked_at >= 2 * watch_s - 0.5

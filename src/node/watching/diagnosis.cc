@@ -79,15 +79,17 @@ struct Suspect {
 };
 
 /// Nothing if the wait is the program's own choice.
-std::optional<Suspect> judge(const process::Dispatcher& dispatcher, const Call& call,
-                             bool is_behind_waiter, Duration age,
-                             const process::Facilities& facilities) {
+std::optional<Suspect> judge(const Life& life, const Call& call, bool is_behind_waiter,
+                             Duration age, const process::Facilities& facilities) {
   if (call.target == SavedCall::HOST) return Suspect{Stuck::call, &call, age};
+  if (call.target == SavedCall::NETWORK && call.has_effect() && life.upgrade_point().is_held()) {
+    return Suspect{Stuck::call, &call, age};
+  }
   if (call.target == SavedCall::SYNC || call.target == SavedCall::YIELD) {
     return Suspect{Stuck::quorum, &call, age};
   }
   if (call.target != SavedCall::SERVER || is_behind_waiter) return std::nullopt;
-  if (!dispatcher.waits_for_server(call)) return Suspect{Stuck::quorum, &call, age};
+  if (!life.dispatcher().waits_for_server(call)) return Suspect{Stuck::quorum, &call, age};
   const calls::Client::ServerState server = facilities.client.state_of(call.server->name);
   if (!server.trouble.empty()) {
     const Duration away = facilities.loop.now() - server.lost_at;
@@ -99,18 +101,18 @@ std::optional<Suspect> judge(const process::Dispatcher& dispatcher, const Call& 
 }
 
 /// Of the causes, a server comes first, as the others may only follow from it. Then the oldest.
-std::optional<Suspect> find_suspect(const process::Dispatcher& dispatcher,
-                                    const process::Facilities& facilities, Duration after) {
+std::optional<Suspect> find_suspect(const Life& life, const process::Facilities& facilities,
+                                    Duration after) {
   std::optional<Suspect> worst;
   std::set<HandleId> with_waiter;
   const Instant now = facilities.loop.now();
-  for (const Call& call : dispatcher.table().unanswered()) {
+  for (const Call& call : life.dispatcher().table().unanswered()) {
     if (call.gathered || call.stage == Call::Stage::answered) continue;
     const bool is_behind_waiter = with_waiter.contains(call.handle);
     if (call.may_wait()) with_waiter.insert(call.handle);
     const Duration age = now - waiting_since(call, now);
     if (age < after) continue;
-    const auto suspect = judge(dispatcher, call, is_behind_waiter, age, facilities);
+    const auto suspect = judge(life, call, is_behind_waiter, age, facilities);
     if (suspect && suspect->lasted >= after && (!worst || suspect->cause < worst->cause)) {
       worst = suspect;
     }
@@ -235,7 +237,7 @@ Stuck make_stuck(Stuck::Cause cause, std::string_view why, std::optional<Duratio
 
 std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facilities,
                               ShardId shard, Duration after) {
-  const std::optional<Suspect> suspect = find_suspect(life.dispatcher(), facilities, after);
+  const std::optional<Suspect> suspect = find_suspect(life, facilities, after);
   if (!suspect) {
     const Duration still = facilities.loop.now() - life.stirred_at();
     return still >= after && life.kernel() != nullptr ? find_deadlock(life, still) : std::nullopt;
@@ -243,6 +245,12 @@ std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facil
   const auto& [cause, call, lasted] = *suspect;
   if (call->target == SavedCall::HOST) {
     return make_stuck(cause, "waits for a file of the node's own machine", lasted);
+  }
+  if (call->target == SavedCall::NETWORK) {
+    return make_stuck(cause,
+                      "is held at its upgrade point until a peer has taken what it has sent; "
+                      "`perdure upgrade --cancel` lets it go on",
+                      lasted);
   }
   if (cause == Stuck::quorum) {
     return make_stuck(

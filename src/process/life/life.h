@@ -97,6 +97,7 @@ class Life {
   /// The program gets no further than its next checkpoint.
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }
+  [[nodiscard]] const UpgradePoint& upgrade_point() const { return point_; }
   /// The program is ready to go on, but has used its share of the disks.
   [[nodiscard]] bool waits_for_room() const { return disk_wait_ == DiskWait::room; }
   /// Drops what the history's Retention no longer keeps, and takes up its limit.

@@ -24,8 +24,10 @@ class UpgradePoint {
   /// The program has come to a point.
   void on_arrival() {
     stands_at_point_ = !has_untaken_signal_;
-    is_idle_since_point_ = true;
+    is_idle_since_point_ = has_arrived_ = true;
   }
+  /// At any point, in this life.
+  [[nodiscard]] bool has_arrived() const { return has_arrived_; }
   void on_proceed() { stands_at_point_ = false; }
   /// Before a call with an effect is recorded.
   void on_call(const Call& call) {
@@ -78,6 +80,7 @@ class UpgradePoint {
   void end_trial();
 
   bool is_held_ = false;
+  bool has_arrived_ = false;
   bool has_untaken_signal_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
