@@ -18,3 +18,6 @@ counts as having dropped bytes: there is a report, and status 74.
 
 **Second reader.** A tester ran the finder's script again, which now ends with 74. Clients that repeat failed uploads, with `urllib`, `http.client`, `asyncio` and `curl`,
 went through five crashes and five pauses, and each ended with 0.
+
+**Later reader.** An upgrade forgot such a loss, and the new program ended with 0. A checkpoint now notes it, and each successor inherits the note (`test_dropped_bytes_are_not_forgotten_at_an_upgrade`, which failed before).
+At first that missed a close whose answer came while the program was held at its point, which the tester's case showed. To bar the upgrade instead would have barred every later one.

@@ -33,6 +33,9 @@ class HostedKernel : public Kernel {
   [[nodiscard]] bool has_untold_failure() const override {
     return system_.vfs().has_untold_failure();
   }
+  [[nodiscard]] bool has_dropped_bytes() const override {
+    return system_.lines().has_dropped_bytes();
+  }
   [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;

@@ -122,6 +122,8 @@ class Kernel {
   [[nodiscard]] virtual bool holds_host_locks() const { return false; }
   /// A write on a mount has failed, and the program has not been told.
   [[nodiscard]] virtual bool has_untold_failure() const = 0;
+  /// A socket that it had closed was reset with bytes unsent.
+  [[nodiscard]] virtual bool has_dropped_bytes() const { return false; }
   /// The program has yet to take a signal that `signal` gave it.
   [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.

@@ -3,16 +3,17 @@
 import socket
 
 import pytest
-from conftest import PATIENCE_S
+from conftest import BUILD, PATIENCE_S, eventually
 from crashes import await_life, crash
 
 AWAIT_RESUME = "os.read(resumed, 64)\n"
 
 
-def start(site, port, program):
+def start(site, port, program, *options):
     head = ("import os, socket, struct, time\n"
             f"peer, resumed = ('127.0.0.1', {port}), os.open('/perdure/resumed', os.O_RDONLY)\n")
-    site.run("run", "--detach", "--name", "job", "--", "/usr/bin/python3", "-Suc", head + program)
+    site.run("run", "--detach", "--name", "job", *options, "--", "/usr/bin/python3", "-Suc",
+             head + program)
 
 
 def interrupt(site, how):
@@ -123,6 +124,40 @@ def test_bytes_that_a_resume_has_dropped_fail_a_program_that_was_not_told(lone, 
     interrupt(lone, "pause")
 
     assert lone.run("wait", "job", check=False).returncode == status
+
+
+LIBRARY = ("--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}")
+AT_POINTS = "import perdure, time\nwhile True: perdure.upgrade_point(); print(); time.sleep(0.05)"
+
+
+def test_dropped_bytes_are_not_forgotten_at_an_upgrade(lone, listener):
+    start(lone, listener.getsockname()[1],
+          f"{UPLOADER}line.close()\n{AT_POINTS}", *LIBRARY)
+    lone.wait_for_lines("job", 1)
+    interrupt(lone, "pause")
+    eventually(lambda: "a resume reset" in lone.run("logs", "job").stderr, "the report")
+
+    lone.run("upgrade", "job", "--watch", 0, "--", "/usr/bin/python3", "-c", AT_POINTS)
+    lone.run("upgrade", "job", "--watch", 0, "--", "sh", "-c", "trap exit USR1; echo last; "
+             "while :; do sleep 0.05; done")
+    eventually(lambda: "last" in lone.run("logs", "job").stdout, "the last program")
+    lone.run("kill", "--signal", "USR1", "job")
+
+    assert lone.run("wait", "job", check=False).returncode == 74
+
+
+def test_a_program_that_a_peer_holds_at_its_upgrade_point_is_stuck(lone, listener):
+    def stuck():
+        return lone.run("ps", "--stuck", "--after", 0.1).stdout
+
+    start(lone, listener.getsockname()[1], UPLOADER.replace(AWAIT_RESUME, AT_POINTS), *LIBRARY)
+    lone.wait_for_lines("job", 2)
+    assert "upgrade point" not in stuck()
+
+    with lone.start("upgrade", "job", "--", "true"):
+        eventually(lambda: "upgrade point" in stuck(), "the diagnosis")
+        lone.run("upgrade", "job", "--cancel")
+    lone.wait_for_lines("job", lone.run("logs", "job").stdout.count("\n") + 1)
 
 
 def test_an_idle_stream_may_be_closed_after_a_resume(lone, listener):

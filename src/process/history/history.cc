@@ -175,6 +175,7 @@ Base History::successor() const {
     base.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
   }
   *base.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
+  base.mutable_checkpoint()->set_has_dropped_bytes(checkpoint().has_dropped_bytes());
   *base.mutable_upgrade() = upgrade();
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
   base.mutable_upgrade()->clear_spec();

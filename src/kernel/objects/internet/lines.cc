@@ -1,5 +1,7 @@
 #include "kernel/objects/internet/lines.h"
 
+#include <algorithm>
+
 #include "files/tree/services.h"
 #include "kernel/objects/internet/line.h"
 #include "outside/network.h"
@@ -22,18 +24,26 @@ bool Lines::advance(Closing& closing) {
     closing.call = *call;
     outside_.forget(closing.opening);
   }
-  const outside::Answer* answer = outside_.answer(closing.call);
-  if (answer == nullptr) return false;
-  const int error = answer->outcome.error();
-  const bool was_cut =
-      error != 0 && closing.sending_in && *closing.sending_in != outside_.resumes().count;
-  if ((error == ETIMEDOUT || was_cut) && !std::exchange(has_dropped_bytes_, true)) {
-    outside_.report(
-        was_cut ? "a resume reset a closed socket, which may have had bytes unsent"
-                : "a peer stopped reading from a closed socket, and was reset with bytes unsent");
-  }
+  if (outside_.answer(closing.call) == nullptr) return false;
+  const char* loss = loss_of(closing);
+  if (loss != nullptr && !std::exchange(has_dropped_bytes_, true)) outside_.report(loss);
   outside_.forget(closing.call);
   return true;
+}
+
+const char* Lines::loss_of(const Closing& closing) const {
+  const outside::Answer* answer = outside_.answer(closing.call);
+  if (answer == nullptr || answer->outcome.error() == 0) return nullptr;
+  if (closing.sending_in && *closing.sending_in != outside_.resumes().count) {
+    return "a resume reset a closed socket, which may have had bytes unsent";
+  }
+  if (answer->outcome.error() != ETIMEDOUT) return nullptr;
+  return "a peer stopped reading from a closed socket, and was reset with bytes unsent";
+}
+
+bool Lines::has_dropped_bytes() const {
+  return has_dropped_bytes_ ||
+         std::ranges::any_of(closing_, [&](const Closing& one) { return loss_of(one) != nullptr; });
 }
 
 Result<> Lines::check_drained() const {

@@ -35,6 +35,8 @@ class Lines {
   /// For an image that ends. It blocks until the host has taken all that was sent, and fails if a
   /// peer was ever given up on, or cut off by a resume after the close.
   [[nodiscard]] Result<> check_drained() const;
+  /// It does not block, and need not follow a `tidy`.
+  [[nodiscard]] bool has_dropped_bytes() const;
 
   [[nodiscard]] SavedLines save() const;
   void restore(const SavedLines& saved);
@@ -50,6 +52,8 @@ class Lines {
 
   /// True once it is over.
   bool advance(Closing& closing);
+  /// Null unless its close has been answered, and has dropped bytes.
+  [[nodiscard]] const char* loss_of(const Closing& closing) const;
 
   outside::Outside& outside_;
   std::map<CallId, Line*> open_;
