@@ -26,6 +26,5 @@ admitted the ledger as before. A minute of moves and stale copies amid faults lo
 
 **Further reader.** Thirty rounds of killing a sole ledger, and again around its next start, beside killed or frozen nodes and names, never fenced it or lost a payment; two halves were not tried.
 
-**Still open.** `tests/known_issues/halves-refuse-a-restarted-folder.sh` stops both folders, mends the network, and starts one. A replica of the other half knows the other's start, so this one takes itself for an old copy: 3 of 3.
-With both replicas up, the first folder was refused in 2 of 5 runs. In the one of those that went on to start the second, that was refused too, which leaves only a rebind. No fix was tried:
-a replica cannot tell a start that confirmed nothing from one that did, and to ignore its word would let real old copies pass.
+**Two halves.** After two halves of a site had each admitted a folder, the one that was restarted could be refused, and at times both. A copy now [waits for a quorum of each shard](bug-fence-lost-with-a-disk.md),
+so at most one half admits a folder. In three runs of three on a real site the copy waited, and the first folder served again after the halves had met.
