@@ -21,3 +21,5 @@ went through five crashes and five pauses, and each ended with 0.
 
 **Later reader.** An upgrade forgot such a loss, and the new program ended with 0. A checkpoint now notes it, and each successor inherits the note (`test_dropped_bytes_are_not_forgotten_at_an_upgrade`, which failed before).
 At first that missed a close whose answer came while the program was held at its point, which the tester's case showed. To bar the upgrade instead would have barred every later one.
+
+**Second reader.** The note passed through two upgrades and a crash to status 74, and `run --replace` cleared it. A successor that ends with 0 within its watch gets 74 too, so that upgrade is undone.

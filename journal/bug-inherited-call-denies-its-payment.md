@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** In Python a child got `ECHILD` with `effect_unknown` for an inherited transfer and take, and closing them took nothing from the parent. An unknown account still gave `ENOENT`.

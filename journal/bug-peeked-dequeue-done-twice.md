@@ -16,4 +16,6 @@ the message is set aside where it used to return. A queue server of release 0.1.
 
 **Failed attempts.** None was built. To count the peek and a change as a claim would lose the message in that same moment of Python's.
 
-**Second reader.** None yet.
+**Second reader.** Six workers dequeued 350 messages each through 25 crashes, and again through 27: with threads, children that exit, `exec` or are killed, peeks, give-backs and `--parallel`.
+None was parked, and nothing was paid twice. Three workers left one message unpaid. Where that was looked at it was the last, which that test's worker holds while it waits for another.
+A peek followed by a rename, a write after a close, a child's later write or a segfault set the message aside. After only output, `/tmp` and a lease it returned.

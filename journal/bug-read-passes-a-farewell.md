@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Read the gate's holds, and ran the finder's case again, which passed. No route stayed held in several hundred upgrades beside a stalled or killed queue server, on one node. Several nodes were not tried.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A process that release 0.1.0 itself had begun was joined by the same command. Another argument or another mount was still refused.

@@ -22,3 +22,6 @@ changed.
 **Later reader.** A process that was still watched got no mark, so after another edit the advised `--skip-same` gave 0 and left the previous script running. It is now marked too, and
 a command that has waited out an earlier one's watch asks again (`test_skip_same_does_not_skip_one_that_was_watched_when_its_script_changed`, which failed before).
 That costs a needless restart if an interrupted command is first repeated without `--skip-same`.
+
+**Second reader.** In 46 rounds of edits, interrupted and overlapping commands and pauses, followed by one or two `--skip-same`, every process ran the newest script within 4 s.
+Of overlapping commands, one sometimes failed with "another command has replaced it".

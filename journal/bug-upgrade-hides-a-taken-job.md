@@ -27,3 +27,6 @@ The question about waiting takes has had no second reader. Not tried: a broken c
 **Later reader.** Jobs kept their order through a kill, pause, cancel, drain, freeze or crash during the wait, and through 155 upgrades amid 54 faults (SQLite and Redis), but a signal sent during the wait reached the new program before it had a handler, and ended the worker.
 A signal now ends the wait and begins the old program's life again, which counts as a resume. It takes the signal, and stops at its next point.
 `test_the_old_program_takes_a_signal_that_comes_while_its_queue_is_asked` passes in seconds, and had not ended after 100 s without that.
+
+**Second reader.** With the queue's server stalled, the old program took one signal or five, also with `--parallel`, with 100 MB of memory, and beside a cancel or a checkpoint. The upgrade then went on, unless it was cancelled.
+In about 100 upgrades amid signals, stalls and crashes, no job was lost or paid twice. A drain was not tried.

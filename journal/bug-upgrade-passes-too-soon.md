@@ -26,3 +26,6 @@ With the default watch, upgrading an idle Python worker took 2.5 s instead of 2.
 A busy host did the same: ten workers on one core beside three spinners were all "upgraded" to a Python that fails at an import. Until a program first passes an upgrade point,
 time in which it is not blocked now counts only as far as it was given CPU time, within that same minute. All ten were then undone. After the first point a wait for a core still counts,
 or else a worker that is busy with calls, and uses little CPU time itself, would be watched for a minute.
+
+**Second reader.** Every watch ended, and a failing program was undone. On a busy machine the default watch took 2.3 to 3.2 s for sleeping, spinning and idle programs.
+For those with no upgrade point it took 4.4 s with a loop of shell commands, 4.8 s of calls, 9.1 s of `getppid` and 12.5 s of journal appends, where each had taken about 2.2 s (one run each).

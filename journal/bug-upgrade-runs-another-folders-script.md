@@ -14,4 +14,4 @@
 
 **Failed attempts.** None. To move the process to the new folder would move its data files too.
 
-**Second reader.** None yet.
+**Second reader.** Upgrades from the process's folder, through a link to it, and by a whole path were accepted. One from another folder was refused, also if only a data file's name was relative.
