@@ -28,7 +28,7 @@ its two times differ, which a new entry undoes, and its parent was modified no e
 
 **Folders that the holder has been through.** Times could tell neither a swap that a new entry followed, nor a `chmod` or an empty `cp -an` from a rename. Under a lock the image now records each folder's inode number and each link's target,
 by its name and its parent's identity, so another host's folders are simply unknown. `test_a_folder_that_the_holder_has_been_through_is_not_judged_by_its_times` failed without that.
-It costs a holder five numbers in the log for each folder of a path, and others none. A holder with a gap is also refused a folder that was made before the gap and swapped in after it, unless it had passed that name in between. It has had no second reader.
+It costs a holder five numbers in the log for each folder of a path, and others none. A holder with a gap is also refused a folder that was made before the gap and swapped in after it, unless it had passed that name in between.
 
 **Still open.** A folder that the holder first enters after the gap is still judged by its times, with both errors (`tests/known_issues/swap-passes-a-host-lock.sh`, which now does that).
 Taking each such folder for swapped if it and its parent were busy in the gap was not built: after a long pause that would refuse most of a home folder.
@@ -41,3 +41,6 @@ An idle holder was refused a file that had changed 3 or 5 s before a crash, in t
 
 **Later reader.** After a crash, nine ways to read, run or enter a swapped link or folder were all refused, but so were unchanged files below a folder that had got only a `chmod` or an empty `cp -an`, once its parent was modified.
 The record of folders above has ended that wherever the holder had been before.
+
+**Second reader.** With the record of folders, a tester's holder was refused a swapped folder that had got a new entry, and a link with a new target, after a crash and after a pause.
+It could read past a folder that had got a `chmod` and a link that was remade with the same target. Python, gcc and git ran under the lock.

@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester's idle holder read a file that was written 3 s before a crash or a pause, and was refused one that was written during it. Each ran once.

@@ -18,4 +18,5 @@ A number is still taken for spoiled if another program both removes the closed f
 
 **Failed attempts.** None was built. A time of birth in the server's answers would cover that too, but a redo after a power cut gives the same file a new one, and its loss would be forgotten.
 
-**Second reader.** None yet.
+**Second reader.** A tester spoiled files on a full disk. One that was opened again with `O_CREAT` could still not be renamed, and a removed one failed its `fsync` and `close`.
+Once its writer has closed a removed file, another descriptor of it no longer fails.

@@ -15,4 +15,4 @@ Release 0.1.0 has only the wrong mode.
 
 **Failed attempts.** The first version missed paths that start from the open folder, which showed the stand-in's own number.
 
-**Second reader.** None yet.
+**Second reader.** A tester removed and remade open folders through power cuts, kills and copies of the root. No number was shared, and mode 0750 stayed. The set-group-ID bit is not kept.

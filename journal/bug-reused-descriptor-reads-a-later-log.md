@@ -17,4 +17,5 @@ A checkpoint between a connection's own two opens is not noticed.
 
 **Failed attempts.** Excusing only a gap that had left the database unchanged ended the false error, but not the wrong count.
 
-**Second reader.** None yet.
+**Second reader.** At `84415bd` a tester's second connection missed a committed row, with no fault, if the host checkpointed between its `connect` and its first query.
+So did a reused descriptor whose connection had been closed unused. Release 0.1.0 misses the row in the first case too.

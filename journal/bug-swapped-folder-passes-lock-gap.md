@@ -24,8 +24,11 @@ Links are now judged in a copy too. `HoldersWay.AndSoItIsInACopyOfTheServer` fai
 
 **A copy after a crash.** A copy keeps no identity and no time of change, and a crash left no notes of the files' bytes. The server now commits a digest of each file that a holder opens, or closes after writing.
 The start of a copy compares those. `HoldersWay.ThroughASwappedFolderIsAnotherInACopyToo` failed without that, and `IsTheSameInACopyAfterItsOwnChanges` guards against refusing too much.
-It costs two reads of 4 KiB and a row for each such call; not measured. After both a crash and a move, a holder is also refused a file that another program changed earlier, until it reads that again. It has had no second reader.
+It costs two reads of 4 KiB and a row for each such call; not measured. After both a crash and a move, a holder is also refused a file that another program changed earlier, until it reads that again.
 
 **Still open.** In such a copy, a file of the swapped folder that the holder had never opened (`tests/known_issues/move-hides-a-swapped-folder.sh`, which now overwrites one).
 Nothing tells it from the right file. Refusing every unread file would fail each innocent holder after a move, and refusing the neighbours of a changed one would fail them after any host's write; neither was built.
 A mark on each folder, in an extended attribute, was not built either: `cp -a current next` would copy it.
+
+**Second reader.** A tester ran five holders through 66 crashes with a copy of the root. No bytes were wrong. Three calls failed with `EIO` or `ESTALE`, and at least two did without the digests.
+At `84415bd` the digest's read set a file's time of access whenever a holder opened it for writing.

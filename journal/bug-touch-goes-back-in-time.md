@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester touched files, folders and links, also through power cuts. In 600 rounds no time was out of order.
+In 44 a second `touch` left the time as it was, which the host's Linux, with fine-grained times, never did.

@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A tester wrote bursts of up to 5 MiB and an index through eight crashes. A reader found all of 3,964 entries' records. Processes of release 0.1.0 that alternate between two files carried on after a crash and after a stop.
+40,000 alternating writes took 2.8 and 3.4 s, against 2.7 and 2.5 s before, on a busy machine.
