@@ -203,7 +203,9 @@ def test_events_tell_each_thing_once_and_outlast_the_site(site):
     told = events(site)
     site.run("up")
     assert events(site)[:len(told)] == told
-    assert kinds("node-0") == ["node-started", "node-stopping", "node-started"]
+    # Whether the disk is low depends on the host.
+    lives = [kind for kind in kinds("node-0") if kind != "disk-low"]
+    assert lives == ["node-started", "node-stopping", "node-started"]
     assert events(site, "--since", "1h", "odd") and not events(site, "--since", "0s", "odd")
     assert [event["kind"] for event in site.json("events", "-n", 1, "odd")["events"]] == ["removed"]
 
