@@ -20,6 +20,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 12 | `4fa631b` | 841486 | 600, all | 103 to 252 | 814,004 | 101 | 1,645 | 321 | 69, 1, 0 | 1 |
 | 13 | `a7386f0` | 353604 | 600, all | not recorded | 941,932 | 122 | 1,928 | 350 | 70, 0, 0 | 0 |
 | 14 | `7616c3a` | 103393 | 600, all | 45 at the start, then 175 to 267 | 880,145 | 108 | 1,854 | 296 | 70, 0, 0 | not noted |
+| 15 | `9c84475` | 621535 | 600, all | 82 to 148 | 1,014,818 | 124 | 1,896 | 379 | 70, 0, 0 | 0 |
 
 ## What broke
 
