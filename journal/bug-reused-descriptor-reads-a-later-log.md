@@ -13,9 +13,10 @@ The log was judged by its own time of change, but what matters is whether the da
 **Test.** `test_sqlites_lock_bars_its_log_only_if_the_database_has_changed` and `test_a_descriptor_that_sqlite_uses_again_gets_no_log_of_a_later_database`, which failed without the fix. The finder's script passes.
 
 **Cost.** A `stat` for such an `open`. After any checkpoint, a program that reuses descriptors cannot connect until it has closed all its connections to that database, even where the old copy and the log would still fit.
-A checkpoint between a connection's own two opens is not noticed.
+A checkpoint between a connection's own two opens was not noticed.
 
 **Failed attempts.** Excusing only a gap that had left the database unchanged ended the false error, but not the wrong count.
 
 **Second reader.** At `84415bd` a tester's second connection missed a committed row, with no fault, if the host checkpointed between its `connect` and its first query.
 So did a reused descriptor whose connection had been closed unused. Release 0.1.0 misses the row in the first case too.
+That has [a file of its own](bug-unused-connection-hides-a-checkpoint.md), whose fix replaces this one.

@@ -182,11 +182,15 @@ Result<> Vfs::sync(Memo& memo, const File& file) {
 
 void Vfs::set_author(Author author) {
   parts_->writes.set_author(is_old_emulation() ? Author{} : author);
+  parts_->host.locks().set_author(author);
 }
 
 void Vfs::on_heard(int process) { parts_->writes.on_heard(process); }
 Result<> Vfs::wait_for_unheard(Memo& memo) { return parts_->writes.wait_for_unheard(memo); }
-void Vfs::on_thread_ended(int thread) { parts_->writes.on_thread_ended(thread); }
+void Vfs::on_thread_ended(int thread) {
+  parts_->writes.on_thread_ended(thread);
+  parts_->host.locks().on_thread_ended(thread);
+}
 void Vfs::on_exec(int process) { parts_->writes.on_exec(process); }
 bool Vfs::has_writes_in_flight(int process) const { return parts_->writes.has_writes_by(process); }
 bool Vfs::on_process_ended(int process) { return parts_->writes.lost().on_process_ended(process); }

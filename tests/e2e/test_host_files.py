@@ -354,6 +354,56 @@ kept = count(1); count(1).close()""", "count(2).close()", "count(3)", "kept.clos
         assert list(reader) == ["EIO", "done"]
 
 
+# `count` must give the number of rows that it is told, or else fails with EIO.
+CONNECTIONS = """import sqlite3
+def connect(): return sqlite3.connect('file:db?mode=ro', uri=True)
+def count(db, rows):
+    try: found = db.execute('select count(*) from t').fetchall()
+    except sqlite3.OperationalError: raise OSError(errno.EIO, '')
+    if found != [(rows,)]: raise OSError(errno.EDOM, '')
+    return db
+"""
+
+
+@pytest.mark.parametrize("before, after, outcome", [
+    ("early = connect()", "count(early, 2)", "EIO"),
+    ("early = connect()", "fresh = count(connect(), 2); count(early, 2)", "EIO"),
+    ("connect().close()", "count(connect(), 2)", "EIO"),
+    ("used = count(connect(), 1)", "idle = connect(); used.close(); count(connect(), 2)", "EIO"),
+    ("idle = connect()", "count(connect(), 2)", "done"),
+    ("", "a, b = connect(), connect(); count(a, 2); count(b, 2)", "done")])
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_an_unused_connection_hides_no_checkpoint(lone, host_folder, before, after, outcome,
+                                                  has_outage):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        commit = "insert into t values(1); pragma wal_checkpoint(truncate)"
+        host.executescript(f"pragma journal_mode=wal; create table t(a); {commit}")
+        reader = steps(lone, host_folder, f"{CONNECTIONS}kept = count(connect(), 1); {before}",
+                       after)
+        assert next(reader) == "done"
+
+        if has_outage:
+            lone.run("down")
+        host.executescript(commit)
+        if has_outage:
+            lone.run("up")
+
+        assert next(reader) == outcome
+
+
+def test_one_connections_lock_vouches_for_no_older_copy_of_another(lone, host_folder):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        host.executescript("create table t(a); insert into t values(1)")
+        reader = steps(lone, host_folder, f"{CONNECTIONS}early = connect()",
+                       "late = connect(); late.execute('begin'); count(late, 2)", "count(early, 2)",
+                       "count(connect(), 2)")
+        assert next(reader) == "done"
+
+        host.execute("insert into t values(1)")
+
+        assert list(reader) == ["done", "EIO", "done"]
+
+
 def test_programs_share_a_part_of_their_nodes_descriptors_for_locks(cramped, host_folder):
     make_files(host_folder, 1, 8)
     hoard = "lock = open('0')\nfor byte in range(40): lockf(lock, LOCK_SH, 1, 2 * byte)"

@@ -21,12 +21,14 @@ constexpr Duration retry_pause = 100ms;
 constexpr int time_index = 4;
 constexpr int life_index = 5;
 
-std::uint64_t version_of(std::uint64_t inode, std::uint64_t device, Duration modified) {
-  return Key("version", inode, device, modified.count()).value();
+bool is_on_database(const SavedHostLocks::Lock& lock, std::string_view path) {
+  return lock.has_database() && !lock.ranges().empty() && path == lock.scope();
 }
 
 bool is_log_of(const SavedHostLocks::Lock& lock, std::string_view path) {
-  return lock.has_database() && !lock.ranges().empty() && path == lock.scope() + "-wal";
+  constexpr std::string_view ending = "-wal";
+  return path.ends_with(ending) &&
+         is_on_database(lock, path.substr(0, path.size() - ending.size()));
 }
 
 }  // namespace
@@ -37,7 +39,7 @@ std::uint64_t HostLocks::next_id() {
 }
 
 Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const std::string& path,
-                         calls::Operation query,
+                         const Copy& copy, calls::Operation query,
                          const std::function<Result<bool>(const calls::Outcome&)>& vouches) {
   const Key key("host lock");
   const std::uint64_t asked_in =
@@ -71,9 +73,8 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
       // One on some bytes guards their file, and those that continue its name, as a journal does.
       if (range.start != 0 || range.end != LockRange::no_end) lock->set_scope(path);
       if (is_sqlites(range)) {
-        lock->set_database(
-            version_of(outcome.numbers(1), outcome.numbers(2), Duration(outcome.numbers(3))));
-        lock->set_new_copies(1);
+        *lock->mutable_database() = copy;
+        lock->set_process(author_.process);
       }
     }
   }
@@ -112,24 +113,47 @@ Result<> HostLocks::allow_reading(std::string_view path, const std::vector<HostC
   return {};
 }
 
-Result<> HostLocks::allow_open(std::string_view path,
-                               const std::function<Result<Status>(const std::string&)>& stat) {
-  std::vector<Lock*> locks;
-  for (Lock& lock : *state_.mutable_locks()) {
-    if (lock.has_database() && path == lock.scope()) lock.set_new_copies(lock.new_copies() + 1);
-    if (is_log_of(lock, path)) locks.push_back(&lock);
-  }
-  if (locks.empty()) return {};
-  bool has_new_copy = false;
-  for (Lock* lock : locks) {
-    if (lock->new_copies() == 0) continue;
-    lock->set_new_copies(lock->new_copies() - 1);
-    has_new_copy = true;
-  }
-  if (has_new_copy) return {};
-  const Status now = TRY(stat(locks.front()->scope()));
-  const std::uint64_t version = version_of(now.inode, now.device, now.modified);
-  if (std::ranges::count(locks, version, &Lock::database) > 0) return {};
+void HostLocks::on_thread_ended(int thread) {
+  auto& uses = *state_.mutable_uses();
+  const auto use = std::ranges::find(uses, thread, &Use::thread);
+  if (use != uses.end()) uses.erase(use);
+}
+
+void HostLocks::note_use(std::string_view path, const Copy& copy) {
+  const auto is_on_it = [&](const Lock& lock) { return is_on_database(lock, path); };
+  if (std::ranges::none_of(state_.locks(), is_on_it)) return;
+  auto& uses = *state_.mutable_uses();
+  const auto found = std::ranges::find(uses, author_.thread, &Use::thread);
+  Use& use = found != uses.end() ? *found : *uses.Add();
+  use.set_thread(author_.thread);
+  use.mutable_path()->assign(path);
+  use.set_content(copy.content());
+}
+
+Result<> HostLocks::allow_using(std::string_view path, const Copy& copy) {
+  note_use(path, copy);
+  const auto is_on_later = [&](const Lock& lock) {
+    const Copy& locked = lock.database();
+    return is_on_database(lock, path) && lock.process() == author_.process &&
+           locked.file() == copy.file() && locked.content() != copy.content() &&
+           locked.modified_ns() >= copy.modified_ns();
+  };
+  if (std::ranges::none_of(state_.locks(), is_on_later)) return {};
+  return refuse(
+      "a read of a host's database was refused, since that has changed after the program opened "
+      "it; close all connections to it first");
+}
+
+Result<> HostLocks::allow_open(
+    std::string_view path,
+    const std::function<Result<std::uint64_t>(const std::string&)>& content_of) {
+  const auto lock =
+      std::ranges::find_if(state_.locks(), [&](const Lock& one) { return is_log_of(one, path); });
+  if (lock == state_.locks().end()) return {};
+  const auto use = std::ranges::find(state_.uses(), author_.thread, &Use::thread);
+  const bool is_known = use != state_.uses().end() && use->path() == lock->scope();
+  const std::uint64_t content = is_known ? use->content() : lock->database().content();
+  if (TRY(content_of(lock->scope())) == content) return {};
   return refuse(
       "the log of a host's database was refused, since the database has changed after the program "
       "opened it; close all connections to it first");
@@ -160,7 +184,9 @@ void HostLocks::tidy() {
     if (next->retaking() != 0) outside.forget(CallId{next->retaking()});
     next = locks.erase(next);
   }
-  if (locks.empty()) ways_.clear();
+  if (!locks.empty()) return;
+  ways_.clear();
+  state_.clear_uses();
 }
 
 SavedHostLocks HostLocks::save() const {
@@ -185,7 +211,6 @@ void HostLocks::keep(Lock& lock) {
     const bool has_new_gap = was_held && lock.gaps_size() < gaps_max;
     if (has_new_gap) lock.add_gaps()->set_began_ns(lock.held_at_ns());
     lock.mutable_gaps()->rbegin()->set_ended_ns(INT64_MAX);
-    lock.clear_new_copies();
     lock.clear_outage_ns();
     if (has_new_gap && resumes.count == lock.held_in() + 1 && lock.has_away_ns()) {
       lock.set_outage_ns(resumes.away.count() - lock.away_ns());

@@ -15,14 +15,19 @@ class HostLocks {
  public:
   /// An open file for flock(2), and a process's use of one file for fcntl(2). None is 0.
   using Owner = std::uint64_t;
+  using Copy = SavedHostLocks::Copy;
 
   explicit HostLocks(Services& services) : services_(services) {}
+
+  /// Whose system call is being served.
+  void set_author(Author author) { author_ = author; }
+  void on_thread_ended(int thread);
 
   [[nodiscard]] Owner add_owner() { return next_id(); }
   /// Asks the node by a `query_lock` of the file at `path`, and gives its answer. `vouches` says
   /// whether to keep the lock.
   Result<> take(Memo& memo, Owner owner, const LockRange& range, const std::string& path,
-                calls::Operation query,
+                const Copy& copy, calls::Operation query,
                 const std::function<Result<bool>(const calls::Outcome&)>& vouches);
   /// The node lets go of a lock once none of its bytes is left. This calls nothing in Outside.
   void release(Owner owner, const LockRange& range = {});
@@ -30,10 +35,21 @@ class HostLocks {
   /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file
   /// at one of the times when it, or the way to it, changed.
   Result<> allow_reading(std::string_view path, const std::vector<HostChange>& changes);
-  /// The last step of a regular file's open. SQLite gives a new connection the descriptor of a
-  /// closed one, whose copy of the database fits a new log only if the database is unchanged.
-  Result<> allow_open(std::string_view path,
-                      const std::function<Result<Status>(const std::string& path)>& stat);
+
+  // A process's SQLite connections share one lock, which has vouched only for the first one's copy
+  // of the database. Another's may be older, or be that of a closed one whose descriptor it got.
+
+  /// The calling thread has opened, examined or read that copy. SQLite examines a connection's own
+  /// just before it opens the log.
+  void note_use(std::string_view path, const Copy& copy);
+  /// ENOLCK if the caller has SQLite's lock on a later version of that file.
+  Result<> allow_using(std::string_view path, const Copy& copy);
+  /// The last step of a regular file's open. A log fits only what its database holds now, which
+  /// `content_of` finds out.
+  Result<> allow_open(
+      std::string_view path,
+      const std::function<Result<std::uint64_t>(const std::string& path)>& content_of);
+
   /// If so, each look-up asks for its way, and gives that to `ways`.
   [[nodiscard]] bool holds_any() const { return !state_.locks().empty(); }
   [[nodiscard]] HostWays& ways() { return ways_; }
@@ -49,6 +65,7 @@ class HostLocks {
 
  private:
   using Lock = SavedHostLocks::Lock;
+  using Use = SavedHostLocks::Use;
 
   std::uint64_t next_id();
   void keep(Lock& lock);
@@ -58,6 +75,7 @@ class HostLocks {
   Services& services_;
   SavedHostLocks state_;
   HostWays ways_;
+  Author author_;
   std::set<std::string> reported_;
 };
 

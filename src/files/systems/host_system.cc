@@ -94,6 +94,14 @@ std::string preface_of(const Services& services, std::string_view path, const St
   return fmt::format("127.0.1.1\t{}\n", services.kernel_tree->host_name());
 }
 
+HostLocks::Copy copy_of(const Status& status, std::optional<FileId> pinned) {
+  HostLocks::Copy copy;
+  copy.set_file(Key("host", status.device, status.inode).value());
+  if (pinned) copy.set_content(hash64(pinned->bytes()));
+  copy.set_modified_ns(status.modified.count());
+  return copy;
+}
+
 /// Stands in a descriptor table for a process's fcntl(2) locks on one file, which end with it.
 class ProcessLocks final : public File {
  public:
@@ -163,6 +171,11 @@ class HostFile final : public NamedFile {
                     fmt::format("{} {}", range.start, length), waits);
   }
 
+  Result<Status> stat(Memo&) override {
+    if (may_be_locked()) locks_->note_use(path().text(), copy());
+    return first_status();
+  }
+
   Result<> refresh_path(Memo& memo) override {
     if (!anchors_paths() || services().mounts.is_above_a_point(path().text())) return {};
     const calls::Outcome& outcome = TRY(ask(memo, host::query_stat, ""))->outcome;
@@ -185,7 +198,11 @@ class HostFile final : public NamedFile {
   }
 
  private:
+  [[nodiscard]] bool may_be_locked() const { return locks_ != nullptr && locks_->holds_any(); }
+  [[nodiscard]] HostLocks::Copy copy() const { return copy_of(first_status(), pinned_); }
+
   Result<std::string> read_at(Memo&, std::uint64_t offset, std::size_t size) override {
+    if (may_be_locked()) TRY(locks_->allow_using(path().text(), copy()));
     const image::PinnedFile file = services().outside.pinned(*pinned_);
     if (offset >= file.size) return "";
     return perdure::read_at(file.fd, offset, std::min<std::uint64_t>(size, file.size - offset));
@@ -217,7 +234,7 @@ class HostFile final : public NamedFile {
     // A store through a mapping may set no time, so the first lock also compares the bytes.
     const bool compares = !is_vouched_for_ || first_status().size == 0;
     const std::string& text = path().text();
-    return locks_->take(memo, owner, range, text,
+    return locks_->take(memo, owner, range, text, copy(),
                         make_query(services(), host::query_lock, text, is_folder(),
                                    compares ? 1 : 0, bytes, {text.size(), identity_}),
                         [&](const calls::Outcome& now) { return vouch(now, waits); });
@@ -320,11 +337,13 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
     if (!pinned) return fail(EIO);
     changes.push_back(HostChange::at(status.changed));
     TRY(locks_.allow_reading(place.path, changes));
-    TRY(locks_.allow_open(place.path, [&](const std::string& path) -> Result<Status> {
-      const auto now =
-          ask_host(services_, place.caller.memo, host::query_stat, path, true, 0, "", {});
-      return parse_host_status(*TRY(outcome_of(*TRY(now))));
+    // Its times would miss a change within one tick of their clock.
+    TRY(locks_.allow_open(place.path, [&](const std::string& path) -> Result<std::uint64_t> {
+      const outside::Answer* now =
+          TRY(ask_host(services_, place.caller.memo, host::query_open, path, true, 0, "", {}));
+      return copy_of(TRY(parse_host_status(*TRY(outcome_of(*now)))), now->pinned).content();
     }));
+    locks_.note_use(place.path, copy_of(status, pinned));
     // The file may have changed between the host's stat and its pinning.
     const image::PinnedFile file = services_.outside.pinned(*pinned);
     status.size = file.size;
