@@ -15,7 +15,7 @@ pinned again, and the `open` gives `ENOLCK` unless that has the same bytes. A re
 **Test.** `test_an_unused_connection_hides_no_checkpoint`, of whose twelve cases five gave a wrong count without the fix, and `test_one_connections_lock_vouches_for_no_older_copy_of_another`, which did too.
 
 **Cost.** Each connection in WAL mode makes one more query of the host, which compares the database's bytes. A checkpoint between a connection's two opens is now an error, even where the copies would still fit.
-The checkpoint has new fields. An open connection still reads the copies that it has pinned.
+The checkpoint has new fields.
 
 **Failed attempts.** None was built. Refusing the log if any open copy is old would refuse every new connection beside a kept one. Keeping a list of the versions that await a log would pass a reused descriptor beside a newer, idle connection.
 

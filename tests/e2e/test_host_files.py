@@ -391,6 +391,22 @@ def test_an_unused_connection_hides_no_checkpoint(lone, host_folder, before, aft
         assert next(reader) == outcome
 
 
+def test_a_kept_connection_misses_no_commit_and_holds_up_no_new_one(lone, host_folder):
+    with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
+        host.executescript("pragma journal_mode=wal; create table t(a); insert into t values(1)")
+        os.utime(host_folder / "db-shm", (0, 0))
+        reader = steps(lone, host_folder, f"{CONNECTIONS}kept = count(connect(), 1)",
+                       "count(kept, 1)", "count(kept, 2)", "count(connect(), 2)")
+        assert [next(reader), next(reader)] == ["done", "done"]
+
+        host.execute("insert into t values(1)")
+        # The host's stores through its mapping set that time only now and then.
+        os.utime(host_folder / "db-shm", (0, 0))
+        assert next(reader) == "EIO"
+        os.utime(host_folder / "db-shm", (1, 1))
+        assert next(reader) == "done"
+
+
 def test_one_connections_lock_vouches_for_no_older_copy_of_another(lone, host_folder):
     with contextlib.closing(sqlite3.connect(host_folder / "db", isolation_level=None)) as host:
         host.executescript("create table t(a); insert into t values(1)")

@@ -25,10 +25,13 @@ bool is_on_database(const SavedHostLocks::Lock& lock, std::string_view path) {
   return lock.has_database() && !lock.ranges().empty() && path == lock.scope();
 }
 
-bool is_log_of(const SavedHostLocks::Lock& lock, std::string_view path) {
-  constexpr std::string_view ending = "-wal";
+bool is_beside(const SavedHostLocks::Lock& lock, std::string_view path, std::string_view ending) {
   return path.ends_with(ending) &&
          is_on_database(lock, path.substr(0, path.size() - ending.size()));
+}
+
+bool is_log_of(const SavedHostLocks::Lock& lock, std::string_view path) {
+  return is_beside(lock, path, "-wal");
 }
 
 }  // namespace
@@ -157,6 +160,12 @@ Result<> HostLocks::allow_open(
   return refuse(
       "the log of a host's database was refused, since the database has changed after the program "
       "opened it; close all connections to it first");
+}
+
+bool HostLocks::is_beside_database(std::string_view path, std::string_view ending) const {
+  return std::ranges::any_of(state_.locks(), [&](const Lock& lock) {
+    return lock.process() == author_.process && is_beside(lock, path, ending);
+  });
 }
 
 bool HostLocks::has_gaps() {

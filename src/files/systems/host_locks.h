@@ -49,6 +49,8 @@ class HostLocks {
   Result<> allow_open(
       std::string_view path,
       const std::function<Result<std::uint64_t>(const std::string& path)>& content_of);
+  /// The path is `ending` after that of a database on which the caller has SQLite's lock.
+  [[nodiscard]] bool is_beside_database(std::string_view path, std::string_view ending) const;
 
   /// If so, each look-up asks for its way, and gives that to `ways`.
   [[nodiscard]] bool holds_any() const { return !state_.locks().empty(); }

@@ -164,6 +164,9 @@ class HostFile final : public NamedFile {
   }
   Result<> lock_records(const Caller& caller, LockRange range, bool waits) override {
     if (is_uploaded() || services().is_old_emulation()) return {};
+    // SQLite would try a refused one again for ten seconds. It cannot map that file, so it reads
+    // nothing there, and makes its own index of the log.
+    if (range.type != F_UNLCK && locks_->is_beside_database(path().text(), "-shm")) return {};
     FileRef& holder = caller.descriptors.record_locks(*this);
     if (!holder) holder = std::make_shared<ProcessLocks>(*locks_, locks_->add_owner());
     const std::uint64_t length = range.end == LockRange::no_end ? 0 : range.end - range.start;
@@ -171,8 +174,10 @@ class HostFile final : public NamedFile {
                     fmt::format("{} {}", range.start, length), waits);
   }
 
-  Result<Status> stat(Memo&) override {
-    if (may_be_locked()) locks_->note_use(path().text(), copy());
+  Result<Status> stat(Memo& memo) override {
+    if (!may_be_locked()) return first_status();
+    if (pinned_ && locks_->is_beside_database(path().text(), "-wal")) TRY(check_log(memo));
+    locks_->note_use(path().text(), copy());
     return first_status();
   }
 
@@ -222,6 +227,16 @@ class HostFile final : public NamedFile {
     const std::string& text = path().text();
     return ask_host(services(), memo, query, text, is_folder(), argument, after,
                     {text.size(), identity_});
+  }
+
+  /// SQLite asks for its log's size as each transaction begins, to learn of others' commits.
+  Result<> check_log(Memo& memo) {
+    const Result<Status> now = parse_host_status(TRY(ask(memo, host::query_stat, ""))->outcome);
+    const Status& then = first_status();
+    if (now && is(*now) && now->size == then.size && now->modified == then.modified) return {};
+    return locks_->refuse(
+        "a transaction on a host's database was refused, since its log has changed after the "
+        "program opened it; connect again");
   }
 
   /// `bytes` is the range as `query_lock` takes it.
