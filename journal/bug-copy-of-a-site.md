@@ -41,4 +41,8 @@ Sites that 0.1.0 itself made on Redis, of one node and of three, opened in place
 The bytes, inodes, times and database are equal, and the first case must be served. That holds with tokens too. By reading, a copy also passes if it keeps the times of files on a file system
 with no time of birth, or is written over the `lock` files of an older site.
 
-**Second reader.** None yet.
+**Second reader.** Used sites that 0.1.0 itself had made, with a ledger in PostgreSQL and a queue in Redis. They opened after `mv`, after outages of PostgreSQL, with only the servers upgraded,
+and as a copy with `not-a-copy`, which was needed only once. A copy was refused twice, and again without its `lock` files, and its original kept its job and balance. Two things broke:
+
+- The cost above is real. After `up --only ledger-0` of a stopped site under 0.1.0, that ledger took the site for a copy, in its own folder.
+- The check is skipped once the database has a token. So after the original had been started under this release, and had written nothing, an earlier copy started and changed the data. The original was then refused.

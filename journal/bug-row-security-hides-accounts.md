@@ -14,4 +14,6 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Forced row security under a running ledger on `accounts`, `entries`, `versions`, `kit_owner` and `kit_pages` in turn, with `row_security` set to on for its role.
+A transfer, a repeat of a key and a listing waited each time, and were right once it was lifted. Row security that is not forced changed nothing, and a role with `BYPASSRLS` was served.
+Forced on `accounts` before a start, it made `up` fail and name the table.
