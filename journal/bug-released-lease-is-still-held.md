@@ -16,4 +16,4 @@ in `tests/wrapper`. Each failed before the fix. The C++ half of the race was cha
 
 **Failed attempts.** None. A flag in shared memory would tell both at once, but needs a mapping for each lease, and was not built.
 
-**Second reader.** Threads, pickles, children, grandchildren and a resume all behaved as described, in Python. A child's `release()` left its parent `held()` beside a rival, as under Cost, even if the child had never renewed.
+**Second reader.** Threads, pickles, children, grandchildren and a resume all behaved as described, in Python. A child's `release()` left its parent `held()` beside a rival, as under Cost, even if the child had never renewed. [That is mended](bug-childs-release-leaves-parent-holding.md).

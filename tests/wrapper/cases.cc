@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <iostream>
 #include <perdure/perdure.hpp>
 #include <thread>
@@ -197,6 +198,32 @@ TEST(Lease, AChildsCopyIsNotHeldUntilTheChildRenewsIt) {
   ASSERT_EQ(::waitpid(child, &ending, 0), child);
   EXPECT_EQ(ending, 0);
   EXPECT_TRUE(lease.held());
+}
+
+TEST(Lease, AChildsReleaseEndsItInItsParent) {
+  const Queue queue = open_queue("released below");
+  Lease lease = Lease::acquire(queue.handle(), "depot", 1h).value();
+  const Lease other = Lease::acquire(queue.handle(), "yard", 1h).value();
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(error_of(lease.release()));
+  ASSERT_EQ(::waitpid(child, nullptr, 0), child);
+  const Lease rival = Lease::acquire(queue.handle(), "depot", 1h).value();
+  EXPECT_FALSE(lease.held());
+  EXPECT_EQ(error_of(lease.renew()), ENOLCK);
+  EXPECT_TRUE(rival.held() && other.held());
+}
+
+TEST(Lease, AParentsReleaseEndsItInAChildThatHasRenewedIt) {
+  const Queue queue = open_queue("released above");
+  Lease lease = Lease::acquire(queue.handle(), "depot", 1h).value();
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(lease.renew() && ::raise(SIGSTOP) == 0 && !lease.held() ? 0 : 1);
+  int ending = -1;
+  ASSERT_EQ(::waitpid(child, &ending, WUNTRACED), child);
+  EXPECT_EQ(error_of(lease.release()), 0);
+  ::kill(child, SIGCONT);
+  ASSERT_EQ(::waitpid(child, &ending, 0), child);
+  EXPECT_EQ(ending, 0);
 }
 
 TEST(Call, AChildIsNotToldThatItsParentsCallWasRefused) {

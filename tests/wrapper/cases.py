@@ -228,6 +228,48 @@ class Cases(unittest.TestCase):
             self.assertEqual(os.waitpid(child, 0)[1], 0)
             self.assertTrue(lease.held())
 
+    def test_a_childs_release_ends_the_lease_in_its_parent(self):
+        handle = open_queue("released below").handle
+        lease, other = (Lease.acquire(handle, name, 3600) for name in ("depot", "yard"))
+        if (child := os.fork()) == 0:
+            lease.release()
+            Lease.acquire(handle, "child's own", 3600).release()
+            os._exit(0)
+        os.waitpid(child, 0)
+        rival = Lease.acquire(handle, "depot", 3600)
+        self.assertEqual([one.held() for one in (lease, rival, other)], [False, True, True])
+        with self.refused(errno.ENOLCK):
+            lease.renew()
+
+    def test_a_parents_release_ends_the_lease_in_a_child_that_has_renewed_it(self):
+        lease = Lease.acquire(open_queue("released above").handle, "depot", 3600)
+        if (child := os.fork()) == 0:
+            lease.renew()
+            signal.raise_signal(signal.SIGSTOP)
+            os._exit(lease.held())
+        os.waitpid(child, os.WUNTRACED)
+        lease.release()
+        os.kill(child, signal.SIGCONT)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_a_pickled_lease_and_its_original_end_together(self):
+        lease = Lease.acquire(open_queue("released by a copy").handle, "depot", 3600)
+        pickled(lease).release()
+        self.assertFalse(lease.held())
+
+    def test_a_copy_that_would_not_hear_of_a_release_neither_holds_nor_releases(self):
+        handle = open_queue("sent up").handle
+        reader, writer = os.pipe()
+        if (child := os.fork()) == 0:
+            os.write(writer, pickle.dumps(Lease.acquire(handle, "depot", 3600)))
+            os._exit(0)
+        os.waitpid(child, 0)
+        lease = pickle.loads(os.read(reader, 4096))
+        lease.renew()
+        self.assertFalse(lease.held())
+        with self.refused(errno.EPERM):
+            lease.release()
+
     def test_a_renewal_in_flight_does_not_undo_a_release(self):
         lease = Lease.acquire(open_queue("overtaken").handle, "depot", 3600)
         call = perdure.Handle.call
