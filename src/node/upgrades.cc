@@ -1,5 +1,7 @@
 #include "node/upgrades.h"
 
+#include <set>
+
 #include "base/invariant.h"
 #include "node/shard.h"
 
@@ -92,7 +94,7 @@ Instant Upgrades::follow_watch(const Process& process) {
   return end();
 }
 
-/// A program that has exited, or that waits for a server, has not shown that it can run.
+/// A program that has exited, or that waits for a server or its log, has not shown that it can run.
 bool Upgrades::has_passed_watch(const Process& process) {
   const process::Life* life = process.live();
   if (life == nullptr || !life->has_kernel()) return false;
@@ -100,10 +102,14 @@ bool Upgrades::has_passed_watch(const Process& process) {
   Watch& watch = watches_.at(process.history().id());
   const Instant now = watch.looked_at;
   if (now < end) return false;
+  std::set<HandleId> with_waiter;
   for (const process::Call& call : life->dispatcher().table().unanswered()) {
-    if (!life->dispatcher().waits_for_server(call) || call.may_wait() || call.timed_out ||
-        call.started_at >= end)
-      continue;
+    if (call.may_wait()) with_waiter.insert(call.handle);
+    const bool waits_for_log = call.target == process::SavedCall::SYNC ||
+                               (call.is_write() && call.stage == process::Call::Stage::gated &&
+                                !with_waiter.contains(call.handle));
+    if (!waits_for_log && !life->dispatcher().waits_for_server(call)) continue;
+    if (call.may_wait() || call.timed_out || call.started_at >= end) continue;
     watch.extended_to = now + std::max(end - call.started_at, extension_min);
     return false;
   }
