@@ -32,4 +32,4 @@ A job whose `ack` another thread had started, and never read, barred every point
 (`test_a_point_does_not_count_while_another_thread_has_peeked_at_a_job`, which failed before).
 
 **Second reader.** Workers whose children or threads left jobs behind, or never read their acks, went through about 170 upgrades amid crashes and stalls. Each job was paid once or set aside.
-But a job that a dead child or another thread had taken under release 0.1.0 returned at the first upgrade of its program, and was paid again: that release's checkpoints name no holders.
+But a job that a dead child or another thread had taken under release 0.1.0 returned at the first upgrade of its program, and was paid again: that release's checkpoints name no holders. [That is mended](bug-upgrade-repays-a-job-held-since-0.1.0.md).

@@ -25,15 +25,22 @@ class HeldMessages {
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
   /// At the result of an ack or the like. Another handle than the taker's may release it, and two
   /// servers may use one ID.
-  void on_let_go(HandleId handle, std::int64_t message, int error) {
+  void on_let_go(HandleId handle, std::int64_t message, int error,
+                 const std::predicate<HandleId> auto& has_same_server) {
     const auto [first, last] = holders_.equal_range(message);
     const auto own =
         std::find_if(first, last, [&](const auto& held) { return held.second.handle == handle; });
     if (own != last) {
       if (error == 0 || error == ENOENT || error == ESTALE) holders_.erase(own);
-    } else if (first != last && error == 0) {
-      holders_.erase(first);
+    } else if (error == 0) {
+      const auto other = std::find_if(
+          first, last, [&](const auto& held) { return has_same_server(held.second.handle); });
+      if (other != last) holders_.erase(other);
     }
+  }
+  [[nodiscard]] bool holds(HandleId handle, std::int64_t message) const {
+    const auto [first, last] = holders_.equal_range(message);
+    return std::any_of(first, last, [&](const auto& held) { return held.second.handle == handle; });
   }
   void on_closed(HandleId handle) {
     std::erase_if(holders_, [&](const auto& held) { return held.second.handle == handle; });

@@ -67,12 +67,17 @@ void Requests::on_read(CallId call, int thread) {
   held_.on_taken(numbers[0], {request.handle, thread, request.owner, numbers.size() > 1});
 }
 
+void Requests::on_let_go(CallId call, std::int64_t message, int error) {
+  held_.on_let_go(requests_.at(call).handle, message, error,
+                  [&](HandleId other) { return outside_.has_same_server(call, other); });
+}
+
 void Requests::follow_unread_acks() {
   for (const CallId call : ready_) {
     Request& request = requests_.at(call);
     const outside::Answer* answer = request.lets_go_of ? outside_.answer(call) : nullptr;
     if (answer == nullptr || answer->outcome.error() != 0) continue;
-    held_.on_let_go(request.handle, *request.lets_go_of, 0);
+    on_let_go(call, *request.lets_go_of, 0);
     request.lets_go_of.reset();
   }
 }
@@ -80,7 +85,8 @@ void Requests::follow_unread_acks() {
 Result<CallId> Requests::give_back(CallId call) {
   const CallId back = TRY(outside_.give_back(call));
   const Request& request = requests_.at(call);
-  if (request.holds) held_.on_let_go(request.handle, *request.holds, 0);
+  if (request.holds)
+    held_.on_let_go(request.handle, *request.holds, 0, [](HandleId) { return false; });
   ready_.erase(call);
   requests_.erase(call);
   return back;
@@ -103,10 +109,15 @@ bool Requests::abandon_if_held_up(CallId call) {
 }
 
 void Requests::on_closed(HandleId handle) {
-  held_.on_closed(handle);
   for (auto& [call, request] : requests_) {
     if (request.is_take && request.handle == handle) request.is_let_go = true;
+    // By the time of its result, another thread may have taken the message again.
+    if (request.lets_go_of && held_.holds(handle, *request.lets_go_of) &&
+        (request.handle == handle || !held_.holds(request.handle, *request.lets_go_of))) {
+      request.lets_go_of.reset();
+    }
   }
+  held_.on_closed(handle);
 }
 
 void Requests::abandon(int owner, bool is_survived) {
@@ -137,7 +148,11 @@ void Requests::refresh() {
   for (const CallId call : news_) reindex(call);
   news_.clear();
   if (std::exchange(indexed_, true)) return;
-  for (const auto& [call, request] : requests_) reindex(call);
+  for (auto& [call, request] : requests_) {
+    // A checkpoint of release 0.1.0 does not say.
+    request.is_take = request.is_take || outside_.is_take(call);
+    reindex(call);
+  }
 }
 
 bool Requests::has_result(HandleId handle) const {

@@ -105,8 +105,7 @@ Result<> ResultBatch::deliver(Address results) {
     }
     const Request& request = *requests.find(id, call_.process().id);
     if (result.error == 0) requests.on_read(id, call_.thread().id);
-    if (request.lets_go_of)
-      requests.held().on_let_go(request.handle, *request.lets_go_of, result.error);
+    if (request.lets_go_of) requests.on_let_go(id, *request.lets_go_of, result.error);
     requests.on_reported(id);
   }
   return {};

@@ -75,8 +75,9 @@ struct Answer {
   std::optional<FileId> pinned;
 };
 
-/// Who took the messages that an image holds at an upgrade point.
-enum class Takers : std::uint8_t { this_thread, ended_processes, ended_threads };
+/// Who took the messages that an image holds at an upgrade point. `only_thread` says that it has
+/// never had another, and so also covers those whose takers release 0.1.0 did not note.
+enum class Takers : std::uint8_t { only_thread, this_thread, ended_processes, ended_threads };
 
 /// The only way from an emulated kernel to anything that it cannot compute itself.
 ///
@@ -162,6 +163,11 @@ class Outside {
   [[nodiscard]] virtual std::span<const CallId> take_news() = 0;
   /// Asks the server to answer ECANCELED if it has not yet run the call.
   virtual void cancel(CallId call) = 0;
+  [[nodiscard]] virtual bool is_take(CallId /*call*/) const { return false; }
+  /// The call's own handle may have closed since.
+  [[nodiscard]] virtual bool has_same_server(CallId /*call*/, HandleId /*handle*/) const {
+    return true;
+  }
   /// The program has read the answer and keeps it. It may act on a message from now on.
   virtual void note_peek(CallId /*call*/) {}
   /// If it has peeked at that dequeue's message, it may have passed it to somebody who acts later.

@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import BUILD, PERDURE, ROOT, Site
+from conftest import BUILD, PERDURE, ROOT, Site, eventually
 
 ARCHIVES = sorted((ROOT / "tests/stored_sites").glob("*.tar.xz"))
 STORED_JOBS = ["north", "south", "east", "west"]
@@ -70,8 +70,8 @@ def unpack(request, empty_site):
         shutil.rmtree(folder)
 
 
-def resumed(site):
-    running = site.wait_for("running", lambda process: process["state"] != "resuming")
+def resumed(site, name="running"):
+    running = site.wait_for(name, lambda process: process["state"] != "resuming")
     if "Resume it on a machine like" in (running["reason"] or ""):
         pytest.skip(f"its data is whole, but {running['reason']}")
     return running
@@ -129,3 +129,32 @@ def test_a_failed_upgrade_is_undone_though_the_old_program_never_counted_its_mes
     site.run("queue", "enqueue", "running", "--lines", "-", input="fresh\nstop")
     assert site.run("wait", "running", check=False).returncode == 7
     assert site.run("journal", "running", "done").stdout == lines_for([*STORED_JOBS, "fresh"])
+
+
+@pytest.fixture
+def holders(unpack):
+    """tests/stored_sites/make_holders.py has made it."""
+    site = unpack(ROOT / "tests/stored_sites/holders/0.1.0.tar.xz")
+    site.run("up")
+    resumed(site, "waiting")
+    return site
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+@pytest.mark.parametrize("name, waiting, set_aside", [("thread", 0, 1), ("child", 0, 1),
+                                                      ("alone", 1, 0)])
+def test_an_upgrade_sets_aside_a_job_whose_taker_is_unknown(holders, name, waiting, set_aside):
+    holders.wait_for(name, lambda process: process["state"] == "running")
+    holders.run("upgrade", name, "--", "true")
+    eventually(lambda: holders.json("queue", "length", name)["taken"] == 0)
+    left = holders.json("queue", "length", name)
+    assert (left["waiting"], left.get("set_aside", 0)) == (waiting, set_aside)
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+def test_a_take_that_has_waited_since_an_old_release_has_a_known_taker(holders):
+    assert "so the old one carries on" in holders.refusal("upgrade", "waiting", "--", "false")
+    holders.run("queue", "enqueue", "waiting", "invoice")
+    holders.wait_for_lines("waiting", 1)
+    holders.refusal("upgrade", "waiting", "--timeout", 1, "--", "true")
+    assert holders.json("queue", "length", "waiting")["taken"] == 1

@@ -3,10 +3,12 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 
 import pytest
 from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
+from test_disks import image  # noqa: F401
 from test_time import DAY_S, up_later
 
 IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
@@ -182,6 +184,32 @@ threading.Thread(target=work).start()
 {IDLE}""")
     printed(lone, "acked")
     lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+
+@pytest.mark.parametrize("steps", [
+    "hold(0); mine.take(); unread = start(mine, Op.ACK); mine.handle.close()",
+    "hold(0); mine.take(); start(jobs(1), Op.ACK).wait()",
+    "mine.take(); unread = start(mine, Op.RELEASE); mine.handle.close(); hold(1)",
+], ids=["closed", "by another handle", "taken again"])
+def test_letting_go_of_a_job_does_not_count_for_another_with_its_id(empty_site, steps):
+    site = empty_site.up(nodes=1, queue=2)
+    start(site, f"""
+import queue, threading
+from perdure._library import Op
+def jobs(server): return perdure.Queue.open(f"queue-{{server}}", "jobs")
+def start(on, code): return on.handle.start(code, [1], decode=bool)
+def hold(server):
+    taken = queue.Queue()
+    threading.Thread(target=lambda: (taken.put(job := jobs(server).take()), signal.pause())).start()
+    print("holds", taken.get().id)
+mine = jobs(1)
+for server in 0, 1: jobs(server).enqueue("invoice")
+{steps}
+print("let go")
+{IDLE}""", "--grant", "queue-1")
+    printed(site, "let go")
+    printed(site, "holds 1")
+    site.refusal("upgrade", "p", "--timeout", 1, *python("v2", IDLE))
 
 
 def test_a_point_does_not_count_while_another_thread_has_peeked_at_a_job(lone):
@@ -427,3 +455,43 @@ def test_a_take_is_no_change_if_the_old_program_waited_for_a_job_in_vain(lone):
         *python("v2", "perdure.Queue.open('queue-0', 'spare').take()\nsys.exit(3)"))
     lone.run("queue", "enqueue", "jobs", "second")
     printed(lone, "second")
+
+
+@pytest.fixture
+def freezable(empty_site, image):  # noqa: F811
+    """A site whose one node has a file system to itself, and that node's folder."""
+    folder = empty_site.dir / "node-0"
+    folder.mkdir(parents=True)
+    if subprocess.run(["mount", *image, folder], capture_output=True).returncode != 0:
+        pytest.skip("cannot mount a file system")
+    try:
+        yield empty_site.up(nodes=1), folder
+    finally:
+        empty_site.kill()
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.parametrize("change", ["perdure.journal('notes').append('v2')",
+                                    "ledger.open_account('v2', 0)"])
+def test_a_program_does_not_pass_its_watch_while_it_waits_for_its_log(freezable, change):
+    site, folder = freezable
+    start(site, IDLE)
+    failing = f"""
+ledger = perdure.Ledger.open("ledger-0")
+perdure.upgrade_point()
+print("ready")
+while not os.path.exists("/d/go"): time.sleep(0.05)
+{change}
+sys.exit(3)"""
+    watch_s, asked_at = 3, time.monotonic()
+    with upgrading(site, "v2", failing, watch_s) as command:
+        printed(site, "ready")
+        subprocess.run(["/sbin/fsfreeze", "--freeze", folder], check=True)
+        try:
+            raise_flag(site, "go")
+            # On a stalled machine the program may have run for the whole watch before its call.
+            has_called_in_time = time.monotonic() - asked_at < watch_s / 2
+            time.sleep(watch_s + 1)
+        finally:
+            subprocess.run(["/sbin/fsfreeze", "--unfreeze", folder], check=True)
+        assert command.wait(PATIENCE_S) == 1 or not has_called_in_time

@@ -284,6 +284,10 @@ std::optional<outside::Takers> takers_at_point(const Syscall& call) {
     const Process* process = system.find_process(holder.process);
     return process == nullptr || process->wait_status;
   };
+  const int first = system.identity().first_process;
+  if (system.last_id() == first && call.thread().id == first && held.are_all(is_own)) {
+    return outside::Takers::only_thread;
+  }
   if (!held.are_all(is_own)) system.requests().follow_unread_acks();
   if (held.are_all(is_own)) return outside::Takers::this_thread;
   if (!held.are_all(has_ended)) return std::nullopt;

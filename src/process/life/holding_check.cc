@@ -27,15 +27,15 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
                            const std::set<std::string>& servers, std::function<void(bool)> done)
     : process_(history.id()),
       done_(std::move(done)),
+      servers_(servers.begin(), servers.end()),
       patience_(loop, [this] { finish(unanswered_ > 0); }) {
   // The question is the node's own, and no call of the program.
   calls::Caller caller = history.caller();
   caller.shard = calls::no_shard;
-  session_ = client.open_session(
-      std::move(caller),
-      {.on_outcome = [this](CallId, const calls::Outcome& outcome) { on_outcome(outcome); },
-       .on_mismatch = [](CallId) {},
-       .on_fenced = [] {}});
+  session_ = client.open_session(std::move(caller),
+                                 {.on_outcome = std::bind_front(&HoldingCheck::on_outcome, this),
+                                  .on_mismatch = [](CallId) {},
+                                  .on_fenced = [] {}});
   calls::HoldingsQuery query;
   // A take under release 0.1.0 has no taker's name.
   query.set_takers("*");
@@ -49,9 +49,12 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
   patience_.set_after(unanswered_ > 0 ? patience : 0s);
 }
 
-void HoldingCheck::on_outcome(const calls::Outcome& outcome) {
-  if (!denies_holding(outcome, process_)) return finish(true);
-  if (--unanswered_ == 0) finish(false);
+void HoldingCheck::on_outcome(CallId call, const calls::Outcome& outcome) {
+  if (outcome.error() == 0 && outcome.numbers().empty()) {
+    old_servers_.insert(servers_.at(call.value() - 1));
+  }
+  may_hold_ = may_hold_ || !denies_holding(outcome, process_);
+  if (--unanswered_ == 0) finish(may_hold_);
 }
 
 void HoldingCheck::finish(bool may_hold) {

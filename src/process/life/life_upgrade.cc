@@ -28,7 +28,21 @@ const char* Life::upgrade_obstacle() const {
   if (kernel_->has_untold_failure()) {
     return "a write of its own to a mount has failed, and it has not been told";
   }
+  if (outside_.has_unknown_takers() && has_old_queue_server()) {
+    return "release 0.1.0 did not note which of its threads hold jobs, and its queue's server, "
+           "which must be upgraded first, would hand those out again";
+  }
   return nullptr;
+}
+
+// A ledger's handles are all roots.
+bool Life::has_old_queue_server() const {
+  if (!holding_check_) return false;
+  return std::ranges::any_of(outside_.dispatcher()->table().handles(), [&](const auto& entry) {
+    const Handle& handle = entry.second;
+    return !handle.is_root && holding_check_->old_servers().contains(handle.server->name) &&
+           std::ranges::count(spec_->mounts(), handle.server->name, &outside::Mount::server) == 0;
+  });
 }
 
 // The saving stays open meanwhile, so any step of the program makes it begin again.
@@ -37,6 +51,7 @@ void Life::check_holdings() {
     when_settled([this, may_hold] {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
+      outside_.on_holdings_checked();
       checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
     });
   };
@@ -47,11 +62,12 @@ void Life::check_holdings() {
 
 void Life::on_parting_checkpoint() {
   if (outside_.takes().is_uncounted() && !holding_check_) return check_holdings();
-  holding_check_.reset();
   const bool is_current = point_.finish_saving(recorder_.mark());
+  const bool may_part = !has_stopped_ && kernel_ && is_current && !is_held_;
+  const char* obstacle = may_part ? upgrade_obstacle() : nullptr;
+  holding_check_.reset();
   if (has_stopped_ || !kernel_) return;
-  if (!is_current || is_held_) return run();
-  const char* obstacle = upgrade_obstacle();
+  if (!may_part) return run();
   if (obstacle == nullptr) return stop(End::parted, {});
   events_.on_upgrade_obstacle(obstacle);
 }

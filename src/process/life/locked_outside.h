@@ -70,6 +70,10 @@ class LockedOutside final : public outside::Outside {
   void cancel(CallId call) override { return locked()->cancel(call); }
   void forget(CallId call) override { return locked()->forget(call); }
   void abandon(CallId call) override { return locked()->abandon(call); }
+  [[nodiscard]] bool is_take(CallId call) const override { return locked()->is_take(call); }
+  [[nodiscard]] bool has_same_server(CallId call, HandleId handle) const override {
+    return locked()->has_same_server(call, handle);
+  }
   void note_peek(CallId call) override { locked()->note_peek(call); }
   void expect_work_on(CallId call) override { locked()->expect_work_on(call); }
   Result<CallId> give_back(CallId call) override { return locked()->give_back(call); }

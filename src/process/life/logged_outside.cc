@@ -40,7 +40,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   save_files(draft);
   *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
-  draft.checkpoint.set_takers_have_ended(takers_have_ended_);
+  draft.checkpoint.set_takers_have_ended(takers_have_ended_ || has_unknown_takers_);
   draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }
@@ -146,9 +146,22 @@ void LoggedOutside::take_readings(std::span<std::int64_t> readings, bool has_cpu
   if (entry != nullptr) streams_.apply(*entry);
 }
 
+bool LoggedOutside::is_take(CallId id) const {
+  const Call* call = calls_.table().find(id);
+  return call != nullptr && call->server != nullptr && call->is_take();
+}
+
+bool LoggedOutside::has_same_server(CallId id, HandleId handle) const {
+  const Call* call = calls_.table().find(id);
+  const auto found = calls_.table().handles().find(handle);
+  return call != nullptr && found != calls_.table().handles().end() &&
+         found->second.server == call->server;
+}
+
 // The program cannot tell whether it was held here, so nothing need be logged.
 bool LoggedOutside::pass_upgrade_point(outside::Takers takers) {
-  takers_have_ended_ = takers != outside::Takers::this_thread;
+  has_only_thread_ = takers == outside::Takers::only_thread;
+  takers_have_ended_ = !has_only_thread_ && takers != outside::Takers::this_thread;
   upgrade_point_.on_arrival();
   // An ended thread may have handed its job to another, so only a wait for more work counts.
   if (takers == outside::Takers::ended_threads) upgrade_point_.on_proceed();

@@ -68,6 +68,10 @@ class LoggedOutside final : public outside::Outside {
   [[nodiscard]] bool awaits_host() const { return calls_.awaits_host(); }
 
   [[nodiscard]] Takes& takes() { return takes_; }
+  /// The servers have been asked what a process of release 0.1.0 holds at its upgrade point.
+  void on_holdings_checked() { has_unknown_takers_ = takes_.is_uncounted() && !has_only_thread_; }
+  /// It may hold a message, by that check, for which the thread at the point cannot vouch.
+  [[nodiscard]] bool has_unknown_takers() const { return has_unknown_takers_; }
   [[nodiscard]] calls::Parting parting() const { return takes_.parting(calls_.table()); }
 
   [[nodiscard]] const Streams& streams() const { return streams_.all(); }
@@ -133,6 +137,8 @@ class LoggedOutside final : public outside::Outside {
   void cancel(CallId id) override { calls_.cancel(id); }
   void forget(CallId id) override { calls_.forget(id); }
   void abandon(CallId id) override { calls_.abandon(id); }
+  [[nodiscard]] bool is_take(CallId id) const override;
+  [[nodiscard]] bool has_same_server(CallId id, HandleId handle) const override;
   void note_peek(CallId id) override { takes_.on_peeked(id, calls_.table()); }
   void expect_work_on(CallId id) override { takes_.expect_work_on(id); }
   Result<CallId> give_back(CallId id) override { return calls_.give_back(id); }
@@ -175,6 +181,9 @@ class LoggedOutside final : public outside::Outside {
   bool has_changed_ = false;
   /// As in the Checkpoint.
   bool takers_have_ended_ = history_.checkpoint().takers_have_ended();
+  /// As of its latest upgrade point in this life.
+  bool has_only_thread_ = false;
+  bool has_unknown_takers_ = false;
   Tape tape_;
   UpgradePoint upgrade_point_;
   Takes takes_{[this](CallId dequeue) { calls_.log_claims(dequeue); }};
