@@ -30,8 +30,12 @@ its two times differ, which a new entry undoes, and its parent was modified no e
 by its name and its parent's identity, so another host's folders are simply unknown. `test_a_folder_that_the_holder_has_been_through_is_not_judged_by_its_times` failed without that.
 It costs a holder five numbers in the log for each folder of a path, and others none. A holder with a gap is also refused a folder that was made before the gap and swapped in after it, unless it had passed that name in between.
 
-**Still open.** A folder that the holder first enters after the gap is still judged by its times, with both errors (`tests/known_issues/swap-passes-a-host-lock.sh`, which now does that).
-Taking each such folder for swapped if it and its parent were busy in the gap was not built: after a long pause that would refuse most of a home folder.
+**Folders that it first enters after the gap.** Those were still judged by times that a new entry undoes, so a holder read one version's index and another's file. A rename changes both the folder and its parent, and nothing sets a time of change back.
+So such a folder now counts as swapped if it is older than the gap, and both have changed since the gap began. The folders above the locked file are recorded as the lock is taken, since they are often busy.
+`test_one_that_it_first_enters_after_the_gap_hides_no_swap_by_a_new_entry` failed without that, and the known issue's script exits with 0. It costs one more query for each lock but SQLite's. It has had no second reader.
+
+**Still open.** That turns a wrong answer into a false error: until it lets go, such a holder gets `ENOLCK` in a busy folder of a busy parent that it has not entered before (`tests/known_issues/busy-folder-fails-a-host-lock.sh`).
+The two cases leave the same times and names. Only a record from before the gap could tell them apart, and a lock may guard any of the host's folders. Recording the lock's neighbours too would narrow it, and was not built.
 
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
 That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.

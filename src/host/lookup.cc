@@ -32,6 +32,7 @@ Step step_to(const Found& child, const Found& parent, std::string_view name) {
             .there_by_ns = std::min(changed, nanoseconds(parent.status.st_ctim) + tick_ns)};
   if (S_ISLNK(child.status.st_mode)) {
     step.sign = static_cast<std::int64_t>(hash64(link_target(child).value_or("")));
+    step.born_ns = Step::link;
     return step;
   }
   step.sign = static_cast<std::int64_t>(child.status.st_ino);

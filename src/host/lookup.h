@@ -38,6 +38,9 @@ struct Bounds {
 
 /// A link or folder that a look-up has passed.
 struct Step {
+  /// For `born_ns`.
+  static constexpr std::int64_t link = -1;
+
   /// Stands for its name in that very parent.
   std::int64_t name = 0;
   /// Stands for a folder's inode number, or a link's target.
@@ -46,7 +49,7 @@ struct Step {
   std::int64_t renamed_ns = 0;
   /// It has had that name since then at least.
   std::int64_t there_by_ns = 0;
-  /// 0 for a link, or if the file system does not say.
+  /// Of a folder, or 0 if the file system does not say.
   std::int64_t born_ns = 0;
 };
 

@@ -288,6 +288,28 @@ def test_a_folder_that_the_holder_has_been_through_is_not_judged_by_its_times(lo
     assert next(reader) == "done"
 
 
+def test_one_that_it_first_enters_after_the_gap_hides_no_swap_by_a_new_entry(lone, host_folder):
+    for name in "set", "next", "still", "busy":
+        (host_folder / name).mkdir()
+        make_files(host_folder / name, 1, 8)
+    made = (host_folder / "busy/0").stat().st_ctime
+    # The gap begins up to two seconds before the outage.
+    eventually(lambda: time.time() > made + 2.1)
+    reader = steps(lone, host_folder, "lock = open('busy/0'); flock(lock, LOCK_SH)",
+                   "open('set/0')", "open('still/0')", f"open('{host_folder}/busy/0')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    (host_folder / "set").rename(host_folder / "old")
+    (host_folder / "next").rename(host_folder / "set")
+    (host_folder / "busy/new").touch()
+    (host_folder / "set/new").touch()
+    lone.run("up")
+    (host_folder / "set/later").touch()
+
+    assert list(reader) == ["ENOLCK", "done", "done"]
+
+
 def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):
     make_files(host_folder, 2, 8)
     reader = steps(lone, host_folder,

@@ -52,9 +52,11 @@ class HostLocks {
   /// The path is `ending` after that of a database on which the caller has SQLite's lock.
   [[nodiscard]] bool is_beside_database(std::string_view path, std::string_view ending) const;
 
-  /// If so, each look-up asks for its way, and gives that to `ways`.
+  /// If so, each look-up asks for its way, and gives that to `pass`.
   [[nodiscard]] bool holds_any() const { return !state_.locks().empty(); }
-  [[nodiscard]] HostWays& ways() { return ways_; }
+  std::vector<HostChange> pass(const calls::Outcome& outcome, int first) {
+    return ways_.pass(outcome, first, outcome.numbers_size() > first && has_gaps());
+  }
   /// If not, `allow_reading` refuses nothing.
   [[nodiscard]] bool has_gaps();
   /// Tells the operator why, once, and gives ENOLCK.

@@ -249,10 +249,16 @@ class HostFile final : public NamedFile {
     // A store through a mapping may set no time, so the first lock also compares the bytes.
     const bool compares = !is_vouched_for_ || first_status().size == 0;
     const std::string& text = path().text();
-    return locks_->take(memo, owner, range, text, copy(),
-                        make_query(services(), host::query_lock, text, is_folder(),
-                                   compares ? 1 : 0, bytes, {text.size(), identity_}),
-                        [&](const calls::Outcome& now) { return vouch(now, waits); });
+    // The folders above a lock are often busy, and after a gap would count as swapped if unknown.
+    const outside::Answer* way = nullptr;
+    if (!is_sqlites(range))
+      way = TRY(ask_host(services(), memo, host::query_stat, text, is_folder(), 1, "", {}));
+    TRY(locks_->take(memo, owner, range, text, copy(),
+                     make_query(services(), host::query_lock, text, is_folder(), compares ? 1 : 0,
+                                bytes, {text.size(), identity_}),
+                     [&](const calls::Outcome& now) { return vouch(now, waits); }));
+    if (way != nullptr) locks_->pass(way->outcome, status_size);
+    return {};
   }
 
   /// A lock is granted only if the copy is what the host's file holds. False if that file has been
@@ -331,7 +337,7 @@ Result<Status> HostSystem::stat(Place& place) {
   Status status = TRY(parse_host_status(outcome));
   // A chdir or a ".." carries on from here, by a path that no longer has the links.
   if (S_ISDIR(status.mode) && place.follow && outcome.numbers_size() > status_size) {
-    TRY(locks_.allow_reading(place.path, locks_.ways().pass(outcome, status_size)));
+    TRY(locks_.allow_reading(place.path, locks_.pass(outcome, status_size)));
   }
   status.size += preface_of(services_, place.path, status).size();
   return status;
@@ -346,7 +352,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   Status status = TRY(parse_host_status(TRY(answer)->outcome));
   TRY(check_existing(status, flags));
   const std::optional<FileId> pinned = (*answer)->pinned;
-  std::vector<HostChange> changes = locks_.ways().pass((*answer)->outcome, status_size);
+  std::vector<HostChange> changes = locks_.pass((*answer)->outcome, status_size);
   if (S_ISDIR(status.mode) && !changes.empty()) TRY(locks_.allow_reading(place.path, changes));
   if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
@@ -384,8 +390,7 @@ Result<> HostSystem::access(Place& place, int mode) {
 Result<std::string> HostSystem::read_link(Place& place) {
   const calls::Outcome& outcome = TRY(ask(place, host::query_read_link))->outcome;
   if (outcome.strings_size() < 2) return fail(EIO);
-  if (!outcome.numbers().empty())
-    TRY(locks_.allow_reading(place.path, locks_.ways().pass(outcome, 0)));
+  if (!outcome.numbers().empty()) TRY(locks_.allow_reading(place.path, locks_.pass(outcome, 0)));
   return outcome.strings(1);
 }
 

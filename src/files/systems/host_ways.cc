@@ -14,7 +14,7 @@ constexpr int numbers_in_a_step = 5;
 
 }  // namespace
 
-std::vector<HostChange> HostWays::pass(const calls::Outcome& outcome, int first) {
+std::vector<HostChange> HostWays::pass(const calls::Outcome& outcome, int first, bool follows_gap) {
   std::vector<HostChange> changes;
   const auto& numbers = outcome.numbers();
   for (int at = first + 1; at + numbers_in_a_step <= numbers.size(); at += numbers_in_a_step) {
@@ -30,8 +30,9 @@ std::vector<HostChange> HostWays::pass(const calls::Outcome& outcome, int first)
       step.set_name(found.name);
       step.set_sign(found.sign);
       step.set_renamed_ns(found.renamed_ns);
-      if (is_known) {
-        step.set_earliest_ns(std::min(known->second.seen_ns(), found.there_by_ns));
+      // Work within a folder hides its rename, so a new one may have come at any earlier time.
+      if (is_known || (follows_gap && found.born_ns != host::Step::link)) {
+        if (is_known) step.set_earliest_ns(std::min(known->second.seen_ns(), found.there_by_ns));
         step.set_latest_ns(found.there_by_ns);
         step.set_born_ns(found.born_ns);
       }

@@ -27,8 +27,8 @@ struct HostChange {
 class HostWays {
  public:
   /// Takes in the WAY (see host/query.h) that begins at that number, and gives the times at which
-  /// its steps may have come to their names.
-  std::vector<HostChange> pass(const calls::Outcome& outcome, int first);
+  /// its steps may have come to their names. `follows_gap` says that a lock has had one.
+  std::vector<HostChange> pass(const calls::Outcome& outcome, int first, bool follows_gap);
   void clear() { steps_.clear(); }
 
   void save(SavedHostLocks& saved) const;
