@@ -50,6 +50,9 @@ struct ServerOptions {
   std::function<void()> on_ready;
   /// Optional: why it has not yet.
   std::function<void(const std::string& reason)> on_waiting;
+  /// Optional: a batch has been saved, and its replies are about to leave; or upkeep is about to
+  /// begin.
+  std::function<void()> on_saved;
   /// The server has stopped serving for good, and this says why. It may destroy the Server.
   std::function<void(const Error&)> on_fatal;
 };

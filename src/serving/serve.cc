@@ -2,14 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <csignal>
 
 #include "base/back_off.h"
 #include "io/priority.h"
 #include "kit/external/database.h"
 #include "kit/freeze_watch.h"
+#include "kit/sqlite/open.h"
+#include "kit/sqlite/redo_log.h"
 #include "serving/last_run.h"
 #include "site/monitoring/exporter.h"
+#include "site/mount_watch.h"
 
 namespace perdure::serving {
 namespace {
@@ -35,6 +39,32 @@ struct Current {
   }
 };
 
+/// The files of a server whose data is in its folder. A write to one that has lost its name would
+/// succeed, and last only as long as this process.
+class DataWatch {
+ public:
+  explicit DataWatch(const Path& database)
+      : database_(database),
+        logs_{site::FileWatch(Path(database) += "-wal"),
+              site::FileWatch(kit::sqlite::RedoLog::file_of(database))} {}
+
+  /// Ends this process if the database has gone. It only fails if a log has, since an orderly end
+  /// still moves what that holds into the database.
+  Result<> check() {
+    database_.exit_if_gone();
+    for (site::FileWatch& log : logs_) {
+      if (!log.has_gone()) continue;
+      return fail(EIO, "{} has been removed or replaced; start this part again",
+                  log.path().string());
+    }
+    return {};
+  }
+
+ private:
+  site::FileWatch database_;
+  std::array<site::FileWatch, 2> logs_;
+};
+
 /// Tells the name service whether the incarnation before this one may still run.
 kit::Register register_from(const site::Context& context, const site::Part& part) {
   return [&](names::Registration registration, names::Registrar::Events events) {
@@ -57,6 +87,12 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   const std::string& name = part.name;
   Result<> ending;
   kit::FreezeWatch freezes;
+  DataWatch data(kit::sqlite::database_file(part.dir()));
+  Result<> whole;
+  const auto check_data = [&] {
+    if (!part.database.empty()) return;
+    if (Result<> checked = data.check(); !checked) whole = std::move(checked);
+  };
   kit::ServerOptions options{.name = name,
                              .audit = context.site.audit,
                              .time_frozen = [&] { return freezes.total(); },
@@ -71,6 +107,11 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                                    if (std::exchange(current.complaint, reason) == reason) return;
                                    spdlog::warn("{} waits: {}", name, reason);
                                  },
+                             .on_saved =
+                                 [&] {
+                                   check_data();
+                                   if (!whole) context.loop->stop();
+                                 },
                              .on_fatal =
                                  [&](const Error& error) {
                                    ending = std::unexpected(error);
@@ -81,7 +122,10 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
   context.loop->run();
   current = {.has_begun = true};
-  return ending ? server->finish() : ending;
+  check_data();
+  TRY(std::move(ending));
+  TRY(server->finish());
+  return whole;
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
     spdlog::warn("{}", closed.error().message);
   Fd lock = TRY(lock_folder(part));
   // A member of etcd forks its keeper, and then becomes etcd.
-  if (part.kind != Kind::etcd) TRY(exit_if_folder_is_remounted(part));
+  if (part.kind != Kind::etcd) TRY(exit_if_folder_goes(part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
   context.part = std::move(part);
   context.lock = std::move(lock);

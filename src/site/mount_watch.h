@@ -1,12 +1,33 @@
 #pragma once
 
+#include <optional>
+#include <tuple>
+
 #include "site/site.h"
 
 namespace perdure::site {
 
+/// Tells whether a path still leads to the file that was first seen there. That file must be kept
+/// open, or another may get its number.
+class FileWatch {
+ public:
+  explicit FileWatch(Path path) : path_(std::move(path)) { std::ignore = has_gone(); }
+
+  /// It has been removed, moved or replaced. A disk that cannot say does not count.
+  [[nodiscard]] bool has_gone();
+  /// Ends this process if so, as a crash would. An orderly end might write to the new file.
+  void exit_if_gone();
+  [[nodiscard]] const Path& path() const { return path_; }
+
+ private:
+  Path path_;
+  std::optional<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>> first_;
+};
+
 /// Ends this process, as a crash would, as soon as a mount or an unmount makes the part's folder
-/// another one. It would otherwise write what it holds of the first folder into the second. A part
-/// that executes another program is no longer watched.
-Result<> exit_if_folder_is_remounted(const Part& part);
+/// another one, and within a second of that folder's removal or move. It would otherwise write what
+/// it holds of the first folder into the second, or into files that have no name. The caller holds
+/// the folder's lock. A part that executes another program is no longer watched.
+Result<> exit_if_folder_goes(const Part& part);
 
 }  // namespace perdure::site

@@ -21,7 +21,6 @@ constexpr std::uint64_t folder_format = 1;
 constexpr std::uint64_t record_format = 1;
 constexpr std::string_view mark_prefix = "format-";
 
-Path lock_file(const Part& part) { return part.dir() / "lock"; }
 Path record_file(const Part& part) { return part.dir() / "part.json"; }
 
 /// The mark is the name of an empty file, so that neither a torn write nor rot can change it. A

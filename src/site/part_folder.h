@@ -45,6 +45,7 @@ Result<> publish(const Part& part, const std::string& address);
 std::optional<std::string> published_address(const Part& part, pid_t pid);
 std::optional<std::string> published_version(const Part& part, pid_t pid);
 
+inline Path lock_file(const Part& part) { return part.dir() / "lock"; }
 /// Where a part that `up` started writes its messages.
 inline Path log_file(const Part& part) { return part.dir() / "log"; }
 
