@@ -25,3 +25,6 @@ So a member now also waits until it can make a file, and `test_etcd_waits_for_a_
 The reader found the older test as strict for a member that stays dead, but no longer able to catch such a loop.
 
 **Later reader.** A member with no or one free inode waited and served once room returned, one with two or three started, and 25 s of repeated `up` and `down` left none running.
+
+**A second reader of the second fix.** Started a member on its own ext4 disk with 0, 5, 66, 74, 80 and 140 MiB free, with and without the spare file of its log. It served at once in seven cases, and in five it waited and served once room returned.
+It never died for want of room, and left no probe behind. No real quota was tried.

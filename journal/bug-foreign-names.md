@@ -46,3 +46,8 @@ if etcd is away at the first start after the upgrade, when no node has a table. 
 and not only the first. Tried no foreign folder. Another ran that case again once it was mended, and both restarts took 1 s or less.
 A third started a site of 0.1.0 with no quorum of etcd, which took 16 s, and under 2 s before the check of unmarked tables.
 Another renamed the folder of a site of one node and of three, stopped and crashed, and reached it by a link. It also started a moved site machine by machine, and with etcd emptied. Each served again within seconds.
+
+**A second reader of the third fix.** The removed script was wrong, and still fails 3 times of 3. Its node had saved no table, so its copy overwrote the site's last record of the bindings.
+With that record deleted and no foreign table, the ledger was refused too, 3 times of 3. With a wait for the node's table, the script passed 3 of 3.
+`test_nor_if_only_the_other_parts_know_better` is as strict for a site that has a record: it also wants the log's word, and reads back a write. It leaves out the other site's retirement of its ledger, which the passing script kept.
+That reader also emptied etcd on four machines, and gave foreign tables to one machine, to all three replicas, and to those and a node. Each foreign table was dropped. The site also served after a move, with and without its replicas' folders. Each start took at most 4 s.

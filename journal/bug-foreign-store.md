@@ -30,3 +30,6 @@ Not tried: an ID kept beside site.toml, which is lost with a wiped machine, and 
 folders back, it ran its processes each time, but three foreign nodes left their drain behind. Two holes showed. A foreign names
 replica bound the site's ledger to the other site's volume, which outlasted the return of the right folder. A one-node site ran a
 foreign node's program, which paid on its ledger.
+
+**Later reader.** A node that was emptied, refilled under release 0.1.0 and upgraded again was refused as another site's, 3 times of 3, since that release stores no ID. `status` says to empty it.
+That stays, since its store looks like any other from before the seal. [Maintenance](../docs/maintenance.md#upgrading-perdure) now has the step.

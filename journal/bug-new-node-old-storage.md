@@ -23,3 +23,6 @@ A shell's loop of `mv` and appends in a working folder lost no line through two 
 
 **Still open.** `tests/known_issues/old-storage-refuses-fallocate.sh` shows that `EOPNOTSUPP`, with a real server of 0.1.0 or with a stand-in. That release looked at the size and then wrote the last byte.
 Its server has no operation that extends a file only if it is shorter, so each way round could overwrite, cut off or pad another program's bytes. None was built.
+
+**A second reader of that script.** The stand-in and the real server of 0.1.0 gave the same `EOPNOTSUPP`. The script passed with this release's server, and on a site that was wholly of 0.1.0.
+So the stand-in shows a real fault. It shows only the missing operation: the rest of it is this release.
