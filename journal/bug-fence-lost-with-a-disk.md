@@ -24,4 +24,6 @@ Before, two proven members were enough. Each start also writes one line to a fil
 - A refilled member counts only once it has heard from all the others. That stops a shard with one node wiped and one away, though no record is lost. And an old disk looks like any restart, so it would stay open.
 - The same address as proof that the original has ended. A replaced machine may wake with it.
 
-**Second reader.** None yet.
+**Second reader.** Read the census and `last-run`, and broke neither. On sites of one to seven nodes under load, moved servers, and started copies beside a frozen original that then woke.
+Meanwhile parts were killed, frozen and cut off, members changed, and one node's disk at a time was wiped or old. Also put a copy that lacked one payment back in place, under the same lock file, amid those faults and power cuts.
+It was never served, the right folder was admitted afterwards, and no transfer was lost or repeated. A real reboot, and servers on PostgreSQL or Redis, were not tried.

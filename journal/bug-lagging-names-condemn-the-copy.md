@@ -17,3 +17,6 @@ that replica challenged the copy with the original's position. The copy marked i
 
 **Second reader.** Had a command do the same. It had only attached to the original, and waited for a node. A command's position was [marked as unconfirmed](bug-woken-node-condemns-the-copy.md) only once it began to save one.
 It now is from its first call: `WhatItHasOnlyOpenedOnTheOriginalCondemnsNoCopy`, which failed before.
+
+Another froze twelve commands of the three kinds of server on a cut-off machine, and woke them once copies had been admitted and written to. In two runs each succeeded on the copy or failed, and all three copies started again.
+That reader found that the fix held only until the copy's next start. If the lagging replica was then up before the others, it still condemned the copy, in 3 of 3 runs, and in none of 2 in which no lease ran out.

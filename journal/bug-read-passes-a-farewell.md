@@ -15,3 +15,6 @@
 **Failed attempts.** None.
 
 **Second reader.** Read the gate's holds, and ran the finder's case again, which passed. No route stayed held in several hundred upgrades beside a stalled or killed queue server, on one node. Several nodes were not tried.
+
+Another upgraded such a program on sites of several nodes, amid kills, cuts, power cuts and changes of members. Its lease was never refused, and every process ran to its end.
+By reading, a read that joins an earlier one's wait for a quorum leaves with it, though that question was asked before the read began. That was not tried.

@@ -18,4 +18,6 @@ Until the new volume starts, and after a retirement, a node with an old table ma
 
 **Failed attempts.** None in code. Rejected: to wait while any fence of the name is for an unknown volume. A fence from another site's name replica would then stop the name for good.
 
-**Second reader.** None yet.
+**Second reader.** Rebound a ledger, once with a copy and once with an empty folder, while the original ran on beside a node and a names replica that were cut off. Then wiped one other node, restarted the rest without their tables,
+stopped the other replica, and let the first machine reach only the nodes. No process was told of a payment on the original, a command's payment and read there failed, and the original was refused at two restarts.
+The new volume served on. The command says that "another copy of the server is starting", though that one has long been admitted.
