@@ -158,3 +158,13 @@ def test_a_take_that_has_waited_since_an_old_release_has_a_known_taker(holders):
     holders.wait_for_lines("waiting", 1)
     holders.refusal("upgrade", "waiting", "--timeout", 1, "--", "true")
     assert holders.json("queue", "length", "waiting")["taken"] == 1
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+def test_an_upgrade_waits_for_the_server_of_a_job_whose_taker_is_unknown(holders):
+    holders.kill("queue-0")
+    # That is longer than the node waits for an answer.
+    assert "left as it is" in holders.refusal("upgrade", "thread", "--timeout", 7, "--", "true")
+    holders.run("up")
+    holders.run("upgrade", "thread", "--", "true")
+    eventually(lambda: holders.json("queue", "length", "thread").get("set_aside") == 1)

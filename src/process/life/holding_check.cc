@@ -28,6 +28,7 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
     : process_(history.id()),
       done_(std::move(done)),
       servers_(servers.begin(), servers.end()),
+      silent_servers_(servers),
       patience_(loop, [this] { finish(unanswered_ > 0); }) {
   // The question is the node's own, and no call of the program.
   calls::Caller caller = history.caller();
@@ -50,9 +51,9 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
 }
 
 void HoldingCheck::on_outcome(CallId call, const calls::Outcome& outcome) {
-  if (outcome.error() == 0 && outcome.numbers().empty()) {
-    old_servers_.insert(servers_.at(call.value() - 1));
-  }
+  const std::string& server = servers_.at(call.value() - 1);
+  silent_servers_.erase(server);
+  if (outcome.error() == 0 && outcome.numbers().empty()) old_servers_.insert(server);
   may_hold_ = may_hold_ || !denies_holding(outcome, process_);
   if (--unanswered_ == 0) finish(may_hold_);
 }

@@ -22,6 +22,7 @@ class HoldingCheck {
 
   /// Those that have answered as release 0.1.0 does.
   [[nodiscard]] const std::set<std::string>& old_servers() const { return old_servers_; }
+  [[nodiscard]] const std::set<std::string>& silent_servers() const { return silent_servers_; }
 
  private:
   void on_outcome(CallId call, const calls::Outcome& outcome);
@@ -32,6 +33,7 @@ class HoldingCheck {
   /// In the order of their calls.
   std::vector<std::string> servers_;
   std::set<std::string> old_servers_;
+  std::set<std::string> silent_servers_;
   std::uint64_t unanswered_ = 0;
   bool may_hold_ = false;
   std::unique_ptr<calls::Session> session_;

@@ -154,8 +154,8 @@ class Life {
   void follow_upgrade();
   /// Why an upgrade from here would lose something, or null.
   [[nodiscard]] const char* upgrade_obstacle() const;
-  /// By the holding check: a server of release 0.1.0 may have lent it a message.
-  [[nodiscard]] bool has_old_queue_server() const;
+  /// One of these servers may have lent it a message whose taker is unknown.
+  [[nodiscard]] bool may_have_unknown_taker_on(const std::set<std::string>& servers) const;
   void on_parting_checkpoint();
   /// After a checkpoint at the point, for a program that has not counted its messages.
   void check_holdings();
