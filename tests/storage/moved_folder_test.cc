@@ -227,6 +227,17 @@ TEST_P(MovedFolder, AFolderIsFoundThoughOthersHaveChangedWhatIsInIt) {
   EXPECT_GT(number_of(outbox), 0);
 }
 
+TEST_P(MovedFolder, OrIfItIsMovedOnlyAfterALaterStop) {
+  put("folder/file", "ours");
+  const Handle held = open("folder", O_RDONLY | O_DIRECTORY);
+  end();
+  restart();
+  stop();
+  move();
+  restart();
+  EXPECT_GT(number_of(held, "file"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolder,
                          ::testing::Values(Ending::stop, Ending::kill, Ending::kill_of_version_3));
 
@@ -271,6 +282,18 @@ TEST_P(MovedFolderOfThisVersion, ARootElsewhereCanBeMovedWithItsLastEdits) {
   append(log, "one");
   end();
   ASSERT_TRUE(shell("mv root old && cp -a old root"));
+  restart();
+  EXPECT_EQ(read(log), "one");
+}
+
+TEST_P(MovedFolderOfThisVersion, EvenByAnArchiveThatKeepsWholeSeconds) {
+  const Path root = scratch_.path() / "root";
+  fs::create_directory(root);
+  serve(root);
+  const Handle log = open("log");
+  append(log, "one");
+  end();
+  ASSERT_TRUE(shell("mv root old && mkdir root && tar -C old -c . | tar -C root -x"));
   restart();
   EXPECT_EQ(read(log), "one");
 }

@@ -256,6 +256,8 @@ void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
   const Result<Inode> inode = is_in_use ? open(id) : fail(ESTALE);
   ObjectState state = state_of(id);
   if (synced_ns != 0) state.synced_ns = synced_ns;
+  // Release 0.1.0 did not record that.
+  if (inode) state.is_folder = inode->is_folder();
   if (is_in_use && (inode || state.stamp != stamp_if_removed)) {
     const Status status = inode ? inode->status().value_or(Status{}) : Status{};
     const bool is_there =

@@ -236,8 +236,12 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
   // The record is behind. The file must be from the time in which the server had it open.
   if (found.modified_ns > found_.last_active_ns) return false;
   if (stamp && !owns_tree_) {
+    const Sizes sizes = sizes_in(edits);
+    const bool fits_edits =
+        sizes.least <= found.size && found.size <= sizes.most && can_have_left(edits, entry);
     return found.modified_ns >= stamp->modified_ns ||
-           (found.size == stamp->size && is_same_time(stamp->modified_ns, found.modified_ns));
+           ((found.size == stamp->size || fits_edits) &&
+            is_same_time(stamp->modified_ns, found.modified_ns));
   }
   if (stamp) return found.modified_ns >= whole_seconds(stamp->modified_ns);
   return owns_tree_ && (found.modified_ns >= born_ns(record.identity) ||
