@@ -17,3 +17,4 @@ That was 10 of 28 tries with an unrelated `fsync` aimed at the truncation, and o
 
 **Second reader.** A tester's random rewrites through several hundred power cuts lost one write, of a lock's holder to a new file. When aimed at, that repeated 6 of 6 times, with and without this fix.
 At `84415bd`, with the files on another file system than the server's folder, a kill and a new mount namespace also refilled a file that the host had emptied: 5 of 5 times, and never before the fix.
+Those two are [the holder's write](bug-power-cut-drops-a-holders-write.md) and [the refilled file](bug-restart-refills-an-emptied-file.md).

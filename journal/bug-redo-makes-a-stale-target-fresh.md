@@ -16,4 +16,4 @@ The files' times had changed in 9 of 9 tries, and in 7 the next `make` gave 0 an
 **Failed attempts.** None.
 
 **Second reader.** A tester ran random edits through several hundred power cuts and new mounts. One time changed, that of a file which had just been made and written.
-But at `84415bd` a lock's holder got `EIO` on the files that it had just written, after 12 of 12 power cuts, and after none before the fix. The restored time lay in the lock's gap.
+But at `84415bd` a lock's holder got `EIO` on the files that it had just written, after 12 of 12 power cuts, and after none before the fix. The restored time lay in the lock's gap. That [has been mended](bug-power-cut-bars-a-holders-own-file.md).

@@ -14,8 +14,8 @@ that of `applied` on the same disk.
 
 **Test.** `HoldersChange`, of which the five that bring in another program failed without the fix.
 
-**Cost.** One unsynced write for each batch with a holder's edits; not measured. A power cut can cost a holder its lock if its last commit took over 2 s, or if
-the files' clock is that far ahead. Another's write that leaves the holder's own bytes is still missed if the kill falls while those are being applied. So is one
+**Cost.** One unsynced write for each batch with a holder's edits; not measured. A power cut can cost a holder its lock if
+the files' clock is over 2 s ahead. These rules also [dropped a holder's own write](bug-power-cut-drops-a-holders-write.md). Another's write that leaves the holder's own bytes is still missed if the kill falls while those are being applied. So is one
 in place to the target of a rename, after a power cut.
 
 **Failed attempts.** With the rule of 2 s alone, a run of 105 power cuts with instant remounts still failed. With both, two runs of 146 passed. A new time with none of the holder's bytes was at first always

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,7 +16,7 @@ namespace {
 thread_local std::function<void(std::string_view)> on_return;
 
 int after(std::string_view call, long result) {
-  if (result == 0 && on_return) on_return(call);
+  if (result >= 0 && on_return) on_return(call);
   return static_cast<int>(result);
 }
 
@@ -28,6 +29,9 @@ int fallocate(int file, int mode, off_t offset, off_t size) {
 }
 int linkat(int from, const char* old_name, int to, const char* name, int flags) noexcept {
   return after("linkat", ::syscall(SYS_linkat, from, old_name, to, name, flags));
+}
+ssize_t pwritev2(int file, const iovec* parts, int count, off_t offset, int flags) {
+  return after("pwritev2", ::syscall(SYS_pwritev2, file, parts, count, offset, 0, flags));
 }
 int renameat2(int from, const char* old_name, int to, const char* name, unsigned flags) noexcept {
   return after("renameat2", ::syscall(SYS_renameat2, from, old_name, to, name, flags));

@@ -10,7 +10,7 @@ namespace perdure::testing {
 
 /// Runs `work`, and then puts `file` back as it was when the first of `calls` returned. That is
 /// when a SIGKILL that comes during the call takes effect. It knows fallocate, linkat,
-/// renameat2 and unlinkat.
+/// pwritev2, renameat2 and unlinkat.
 void lose_what_follows(const std::set<std::string_view>& calls, const Path& file,
                        const std::function<void()>& work);
 

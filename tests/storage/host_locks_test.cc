@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "servers/storage/inode.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -418,6 +419,27 @@ TEST_F(HostsLocks, ButALockThatItTakesAfterwardsCoversThatFileAndItsJournal) {
   EXPECT_EQ(call(file_, PERDURE_OP_WRITE, {0}, {"ours"}).error(), 0);
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"db-journal"}), 0);
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"db2"}), EIO);
+}
+
+TEST_F(HostsLocks, OnlyAHoldersOwnReadChangesATimeOfAccess) {
+  const auto accessed = [&] {
+    using servers::storage::Inode;
+    return Inode::at(files() / "mail")->first_status().stx_atime.tv_sec;
+  };
+  put("mail", "unread");
+  ASSERT_TRUE(shell("touch -a -d @1000 server/files/mail"));
+  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
+  token_ = 1;
+
+  const Handle mail = open("mail");
+  call(mail, PERDURE_OP_WRITE, {4}, {"more"});
+  close(open("mail"));
+  EXPECT_EQ(accessed(), 1000);
+
+  read(mail);
+  const bool has_changed = accessed() != 1000;
+  std::ignore = get("mail");
+  EXPECT_EQ(has_changed, accessed() != 1000);
 }
 
 /// The server dies with a holder's change committed and not made.

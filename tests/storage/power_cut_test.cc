@@ -5,7 +5,9 @@
 #include <atomic>
 #include <fstream>
 #include <random>
+#include <thread>
 
+#include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 #include "tests/storage/loop_disk.h"
 
@@ -74,6 +76,18 @@ class PowerCut : public StorageTest,
     ASSERT_TRUE(disk_.remount());
     if (files_lead_s == 0) wait_for_file_clock();
   }
+  /// The power fails just as that system call of `work` returns.
+  void cut_after(std::string_view system_call, const std::function<void()>& work) {
+    wait_for_file_clock();
+    die_after(system_call, [&] { disk_.cut_power(std::get<1>(GetParam())); }, work);
+    kill();
+    ASSERT_TRUE(disk_.remount());
+    wait_for_file_clock();
+  }
+  void lock(const Handle& file) {
+    ASSERT_EQ(call(file, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+    token_ = 1;
+  }
   void overwrite(const Path& name, std::int64_t offset, std::string_view bytes) const {
     ASSERT_TRUE(write_at(open_file(files() / name, O_WRONLY)->get(), offset, bytes));
   }
@@ -101,6 +115,101 @@ TEST_P(PowerCut, ARedoneWriteKeepsTheTimeThatWasSeen) {
     EXPECT_EQ(get("target"), "answered");
     EXPECT_EQ(seen_time(), seen);
   }
+}
+
+TEST_P(PowerCut, ThatTimeDoesNotBarAHolderFromItsOwnFile) {
+  lock(open("lock"));
+  const Handle state = open_old("state", "original");
+  perform(state, PERDURE_OP_WRITE, {0}, {"answered"});
+  commit();
+  const auto committed = fs::file_time_type::clock::now();
+  wait_for_file_clock();
+  apply();
+  // The gap begins before that write, if the disk has the bytes of these files and not their times.
+  for (const char* name : {"applied", "traces"}) {
+    fs::last_write_time(folder() / name, committed);
+    ASSERT_EQ(::fsync(open_file(folder() / name, O_RDONLY)->get()), 0);
+  }
+  cut();
+  restart();
+  restart();
+  EXPECT_EQ(call(state, PERDURE_OP_TRUNCATE, {4}, {""}).error(), 0);
+}
+
+TEST_P(PowerCut, InAHoldersWriteItTakesNeitherThatNorTheLock) {
+  for (const std::string old : {"", "one\n"}) {
+    const Handle log = open_old(fmt::format("log{}", old.size()), old);
+    lock(log);
+    perform(log, PERDURE_OP_APPEND, {}, {"two\n"});
+    commit();
+    cut_after("pwritev2", [&] { apply(); });
+    restart();
+    EXPECT_EQ(get(fmt::format("log{}", old.size())), old + "two\n");
+    // If all its bytes are there, they may be another program's.
+    if (std::get<1>(GetParam()) == Keeps::everything) return;
+    EXPECT_THAT(revoked_, IsEmpty());
+    EXPECT_THAT(overruled_, IsEmpty());
+  }
+}
+
+TEST_P(PowerCut, AsAHolderReservesRoomItTakesNoEarlierWrite) {
+  const Handle log = open_old("log", "");
+  lock(log);
+  write(log, 0, "answered");
+  std::this_thread::sleep_for(2100ms);
+  cut_after("fallocate", [&] { perform(log, PERDURE_OP_WRITE, {8192}, {"never committed"}); });
+  restart();
+  EXPECT_THAT(get("log"), "answered");
+}
+
+TEST_P(PowerCut, NorDoesItAfterAHoldersSlowCommit) {
+  const Handle log = open_old("log", "");
+  lock(log);
+  perform(log, PERDURE_OP_WRITE, {0}, {"answered"});
+  commit();
+  std::this_thread::sleep_for(2100ms);
+  apply();
+  // The mark may be on another disk, which loses it too.
+  if (std::get<0>(GetParam()) == Layout::root_elsewhere) fs::resize_file(folder() / "applied", 0);
+  cut();
+  restart();
+  EXPECT_EQ(get("log"), "answered");
+  EXPECT_THAT(revoked_, IsEmpty());
+}
+
+TEST_P(PowerCut, AHoldersWriteThatGivesWayToTheHostsFails) {
+  lock(open("lock"));
+  perform(open_old("count", "5"), PERDURE_OP_WRITE, {0}, {"6"});
+  commit();
+  cut();
+  put("count", "7");
+  restart();
+  EXPECT_EQ(get("count"), "7");
+  EXPECT_THAT(overruled_, ::testing::ElementsAre(::testing::Property(&kit::Outcome::error, EIO)));
+}
+
+TEST_P(PowerCut, WithoutOneARewrittenFileThatTheHostEmptiesStaysEmpty) {
+  const Handle plan = open_old("plan", "old");
+  ASSERT_EQ(call(plan, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
+  wait_for_file_clock();
+  write(plan, 0, "new");
+  close(plan);
+  kill();
+  ASSERT_TRUE(disk_.remount());
+  wait_for_file_clock();
+  put("plan", "");
+  restart();
+  EXPECT_EQ(get("plan"), "");
+}
+
+TEST_P(PowerCut, ACutOnAnotherDiskIsCompleteBeforeItsAnswer) {
+  const Handle plan = open_old("plan", "old");
+  ASSERT_EQ(call(plan, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
+  write(plan, 0, "new");
+  cut();
+  EXPECT_TRUE(std::get<0>(GetParam()) == Layout::one_disk || get("plan") != "old");
+  restart();
+  EXPECT_EQ(get("plan"), "new");
 }
 
 TEST_P(PowerCut, ABackupThatIsPutBackStaysAndTheAnsweredBytesAreSaved) {

@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/time.h"
-
 namespace perdure::servers::storage {
 namespace {
 
 /// Longer than a batch takes, or than an edit usually stays in the log.
 constexpr std::int64_t moment_ns = Duration(10s).count();
-/// Longer than a commit takes, and shorter than a reboot.
-constexpr std::int64_t commit_ns = Duration(2s).count();
 
 /// The times of change that the file was seen to have.
 std::vector<std::int64_t> known_times(Edits edits) {
@@ -43,35 +39,33 @@ bool looks_as_before(Edits edits, const Status& status) {
   return false;
 }
 
-bool is_on_own_disk(const Status& status, const Progress::Found& progress) {
-  return progress.status.stx_dev_major == status.stx_dev_major &&
-         progress.status.stx_dev_minor == status.stx_dev_minor;
-}
-
 /// Whether the file's time is too late for this edit of a lock's holder. A lock must not outlast
 /// another program's write, so a doubt costs it. On one disk, a power cut that spares the time of
-/// the server's write nearly always spares that of the mark which followed it.
-bool follows_holder(const Intent& last, const Status& status, const Progress::Found& progress) {
+/// the server's write spares that of the mark which followed it, or leaves `interrupted_ns`.
+bool follows_holder(const Intent& last, const Status& status, const Progress::Found& progress,
+                    std::int64_t put_off_ns) {
   if (!is_under_lock(last)) return false;
   const std::int64_t modified = to_ns(status.stx_mtime);
-  const std::int64_t called = last.caller().locked_at_ns();
+  const std::int64_t due = std::max(last.caller().locked_at_ns() + commit_ns, put_off_ns);
   // A kill can come before that mark, and emptying a large file takes long.
   const bool is_emptied =
       last.kind() == Intent::TRUNCATE && last.offset() == 0 && status.stx_size == 0;
-  return modified - commit_ns > called || (!is_emptied && is_on_own_disk(status, progress) &&
-                                           modified > to_ns(progress.status.stx_mtime));
+  return modified > due || (!is_emptied && is_on_own_disk(status, progress) &&
+                            modified > to_ns(progress.status.stx_mtime));
 }
 
 /// Whether the file has the size of a cut that its disk's journal may not have seen end.
 bool is_as_a_cut_leaves_it(Edits edits, const Status& status, const Progress::Found& progress) {
   if (to_ns(status.stx_ctime) != to_ns(status.stx_mtime)) return false;
   // The journal went on past the cut if it has a later time for the mark. Other calls set that
-  // during a long cut, but no edit follows one until it is synced.
+  // during a long cut, but no edit follows one until it is synced. Nor does any follow a cut on
+  // another disk than the mark's.
   std::int64_t done_ns = INT64_MAX;
   for (const Edit& edit : std::views::reverse(edits)) {
     if (edit.left && &edit != &edits.back()) done_ns = edit.left->changed_ns;
-    const bool has_ended =
-        is_on_own_disk(status, progress) && to_ns(progress.status.stx_mtime) > done_ns;
+    const bool has_ended = is_on_own_disk(status, progress)
+                               ? to_ns(progress.status.stx_mtime) > done_ns
+                               : &edit != &edits.back();
     if (cuts(edit.intent) && edit.intent.offset() == Stamp::of(status).size && !has_ended)
       return true;
   }
@@ -79,6 +73,11 @@ bool is_as_a_cut_leaves_it(Edits edits, const Status& status, const Progress::Fo
 }
 
 }  // namespace
+
+bool is_on_own_disk(const Status& status, const Progress::Found& progress) {
+  return progress.status.stx_dev_major == status.stx_dev_major &&
+         progress.status.stx_dev_minor == status.stx_dev_minor;
+}
 
 Author last_author(Edits edits, const Status& status, const Progress::Found& progress,
                    const Circumstances& circumstances) {
@@ -114,10 +113,14 @@ Author last_author(Edits edits, const Status& status, const Progress::Found& pro
     return (may_be_cut && is_swept) || is_redone ? Author::unknown : Author::restorer;
   }
   if (has_known_time) return Author::server;
-  const Author other =
-      may_be_cut && is_as_a_cut_leaves_it(edits, status, progress) ? Author::mount : Author::other;
-  if (may_be_cut && !is_redone && follows_holder(edits.back().intent, status, progress))
-    return other;
+  const Author other = may_be_cut && is_as_a_cut_leaves_it(edits, status, progress)
+                           ? Author::interrupted
+                           : Author::other;
+  if (may_be_cut && !is_redone &&
+      follows_holder(edits.back().intent, status, progress, circumstances.due_ns)) {
+    const std::optional<std::int64_t> cut_ns = circumstances.interrupted_ns;
+    return cut_ns && modified <= *cut_ns + commit_ns ? Author::interrupted : other;
+  }
 
   // A power cut can keep the time that reserving room gave the file, for a write that never
   // committed.

@@ -1,8 +1,12 @@
 #pragma once
 
+#include "base/time.h"
 #include "servers/storage/edits.h"
 
 namespace perdure::servers::storage {
+
+/// Longer than a commit usually takes, and shorter than a reboot.
+inline constexpr std::int64_t commit_ns = Duration(2s).count();
 
 /// What a start knows of a file, besides its edits and its status.
 struct Circumstances {
@@ -18,6 +22,9 @@ struct Circumstances {
   bool keeps_cache = false;
   /// The edits may be from a backup, and so older than what the server last wrote to it.
   bool may_be_old = false;
+  /// As in `Traces`.
+  std::int64_t due_ns = 0;
+  std::optional<std::int64_t> interrupted_ns;
 };
 
 /// Who last wrote to a file.
@@ -25,12 +32,16 @@ enum class Author : std::uint8_t {
   server,
   /// A crash has taken the record of the server's last times, or the like.
   unknown,
-  /// Most likely the mount: ext4 then finishes a cut that its journal ends in, and sets the time.
-  mount,
+  /// Most likely a change of the server's in which the disk's journal ends. If that is a cut, ext4
+  /// finishes it at the next mount, and sets the time.
+  interrupted,
   other,
   /// Another program, which then set an earlier time: a backup has been put back.
   restorer,
 };
+
+/// Whether the file is on the file system of the server's marks.
+bool is_on_own_disk(const Status& status, const Progress::Found& progress);
 
 /// Compares the file's times with those that it had before and after each edit. Only for a lock
 /// holder's does it use a clock, so neither a skew nor a step can make any other write of the

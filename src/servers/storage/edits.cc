@@ -138,7 +138,7 @@ Result<std::set<std::int64_t>> find_foreign(Edits edits, const Inode& file, Doub
 
 std::optional<std::uint64_t> digest_if_small(const Inode& file, std::int64_t size) {
   if (!file.is_file() || size > digested_bytes_max) return std::nullopt;
-  const auto bytes = read_at(file.reader().value_or(-1), 0, size);
+  const auto bytes = file.peek(0, size);
   return bytes ? std::optional(hash64(*bytes)) : std::nullopt;
 }
 

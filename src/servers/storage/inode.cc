@@ -107,11 +107,17 @@ Result<std::string> Inode::real_path() const {
 
 Result<Status> Inode::status() const { return status_of(anchor()); }
 
-std::uint64_t Inode::digest(std::int64_t sample_bytes) const {
+Result<std::string> Inode::peek(std::int64_t offset, std::size_t count) const {
   const int file = reader().value_or(-1);
+  const bool is_quiet = ::fcntl(file, F_SETFL, O_NONBLOCK | O_NOATIME) == 0;
+  Result<std::string> bytes = read_at(file, offset, count);
+  if (is_quiet) ::fcntl(file, F_SETFL, O_NONBLOCK);
+  return bytes;
+}
+
+std::uint64_t Inode::digest(std::int64_t sample_bytes) const {
   const std::int64_t last = std::max<std::int64_t>(stamp().size - sample_bytes, 0);
-  return hash64(read_at(file, last, sample_bytes).value_or(""),
-                hash64(read_at(file, 0, sample_bytes).value_or("")));
+  return hash64(peek(last, sample_bytes).value_or(""), hash64(peek(0, sample_bytes).value_or("")));
 }
 
 const std::string& Inode::identity() const {

@@ -66,6 +66,8 @@ class Inode {
   [[nodiscard]] const Status& first_status() const { return state_->first; }
   /// All zeros if it cannot be had.
   [[nodiscard]] Stamp stamp() const { return Stamp::of(status().value_or(Status{})); }
+  /// For the server's own use. It leaves the time of access, unless the file is another user's.
+  [[nodiscard]] Result<std::string> peek(std::int64_t offset, std::size_t count) const;
   /// Of so many of a file's first bytes, and of its last.
   [[nodiscard]] std::uint64_t digest(std::int64_t sample_bytes) const;
   /// Outlasts a reboot, and differs from that of any later file, even with this inode number. It

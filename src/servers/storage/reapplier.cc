@@ -47,9 +47,10 @@ std::optional<std::int64_t> find_whole(std::string_view appended, std::string_vi
 }  // namespace
 
 Result<Reapplier::Report> Reapplier::redo(Edits edits) {
-  // Another program's write in place looks like the mount's work, and no lock may outlast that.
-  report_.is_rewritten =
-      is_another(author_of(edits)) || (author_of(edits) == Author::mount && status_.stx_size > 0);
+  // Another program's write in place looks like an interrupted change, and no lock may outlast
+  // that.
+  report_.is_rewritten = is_another(author_of(edits)) ||
+                         (author_of(edits) == Author::interrupted && !has_nothing_new(edits));
   if (circumstances_.may_be_old && author_of(edits) != Author::server &&
       to_ns(status_.stx_ctime) > edits.front().intent.found().changed_ns()) {
     TRY(set_aside(edits));
@@ -118,6 +119,21 @@ Author Reapplier::author_of(Edits edits) const {
   return last_author(edits, status_, progress_, circumstances_);
 }
 
+bool Reapplier::has_nothing_new(Edits edits) const {
+  const Intent::Found& before = edits.front().intent.found();
+  const std::int64_t size = Stamp::of(status_).size;
+  if (size == 0) return true;
+  if (!before.has_digest() || size < before.size() || size > sizes_in(edits).most ||
+      digest_if_small(file_, before.size()) != before.digest()) {
+    return false;
+  }
+  // A journal can have a write's new size without its bytes.
+  const auto added =
+      file_.peek(before.size(), std::min<std::size_t>(size - before.size(), search_bytes_max));
+  return added && before.size() + std::ssize(*added) == size &&
+         added->find_first_not_of('\0') == std::string::npos;
+}
+
 Result<std::vector<Reapplier::Part>> Reapplier::survey(Edits edits, Doubt doubt) const {
   const std::set<std::int64_t> foreign = TRY(find_foreign(edits, file_, doubt));
   std::vector<Part> parts;
@@ -183,7 +199,8 @@ Result<> Reapplier::recover(Edits edits) {
   TRY(make_all(edits));
   // Programs have seen the time that the edits gave the file, and `make` goes by it.
   if (edits.back().left && are_timed_by_clock(edits)) {
-    std::ignore = file_.set_times(INT64_MIN, edits.back().left->modified_ns);
+    report_.restored_ns = edits.back().left->modified_ns;
+    std::ignore = file_.set_times(INT64_MIN, *report_.restored_ns);
   }
   return {};
 }
@@ -234,6 +251,14 @@ Result<> Reapplier::merge(Edits edits, Author author) {
     }
   }
   if (!makes_any) std::ignore = file_.set_times(INT64_MIN, Stamp::of(status_).modified_ns);
+  // A holder that may still wait for its answer must not be told that these were made.
+  std::set<const Intent*> dropped;
+  for (const Part& part : left_out) dropped.insert(part.write);
+  for (const Edit& edit : std::views::reverse(edits)) {
+    if (edit.left || edit.number <= progress_.applied) break;
+    if (is_under_lock(edit.intent) && dropped.contains(&edit.intent))
+      report_.doubtful.push_back(&edit);
+  }
   return give_way(edits, left_out);
 }
 
@@ -280,7 +305,8 @@ Result<> Reapplier::make_all(Edits edits) {
       TRY(set_attribute(intent, edits));
     }
   }
-  return {};
+  // The next start will take these cuts to have ended.
+  return sizes_in(edits).has_cut() ? file_.sync() : Result<>();
 }
 
 Result<> Reapplier::set_attribute(const Intent& intent, Edits edits) {

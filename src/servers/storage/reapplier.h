@@ -18,6 +18,8 @@ class Reapplier {
   struct Report {
     /// Another program has written to the file since.
     bool is_rewritten = false;
+    /// The time of modification that the edits had left, if it has been set again.
+    std::optional<std::int64_t> restored_ns;
     /// The edits up to this number must leave the log in this transaction.
     std::int64_t finished = 0;
     /// The appends that are not at their logged offsets, and where they are.
@@ -47,6 +49,8 @@ class Reapplier {
   };
 
   [[nodiscard]] Author author_of(Edits edits) const;
+  /// Whether the file is known to have no bytes but those from before the edits, and zeros.
+  [[nodiscard]] bool has_nothing_new(Edits edits) const;
   [[nodiscard]] Result<std::vector<Part>> survey(Edits edits, Doubt doubt) const;
   /// For edits that were applied to the very cache that the file still has.
   Result<> refresh(Edits edits);

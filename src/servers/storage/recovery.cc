@@ -101,12 +101,16 @@ Result<Reapplier::Report> Recovery::redo_file(ObjectId id, const Inode& inode, E
       .is_renamed =
           follows_names_ || std::ranges::count(paths, tree_.path_of(inode).value_or("")) == 0,
       .keeps_cache = edits.back().intent.cache_epoch() == inode.cache_epoch(),
-      .may_be_old = known_.may_be_old};
+      .may_be_old = known_.may_be_old,
+      .due_ns = traces_.due_ns(),
+      .interrupted_ns = traces_.interrupted_ns()};
   const Status status = TRY(inode.status());
   // It is synced through this descriptor, which hears only of the failures that come later.
   std::ignore = inode.reader();
-  return Reapplier(inode, status, progress_.found(), traces_, circumstances, superseded_)
-      .redo(edits);
+  auto report =
+      Reapplier(inode, status, progress_.found(), traces_, circumstances, superseded_).redo(edits);
+  if (report && report->restored_ns) on_time_set_(inode, *report->restored_ns);
+  return report;
 }
 
 Result<> Recovery::redo_edits(Files& files, Rewritten& rewritten, Editor& editor) {

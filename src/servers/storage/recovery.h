@@ -15,15 +15,19 @@ namespace perdure::servers::storage {
 /// yet, so they stay in the log until it turns up.
 class Recovery {
  public:
+  /// It is told each earlier time of modification that a redo gives back to a file.
+  using OnTimeSet = std::function<void(const Inode& file, std::int64_t modified_ns)>;
+
   Recovery(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress, Traces& traces,
-           Writeback& writeback, Path superseded)
+           Writeback& writeback, Path superseded, OnTimeSet on_time_set)
       : tree_(tree),
         objects_(objects),
         log_(log),
         progress_(progress),
         traces_(traces),
         writeback_(writeback),
-        superseded_(std::move(superseded)) {}
+        superseded_(std::move(superseded)),
+        on_time_set_(std::move(on_time_set)) {}
 
   /// What the parts that started earlier know.
   struct Known {
@@ -67,6 +71,7 @@ class Recovery {
   Traces& traces_;
   Writeback& writeback_;
   Path superseded_;
+  OnTimeSet on_time_set_;
   Known known_;
   /// The files that are being redone were found only after this start had changed their names.
   bool follows_names_ = false;

@@ -21,6 +21,14 @@ constexpr std::int64_t naming_ns_max = Duration(2ms).count();
 /// Twice as long as a commit usually takes at worst, and shorter than a reboot.
 constexpr std::int64_t patience_ns = Duration(1s).count();
 
+/// The flag among the times of access.
+constexpr std::int64_t changing_s = 1;
+
+void set_accessed(const Fd& file, timespec time) {
+  const std::array<timespec, 2> times{time, {.tv_sec = 0, .tv_nsec = UTIME_OMIT}};
+  ::futimens(file.get(), times.data());
+}
+
 std::int64_t changed_ns(const Inode& inode) {
   return to_ns(inode.status().value_or(Status{}).stx_ctime);
 }
@@ -48,6 +56,8 @@ Result<> Traces::start(std::int64_t last_issued, Objects& objects) {
   const std::string bytes = TRY(read_at(file_.get(), 0, sizeof found_));
   bytes.copy(reinterpret_cast<char*>(&found_), sizeof found_);
   if (found_.begun.value == cache_) begun_ = found_.begun.number;
+  const bool was_changing = inode.first_status().stx_atime.tv_sec == changing_s;
+  if (was_changing && found_.is_changing == 0) interrupted_ns_ = last_note_ns_;
   // It takes its room now. The records must not outlive the intents of a database from a backup.
   if (bytes.size() < sizeof found_ || found_.begun.number > last_issued) {
     found_ = {};
@@ -58,6 +68,7 @@ Result<> Traces::start(std::int64_t last_issued, Objects& objects) {
     TRY(sync_folder(path_.parent_path()));
   }
   undo_reserving(objects);
+  if (was_changing || found_.is_changing != 0) end_changing();
   // A redo may follow.
   note_begun(last_issued);
   return {};
@@ -90,6 +101,15 @@ void Traces::begin_reserving(const Reservation& reservation, bool stamps_death) 
   std::ignore = write(found_.reserving, reservation);
 }
 
+void Traces::begin_changing() {
+  if (write(found_.is_changing, 1U)) set_accessed(file_, {.tv_sec = changing_s, .tv_nsec = 0});
+}
+
+void Traces::end_changing() {
+  set_accessed(file_, {.tv_sec = 0, .tv_nsec = UTIME_NOW});
+  std::ignore = write(found_.is_changing, 0U);
+}
+
 void Traces::end_reserving() {
   death_stamp_.reset();
   std::ignore = write(found_.reserving, {});
@@ -114,12 +134,16 @@ void Traces::undo_reserving(Objects& objects) {
 
 std::int64_t Traces::next_due_ns() { return kernel_time_ns() + patience_ns; }
 
-void Traces::note_trying(std::int64_t number, const Inode& folder, std::int64_t due_ns) {
+void Traces::put_off(std::int64_t due_ns) {
   for (std::int64_t delay_ns = 2 * patience_ns;
        kernel_time_ns() + patience_ns / 2 > std::max(due_ns, put_off_until_ns_); delay_ns *= 2) {
     put_off_until_ns_ = kernel_time_ns() + delay_ns;
     if (write(found_.due_ns, put_off_until_ns_)) ::fdatasync(file_.get());
   }
+}
+
+void Traces::note_trying(std::int64_t number, const Inode& folder, std::int64_t due_ns) {
+  put_off(due_ns);
   std::ignore =
       write(found_.trying, {number, folder.cache_epoch(), changed_ns(folder), kernel_time_ns()});
 }

@@ -48,6 +48,14 @@ class Traces {
   void begin_reserving(const Reservation& reservation, bool stamps_death);
   void end_reserving();
 
+  /// Call these around whatever gives a lock holder's file a new time. They set a flag in this
+  /// file's bytes, and within that one in its time of access, which a journal keeps in order with
+  /// the times of other files. Only a power cut can leave the second without the first.
+  void begin_changing();
+  void end_changing();
+  /// If a power cut ended the journal between those two: the time of the first.
+  [[nodiscard]] std::optional<std::int64_t> interrupted_ns() const { return interrupted_ns_; }
+
   /// Changes whenever unsynced notes may have been lost.
   [[nodiscard]] std::uint64_t epoch() const { return cache_; }
   /// Whether it has all that was noted since it had that epoch.
@@ -56,6 +64,8 @@ class Traces {
   }
   /// The time by which a change of names that is asked for now is to be made.
   [[nodiscard]] static std::int64_t next_due_ns();
+  /// Syncs a later time, if a change that is about to be made is nearly due.
+  void put_off(std::int64_t due_ns);
   /// The last such time that had to be put off.
   [[nodiscard]] std::int64_t due_ns() const { return found_.due_ns; }
   /// If the server died in that change of names: a time by which its system call had returned.
@@ -121,6 +131,7 @@ class Traces {
     std::array<Record, slots> verdicts;
     /// For a DeathStamp.
     std::uint32_t reserver = 0;
+    std::uint32_t is_changing = 0;
   };
 
   void undo_reserving(Objects& objects);
@@ -136,6 +147,7 @@ class Traces {
   /// What the last incarnation left.
   Contents found_;
   std::int64_t last_note_ns_ = 0;
+  std::optional<std::int64_t> interrupted_ns_;
   std::int64_t begun_ = INT64_MAX;
   /// The highest that this one has noted.
   std::int64_t noted_ = 0;
