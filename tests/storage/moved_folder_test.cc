@@ -298,6 +298,18 @@ TEST_P(MovedFolderOfThisVersion, EvenByAnArchiveThatKeepsWholeSeconds) {
   EXPECT_EQ(read(log), "one");
 }
 
+TEST_P(MovedFolderOfThisVersion, AFileFromTheFutureIsFoundWithOrWithoutItsLastWrite) {
+  for (const char* name : {"kept", "lost"}) put(name, "old ");
+  ASSERT_TRUE(shell("cd server/files && touch -d tomorrow kept lost && cp -p lost ../.."));
+  const std::array handles{open("kept"), open("lost")};
+  for (const Handle& file : handles) append(file, "new");
+  end();
+  if (GetParam() == Ending::kill) std::ignore = shell("cp -p lost server/files");
+  move();
+  restart();
+  for (const Handle& file : handles) EXPECT_EQ(read(file), "old new");
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
                          ::testing::Values(Ending::stop, Ending::kill));
 
@@ -320,6 +332,29 @@ TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCop
   EXPECT_EQ(append(draft, "!"), 0);
   EXPECT_EQ(get("plan"), "second!");
   EXPECT_EQ(get("new") + get("old") + get("draft"), "ENOENTENOENT");
+}
+
+TEST_P(CrashedAndMovedFolder, AFileOrFolderIsFoundWithAnyTimeThatACallerHasSet) {
+  std::vector<std::pair<Handle, Handle>> held;
+  for (const std::int64_t seconds : {1'000'000'000LL, 4'000'000'000LL}) {
+    const std::string name = std::to_string(seconds);
+    fs::create_directory(files() / (name + ".d"));
+    const auto& [file, folder] = held.emplace_back(open(name), open(name + ".d", O_RDONLY));
+    append(file, "ours");
+    for (const Handle& handle : {file, folder}) {
+      const std::int64_t time_ns = seconds * 1'000'000'000 + 5;
+      ASSERT_EQ(call(handle, PERDURE_OP_SET_TIMES, {1, time_ns, time_ns}, {""}).error(), 0);
+    }
+    lose_bytes(name, "");
+  }
+  end();
+  move();
+  restart_forgetting_what_was_applied();
+
+  for (const auto& [file, folder] : held) {
+    EXPECT_EQ(read(file), "ours");
+    EXPECT_GT(number_of(folder), 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedFolder,

@@ -48,6 +48,27 @@ bool can_have_left(Edits edits, const Inode& file) {
   });
 }
 
+/// Whether one of the edits found or set the file's time, which may be far from the clock's.
+bool has_logged_time(Edits edits, const Inode& file) {
+  const std::int64_t modified = file.stamp().modified_ns;
+  return std::ranges::any_of(edits, [&](const Edit& edit) {
+    const Intent& intent = edit.intent;
+    return (intent.has_found() && is_same_time(intent.found().modified_ns(), modified)) ||
+           (intent.kind() == Intent::SET_TIMES && intent.mtime_ns() != INT64_MIN &&
+            is_same_time(intent.mtime_ns(), modified));
+  });
+}
+
+/// Whether a crash can have left the file like this. There must be edits.
+bool fits(Edits edits, const Inode& file) {
+  const std::int64_t size = file.stamp().size;
+  const Sizes sizes = sizes_in(edits);
+  const Intent& first = edits.front().intent;
+  // They change no bytes.
+  if (sizes.least > sizes.most) return !first.has_found() || size == first.found().size();
+  return sizes.least <= size && size <= sizes.most && can_have_left(edits, file);
+}
+
 }  // namespace
 
 Relocation::Found Relocation::look_at(const Path& folder) {
@@ -220,6 +241,7 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
   if (stamp && (stamp->size == Objects::size_if_gone || record.is_folder != entry.is_folder())) {
     return false;
   }
+  if (has_logged_time(edits, entry) && (entry.is_folder() || fits(edits, entry))) return true;
   if (entry.is_folder()) return is_copy_of_folder(record, entry);
 
   const Stamp found = entry.stamp();
@@ -235,15 +257,15 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
 
   // The record is behind. The file must be from the time in which the server had it open.
   if (found.modified_ns > found_.last_active_ns) return false;
-  if (stamp && !owns_tree_) {
-    const Sizes sizes = sizes_in(edits);
-    const bool fits_edits =
-        sizes.least <= found.size && found.size <= sizes.most && can_have_left(edits, entry);
-    return found.modified_ns >= stamp->modified_ns ||
-           ((found.size == stamp->size || fits_edits) &&
-            is_same_time(stamp->modified_ns, found.modified_ns));
+  if (stamp) {
+    // A write takes a time from the future back to the present.
+    const Intent& first = edits.front().intent;
+    const std::int64_t earliest =
+        std::min(stamp->modified_ns, first.has_found() ? first.found().changed_ns() : INT64_MAX);
+    if (owns_tree_) return found.modified_ns >= whole_seconds(earliest);
+    return found.modified_ns >= earliest || ((found.size == stamp->size || fits(edits, entry)) &&
+                                             is_same_time(earliest, found.modified_ns));
   }
-  if (stamp) return found.modified_ns >= whole_seconds(stamp->modified_ns);
   return owns_tree_ && (found.modified_ns >= born_ns(record.identity) ||
                         modified_ns(place.folder) <= found_.last_active_ns ||
                         was_modified_since_birth(place.folder));
