@@ -1,4 +1,4 @@
-# A message can overtake its sender's writes to a mounted file
+# A message could overtake its sender's writes to a mounted file
 
 **How it showed.** A producer appended a record to an open file, and enqueued its offset. The consumer read a short record: 30 to 41 of 200 with the storage server stalled
 100 ms at a time, and 2 of 200 in one of four runs with no fault. Release 0.1.0 has it too. With `fsync` before the enqueue, none was short.
@@ -7,9 +7,19 @@
 
 **Cause.** A write on a mount returns once it has started, and a call to another server does not wait for it.
 
-**Fix.** None. It is open, and we see none that keeps the other promises. Either the write or the enqueue would have to wait for the storage server.
-If the enqueue waits, an absent storage server delays calls to the others, which P10 forbids. If every write waits, a thread that has written during
-an outage cannot go on, and programs that rely on [the documented write](../docs/design/files.md#mounts) stop. We wrote no code for either.
-`fsync` or `close` before the message gives the order, as on NFS.
+**Fix.** In a program with a grant, which alone can call another server, each write on a mount waits for its answer. So do `sendfile`, `copy_file_range` and `splice`.
+The wait is that write's own, so an absent storage server still delays no call to another server, and no other thread. While the process has a handle open a failure is given at once, so a lost record is not announced either.
 
-**Test.** `tests/known_issues/message-overtakes-its-record.py`, which is expected to fail.
+**Test.** `MountedWrites.AProgramThatMayCallOtherServersCannotAnnounceOneBeforeItsAnswer` and `NorOneThatHasFailedWhileItHadAHandle`, which both failed without the fix. The finder's script now exits with 0.
+The outside check held for 120 s on one site (seed 23865; `server_away`, `failed_sync` and `stall_server_long`), `absent-server` included.
+
+**Cost.** Large for small writes. In one run on a loaded machine, a program with a grant took 3.1 ms in place of 0.05 ms for each write of 100 bytes, 2.8 in place of 0.18 for 8 KiB, and 15 in place of 10 for 1 MiB.
+With `--parallel` the small ones took 9 ms. Its thread also waits out an outage of the storage server at its first write. Programs with no grant are as before.
+
+**Failed attempts.** Giving the failure at once in every program with a grant changed what one that calls no server sees, and failed `test_an_upgrade_that_would_lose_input_or_hide_a_failed_write_is_refused`.
+Making the enqueue wait would cost far less, and was not built: an absent storage server would then delay calls to the others, which P10 forbids.
+
+**Still open.** With no grant, output can overtake a write (`tests/known_issues/output-overtakes-its-record.py`), and nothing holds back a TCP connection either. Any program may use those. So either every write
+of every program would wait, or an absent server would delay output and connections. Neither was built. `fsync` or `close` gives the order, as on NFS.
+
+**Second reader.** None yet.

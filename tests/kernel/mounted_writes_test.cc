@@ -5,6 +5,7 @@
 #include <sysexits.h>
 
 #include "base/file.h"
+#include "perdure/abi.h"
 #include "tests/kernel/run.h"
 
 namespace perdure::testing {
@@ -283,6 +284,58 @@ TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {
     run.outside.stalls_writes = false;
 
     EXPECT_EQ(run.finish(), (Outcome{0, "saved\n"}));
+  }
+}
+
+/// Each puts "record" in the file that `fd` has open.
+const std::vector<std::string> ways_to_record{
+    "os.write(fd, b'record')", "os.pwritev(fd, [b'rec', b'ord'], 0)",
+    "os.sendfile(fd, source, None, 6)", "os.copy_file_range(source, fd, 6)",
+    "os.splice(pipe, fd, 6)"};
+
+std::vector<std::string> recorder(const std::string& way) {
+  return {"/usr/bin/python3", "-Suc",
+          fmt::format(R"(
+import os, time, _thread
+fd, source = os.open("f", os.O_WRONLY | os.O_CREAT), os.open("source", os.O_RDONLY)
+pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
+_thread.start_new_thread(lambda: (time.sleep(1), print("goes on")), ())
+try: print({})
+except OSError as error: print(error.strerror)
+time.sleep(2)
+)",
+                      way)};
+}
+
+TEST(MountedWrites, AProgramThatMayCallOtherServersCannotAnnounceOneBeforeItsAnswer) {
+  for (const auto& way : ways_to_record) {
+    SCOPED_TRACE(way);
+    Process run(recorder(way));
+    ASSERT_TRUE(replace_file(run.folder.path() / "source", "record, and more"));
+    run.spec.add_grants("queue-0");
+    run.outside.stalls_writes = true;
+    ASSERT_EQ(run.advance(), State::blocked);
+    EXPECT_EQ(run.stream(outside::standard_output), "goes on\n");
+
+    run.crash();
+    run.outside.stalls_writes = false;
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n6\n"}));
+    EXPECT_EQ(read_file(run.folder.path() / "f").value(), "record");
+  }
+}
+
+TEST(MountedWrites, NorOneThatHasFailedWhileItHadAHandle) {
+  for (const auto& way : ways_to_record) {
+    SCOPED_TRACE(way);
+    Process run(
+        recorder(fmt::format("__import__('ctypes').CDLL(None).syscall({}, b'storage-1'), {}",
+                             static_cast<int>(PERDURE_SYS_ATTACH), way)));
+    ASSERT_TRUE(replace_file(run.folder.path() / "source", "record, and more"));
+    run.spec.add_grants("storage-1");
+    run.outside.storage.fail_writes_with(ENOSPC);
+
+    EXPECT_EQ(run.finish().output, "No space left on device\ngoes on\n");
   }
 }
 
