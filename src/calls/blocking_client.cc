@@ -128,8 +128,8 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
     const std::optional<std::uint64_t> latest =
         save(server, seen, is_change ? patience_ : names_lag_max);
     if (!latest && is_change) return unconfirmed("no shard has recorded it; see `perdure status`");
-    const PositionSaver::Hearsay hearsay = saver_->hearsay();
-    is_cut_off = !latest && hearsay.is_cut_off && names_may_split_;
+    const PositionSaver::Hearsay hearsay = latest ? PositionSaver::Hearsay{} : saver_->hearsay();
+    is_cut_off = hearsay.is_cut_off && names_may_split_;
     if (is_cut_off) continue;
     const auto answered = exchange_without_handle(server, make_operation(PERDURE_OP_ATTACH));
     if (!answered) return unconfirmed(answered.error().message);
@@ -146,9 +146,10 @@ Result<> BlockingClient::save_position(const std::string& server, bool is_change
     });
     while (!has_rested) loop_.run();
   }
-  return unconfirmed(is_cut_off
-                         ? "most nodes or racks are out of reach, and may have replaced the server"
-                         : "another copy of the server is starting");
+  return unconfirmed(
+      is_cut_off
+          ? "most nodes or racks are out of reach or stopped, and may have replaced the server"
+          : "another copy of the server is starting");
 }
 
 std::optional<std::uint64_t> BlockingClient::save(const std::string& server, const Sighting& seen,

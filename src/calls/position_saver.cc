@@ -29,6 +29,7 @@ Hold PositionSaver::save(const std::string& server, const Sighting& seen, Done d
   done_ = std::move(done);
   asked_ = 0;
   in_reach_.clear();
+  refused_.clear();
   incarnation_ = 0;
   ask();
   probing_ = loop_.after(probe_after, [this] { probe_the_silent(); });
@@ -43,10 +44,14 @@ PositionSaver::Hearsay PositionSaver::hearsay() const {
   std::set<std::string_view> racks;
   std::set<std::string_view> racks_in_reach;
   for (const Node& node : nodes_) racks.insert(node.rack);
-  for (const std::size_t node : in_reach_) racks_in_reach.insert(nodes_[node].rack);
-  return {.is_cut_off =
-              2 * in_reach_.size() < nodes_.size() || 2 * racks_in_reach.size() < racks.size(),
-          .incarnation = incarnation_};
+  std::set<std::size_t> in_reach = in_reach_;
+  for (const std::size_t node : refused_) {
+    if (nodes_[node].is_here()) in_reach.insert(node);
+  }
+  for (const std::size_t node : in_reach) racks_in_reach.insert(nodes_[node].rack);
+  return {
+      .is_cut_off = 2 * in_reach.size() < nodes_.size() || 2 * racks_in_reach.size() < racks.size(),
+      .incarnation = incarnation_};
 }
 
 io::Link& PositionSaver::link_to(std::size_t node) {
@@ -92,7 +97,7 @@ void PositionSaver::on_reply(std::size_t node, std::string_view bytes) {
 }
 
 void PositionSaver::on_close(std::size_t node, const Error& error) {
-  if (error.code == ECONNREFUSED) in_reach_.insert(node);
+  if (error.code == ECONNREFUSED) refused_.insert(node);
   // A node that has yet to be upgraded keeps no positions, and may own every shard.
   error.code == EPROTONOSUPPORT ? finish(node, 0) : on_declined(node);
   links_.erase(node);

@@ -25,6 +25,8 @@ class PositionSaver {
   struct Node {
     io::Address address;
     std::string rack;
+    /// Whether it is on this host. It is asked only of one that has refused the connection.
+    std::function<bool()> is_here = [] { return true; };
   };
 
   PositionSaver(io::Loop& loop, io::Network& network, std::vector<Node> nodes);
@@ -35,7 +37,8 @@ class PositionSaver {
 
   /// What the nodes have shown since the last `save` began, though none may have saved.
   struct Hearsay {
-    /// Most nodes, or all in most racks, have neither answered nor been found stopped.
+    /// Most nodes, or all in most racks, have neither answered nor been found stopped on this
+    /// host. A refusal from elsewhere may be a firewall's, or hide a server admitted over there.
     bool is_cut_off = false;
     /// The latest that any has heard of.
     std::uint64_t incarnation = 0;
@@ -60,6 +63,7 @@ class PositionSaver {
   std::size_t node_;
   std::size_t asked_ = 0;
   std::set<std::size_t> in_reach_;
+  std::set<std::size_t> refused_;
   std::uint64_t incarnation_ = 0;
   SaveRequest request_;
   Done done_;

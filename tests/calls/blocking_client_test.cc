@@ -149,6 +149,22 @@ TEST_F(BlockingWithNode, AReadFailsIfOnlyOneLargeRackIsInReach) {
   EXPECT_THAT(outcome.error().message, HasSubstr("out of reach"));
 }
 
+TEST_F(BlockingWithNode, AReadTakesARefusalForAStoppedNodeOnlyOnItsOwnHost) {
+  const HandleId jobs = open_jobs(tool);
+  const io::Address stopped = network->listen({"127.0.0.1", 0}).value()->address();
+  bool is_here = false;
+  tool.save_positions_on(*network, {{stopped, "rack", [&] { return is_here; }}});
+  tool.set_patience(1s);
+
+  const auto outcome = tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH));
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("out of reach"));
+
+  is_here = true;
+  tool.set_patience(10s);
+  EXPECT_TRUE(tool.call(jobs, make_operation(PERDURE_OP_QUEUE_LENGTH)));
+}
+
 TEST_F(BlockingWithNode, AReadIsRepeatedIfAnotherIncarnationVouchesForIt) {
   const HandleId jobs = open_jobs(tool);
   calls::BlockingClient writer(loop, *client, "writer");

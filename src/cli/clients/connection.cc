@@ -10,6 +10,7 @@
 #include "cli/output.h"
 #include "cli/wait_notice.h"
 #include "names/subscriber.h"
+#include "site/ports.h"
 
 namespace perdure::cli {
 namespace {
@@ -113,7 +114,8 @@ Connection::Connection(const site::Context& context, std::vector<std::string> pe
       peers_(std::move(peers)) {
   std::vector<calls::PositionSaver::Node> nodes;
   for (const site::Part& node : context.site.parts_of(site::Kind::node)) {
-    nodes.push_back({node.address, node.machine->rack});
+    nodes.push_back({node.address, node.machine->rack,
+                     [host = node.machine->host] { return site::is_local(host); }});
   }
   calls_.save_positions_on(*context.network, std::move(nodes),
                            context.site.addresses_of(site::Kind::names).size() > 1);
