@@ -46,3 +46,7 @@ and as a copy with `not-a-copy`, which was needed only once. A copy was refused 
 
 - The cost above is real. After `up --only ledger-0` of a stopped site under 0.1.0, that ledger took the site for a copy, in its own folder.
 - The check is skipped once the database has a token. So after the original had been started under this release, and had written nothing, an earlier copy started and changed the data. The original was then refused.
+
+The second is fixed. A server whose folder has been used and has no token is refused if the name service has missed the last incarnation, whether or not the database has a token.
+The case `upgraded` of `test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone` shows it, and a script with the real 0.1.0 failed before and passes now. A spare machine's new folder is not held to this.
+By reading, one that has been used with no token saved needs `not-a-copy`, if the server's last start was never admitted.

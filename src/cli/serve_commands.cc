@@ -1,6 +1,7 @@
 // serve storage, serve queue and serve ledger.
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "cli/command.h"
 #include "cli/commands.h"
@@ -18,7 +19,12 @@ namespace perdure::cli {
 namespace {
 
 using site::Kind;
-using Made = std::optional<std::chrono::system_clock::time_point>;
+
+/// What the folders showed before this start, for kit::external::Claim.
+struct Folders {
+  std::optional<std::chrono::system_clock::time_point> made;
+  bool was_own_used = false;
+};
 
 struct Options {
   PartChoice choice;
@@ -61,9 +67,10 @@ void look_for_new_url(const site::Site& site, site::Part& part) {
 }
 
 Result<> serve_from_database(const site::Context& context, io::Port& port, site::Part part,
-                             bool follows_site_file, Made folders_made) {
+                             bool follows_site_file, const Folders& folders) {
   kit::external::Claim claim = make_claim(context, part);
-  claim.folders_made = folders_made;
+  claim.folders_made = folders.made;
+  claim.was_folder_used = folders.was_own_used;
   bool is_first = true;
   Result<> ending = serving::serve(context, port, part, [&] {
     if (!std::exchange(is_first, false) && follows_site_file) look_for_new_url(context.site, part);
@@ -77,7 +84,7 @@ Result<> serve_from_database(const site::Context& context, io::Port& port, site:
 }
 
 /// The folder is that of the server which this one is about to fence, until that has ended.
-Result<> take_over(const site::Site& site, const site::Part& part, Made folders_made) {
+Result<> take_over(const site::Site& site, const site::Part& part, const Folders& folders) {
   const site::Context context = TRY(site::Context::open(site));
   const auto port = TRY(context.network->listen(part.address));
   const auto service = context.serve_as(part.name, *port);
@@ -89,7 +96,7 @@ Result<> take_over(const site::Site& site, const site::Part& part, Made folders_
     timer = context.loop->after(100ms, inherit_folder);
   };
   inherit_folder();
-  return serve_from_database(context, *port, part, false, folders_made);
+  return serve_from_database(context, *port, part, false, folders);
 }
 
 Result<> serve(const Options& options, Kind kind) {
@@ -101,13 +108,16 @@ Result<> serve(const Options& options, Kind kind) {
   TRY(site::check_no_twin_runs(
       site, part.database.empty() ? site::Purpose::start : site::Purpose::command));
   // Before this start makes a lock, as it does on a spare machine.
-  const Made made = part.database.empty() ? Made() : site::oldest_lock(site, part);
+  Folders folders;
+  if (!part.database.empty()) {
+    folders = {site::oldest_lock(site, part), ::access(site::lock_file(part).c_str(), F_OK) == 0};
+  }
   // One that `up` has launched twice must not fence its twin.
-  if (!options.database.empty() && site::holder_of(part)) return take_over(site, part, made);
+  if (!options.database.empty() && site::holder_of(part)) return take_over(site, part, folders);
 
   const site::PartContext context = TRY(site::PartContext::open(std::move(site), part));
   if (!part.database.empty()) {
-    return serve_from_database(context, *context.port, part, options.database.empty(), made);
+    return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
   return serving::serve(context, *context.port, part,
                         [&] { return open_in_folder(context.site, part); });

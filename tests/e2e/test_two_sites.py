@@ -98,15 +98,18 @@ def old_site(site, database, server):
 
 
 @pytest.mark.parametrize("kind, server", KINDS)
-@pytest.mark.parametrize("has_run_since", [False, True], ids=["stopped", "run-since"])
+@pytest.mark.parametrize("since", ["stopped", "run-since", "upgraded"])
 def test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone(
-        make_site, make_database, kind, server, has_run_since):  # noqa: F811
+        make_site, make_database, kind, server, since):  # noqa: F811
     database = make_database(kind).start()
     original, copy = old_site(make_site(), database, server), make_site()
     copy_site(original, copy)
-    if has_run_since:
+    if since == "run-since":
         original.run("up")
         stop_as_the_first_release_did(original, database, server)
+    if since == "upgraded":
+        original.run("up")
+        original.run("down")
 
     assert "may be a copy" in copy.refusal("up")
 
