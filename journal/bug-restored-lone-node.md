@@ -19,3 +19,6 @@ since the last start is not noticed, nor is one that is restored together with `
 
 **Second reader.** Found that it refused a site which had moved to a new node, and accepted another site's folder with more
 starts. See [the marks](bug-lone-node-marks.md).
+
+A tester doubted the refusal's words that after a rebind "no process repeats a call". They were false: a process that attached to the ledger only after the copy was made paid twice.
+The message now says so, and says to start the node first and kill such processes. With that it paid once.

@@ -98,7 +98,9 @@ Result<> compare_marks(const Part& node, const Path& control, const Marks& known
   return fail(ESTALE,
               "the folder of {} is an old copy: it has seen {} of the node's {} starts. "
               "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
-              "rebind` for each server, so that no process repeats a call, and remove {}",
+              "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
+              "a process that had yet to attach when the copy was made would repeat its calls, so "
+              "start the node before any server, and `perdure kill` such processes",
               node.name, seen, known.starts,
               mark_of(control, starts_prefix, known.starts).string());
 }
