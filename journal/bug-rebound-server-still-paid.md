@@ -21,3 +21,6 @@ Until the new volume starts, and after a retirement, a node with an old table ma
 **Second reader.** Rebound a ledger, once with a copy and once with an empty folder, while the original ran on beside a node and a names replica that were cut off. Then wiped one other node, restarted the rest without their tables,
 stopped the other replica, and let the first machine reach only the nodes. No process was told of a payment on the original, a command's payment and read there failed, and the original was refused at two restarts.
 The new volume served on. The command says that "another copy of the server is starting", though that one has long been admitted.
+
+**Still open.** `tests/known_issues/rebind-misses-cut-off-nodes.sh` shows the gap under Cost: with the nodes and the original cut off from the operator, 15 payments were confirmed in the 3 s after the rebind.
+They are lost with the old volume. No fix was tried. The rebind would have to fence a quorum of each shard first, and so could not be given while the nodes are stopped or lost.
