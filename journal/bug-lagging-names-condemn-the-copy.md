@@ -20,3 +20,4 @@ It now is from its first call: `WhatItHasOnlyOpenedOnTheOriginalCondemnsNoCopy`,
 
 Another froze twelve commands of the three kinds of server on a cut-off machine, and woke them once copies had been admitted and written to. In two runs each succeeded on the copy or failed, and all three copies started again.
 That reader found that the fix held only until the copy's next start. If the lagging replica was then up before the others, it still condemned the copy, in 3 of 3 runs, and in none of 2 in which no lease ran out.
+So [a folder now remembers its admission](bug-restarted-copy-forgets-its-admission.md).

@@ -16,5 +16,5 @@ The node later showed that position to the copy, which marked itself as an old o
 **Failed attempts.** None. Rejected: always to forget it, since a live owner that was not asked may have read something that the copy lacks.
 
 **Second reader.** Had a command that froze with the original condemn the copy. A command's position now gets it refused and no more, since nobody has been told of it:
-`APositionThatNobodyWasToldOfIsRefusedButStopsNoCopy`. It still reaches a shard's log, so it condemns a copy that restarts before anyone has called it:
-`tests/known_issues/woken-command-condemns-an-unused-copy.sh`. Leaving it out of the log was not tried, since a later copy would then not be checked against a confirmed write.
+`APositionThatNobodyWasToldOfIsRefusedButStopsNoCopy`. It still reaches a shard's log, so it condemned a copy that restarted before anyone had called it,
+until [a folder remembered its admission](bug-restarted-copy-forgets-its-admission.md). Leaving it out of the log was not tried, since a later copy would then not be checked against a confirmed write.

@@ -43,8 +43,13 @@ struct ServerOptions {
   bool audit = false;
   /// A small batch may run on the loop. Turn it off if operations often block for long.
   bool batches_on_loop = true;
+  /// If set, an idle server runs an empty batch this often, and so finds a database that has gone.
+  std::optional<Duration> probe_period;
   /// How long the process has been frozen so far: FreezeWatch. No lease's term counts that.
   std::function<Duration()> time_frozen = [] { return Duration{}; };
+  /// Optional: the incarnation and nonce of an earlier start that was admitted. It counts only if
+  /// the data has been through that start.
+  names::Position last_admitted;
   Register register_server;
   /// Optional: the name service has accepted this incarnation.
   std::function<void()> on_ready;

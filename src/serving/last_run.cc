@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "site/part_folder.h"
 
 namespace perdure::serving {
@@ -25,12 +27,26 @@ std::optional<std::string> describe_run(const site::Part& part, VolumeId volume,
 
 }  // namespace
 
-void note_run(const site::Part& part, VolumeId volume, std::uint64_t incarnation) {
+void note_run(const site::Part& part, VolumeId volume, std::uint64_t incarnation,
+              std::uint64_t nonce) {
   const std::optional<std::string> run = describe_run(part, volume, incarnation);
   if (!run) return;
   // In place, which takes no space on a full disk. If it fails, the next start needs more answers.
   const Result<Fd> file = open_file(run_file(part), O_WRONLY | O_CREAT);
-  if (file) std::ignore = write_all(file->get(), *run);
+  if (file) std::ignore = write_all(file->get(), fmt::format("{}{}\n", *run, nonce));
+}
+
+names::Position last_admitted(const site::Part& part) {
+  std::istringstream text(read_file(run_file(part)).value_or(""));
+  std::string volume;
+  std::string rest;
+  std::uint64_t incarnation = 0;
+  std::uint64_t nonce = 0;
+  if (!(std::getline(text >> volume >> incarnation, rest) >> nonce)) return {};
+  names::Position start;
+  start.set_incarnation(incarnation);
+  start.set_nonce(nonce);
+  return start;
 }
 
 bool has_run_ended(const site::Part& part, VolumeId volume, std::uint64_t incarnation) {

@@ -20,6 +20,8 @@ namespace {
 
 /// After an incarnation that lasted this long, an outage is a new one, and is retried quickly.
 constexpr Duration calm_time = 5s;
+/// For a server whose data is in a database server.
+constexpr Duration probe_period = 3s;
 /// A start on a full disk frees a slice of its reserve, which another part may take first.
 constexpr int full_starts_max = 8;
 
@@ -71,8 +73,9 @@ kit::Register register_from(const site::Context& context, const site::Part& part
     const VolumeId volume = registration.volume;
     const std::uint64_t incarnation = registration.incarnation;
     registration.original_may_run = !has_run_ended(part, volume, incarnation - 1);
-    events.on_accepted = [&part, volume, incarnation, then = std::move(events.on_accepted)] {
-      note_run(part, volume, incarnation);
+    events.on_accepted = [&part, volume, incarnation, nonce = registration.nonce,
+                          then = std::move(events.on_accepted)] {
+      note_run(part, volume, incarnation, nonce);
       then();
     };
     const kit::Register enrol = kit::register_with(*context.loop, *context.network,
@@ -96,6 +99,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   kit::ServerOptions options{.name = name,
                              .audit = context.site.audit,
                              .time_frozen = [&] { return freezes.total(); },
+                             .last_admitted = last_admitted(part),
                              .register_server = register_from(context, part),
                              .on_ready =
                                  [&] {
@@ -117,6 +121,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                                    ending = std::unexpected(error);
                                    context.loop->stop();
                                  }};
+  if (program.backend->reads_need_commit()) options.probe_period = probe_period;
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};

@@ -99,6 +99,15 @@ def assert_all_paid_once(site, database):
             == database.sql("SELECT balance FROM ledger_0.accounts WHERE name = 'carrier'"))
 
 
+@pytest.mark.parametrize("kind, server", [("postgres", "ledger-0"), ("redis", "queue-0")])
+def test_status_tells_of_an_idle_servers_dead_database(empty_site, make_database, kind, server):
+    database = make_database(kind).start()
+    site = empty_site.up(nodes=1, **{kind: database.url})
+    database.order("kill")
+
+    eventually(lambda: f"{server}: it waits for its database" in site.run("status").stdout)
+
+
 def test_each_transfer_happens_once_while_postgres_is_killed_and_moves(empty_site, postgres):
     site = empty_site.up(postgres=postgres.url)
     pid = site.parts()["ledger-0"]["pid"]

@@ -129,6 +129,39 @@ TEST_F(Identity, AReplicaThatLagsDoesNotCondemnAServerThatWasAdmitted) {
   EXPECT_FALSE(world.names.last_registration.on_lineage(rival));
 }
 
+struct AdmittedCopy : Identity {
+  /// Leaves it waiting for the name service, at the start after the one that was admitted.
+  void restart_twice(std::uint64_t nonce_error) {
+    original = world.names.entry(ledger.name).position();
+    original.set_commit(ledger.audit().size() + 100);
+    ledger.restart();
+    ledger.last_admitted = world.names.entry(ledger.name).position();
+    ledger.last_admitted.clear_commit();
+    ledger.last_admitted.set_nonce(ledger.last_admitted.nonce() + nonce_error);
+    world.names.frozen = true;
+    ledger.restart();
+  }
+  bool vouches_for(const names::Position& position) {
+    return world.names.last_registration.on_lineage(position);
+  }
+
+  names::Position original;
+};
+
+TEST_F(AdmittedCopy, IsNotCondemnedByItsOriginalAtItsNextStartButByItsOwnLostCommits) {
+  restart_twice(0);
+  EXPECT_TRUE(vouches_for(original));
+
+  names::Position own = ledger.last_admitted;
+  own.set_commit(original.commit());
+  EXPECT_FALSE(vouches_for(own));
+}
+
+TEST_F(AdmittedCopy, GainsNothingFromTheAdmissionOfAnotherFolder) {
+  restart_twice(1);
+  EXPECT_FALSE(vouches_for(original));
+}
+
 TEST_F(Identity, RefusalByTheNameServiceStopsTheServer) {
   world.names.last_registration.on_refused({ESTALE, "another volume is bound"});
   const CallId call = life.start(root, transfer(1));

@@ -80,6 +80,7 @@ class TestServer {
   Open open;
   /// For the next start.
   bool audits = true;
+  names::Position last_admitted;
   std::optional<Error> fatal;
 
  private:
