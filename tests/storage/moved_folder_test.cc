@@ -310,6 +310,25 @@ TEST_P(MovedFolderOfThisVersion, AFileFromTheFutureIsFoundWithOrWithoutItsLastWr
   for (const Handle& file : handles) EXPECT_EQ(read(file), "old new");
 }
 
+TEST_P(MovedFolderOfThisVersion, InARootElsewhereAnEmptiedFolderIsFoundButNoBareMountPoint) {
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "it needs the right to mount";
+  ASSERT_TRUE(shell("mkdir -p root/spool root/disk other && mount --bind other root/disk"));
+  serve(scratch_.path() / "root");
+  const Handle spool = open("spool", O_RDONLY);
+  const Handle disk = open("disk", O_RDONLY);
+  wait_for_file_clock();
+  close(open("spool/job"));
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"spool/job"}), 0);
+  wait_for_file_clock();
+  close(open("done"));
+  end();
+  ASSERT_TRUE(
+      shell("umount root/disk && mv root old && cp -a old root && touch -r root/spool root/disk"));
+  restart();
+  EXPECT_GT(number_of(spool), 0);
+  EXPECT_EQ(number_of(disk), -ESTALE);
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
                          ::testing::Values(Ending::stop, Ending::kill));
 

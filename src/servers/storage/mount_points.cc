@@ -19,12 +19,19 @@ MountPoints::MountPoints(kit::sqlite::Database& database, Tree& tree, Objects& o
   tree.watch_steps(std::bind_front(&MountPoints::on_step, this));
 }
 
-Result<bool> MountPoints::start(bool forgets) {
+Result<std::set<std::string>> MountPoints::recorded() {
   TRY(database_.declare("mounts", format_version, schema));
-  const auto rows = database_.rows<std::string>("SELECT path FROM mount_points");
+  std::set<std::string> paths;
+  for (const auto& [path] : database_.rows<std::string>("SELECT path FROM mount_points"))
+    paths.insert(path);
   TRY(database_.status());
+  return paths;
+}
+
+Result<bool> MountPoints::start(bool forgets) {
+  const std::set<std::string> rows = TRY(recorded());
   if (forgets) return !rows.empty();
-  for (const auto& [path] : rows) missing_.insert(path);
+  missing_ = rows;
   known_ = missing_;
   look_again();
   for (const std::string& path : missing_) {

@@ -16,6 +16,8 @@ class MountPoints {
   MountPoints(const MountPoints&) = delete;
   MountPoints& operator=(const MountPoints&) = delete;
 
+  /// What the last server left in the table. It may be called before `start`.
+  Result<std::set<std::string>> recorded();
   /// `forgets` is for a server that has been moved or rebound. Says whether there were any.
   Result<bool> start(bool forgets);
   [[nodiscard]] bool has_missing() const { return !missing_.empty(); }

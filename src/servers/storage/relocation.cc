@@ -83,7 +83,8 @@ Relocation::Found Relocation::look_at(const Path& folder) {
   return found;
 }
 
-Result<> Relocation::start() {
+Result<> Relocation::start(std::set<std::string> mount_points) {
+  mount_points_ = std::move(mount_points);
   TRY(database_.declare("alive", format_version, schema));
   // An archive that is unpacked over the folder replaces the files, and keeps the folders.
   const std::string root = ' ' + tree_.root().identity();
@@ -279,7 +280,9 @@ bool Relocation::is_copy_of_folder(const Record& record, const Inode& folder) co
   const std::int64_t earliest =
       record.stamp ? whole_seconds(record.stamp->modified_ns) : born_ns(record.identity);
   if (owns_tree_) return !is_bare || modified >= earliest;
-  return record.stamp && !is_bare && modified >= earliest &&
+  const std::string path = tree_.path_of(folder).value_or("");
+  const bool may_lack_disk = is_bare && (path.empty() || mount_points_.contains(path));
+  return record.stamp && !may_lack_disk && modified >= earliest &&
          (modified <= found_.last_active_ns || has_copiers_time(folder));
 }
 

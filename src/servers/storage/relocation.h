@@ -35,7 +35,8 @@ class Relocation {
         found_(std::move(found)),
         owns_tree_(owns_tree) {}
 
-  Result<> start();
+  /// Those are the paths at which the last server went on to another file system.
+  Result<> start(std::set<std::string> mount_points);
   /// Call it in each transaction that changes anything while a lock is held.
   void note_alive();
   /// When that was last committed, or 0.
@@ -73,6 +74,7 @@ class Relocation {
   IntentLog& log_;
   Found found_;
   bool owns_tree_;
+  std::set<std::string> mount_points_;
   bool was_stopped_cleanly_ = false;
   bool has_root_moved_ = false;
   bool has_moved_ = false;
