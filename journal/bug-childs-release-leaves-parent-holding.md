@@ -12,7 +12,10 @@ A pickled copy finds its page by a key. In a process that lacks the page it is n
 
 **Test.** `Lease.AChildsReleaseEndsItInItsParent`, `Lease.AParentsReleaseEndsItInAChildThatHasRenewedIt`, and four cases in `tests/wrapper/cases.py`. Each failed before.
 
-**Cost.** A program that has acquired a lease keeps one shared page, so its children's operations on paths wait for its writes in flight. A C++ program must be built again.
+**Cost.** A program that has acquired a lease keeps one shared page. A C++ program must be built again.
 A pool's worker that was forked before the first lease cannot release one that is sent to it. A bare `PERDURE_OP_LEASE_RELEASE` tells no copy.
+
+**What the fix broke.** A tester found that a child's write to an absent server then held up its parent on another, since a process with shared memory may tell others of its writes.
+The page is now mapped with `PERDURE_MAP_LEASES`, and does not count (`MountedWrites.TheMemoryOfLeasesTellsOfNoWrite`, and the tester's case, which both failed before).
 
 **Failed attempts.** None was built. To refuse a child's release would leave a child that has taken the work over with no way to end it.

@@ -11,6 +11,10 @@
  * of the syscall instruction, with the same registers. It saves the cost of a signal. */
 #define PERDURE_ENTRY_ADDRESS 0x6efffffff705
 
+/* Flags for mmap, which Linux ignores. With both, shared anonymous memory holds only the marks of
+ * ended leases, so it tells no process of another's writes on mounts, and none waits for those. */
+#define PERDURE_MAP_LEASES 0x1800
+
 enum {
   PERDURE_SYS_TRACE = 0x504400,
   PERDURE_SYS_ATTACH = 0x504401,

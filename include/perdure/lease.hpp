@@ -16,6 +16,7 @@
 #include <tuple>
 #include <utility>
 
+#include "perdure/abi.h"
 #include "perdure/call.hpp"
 #include "perdure/process.hpp"
 
@@ -46,8 +47,8 @@ inline Expected<SharedFlag> make_shared_flag() {
       const std::uint64_t place = page->used++;
       if (place < page->flags.size()) return SharedFlag(page, &page->flags[place]);
     }
-    void* memory =
-        ::mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    void* memory = ::mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE,
+                          MAP_SHARED | MAP_ANONYMOUS | PERDURE_MAP_LEASES, -1, 0);
     if (memory == MAP_FAILED) return failure(errno);
     page.reset(new (memory) Page{}, [](Page* old) { ::munmap(old, sizeof(Page)); });
   }

@@ -10,6 +10,9 @@ from typing import Self
 from ._calls import CallError, Handle, Status, Unique, status, to_ns
 from ._library import Op
 
+# As in abi.h.
+_MAP_LEASES = 0x1800
+
 
 class _Endings:
     """A byte for each lease, which is set when that ends. Children share this memory."""
@@ -18,7 +21,7 @@ class _Endings:
     _latest: "_Endings | None" = None
 
     def __init__(self) -> None:
-        self.flags = mmap.mmap(-1, mmap.PAGESIZE)
+        self.flags = mmap.mmap(-1, mmap.PAGESIZE, mmap.MAP_SHARED | _MAP_LEASES)
         self._key, self._maker, self._places = os.urandom(16), os.getpid(), itertools.count()
         self._by_key[self._key] = self
 

@@ -47,7 +47,7 @@ bool signals_itself(const Syscall& call, std::uint64_t number) {
 
 bool may_have_been_heard(const Syscall& call, const Reply& reply) {
   const std::shared_ptr<Space>& space = call.process().space;
-  if (space.use_count() > 1 || !space->notes.shared.empty()) return true;
+  if (space.use_count() > 1 || space->notes.shares_more_than_leases()) return true;
   const std::uint64_t number = call.thread().registers.rax;
   const auto is_among = [&](const auto& calls) {
     return std::ranges::any_of(calls, [&](int one) { return std::cmp_equal(one, number); });

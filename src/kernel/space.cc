@@ -3,8 +3,10 @@
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "files/tree/named_file.h"
 #include "guest/loader.h"
 #include "kernel/records.h"
 
@@ -43,6 +45,14 @@ const char* label_of(const guest::Region& region, const MemoryNotes& notes) {
 }
 
 }  // namespace
+
+bool MemoryNotes::shares_more_than_leases() const {
+  static const std::string path = fmt::format("{}{}", files::memfd_prefix, lease_memory_name);
+  return std::ranges::any_of(shared, [](const auto& entry) {
+    const auto* file = dynamic_cast<const files::NamedFile*>(entry.second.get());
+    return file == nullptr || file->path().text() != path;
+  });
+}
 
 Result<> Space::load(Thread& thread) {
   if (loaded_ == &thread) return {};

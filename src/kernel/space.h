@@ -32,6 +32,9 @@ enum class Mark : std::uint8_t {
   count,
 };
 
+/// Of the unnamed file behind memory that was mapped with PERDURE_MAP_LEASES.
+inline constexpr std::string_view lease_memory_name = "perdure-leases";
+
 /// What a program takes some of its pages for, which the host does not know.
 struct MemoryNotes {
   /// brk(2).
@@ -47,6 +50,7 @@ struct MemoryNotes {
   /// By Mark.
   std::array<RangeSet, std::to_underlying(Mark::count)> marks;
 
+  [[nodiscard]] bool shares_more_than_leases() const;
   [[nodiscard]] RangeSet& marked(Mark mark) { return marks[std::to_underlying(mark)]; }
   [[nodiscard]] const RangeSet& marked(Mark mark) const { return marks[std::to_underlying(mark)]; }
 };

@@ -366,6 +366,14 @@ TEST(MountedWrites, AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite) {
   EXPECT_EQ(what_the_parent_does_after("os.write(pipe, b'written')"), "");
 }
 
+TEST(MountedWrites, TheMemoryOfLeasesTellsOfNoWrite) {
+  const auto sharing = [](int flags) {
+    return fmt::format("import mmap; page = mmap.mmap(-1, 1, mmap.MAP_SHARED | {})", flags);
+  };
+  EXPECT_EQ(what_the_parent_does_after("pass", sharing(PERDURE_MAP_LEASES)), "goes on");
+  EXPECT_EQ(what_the_parent_does_after("pass", sharing(0)), "");
+}
+
 TEST(MountedWrites, AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
   const std::string start_thread = "_thread.start_new_thread(time.sleep, (100,)); time.sleep(0.1)";
   EXPECT_EQ(what_the_parent_does_after("os._exit(0)"), "goes on");

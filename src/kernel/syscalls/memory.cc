@@ -11,6 +11,7 @@
 #include "kernel/syscalls/memory/pages.h"
 #include "kernel/system.h"
 #include "outside/uploads.h"
+#include "perdure/abi.h"
 
 namespace perdure::kernel {
 namespace {
@@ -69,7 +70,10 @@ Reply map_anonymous(const Syscall& call, guest::Mapping mapping, int flags) {
   mapping.offset = 0;
   if (!is_shared(flags)) return map(call, mapping, flags);
   TRY(check_limit(call, mapping, flags));
-  const Result<files::FileRef> file = call.vfs().open_unnamed("shared");
+  const bool is_for_leases =
+      (flags & PERDURE_MAP_LEASES) == PERDURE_MAP_LEASES && !call.is_old_emulation();
+  const Result<files::FileRef> file =
+      call.vfs().open_unnamed(is_for_leases ? lease_memory_name : "shared");
   return file ? map_shared(call, mapping, *file) : fail(ENOMEM);
 }
 
