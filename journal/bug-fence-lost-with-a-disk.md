@@ -27,3 +27,4 @@ Before, two proven members were enough. Each start also writes one line to a fil
 **Second reader.** Read the census and `last-run`, and broke neither. On sites of one to seven nodes under load, moved servers, and started copies beside a frozen original that then woke.
 Meanwhile parts were killed, frozen and cut off, members changed, and one node's disk at a time was wiped or old. Also put a copy that lacked one payment back in place, under the same lock file, amid those faults and power cuts.
 It was never served, the right folder was admitted afterwards, and no transfer was lost or repeated. A real reboot, and servers on PostgreSQL or Redis, were not tried.
+In one run a copy of a frozen ledger was refused, as it lacked one commit. The load may have woken the original too early, but its record does not show that. Of 343 further copies of a frozen ledger, none was refused.
