@@ -20,3 +20,7 @@ that admitted the copy have all been stopped, and the command's replicas are sti
 The script for the first passes now, and `AReadFailsIfOnlyOneLargeRackIsInReach` keeps that case.
 That reader then mended the cut while the read waited. The copy vouched for the original's position, and the old balance was shown. A read is now sent again if another incarnation has vouched for it:
 `AReadIsRepeatedIfAnotherIncarnationVouchesForIt`, which failed before.
+
+**Another reader** cut the machine off at its bridge, and with `unreachable` and `prohibit` routes. Each read failed and said why. When the cut was mended during the wait, the read gave the copy's balance.
+Behind a firewall that rejects, it gave the old balance with status 0, since a refused connection passed for a stopped node.
+Through restarts and moves of the servers, about 1,000 `storage cat`s of a file of several MB gave whole and current bytes, and about 340 `ledger entries` had no gap.

@@ -21,3 +21,7 @@ It now is from its first call: `WhatItHasOnlyOpenedOnTheOriginalCondemnsNoCopy`,
 Another froze twelve commands of the three kinds of server on a cut-off machine, and woke them once copies had been admitted and written to. In two runs each succeeded on the copy or failed, and all three copies started again.
 That reader found that the fix held only until the copy's next start. If the lagging replica was then up before the others, it still condemned the copy, in 3 of 3 runs, and in none of 2 in which no lease ran out.
 So [a folder now remembers its admission](bug-restarted-copy-forgets-its-admission.md).
+
+**A second reader of the changed test.** Its old form fails against the fix. It had demanded that an admitted server condemn itself for a position of an earlier incarnation, which is the bug.
+The new form makes the same assertions before the admission. It failed when the server was made to vouch before its admission, and when a failed challenge no longer condemned.
+The new test beside it failed when a rival of the same incarnation was vouched for. On running sites under load, a backup was refused each time that it took its server's place.

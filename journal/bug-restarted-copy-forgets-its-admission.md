@@ -12,9 +12,10 @@ Positions of that incarnation and later ones are checked as before.
 
 **Test.** `AdmittedCopy`, and the scripts `restarted-copy-meets-lagging-names.sh` and `woken-command-condemns-an-unused-copy.sh` in `tests/check/cases`, which both failed without the fix.
 
-**Cost.** The file is not synced, so after a power cut soon after the admission, or on a spare machine for data in a database, the copy may be condemned as before.
+**Cost.** Two syncs at each start, for which no call waits. So after a power cut within moments of the admission, or on a spare machine for data in a database, the copy may be condemned as before.
 Where shards keep no positions, as beside nodes of release 0.1.0, a second replica can no longer stop an old copy at a later start either.
 
 **Failed attempts.** None in code. Rejected: to trust the incarnation in `last-run` alone. A database that was restored under a newer `last-run` would then pass at its second start.
 
-**Second reader.** None yet.
+**Second reader.** Cut the power of the copy's disk. The first version did not sync `last-run`, which came back empty or old, and the copy was condemned in 2 of 2 runs. It is synced now, on a thread of its own.
+With that the script passed 3 of 3, and the first version had passed three runs of 150 s with random faults.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <sstream>
+#include <thread>
 
 #include "site/part_folder.h"
 
@@ -32,8 +33,11 @@ void note_run(const site::Part& part, VolumeId volume, std::uint64_t incarnation
   const std::optional<std::string> run = describe_run(part, volume, incarnation);
   if (!run) return;
   // In place, which takes no space on a full disk. If it fails, the next start needs more answers.
-  const Result<Fd> file = open_file(run_file(part), O_WRONLY | O_CREAT);
-  if (file) std::ignore = write_all(file->get(), fmt::format("{}{}\n", *run, nonce));
+  Result<Fd> file = open_file(run_file(part), O_WRONLY | O_CREAT);
+  if (!file || !write_all(file->get(), fmt::format("{}{}\n", *run, nonce))) return;
+  std::thread([file = std::move(*file), folder = part.dir()] {
+    if (::fdatasync(file.get()) == 0) std::ignore = sync_folder(folder);
+  }).detach();
 }
 
 names::Position last_admitted(const site::Part& part) {

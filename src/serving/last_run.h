@@ -5,7 +5,8 @@
 #include "site/site.h"
 
 // The file `last-run` in a server's folder names its last admitted incarnation, and the lock that
-// it held: docs/design/old-copies.md. It is not synced: without it, a start is only stricter.
+// it held: docs/design/old-copies.md. No call waits for its sync, since a start without it
+// is only stricter.
 
 namespace perdure::serving {
 
