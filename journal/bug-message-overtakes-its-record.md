@@ -15,6 +15,7 @@ The outside check held for 120 s on one site (seed 23865; `server_away`, `failed
 
 **Cost.** Large for small writes. In one run on a loaded machine, a program with a grant took 3.1 ms in place of 0.05 ms for each write of 100 bytes, 2.8 in place of 0.18 for 8 KiB, and 15 in place of 10 for 1 MiB.
 With `--parallel` the small ones took 9 ms. Its thread also waits out an outage of the storage server at its first write. Programs with no grant are as before.
+Logs of release 0.1.0 replay by their own rules. One that an unreleased build wrote before this fix can diverge, as the stored site of 0.2.0 did, so that was made again.
 
 **Failed attempts.** Giving the failure at once in every program with a grant changed what one that calls no server sees, and failed `test_an_upgrade_that_would_lose_input_or_hide_a_failed_write_is_refused`.
 Making the enqueue wait would cost far less, and was not built: an absent storage server would then delay calls to the others, which P10 forbids.

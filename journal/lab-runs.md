@@ -183,6 +183,31 @@ An hour of `random` at `small` on that commit (seed 29990) was stopped after 270
 Twelve minutes of `random` at `tiny` on `b796cd4` (seed 12084, 613,341 calls, 845 failovers) kept every promise. 916 of its 16,707 timeouts were false.
 The host's load was up to 170, and we did not show that this caused them.
 
+## The main job at `box`, at `9c84475`
+
+In turn with release 0.1.0, each under its own lab, on 32 cores with disks in memory. Other tenants of the host took cores:
+"Taken" is the mean number that waited for it over each pair of runs. A blank under "Resumed" means that latency did not settle.
+
+| Commit | Seed | Taken | Scenario | Checker | Back, s | Resumed, s | p50, p99, ms | Nodes' CPU a call, µs |
+|---|--:|--:|---|---|--:|--:|--:|--:|
+| 0.1.0 | 13890 | 2.7 | `site-restart` | **failed** | 2.64 | | 148, 2,470 | 835 |
+| | | | `rack-loss` | **failed** | 4.97 | | 423, 3,185 | 816 |
+| | 11038 | 1.2 | `site-restart` | passed | 2.66 | | 8.72, 37.8 | 848 |
+| | | | `rack-loss` | passed | 1.42 | | 18.6, 1,074 | 828 |
+| | 14036 | 1.0 | `site-restart` | passed | 2.73 | | 10.5, 63.5 | 885 |
+| | | | `rack-loss` | passed | 1.14 | | 10.3, 179 | 851 |
+| `9c84475` | 4597 | 3.1 | `site-restart` | **failed** | 3.54 | | 22, 4,324 | 706 |
+| | | | `rack-loss` | passed | 1.18 | 1.18 | 10.7, 1,513 | 852 |
+| | 31137 | 0.8 | `site-restart` | passed | 2.53 | 2.53 | 5.17, 20.8 | 772 |
+| | | | `rack-loss` | passed | 0.89 | 58.5 | 5.79, 68.8 | 783 |
+| | 10854 | 2.5 | `site-restart` | passed | 3.21 | | 74.5, 1,602 | 941 |
+| | | | `rack-loss` | passed | 0.90 | | 6.62, 82.9 | 829 |
+
+No run had a false timeout. We kept only these figures, so **we do not know which promise the failed runs broke**. They are those with most cores taken,
+and had checkpoint ages with a p99 of 7.4 to 9.8 s, against 5.0 to 5.9 s in the others. That suggests P3, and does not show it.
+
+An hour of `random` at `small` on `7616c3a` (seed 17992) was started, but its record was lost before anyone read a verdict.
+
 ## Open
 
 - **P10 in that hour.** The late calls were in the `slow-disk` episodes that kept one rack at 5 MiB/s and 20 ms for 48 to 74 s. The longest took 78 s.
