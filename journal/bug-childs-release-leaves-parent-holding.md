@@ -19,3 +19,6 @@ A pool's worker that was forked before the first lease cannot release one that i
 The page is now mapped with `PERDURE_MAP_LEASES`, and does not count (`MountedWrites.TheMemoryOfLeasesTellsOfNoWrite`, and the tester's case, which both failed before).
 
 **Failed attempts.** None was built. To refuse a child's release would leave a child that has taken the work over with no way to end it.
+
+**Second reader.** In Python, after two crashes and a checkpoint, a child's release and a pickled copy's each ended that lease in the parent and no other, also with `--parallel`.
+Without that option, 4,200 refused acquisitions then disturbed no lease. C++ and the stalled parent were not tried.

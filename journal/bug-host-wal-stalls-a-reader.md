@@ -17,4 +17,5 @@ on a loaded machine, beside a host that committed every 10 ms and checkpointed f
 
 **Failed attempts.** None was built. Only granting the lock would leave a kept connection with old rows for good. Pinning the log again at each `fstat` would let a busy host keep SQLite rebuilding its index.
 
-**Second reader.** None yet.
+**Second reader.** A kept connection, an unused one and a new one were read after each of eight steps of commits, checkpoints and crashes. In WAL mode each gave the right count or an error at once, and a new one always gave the count.
+With a rollback journal the two older ones gave an error after about 5 s each once the host had committed, as before the fix. A host that writes during a read was not tried.

@@ -23,4 +23,10 @@ Making the enqueue wait would cost far less, and was not built: an absent storag
 **Still open.** With no grant, output can overtake a write (`tests/known_issues/output-overtakes-its-record.py`), and nothing holds back a TCP connection either. Any program may use those. So either every write
 of every program would wait, or an absent server would delay output and connections. Neither was built. `fsync` or `close` gives the order, as on NFS.
 
-**Second reader.** None yet.
+**Second reader.** Ten threads of a program with a grant and no handle used `write`, `pwrite`, `sendfile`, `copy_file_range` and `splice`, amid signals, stalls, checkpoints and crashes. No call failed or was short, and every file was exact,
+also with `--parallel`. The same held when release 0.1.0 had begun the program, and was crashed (plainly, with writes in flight, or after a checkpoint) or stopped. `cp`, `dd`, `tar`, `sort` and SQLite gave what they give on Linux.
+On a full disk, one thread with a handle was told of each failure at once, and lost nothing across a crash.
+
+But threads that share a descriptor can still announce a lost record, and that is open. With three threads on a full disk, 75 to 83 of 300 lost writes returned success, in three runs. Before the fix 203 did.
+So did 12 of 300 calls of `sendfile`, and 4 of 60 appends of 1.5 MB. None did with a file for each thread, with appends of 50 kB, or with `fsync` before the message.
+By reading, the first thread's `warn_author` marks the other threads' losses as known too.

@@ -19,4 +19,4 @@ The checkpoint has new fields.
 
 **Failed attempts.** None was built. Refusing the log if any open copy is old would refuse every new connection beside a kept one. Keeping a list of the versions that await a log would pass a reused descriptor beside a newer, idle connection.
 
-**Second reader.** None yet.
+**Second reader.** In [the same run](bug-host-wal-stalls-a-reader.md), a connection that had been opened before a checkpoint and first used after it gave an error. None gave an old count. Threads were not tried.

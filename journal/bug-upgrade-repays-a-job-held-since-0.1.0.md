@@ -17,3 +17,6 @@ A Python worker with a ledger paid twice before and once after, also with `--par
 **Cost.** At its first upgrade such a process may leave a job for an operator that its thread would have finished, or had vouched for. While its queue's server is silent it stands at its point, until a cancel or the timeout, and `ps --stuck` does not say why.
 
 **Failed attempts.** The first fix went on after 5 s of silence, and a frozen server of 0.1.0 then handed the job out again. To bar the point would never upgrade a process whose taker has died.
+
+**Second reader.** A Python worker was begun under release 0.1.0, crashed, resumed by the new one, and upgraded twice. A job that its second thread had held was set aside.
+With no job held, the upgrade waited out 12 s in which the queue's server was frozen or down, and then succeeded. Each of 20 jobs was done once in each of these three runs. A queue server of 0.1.0 at the upgrade was not tried.
