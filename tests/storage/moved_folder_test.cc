@@ -379,6 +379,60 @@ TEST_P(CrashedAndMovedFolder, AFileOrFolderIsFoundWithAnyTimeThatACallerHasSet) 
 INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedFolder,
                          ::testing::Values(Ending::kill, Ending::kill_of_version_3));
 
+class MovedAfterAKillInABatch : public MovedFolder {
+ protected:
+  /// Each file gets "one", and then "two" in a batch whose mark the kill takes.
+  std::vector<Handle> die_writing(Strings names) {
+    std::vector<Handle> handles;
+    for (const std::string_view name : names) append(handles.emplace_back(open(name)), "one");
+    for (const Handle& file : handles) perform(file, PERDURE_OP_WRITE, {3}, {"two"});
+    commit();
+    EXPECT_TRUE(shell("cp -p server/applied mark"));
+    wait_for_file_clock();
+    apply();
+    end();
+    EXPECT_TRUE(shell("cp -p mark server/applied"));
+    // Closing the database may have written to it.
+    EXPECT_TRUE(shell("touch -r mark server/server.db*"));
+    return handles;
+  }
+};
+
+TEST_P(MovedAfterAKillInABatch, AFileThatIsNewerThanTheServersOwnIsFound) {
+  const Handle log = die_writing({"log"}).front();
+  move();
+  restart();
+  EXPECT_EQ(append(log, "!"), 0);
+  EXPECT_EQ(get("log"), "onetwo!");
+}
+
+TEST_P(MovedAfterAKillInABatch, ButNoneThatHasTakenItsName) {
+  const std::vector<Handle> handles = die_writing({"empty", "other", "partly", "longer", "late"});
+  ASSERT_TRUE(shell("rm server/files/*"));
+  put("empty", "");
+  put("other", "theirs");
+  put("partly", "oneTWO");
+  put("longer", "onetwo and more");
+  put("late", "onetwo");
+  fs::last_write_time(files() / "late", fs::last_write_time(files() / "late") + 2s);
+  move();
+  restart();
+  for (const Handle& file : handles) EXPECT_EQ(read(file), "ESTALE");
+}
+
+TEST_P(MovedAfterAKillInABatch, NorATwinOfOneThatTheBatchLeftAlone) {
+  const Handle idle = open("idle");
+  append(idle, "ours");
+  die_writing({"log"});
+  fs::remove(files() / "idle");
+  put("idle", "ours");
+  move();
+  restart();
+  EXPECT_EQ(read(idle), "ESTALE");
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, MovedAfterAKillInABatch, ::testing::Values(Ending::kill));
+
 using StoppedAndMovedFolder = MovedFolder;
 
 TEST_P(StoppedAndMovedFolder, ACopyWithoutTimesIsKnownByItsBytes) {

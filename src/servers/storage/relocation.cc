@@ -69,6 +69,18 @@ bool fits(Edits edits, const Inode& file) {
   return sizes.least <= size && size <= sizes.most && can_have_left(edits, file);
 }
 
+/// Whether the file has bytes that the edits wrote, and none in their places that they cannot have
+/// left. There must be edits.
+bool shows(Edits edits, const Inode& file) {
+  const auto is_present = [&](const Piece& piece) {
+    const auto present = read_at(file.reader().value_or(-1), piece.offset, piece.bytes.size());
+    return present && *present == piece.bytes;
+  };
+  if (!fits(edits, file) || std::ranges::none_of(surviving_pieces(edits), is_present)) return false;
+  const auto foreign = find_foreign(edits, file, Doubt::counts_as_foreign);
+  return foreign && foreign->empty();
+}
+
 }  // namespace
 
 Relocation::Found Relocation::look_at(const Path& folder) {
@@ -78,6 +90,9 @@ Relocation::Found Relocation::look_at(const Path& folder) {
   }
   found.last_served_ns = std::max(modified_ns(Inode::at(folder / "applied")),
                                   modified_ns(Inode::at(folder / "traces")));
+  if (const auto marks = read_file(folder / "applied")) {
+    marks->copy(reinterpret_cast<char*>(&found.applied), sizeof found.applied);
+  }
   const auto database = Inode::at(kit::sqlite::database_file(folder));
   found.have_old_times = database && !was_modified_since_birth(*database);
   return found;
@@ -257,7 +272,12 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
   if (is_timeless) return can_have_left(edits, entry);
 
   // The record is behind. The file must be from the time in which the server had it open.
-  if (found.modified_ns > found_.last_active_ns) return false;
+  if (found.modified_ns > found_.last_active_ns) {
+    // A kill between a batch's writes and their mark leaves the file newer than the server's own.
+    const bool was_being_written = !edits.empty() && edits.back().number > found_.applied &&
+                                   found.modified_ns - second_ns <= found_.last_active_ns;
+    if (!was_being_written || !shows(edits, entry)) return false;
+  }
   if (stamp) {
     // A write takes a time from the future back to the present.
     const Intent& first = edits.front().intent;

@@ -19,6 +19,8 @@ class Relocation {
     std::int64_t last_active_ns = 0;
     /// When one last wrote to those that a refused start leaves alone.
     std::int64_t last_served_ns = 0;
+    /// The first of Progress::Marks.
+    std::int64_t applied = 0;
     /// They are copies that have kept the originals' times.
     bool have_old_times = false;
   };
