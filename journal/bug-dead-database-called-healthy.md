@@ -14,4 +14,5 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** Killed Redis and PostgreSQL under idle servers, froze and filled Redis, had it rewrite its log, and locked `kit_owner` for 5 s. The servers came back by themselves, and 10 s of probes added no Redis log and no PostgreSQL transaction ID.
+Two costs showed. With Redis frozen, `down` took 10 s. An idle ledger now exits if a probe meets a dump that is half restored under it; in five such restores, paused at different steps, it exited in two, and `up` then found every transfer.

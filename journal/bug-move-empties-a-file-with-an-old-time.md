@@ -14,4 +14,4 @@
 
 **Failed attempts.** None.
 
-**Second reader.** None yet.
+**Second reader.** A random program wrote, cut and replaced six files, set times in 2001 and 2096, and compared them with a model. Four runs had four power cuts each, with a `cp -a` to a new disk after each, half of them with the root on another disk. All bytes were right.

@@ -19,4 +19,5 @@ A write is still set aside if the flag in the bytes happened to reach the disk, 
 
 **Failed attempts.** Keeping the lock only on an empty or unchanged file lost it in the first test: the journal had the write's size, and the file had zeros.
 
-**Second reader.** None yet.
+**Second reader.** A random holder wrote, cut and replaced six files, and compared them with a model, through power cuts and kills, with the root on the server's disk and on another. No run read a wrong byte.
+Some got [a false error](bug-power-cut-bars-a-holders-own-file.md).

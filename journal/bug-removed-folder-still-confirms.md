@@ -17,4 +17,5 @@ A node may acknowledge for up to a second after its folder's removal, which is a
 
 **Failed attempts.** None. Rejected: inotify, of which a user has only 128 instances, and which would not hold back a reply.
 
-**Second reader.** None yet.
+**Second reader.** Looked for false alarms, and found none: a site behind a link and a relative path, `sqlite3 .backup` of live databases, `cp -al`, `tar`, `chmod -R`, a touched `lock`, files of 60 MB, and a crashed site of release 0.1.0.
+Removed each log of a queue and of a storage server: each ended, and lost nothing. Renamed a lone site under a program that appends: its parts ended, and after `up` the file was exact.

@@ -19,3 +19,4 @@ Where shards keep no positions, as beside nodes of release 0.1.0, a second repli
 
 **Second reader.** Cut the power of the copy's disk. The first version did not sync `last-run`, which came back empty or old, and the copy was condemned in 2 of 2 runs. It is synced now, on a thread of its own.
 With that the script passed 3 of 3, and the first version had passed three runs of 150 s with random faults.
+Another reader, on one node and on three, put back an old ledger, once with a newer `last-run` and three starts in a row. It was refused each time. The right folder served with an empty or a garbled `last-run`.
