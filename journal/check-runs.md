@@ -21,6 +21,7 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | 13 | `a7386f0` | 353604 | 600, all | not recorded | 941,932 | 122 | 1,928 | 350 | 70, 0, 0 | 0 |
 | 14 | `7616c3a` | 103393 | 600, all | 45 at the start, then 175 to 267 | 880,145 | 108 | 1,854 | 296 | 70, 0, 0 | not noted |
 | 15 | `9c84475` | 621535 | 600, all | 82 to 148 | 1,014,818 | 124 | 1,896 | 379 | 70, 0, 0 | 0 |
+| 16 | `14ee8f6` | 325885 | 600, all | 3 to 287 | 709,225 | 88 | 1,482 | 264 | 70, 0, 0 | 0 |
 
 ## What broke
 
@@ -56,6 +57,13 @@ Every run of [the check](../tests/check/README.md) since release 0.1.0, by someb
 | `6d211a6` | 181 of 183 | `ledger-entries-memory.sh` gave 2: its program could not import the library from a prefix in `/var/tmp`. It passed with the same build elsewhere. `timeout-behind-other-nodes.py` gave 2 twice: it waits 100 s for work that takes about 101 s, on `e9d58e8` too. A copy that waits longer passed on both |
 | `7db4d89` | 182 of 183 | `orphan-stubs.sh` gave 1 with a traceback of its own, when it signalled a child that had ended. It then passed 3 times of 3 |
 | `4fa631b` | 183 of 183 | None. They ran beside run 12, with the two adapted copies in `tests/check/cases` in place of their originals |
+| `14ee8f6` | 177 of 180 | Three gave 2, and none gave 1: see below. They ran beside run 16, with the same two copies. Three cases that only measure a cost were left out |
+
+| Gave 2 on `14ee8f6` | Again there | On `9c84475` | Why |
+|---|---|---|---|
+| `key-read-after-moving-a-link.sh` | 2 in 8 of 8. Its control passed | Passed 6 of 6 | **A regression.** A program renames a link on the path to its personal site, and all four parts exit. Each logs that its `lock` or `server.db` "has been removed or replaced", which is [the watch for removed folders](bug-removed-folder-still-confirms.md). So the case does not get to judge whether the key stays closed |
+| `retention-cuts-a-write.sh` | Passed once. A copy that shows the error gave 2 in 3 of 12 | Passed once. The copy gave 2 in 4 of 12 | It takes "trimmed while it was read; try again" for a failed set-up |
+| `timeout-behind-other-nodes.py` | Passed once | Passed once | "The other nodes did not do their work". We infer that its wait of 100 s was too short, as on `6d211a6` |
 
 ## How the check was adapted
 
