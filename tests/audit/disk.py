@@ -37,10 +37,10 @@ class Disk:
     def writers(self):
         """The parts, by their logs. `status` does not list one that has only just been started."""
         pids = []
-        for link in Path("/proc").glob("[0-9]*/fd/1"):
+        for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError):
-                if link.readlink().is_relative_to(self.folder):
-                    pids.append(int(link.parts[2]))
+                if Path(f"/proc/{pid}/fd/1").readlink().is_relative_to(self.folder):
+                    pids.append(int(pid))
         return pids
 
     def cut_power(self, keeps):

@@ -18,10 +18,10 @@ def content():
 def readers_of(inode):
     """`run --detach` leaves its feeder in the background, and does not give its pid."""
     pids = []
-    for link in Path("/proc").glob("[0-9]*/fd/0"):
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
-            if os.readlink(link) == f"pipe:[{inode}]":
-                pids.append(int(link.parts[2]))
+            if Path(f"/proc/{pid}/fd/0").readlink() == Path(f"pipe:[{inode}]"):
+                pids.append(int(pid))
     return pids
 
 
