@@ -19,3 +19,6 @@ A node may acknowledge for up to a second after its folder's removal, which is a
 
 **Second reader.** Looked for false alarms, and found none: a site behind a link and a relative path, `sqlite3 .backup` of live databases, `cp -al`, `tar`, `chmod -R`, a touched `lock`, files of 60 MB, and a crashed site of release 0.1.0.
 Removed each log of a queue and of a storage server: each ended, and lost nothing. Renamed a lone site under a program that appends: its parts ended, and after `up` the file was exact.
+
+**A regression.** The case `key-read-after-moving-a-link.sh` then stopped in 8 runs of 8: renaming a symbolic link on the way to a site ended all its parts, since the watch went by the path as given.
+It now follows such links once, at its start. `FileWatch.OutlastsALinkOnTheWayButNotItsFolder` shows that.

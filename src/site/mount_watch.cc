@@ -50,6 +50,13 @@ void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch l
 
 }  // namespace
 
+FileWatch::FileWatch(Path path) : path_(std::move(path)) {
+  std::error_code error;
+  const Path folder = std::filesystem::canonical(path_.parent_path(), error);
+  if (!error) path_ = folder / path_.filename();
+  std::ignore = has_gone();
+}
+
 bool FileWatch::has_gone() {
   const std::optional<Place> now = place_of(path_);
   if (!now) return first_ && (errno == ENOENT || errno == ENOTDIR);

@@ -11,7 +11,8 @@ namespace perdure::site {
 /// open, or another may get its number.
 class FileWatch {
  public:
-  explicit FileWatch(Path path) : path_(std::move(path)) { std::ignore = has_gone(); }
+  /// Links on the way to its folder are followed now, so that they may be renamed later.
+  explicit FileWatch(Path path);
 
   /// It has been removed, moved or replaced. A disk that cannot say does not count.
   [[nodiscard]] bool has_gone();
