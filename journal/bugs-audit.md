@@ -48,6 +48,7 @@ back along those. Whatever the outside saw that is off that line is a violation.
 | `b796cd4` | 12084 | 32 | 96,813 | 32 | 1, of [progress](bug-late-failure-has-two-wordings.md) |
 | `d3208e9` | 12084 | 42 | 116,671 | 47 | 1, of [health](bug-audit-wants-a-retired-node-named.md) |
 | `d3208e9`, with the audit mended | 12084 | 42 | 132,524 | 49 | 0 |
+| `14ee8f6` | 11530 | 42 | 104,478 | 42 | 0 |
 
 When the workers gained a thread that reads standard input, seeds 71 and 72 gave up "waiting for every worker to run", with a
 load of 150 on 32 cores. Every worker had made six or more journal calls in that wait. The bench looked for one

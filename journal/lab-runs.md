@@ -183,6 +183,16 @@ An hour of `random` at `small` on that commit (seed 29990) was stopped after 270
 Twelve minutes of `random` at `tiny` on `b796cd4` (seed 12084, 613,341 calls, 845 failovers) kept every promise. 916 of its 16,707 timeouts were false.
 The host's load was up to 170, and we did not show that this caused them.
 
+## The main job at `small`, at `14ee8f6`
+
+One run each, with disks in memory, on a host whose load other tests kept at up to 226. So latency did not settle, and says little.
+
+| Scenario | Seed | Calls | Checker | Back, s | p50, p99, ms | False timeouts |
+|---|--:|--:|---|--:|--:|--:|
+| `site-restart` | 4728 | 683,475 | passed | 3.31 | 23, 183 | 0 |
+| `rack-loss` | 3123 | 876,670 | passed | 1.62 | 27, 222 | 0 |
+| `steady` | 16641 | 583,513 | passed | | 21, 187 | 0 |
+
 ## The main job at `box`, at `9c84475`
 
 In turn with release 0.1.0, each under its own lab, on 32 cores with disks in memory. Other tenants of the host took cores:

@@ -1,0 +1,12 @@
+# A holder is refused its own file after its disks alone lose power
+
+**How it showed.** A root was on another disk than its server's folder. Both disks lost power and came back with no reboot. A lock's holder then got `EIO` for a file that it had just written,
+in 3 runs of 3. Release 0.1.0 passed twice. No bytes were wrong. It passed with one disk, with no lock, with only a kill, and with the uptime of a reboot.
+
+**Found by.** A second reader of the fixes for holders in a power cut.
+
+**Cause.** By reading, `gap_since` allows for a lost time of the server's last mark only if the machine has booted since.
+
+**Fix.** None was attempted.
+
+**Test.** `tests/known_issues/power-cut-bars-a-holder-on-another-disk.sh`, which is expected to fail.
