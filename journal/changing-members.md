@@ -22,7 +22,7 @@ entry too.
 ## Wrong guesses
 
 - That a vote stays good while its candidate copies a better log, and that a tombstone could reuse the
-  answers of its boot. The model refuted both ([bugs-members.md](bugs-members.md)). The random runs had
+  answers of its boot. The model refuted both ([bugs/early-members.md](bugs/early-members.md)). The random runs had
   passed 599 of 600 seeds with neither in sight.
 - That a new site may go ahead without a node that is late. With etcd wiped, a new site cannot be told
   from one whose only good disk is on that node. Creation now waits for every node.

@@ -11,7 +11,7 @@ later, with nobody to read it. The runtime also keeps every result until it is r
 - Cancel, then wait for the server's decision. `ETIMEDOUT` then means no effect, but the wait can
   outlast the timeout while the server is down.
 
-**Choice.** The third for `take` ([for a second](bug-take-outlasts-its-timeout.md)) and `dequeue`, and the first through `start_take`. A dropped call is
+**Choice.** The third for `take` ([for a second](bugs/take-outlasts-its-timeout.md)) and `dequeue`, and the first through `start_take`. A dropped call is
 awaited. It is cancelled first only if it could wait for ever, since cancelling a dropped transfer
 would let a race decide whether money moves.
 

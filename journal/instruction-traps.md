@@ -41,4 +41,4 @@ glibc's `pthread_mutex_lock` has an `rdtsc` for adaptive mutexes, so a program t
 trap on, and pays 10 µs a trip. Python does. `__tls_get_addr` shares a page with `cpuid` in the same way.
 Patching would end that. Programs that generate code, and parallel ones, keep both traps on.
 
-The first version [forgot its barred pages](bugs-kernel.md) when another feature gave advice about them.
+The first version [forgot its barred pages](bugs/early-kernel.md) when another feature gave advice about them.

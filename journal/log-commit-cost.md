@@ -49,7 +49,7 @@ A least gap between batches has the same worst delay as a wait from the first re
 365 batches a second instead of 250, so we did not build it. A fixed wait would cap a loop of blocking calls at
 500 a second. So a process waits for at most 2% of the time since its own last commit, and on a quiet node not
 at all. One blocking transfer on a one-node site takes 673 µs at the median, on the real disk
-(`tools/benchmark/calls.py idle`). On crowded hosts the 2% and the 2 ms [later proved too little](growing-the-site.md#finding-the-tail).
+(`tools/benchmark/calls.py idle`). On crowded hosts the 2% and the 2 ms [later proved too little](runs/growing-the-site.md#finding-the-tail).
 
 The limit [is now a fixed 3 ms](commit-path.md).
 

@@ -8,7 +8,7 @@ models from the code, not from the design, with a switch for each rule.
 
 ## Findings
 
-**1. A close could hang and cost a message** (`bugs-calls.md`). The gate and the session each looked
+**1. A close could hang and cost a message** (`bugs/early-calls.md`). The gate and the session each looked
 right alone. We saw it while writing down when a close cancels, and added a progress property for
 it: safety properties do not notice. On the real system the program hung, and then swallowed the
 next message of the queue.

@@ -39,7 +39,7 @@ mean a sound system or blind tests, so a rule was removed at a time, in a scratc
 - **`ok` is not always enough before an old disk.** Take members 0 to 3, and copy 0's disk. Replace 3 while it
   is off, and then 2, which is wiped and stays off. The shard is `ok`. Now cut the power, and start only 0 on
   its copy, 2 and 3: they elect an owner that lacks a committed record. The simulator waits for 2's tombstone,
-  which `perdure shard list` did not show ([it does now](bugs-members.md)). Going by `ok` alone, from 3 s after a damage, 10,000 seeds still pass.
+  which `perdure shard list` did not show ([it does now](bugs/early-members.md)). Going by `ok` alone, from 3 s after a damage, 10,000 seeds still pass.
 - **Timeouts that never fired passed P12** while servers alone were off in several racks, as the checker took
   those racks to threaten the logs' quorums. It now leaves a server's own machine out: 2,413 reports.
 

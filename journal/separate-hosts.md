@@ -1,7 +1,7 @@
 # Running the lab on many hosts
 
 **Problem.** The full site is 600 cores, so each idle minute costs ten core-hours. The first `join`
-([lab-runs.md](lab-runs.md)) had fixed times for every stage, which came to 140 s of each run besides
+([runs/lab.md](runs/lab.md)) had fixed times for every stage, which came to 140 s of each run besides
 the scenario. It gave no time to resume, CPU or memory, took the clocks' error on trust, and needed
 every record copied to one place by hand. One host that came back late spoiled a run.
 
@@ -30,7 +30,7 @@ record of 30.7 million calls, 40,000 processes and 2,000 servers (10.5 GiB, cach
 and 19.3 GiB, of which 8.7 is the mapped trace. It had no crash in it. Defects 5, 6 and 13 of
 `tests/defects` were each caught through four hosts in network namespaces.
 
-On 30 hosts, a step took effect within 4 ms of its time. [growing-the-site.md](growing-the-site.md) has the runs.
+On 30 hosts, a step took effect within 4 ms of its time. [growing-the-site.md](runs/growing-the-site.md) has the runs.
 
 ## What broke in the lab
 

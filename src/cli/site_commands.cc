@@ -284,7 +284,7 @@ void add_up(CLI::App& app, std::span<char*> typed) {
       ->group("For a new site");
   // It saves the wait for the parts, which was not measured. It is off because status 0 then says
   // nothing of whether they run. Use it where something else watches them. See
-  // journal/bug-up-reports-too-soon.md.
+  // journal/bugs/up-reports-too-soon.md.
   command.add_flag("--no-wait", options->no_wait, "Return as soon as the parts are launched");
   command.add_option("--timeout", options->timeout_s, "Give up waiting after this. Default: 60")
       ->type_name("SECONDS");

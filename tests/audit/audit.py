@@ -74,7 +74,7 @@ def main():
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--kinds", choices=WEIGHTS, default="all")
     # Its crashes then lose unsynced writes. What that finds beyond kills was not measured. It is
-    # off because it needs root, so turn it on wherever you have that. See journal/bugs-audit.md.
+    # off because it needs root, so turn it on wherever you have that. See journal/runs/audit.md.
     parser.add_argument("--power-cuts", action="store_true",
                         help="also lose unsynced writes, which needs root")
     parser.add_argument("--out", type=Path, required=True, help="a new folder")

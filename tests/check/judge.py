@@ -1,4 +1,4 @@
-"""Checks the records of a run against journal/promises.md, one promise at a time: judge.py OUT. It
+"""Checks the records of a run against tests/check/promises.md, one promise at a time: judge.py OUT. It
 needs no site."""
 
 import bisect
@@ -18,7 +18,7 @@ from spoil import SPOILERS
 
 PROMISES = dict(
     re.findall(r"^\| (\d+) \| `([\w-]+)` \|[^|]*\|[^|]*\| Judge",
-               (Path(__file__).resolve().parents[2] / "journal/promises.md").read_text(), re.M))
+               Path(__file__).resolve().with_name("promises.md").read_text(), re.M))
 PROMISES = {name: int(number) for number, name in PROMISES.items()}
 # These say what happens at a resume, so a site at which there was none has not tested them.
 NEED_A_RESUME = """instant history results order handles clock sleeps input sockets signals identity
@@ -34,7 +34,7 @@ checkpoint_then_power kill_programs kill_parts pause nothing renamed_folder inpu
 failed_upgrade drain rotate_key""".split()
 SERVERS = dict(books=["ledger-0", "queue-0"], pg=["ledger-1"], redis=["queue-1"], files=[])
 LEASE_SLACK = 1.0  # How late a lease may be seen to end, while nothing is broken.
-# Seconds. journal/promises.md explains each.
+# Seconds. tests/check/promises.md explains each.
 CALM_AGE, SLOW_AGE, NEIGHBOUR_PAUSE, STUCK_AFTER = 10, 30, 20, 9
 
 
@@ -955,7 +955,7 @@ def main(out):
     checks, counts, faults, verdicts = total("checks"), total("counts"), total("faults"), Counter()
     doubts = [f"{site.name}: {site.doubt}" for site in sites if site.doubt]
     doubts += [
-        f"journal/promises.md lacks {promise}" for site in sites
+        f"tests/check/promises.md lacks {promise}" for site in sites
         for promise in {*site.checks, *site.broken} - set(PROMISES)]
     caught = {name for site in sites for name, status in site.spoiled.items() if status == 0}
     missed = {

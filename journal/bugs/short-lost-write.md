@@ -1,0 +1,22 @@
+# The only good copy was destroyed after a short lost write, or in place
+
+**How it showed.** On a full disk a program wrote and flushed a copy of 100 bytes, and its child removed the original while the copy was open. After a lost write of any size, the original
+could also be overwritten in place, which needs no room.
+
+**Found by.** Testers who tried to break [the guard](lost-write-guard-has-gaps.md).
+
+**Cause.** A short write to an open file was taken for a line of a log, and held up no other process. And the guard did not look at writes.
+
+**Fix.** Every loss that its writer does not know of counts. A write below the size that its open file has seen first waits for the earlier writes to other files, and is then guarded as a removal is.
+
+**Test.** `MountedWrites.TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen` and `NorIsItOverwrittenInPlace`, which failed without the fix. The first replaces
+`ALostLineOfAnOpenLogStopsNoRemovalByAnother`, which demanded the bug: the two programs make the same calls.
+
+**Cost.** After a program has lost a line of its log, on a descriptor other than 1 or 2, its children cannot remove or overwrite mounted files until it next writes to that log, syncs it or closes it.
+An overwrite waits one round trip if a write to another file is in flight, and for as long as that file's server is away. The checkpoint has a new field.
+
+**Failed attempts.** None were built. Waiting for each short write, as on descriptors 1 and 2, would cost every burst of them a commit each.
+
+**Second reader.** Found that Python kept the refused bytes in its buffer and wrote them again as it closed the file, which passed. The same overwrite is now refused eight more times, unless that open file
+is read or is given another. `NorByABufferedWriterThatTriesAgainAsItCloses` failed without that.
+With no limit, a loop that waited for room never got through, which another tester found and `ButALoopThatKeepsTryingGetsThrough` shows. Such a loop can still overwrite a file whose copy was lost, after nine errors.

@@ -1,0 +1,81 @@
+# Runs of the outside check
+
+Every run of [the check](../../tests/check/README.md) since release 0.1.0, by somebody who wrote none of the product's code.
+[The promises](../../tests/check/promises.md) have the latest result of each. The machine had 32 cores and ran compilers and other tests meanwhile.
+"Load" is the range of its load average, the check's own included.
+
+| Run | Commit | Seed | Seconds, kinds | Load | Calls | Faults | Outages of a process | Power cuts | Held, broken, not exercised | Status |
+|--:|---|--:|---|---|--:|--:|--:|--:|---|---|
+| 1 | `8836dc7` | 99817 | 600, all | 17 to 32 | 0 | 0 | 0 | 0 | 1, 0, 69 | 2: stopped in its set-up |
+| 2 | `8836dc7` | 99817 | 600, all | 19 to 204 | 752,407 | 86 | 1,450 | 286 | 61, 8, 1 | 1 |
+| 3 | `8836dc7` | 58986 | 45, `orphans` and `full_of_output` | about 90 to 130 | 86,975 | 3 | 120 | 42 | 32, 1, 37 | 1 |
+| 4 | `701dc41` | 50885 | 600, all | 45 to 199 | 891,000 | 109 | 1,753 | 371 | 65, 5, 0 | 1 |
+| 5 | `701dc41` | 31455 | 75, `rebind`, `full` and `power_all`, on one site, to try the changes below | not noted | 55,233 | 6 | 109 | 40 | 33, 0, 37 | not noted |
+| 6 | `e4d56ba` | 25167 | 420, 20 kinds, on one site | 40 at the start, 76 at the end | 276,933 | 31 | 769 | 177 | 35, 1, 34 | 1 |
+| 7 | `1973444` | 342645 | 600, all | 96 to 220 | 913,244 | 116 | 2,059 | 369 | 68, 2, 0 | 1 |
+| 8 | `e9d58e8` | 914901 | 600, all | 111 to 317 | 850,700 | 104 | 1,665 | 311 | 69, 1, 0 | 1 |
+| 9 | `6d211a6` | 760893 | 600, all | 105 to 240 | 806,368 | 105 | 1,682 | 315 | 69, 1, 0 | 1 |
+| 10 | `7db4d89` | 164325 | 600, all | 122 to 227 | 780,755 | 101 | 1,629 | 315 | 69, 1, 0 | 1, and one site's final data could not be read |
+| 11 | `b4be863` | 29402 | 600, all | about 125 | 952,889 | 114 | 1,965 | 354 | 69, 1, 0 | 1 |
+| 12 | `4fa631b` | 841486 | 600, all | 103 to 252 | 814,004 | 101 | 1,645 | 321 | 69, 1, 0 | 1 |
+| 13 | `a7386f0` | 353604 | 600, all | not recorded | 941,932 | 122 | 1,928 | 350 | 70, 0, 0 | 0 |
+| 14 | `7616c3a` | 103393 | 600, all | 45 at the start, then 175 to 267 | 880,145 | 108 | 1,854 | 296 | 70, 0, 0 | not noted |
+| 15 | `9c84475` | 621535 | 600, all | 82 to 148 | 1,014,818 | 124 | 1,896 | 379 | 70, 0, 0 | 0 |
+| 16 | `14ee8f6` | 325885 | 600, all | 3 to 287 | 709,225 | 88 | 1,482 | 264 | 70, 0, 0 | 0 |
+
+## What broke
+
+| Promise | Runs | Evidence | Which bug |
+|---|---|---|---|
+| `damaged-log` | 2 | All 8 journals lacked confirmed writes, after zeros at the start or the end of two nodes' newest log | Of 0.1.0: damage passes for "never written" |
+| `foreign-disk` | 2 | 3 of 4 processes were gone after a start on empty folders | Of 0.1.0: a store has no identity |
+| `replaced-machine` | 2 | 2 journals lacked confirmed writes, and 2 could not be read | Of 0.1.0: a replaced machine still counts as proven |
+| `failed-writes` | 2 | 2 of 4 saves succeeded with a short draft | Of 0.1.0: a failed write is told once |
+| `abandoned-waits` | 2 | 4 of 4 messages went to a dead child | Of 0.1.0: only reads are cancelled |
+| `interrupted-calls` | 2 | 3 of 3 outcomes were lost to a handler | Of 0.1.0: Python's `Call.wait` |
+| `slow-disk` | 2 | Three processes that dirty 16 MiB had checkpoints up to 37 s old, where 30 s is the limit. The others' median age was 1 to 3 s | Of 0.1.0: checkpoints starve. The ages fell within 2 s of the disks' recovery, at the same load, so we infer that the CPU was not the cause |
+| `let-go` | 2 | No heir got its holder's messages | The check's own fault: see below |
+| `let-go` | 3 | One of six killed holders' messages did not return | **New.** A taker that had changed nothing was killed with a file lock held and its servers down. Its exit outlasted the 2 s of grace, and its messages were set aside. A script showed that 3 times of 3 |
+| `let-go` | 4 | All three killed holders' messages did not return, on both queue servers | The bug of run 3. A script shows it if a worker holds a file lock while its storage and queue servers are down. Its unlock outlasts the grace |
+| `slow-disk` | 4 | In both turns, processes that dirty 16 MiB had checkpoints up to 39 s old. The others' reached 19 s | As in run 2 |
+| `queues` | 4 | No client reported one message, and it was not waiting at the end | Probably set aside, and not lost. The last that a client recorded before a power cut was a `take` on that queue, 30 ms after the enqueue. It was replaced during the outage. The queue had four more messages set aside than the record explains, but the check does not list them |
+| `refusals` | 4 | Two `fsync`s gave `ENOSPC`, 45 s and 58 s after a disk had room again | The check's own fault: it allows 30 s. We traced the first. It was the file's first `fsync` since two writes had failed on the full disk, so it had to fail |
+| `progress` | 4 | Two clients waited for 90 s, and their site was closed | The check's own fault: `server rebind` was refused 2 s after its server's power cut, and said to try again in 30 s. The check did not, so the server stayed away |
+| `let-go` | 6 | All six killed holders' messages did not return, although the bug of run 3 was fixed | **New.** A script shows it if a taker with an idle TCP connection is killed while its queue server is down. By our reading, the close of that socket counts as a change |
+| `slow-disk` | 7 | Five processes that dirty 16 MiB had checkpoints up to 42 s old | As in run 2, and [since fixed](../bugs/large-checkpoints-starve.md) |
+| `down-saves` | 7 | One of four silent processes last ran 1.5 s before a `down` that gave 0, where 1 s is allowed | The check's own fault, [since mended](../bugs/judge-blames-down-for-a-move.md). That report reached the recorder 0.95 s before `down` began. A shard had just moved home from node 4 to node 3, as the process did, and it reports only its first resume. The judge did not ask whether that came after `down` |
+| `slow-disk` | 8 | Seven processes that dirty 16 MiB, on two sites, had checkpoints up to 38 s old | As in run 2 |
+| `slow-disk` | 9 | Seven processes that dirty 16 MiB had checkpoints up to 41 s old. One ordinary client's was once just over 30 s | As in run 2. Run 10 did not break it, by luck |
+| `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](../bugs/check-disk-confirms-a-lost-write.md) |
+| `slow-disk` | 11 | One process that dirties 16 MiB had a checkpoint 31 s old | As in run 2 |
+| `refusals` | 12 | The `rename` of a new folder gave `ENOSPC`, 63 s after the disk had room again. The calls around it succeeded | **New.** A failed write is remembered by inode number, even after its file is gone. A script shows it if a write to an unlinked file fails, and a later folder gets that number: each `rename` of it fails. The record has no inode numbers, so we infer that this was the cause |
+
+## The cases of 0.1.0's bugs
+
+| Commit | Passed | The others |
+|---|---|---|
+| `6d211a6` | 181 of 183 | `ledger-entries-memory.sh` gave 2: its program could not import the library from a prefix in `/var/tmp`. It passed with the same build elsewhere. `timeout-behind-other-nodes.py` gave 2 twice: it waits 100 s for work that takes about 101 s, on `e9d58e8` too. A copy that waits longer passed on both |
+| `7db4d89` | 182 of 183 | `orphan-stubs.sh` gave 1 with a traceback of its own, when it signalled a child that had ended. It then passed 3 times of 3 |
+| `4fa631b` | 183 of 183 | None. They ran beside run 12, with the two adapted copies in `tests/check/cases` in place of their originals |
+| `14ee8f6` | 177 of 180 | Three gave 2, and none gave 1: see below. They ran beside run 16, with the same two copies. Three cases that only measure a cost were left out |
+
+| Gave 2 on `14ee8f6` | Again there | On `9c84475` | Why |
+|---|---|---|---|
+| `key-read-after-moving-a-link.sh` | 2 in 8 of 8. Its control passed | Passed 6 of 6 | **A regression.** A program renames a link on the path to its personal site, and all four parts exit. Each logs that its `lock` or `server.db` "has been removed or replaced", which is [the watch for removed folders](../bugs/removed-folder-still-confirms.md). So the case does not get to judge whether the key stays closed |
+| `retention-cuts-a-write.sh` | Passed once. A copy that shows the error gave 2 in 3 of 12 | Passed once. The copy gave 2 in 4 of 12 | It takes "trimmed while it was read; try again" for a failed set-up |
+| `timeout-behind-other-nodes.py` | Passed once | Passed once | "The other nodes did not do their work". We infer that its wait of 100 s was too short, as on `6d211a6` |
+
+## How the check was adapted
+
+It was written for 0.1.0. No seed has changed.
+
+| After run | What it tripped on | The change |
+|--:|---|---|
+| 1 | A PostgreSQL beyond loopback now needs TLS unless its URL says otherwise | The URL has `sslmode=disable`. It has no password |
+| 2 | A message is now set aside if its taker has changed anything, and a holder's word to the recorder counts | A holder takes last. If it is killed, its messages must still return unaided. If it writes and exits, a plain `queue requeue` must return them, which frees none that is still lent |
+| 2 | A flood of output is now made to wait before the disks are full, so `full-node` was not exercised | The check then fills the rest of each disk |
+| 4 | `server rebind` is refused while the server is listed as running | It is repeated, and must succeed within 90 s. Its status used to be ignored |
+| 4 | A write's failure is told by the file's next `fsync`, however late | That `fsync`, and one `write` before it, may give `ENOSPC` if the client had a `write` to the file accepted under a full disk. Run 4's record then has no such violation |
+| 4 | A client that is replaced may not have told of its last take | The check lists the messages that are set aside, and compares IDs and bodies instead of a count. One that nobody told of must name that client as its taker |
+
+Beside the original, only `orphans` is less strict: it requeues what the holders that exit had taken, and no killed holder has changed anything since its take.
