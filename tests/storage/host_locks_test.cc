@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "servers/storage/inode.h"
+#include "servers/storage/files/inode.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {

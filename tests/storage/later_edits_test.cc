@@ -5,7 +5,7 @@
 #include <fstream>
 #include <random>
 
-#include "servers/storage/edits.h"
+#include "servers/storage/shared/edits.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {

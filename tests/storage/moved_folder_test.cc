@@ -1,7 +1,7 @@
 // Handles outlive a move of the server's folder, and still reach no other file.
 
 #include "kit/sqlite/open.h"
-#include "servers/storage/intent.pb.h"
+#include "servers/storage/log/intent.pb.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {

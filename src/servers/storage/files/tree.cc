@@ -1,0 +1,180 @@
+#include "servers/storage/files/tree.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "servers/storage/operations/rules.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+/// These hold no plain files, and /proc would show the server's own memory.
+bool belongs_to_kernel(const Inode& inode) {
+  constexpr std::array<long, 8> kinds{PROC_SUPER_MAGIC,   SYSFS_MAGIC,        DEBUGFS_MAGIC,
+                                      TRACEFS_MAGIC,      SECURITYFS_MAGIC,   DEVPTS_SUPER_MAGIC,
+                                      CGROUP_SUPER_MAGIC, CGROUP2_SUPER_MAGIC};
+  struct statfs system{};
+  return ::fstatfs(inode.anchor(), &system) != 0 ||
+         std::ranges::find(kinds, system.f_type) != kinds.end();
+}
+
+Result<> check_form(std::string_view path) {
+  if (path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (path.starts_with('/') || path.contains('\0') || fmt::format("/{}/", path).contains("/../")) {
+    return fail(EINVAL, "a path must be relative to its handle, and hold no \"..\" or zero byte");
+  }
+  return {};
+}
+
+std::string join(std::string_view folder, std::string_view name) {
+  return folder.empty() ? std::string(name) : fmt::format("{}/{}", folder, name);
+}
+
+}  // namespace
+
+bool is_within(std::string_view path, std::string_view folder) {
+  return folder.empty() ||
+         (path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/'));
+}
+
+Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, ListHidden list_hidden) {
+  const Inode top = TRY(Inode::at(root));
+  if (!top.is_folder()) return fail(ENOTDIR, "cannot serve {}: it is no folder", root.string());
+  const std::string real_path = TRY(top.real_path());
+  Tree tree(top, real_path == "/" ? "" : real_path);
+  for (const Path& path : hidden) tree.hide(path);
+  tree.hidden_->list = std::move(list_hidden);
+  tree.hide_newcomers();
+  if (tree.hides(top)) {
+    return fail(EINVAL, "cannot serve {}: it is one of the site's own folders", root.string());
+  }
+  return tree;
+}
+
+void Tree::hide(const Path& path) const {
+  if (!hidden_->given.insert(path).second) return;
+  if (const auto inode = Inode::at(path)) hidden_->inodes.push_back(*inode);
+  // A link may lead to what has yet to be made.
+  std::error_code no_link;
+  const Path target = std::filesystem::read_symlink(path, no_link);
+  std::error_code ignored;
+  const Path real =
+      std::filesystem::weakly_canonical(no_link ? path : path.parent_path() / target, ignored);
+  if (auto inside = from_root(real.native())) hidden_->paths.push_back(*inside);
+}
+
+void Tree::hide_newcomers() const {
+  if (!hidden_->list) return;
+  const auto listed = hidden_->list();
+  const std::scoped_lock lock(hidden_->mutex);
+  if (std::exchange(hidden_->last_list, listed) == listed) return;
+  for (const Path& path : *listed) hide(path);
+}
+
+bool Tree::hides(const Inode& inode) const {
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->inodes, [&](const Inode& one) { return one.is(inode); });
+}
+
+Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
+  return walk(start, path,
+              [](const Inode& folder, const std::string& name, bool is_start) -> Result<Inode> {
+                TRY(owner_may(is_start ? TRY(folder.status()) : folder.first_status(), X_OK));
+                return folder.child(name);
+              });
+}
+
+Result<Place> Tree::walk(const Inode& start, std::string_view path, Step step) const {
+  TRY(check_form(path));
+  hide_newcomers();
+  Place place{.folder = start, .entry = start, .wants_folder = path.ends_with('/')};
+  for (std::size_t from = 0; (from = path.find_first_not_of('/', from)) != path.npos;) {
+    if (!place.entry) return fail(ENOENT);
+    if (place.entry->is_link() && place.length > 0) {
+      place.stopped_short = true;
+      return place;
+    }
+    if (!place.entry->is_folder()) return fail(ENOTDIR);
+
+    const bool is_start = place.length == 0;
+    place.length = std::min(path.find('/', from), path.size());
+    place.name = path.substr(from, place.length - from);
+    place.folder = *std::exchange(place.entry, std::nullopt);
+    from = place.length;
+    if (auto entry = step(place.folder, place.name, is_start)) {
+      TRY(admit(place.folder, place.name, *entry));
+      place.entry = std::move(*entry);
+    } else if (entry.error().code != ENOENT) {
+      return std::unexpected(entry.error());
+    }
+  }
+  return place;
+}
+
+Result<Place> Tree::find(std::string_view path) const {
+  Place place =
+      TRY(walk(root_, path, [](const Inode& folder, const std::string& name, bool /*is_start*/) {
+        return folder.child_despite_mode(name);
+      }));
+  if (place.stopped_short) return fail(ELOOP);
+  return place;
+}
+
+Inode Tree::nearest_folder(Path path) const {
+  for (; !path.empty(); path = path.parent_path()) {
+    if (const auto place = find(path.native())) return place->folder;
+  }
+  return root_;
+}
+
+Result<std::string> Tree::path_of(const Inode& inode) const {
+  auto path = from_root(TRY(inode.real_path()));
+  if (!path || is_hidden(*path)) return fail(ENOENT);
+  return std::move(*path);
+}
+
+Result<std::string> Tree::path_of(const Place& place) const {
+  std::string path = TRY(path_of(place.folder));
+  if (place.name == ".") return path;
+  path = join(path, place.name);
+  if (root_path_.size() + 1 + path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (is_hidden(path)) return fail(EACCES);
+  return path;
+}
+
+bool Tree::shelters_hidden(std::string_view path) const {
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->paths,
+                             [&](const std::string& hidden) { return is_within(hidden, path); });
+}
+
+std::optional<std::string> Tree::from_root(std::string_view real_path) const {
+  if (!real_path.starts_with('/') || !is_within(real_path, root_path_)) return std::nullopt;
+  return std::string(real_path.substr(std::min(root_path_.size() + 1, real_path.size())));
+}
+
+bool Tree::is_hidden(std::string_view path) const {
+  if (is_within(path, kept_links_folder)) return true;
+  const std::scoped_lock lock(hidden_->mutex);
+  return std::ranges::any_of(hidden_->paths,
+                             [&](const std::string& hidden) { return is_within(path, hidden); });
+}
+
+Result<> Tree::admit(const Inode& folder, const std::string& name, const Inode& entry) const {
+  if (!entry.shares_mount_with(folder) && belongs_to_kernel(entry)) {
+    return fail(EACCES, "{} is one of the kernel's file systems, which are not served", name);
+  }
+  bool hidden = hides(entry) || (name == kept_links_folder && folder.is(root_));
+  if (!hidden && shelters_hidden("")) {
+    const auto above = path_of(folder);
+    hidden = above && is_hidden(join(*above, name));
+  }
+  if (hidden) return fail(EACCES, "{} belongs to the site itself, and is not served", name);
+  return watch_ ? watch_(folder, entry) : Result<>();
+}
+
+}  // namespace perdure::servers::storage

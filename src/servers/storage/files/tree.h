@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "servers/storage/files/inode.h"
+#include "servers/storage/storage.h"
+
+namespace perdure::servers::storage {
+
+/// In the root, for KeptLinks. No caller sees it.
+inline constexpr const char* kept_links_folder = ".perdure-kept";
+
+/// Where a path led.
+struct Place {
+  Inode folder;
+  /// "." if the path names the place where it started, or ends with a dot.
+  std::string name = ".";
+  /// Empty if `folder` has no such name.
+  std::optional<Inode> entry;
+  /// The path ends with a slash.
+  bool wants_folder = false;
+  /// How much of the path leads here.
+  std::size_t length = 0;
+  /// `entry` is a link, and the path goes on through it.
+  bool stopped_short = false;
+
+  [[nodiscard]] bool holds(std::string_view identity) const {
+    return entry && entry->identity() == identity;
+  }
+};
+
+/// The part of the host's files that a server serves. No walk leaves it.
+class Tree {
+ public:
+  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden,
+                           ListHidden list_hidden = nullptr);
+
+  /// `watch` sees each step of a walk, and may refuse it.
+  using Watch = std::function<Result<>(const Inode& folder, const Inode& entry)>;
+  void watch_steps(Watch watch) { watch_ = std::move(watch); }
+
+  [[nodiscard]] const Inode& root() const { return root_; }
+  /// Walks down from `start` with a caller's rights, and stops at the first link.
+  [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path) const;
+  /// From the root, to what a caller has reached before, whatever the folders' modes are now. ELOOP
+  /// if a link is on the way.
+  [[nodiscard]] Result<Place> find(std::string_view path) const;
+
+  /// The deepest folder that exists on the way to `path`.
+  [[nodiscard]] Inode nearest_folder(Path path) const;
+
+  /// The present path from the root. ENOENT for what has been removed, or moved out of the tree.
+  [[nodiscard]] Result<std::string> path_of(const Inode& inode) const;
+  [[nodiscard]] Result<std::string> path_of(const Place& place) const;
+  /// Whether moving this path would move something hidden.
+  [[nodiscard]] bool shelters_hidden(std::string_view path) const;
+
+ private:
+  /// `is_start` if the folder was not opened by this walk.
+  using Step = Result<Inode> (*)(const Inode& folder, const std::string& name, bool is_start);
+
+  /// It only grows.
+  struct Hidden {
+    ListHidden list;
+    std::mutex mutex;
+    std::shared_ptr<const std::vector<Path>> last_list;
+    std::set<Path> given;
+    /// By inode, for when one is mounted elsewhere too, and by path, for when one is replaced.
+    std::vector<Inode> inodes;
+    std::vector<std::string> paths;
+  };
+
+  Tree(Inode root, std::string root_path)
+      : root_(std::move(root)), root_path_(std::move(root_path)) {}
+
+  [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path, Step step) const;
+  [[nodiscard]] std::optional<std::string> from_root(std::string_view real_path) const;
+  /// The caller holds the mutex, or has the only reference.
+  void hide(const Path& path) const;
+  void hide_newcomers() const;
+  [[nodiscard]] bool hides(const Inode& inode) const;
+  [[nodiscard]] bool is_hidden(std::string_view path) const;
+  /// Refuses what is hidden, and the kernel's own file systems.
+  Result<> admit(const Inode& folder, const std::string& name, const Inode& entry) const;
+
+  Inode root_;
+  std::string root_path_;
+  Watch watch_;
+  std::shared_ptr<Hidden> hidden_ = std::make_shared<Hidden>();
+};
+
+/// Whether `path` is `folder` or lies below it. The empty folder is the root.
+bool is_within(std::string_view path, std::string_view folder);
+
+}  // namespace perdure::servers::storage

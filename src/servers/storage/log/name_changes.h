@@ -1,0 +1,101 @@
+#pragma once
+
+#include <set>
+
+#include "servers/storage/log/writeback.h"
+
+namespace perdure::servers::storage {
+
+/// Creates, links, removes and renames. A change's intent commits with its call's completion
+/// record. It is then made, synced on another thread, and dropped by a later batch, which also
+/// sends its reply. So those that a start finds are of one batch, and nobody has been told of them.
+class NameChanges {
+ public:
+  NameChanges(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress,
+              Traces& traces, Writeback& writeback, const Waker& wake)
+      : tree_(tree),
+        objects_(objects),
+        log_(log),
+        progress_(progress),
+        traces_(traces),
+        writeback_(writeback),
+        sync_(wake) {}
+
+  /// This must be the last step of a call that succeeds.
+  void add(Intent intent, std::optional<Inode> draft);
+  /// At a start, before any redo.
+  Result<> judge(const std::vector<Edit>& changes);
+  /// At a start. The next `confirm` ends them.
+  Result<> redo(const std::vector<Edit>& changes);
+
+  /// This batch has some.
+  [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
+  /// An earlier batch's are being synced. No other may be added until then.
+  [[nodiscard]] bool is_syncing() const { return sync_.is_started(); }
+  /// How many batches have had any.
+  [[nodiscard]] std::uint64_t batches() const { return batches_; }
+  /// One of them may change what any path leads to: it is to a folder, a link, or one of several
+  /// names.
+  [[nodiscard]] bool changes_any_path() const { return changes_any_path_; }
+  void note_change_of_any_path() { changes_any_path_ = true; }
+  void wait() const { sync_.wait(); }
+
+  // These are about the changes of either kind.
+  [[nodiscard]] bool is_full() const { return unapplied_.size() >= changes_max; }
+  /// In any folder.
+  [[nodiscard]] bool changes_name(std::string_view name) const;
+  /// Names, renames or removes.
+  [[nodiscard]] bool moves(ObjectId id) const { return moving_.contains(id); }
+  /// Whether a change that was to take this object's name has failed, and is not yet confirmed.
+  [[nodiscard]] bool has_failed_to_displace(ObjectId id) const;
+
+  Result<> after_commit();
+  /// Ends the changes that have been made. The caller of one that failed is told so.
+  void confirm(kit::Context& context);
+  void after_rollback();
+
+ private:
+  /// Their names must fit in the room that `may_add` asks for.
+  static constexpr std::size_t changes_max = 48;
+
+  /// The file that a start made in place of a draft that the crash took.
+  struct StandIn {
+    Inode inode;
+    kit::Outcome description;
+  };
+  struct Change {
+    std::int64_t number = 0;
+    Intent intent;
+    /// For a CREATE.
+    std::optional<Inode> draft;
+    Result<> made;
+    /// An earlier incarnation may have made it, whatever `made` says.
+    bool is_redone = false;
+    std::optional<StandIn> stand_in;
+  };
+
+  /// Whether its failure in a redo means what it would have meant at first.
+  [[nodiscard]] bool fails_as_new(const Change& change) const;
+  void confirm(const Change& change, kit::Context& context);
+  void open_instead(const Intent& create, const StandIn& stand_in, kit::Context& context);
+  void forget_names();
+  void undo_records(const Intent& intent);
+
+  const Tree& tree_;
+  Objects& objects_;
+  IntentLog& log_;
+  Progress& progress_;
+  Traces& traces_;
+  Writeback& writeback_;
+
+  std::vector<Change> unapplied_;
+  std::vector<Change> unconfirmed_;
+  /// The last names of the changes' paths, in lower case, since some file systems ignore it.
+  std::set<std::string> changed_names_;
+  std::set<ObjectId> moving_;
+  bool changes_any_path_ = false;
+  std::uint64_t batches_ = 0;
+  Job sync_;
+};
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/lock_ranges.h"
+#include "kit/service.h"
+#include "servers/storage/log/recovery.h"
+#include "servers/storage/operations/lock_waits.h"
+#include "servers/storage/shared/host_locks.h"
+#include "servers/storage/shared/lock_gaps.h"
+#include "servers/storage/shared/mount_points.h"
+
+namespace perdure::servers::storage {
+
+/// The advisory locks of flock(2) and fcntl(2). Each hangs on its process's standing lease.
+///
+/// A lock whose lease has lapsed stays until it stands in somebody's way. Then that lease is
+/// revoked, with all its locks, in the transaction that lets the other in.
+///
+/// Each is held on the host too, from before its commit until its release has been committed.
+class Locks {
+ public:
+  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps,
+        const MountPoints& disks)
+      : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps), disks_(disks) {}
+
+  /// Locks the host's files again. A process loses its lease if, while no server held its locks,
+  /// another program has taken one, or has written to a file that one guards, or if such a
+  /// file cannot be found.
+  /// The first is for before the redo, so that nobody gets in while that runs.
+  /// It gives the files that were locked.
+  Result<std::set<ObjectId>> start(kit::Context& context);
+  Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
+  /// The same for the files whose disks were not mounted until now.
+  Result<> retake_postponed(kit::Context& context);
+
+  // The operations, as include/perdure/ops.h defines them.
+  Result<kit::Outcome> lock(const kit::Call& call);
+  Result<kit::Outcome> test(const kit::Call& call);
+  Result<kit::Outcome> await(const kit::Call& call);
+
+  /// The files that this call will settle, as it releases an exclusive lock.
+  [[nodiscard]] std::vector<ObjectId> files_to_settle(const kit::Call& call);
+
+  void list(kit::Context& context, const calls::HoldingsQuery& query, calls::Holdings& holdings);
+  void release_process(kit::Context& context, ProcessId process);
+  void release_all();
+
+  /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
+  void after_batch();
+  [[nodiscard]] bool holds_any() const { return !host_.is_empty() || !postponed_.empty(); }
+  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || holds_any(); }
+  void do_chores(kit::Context& context);
+
+ private:
+  /// What a call asks for.
+  struct Wish {
+    std::int64_t owner = 0;
+    bool whole_file = false;
+    LockRange range;
+  };
+  struct Conflict {
+    ProcessId process;
+    LockRange range;
+    std::int64_t pid = 0;
+  };
+  struct Conflicts {
+    /// One whose holder's lease is in force.
+    std::optional<Conflict> standing;
+    std::vector<ProcessId> lapsed;
+  };
+
+  /// With `only`, it leaves the other files' locks alone.
+  Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
+                  const std::set<ObjectId>* only = nullptr);
+  static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
+  static Result<Wish> wish_of(const kit::Call& call);
+  [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
+  [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
+                                                           const LockWaits::Wait& wait);
+  Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
+  void before_release(HostLocks::Key key, bool was_exclusive);
+  void evict(kit::Context& context, const std::vector<ProcessId>& lapsed);
+  [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);
+  void store(const kit::Call& call, const Wish& wish, const LockRanges& ranges);
+
+  kit::sqlite::Database& database_;
+  Objects& objects_;
+  Writeback& writeback_;
+  LockGaps& gaps_;
+  const MountPoints& disks_;
+  HostLocks host_;
+  LockWaits waits_;
+  /// The files on which the host may hold more than the table says.
+  std::set<HostLocks::Key> touched_;
+  /// The locked files whose disks are not mounted yet.
+  std::set<ObjectId> postponed_;
+  /// The files on which a call waits for a program of the host.
+  std::set<std::uint64_t> awaited_;
+};
+
+}  // namespace perdure::servers::storage

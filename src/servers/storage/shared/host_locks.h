@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/lock_ranges.h"
+#include "servers/storage/files/objects.h"
+
+namespace perdure::servers::storage {
+
+/// Holds on the host's own files whatever callers have locked, so that the host's programs and
+/// callers exclude each other. To the host, all callers are one owner.
+class HostLocks {
+ public:
+  /// A file, and whether its locks are those of flock(2).
+  using Key = std::pair<ObjectId, bool>;
+
+  /// Holds this as well. EAGAIN if another program is in the way.
+  Result<> add(Key key, const Inode& inode, const LockRange& range);
+  /// A lock of another program that is in the way. For flock(2), it finds out by trying `add`.
+  Result<std::optional<LockRange>> find_conflict(Key key, const Inode& inode,
+                                                 const LockRange& range);
+  /// Lets go of all but these, which may overlap.
+  void keep_only(Key key, const std::vector<LockRange>& ranges);
+  [[nodiscard]] bool is_empty() const { return files_.empty(); }
+  [[nodiscard]] std::vector<ObjectId> files() const;
+
+ private:
+  struct Held {
+    Fd file;
+    /// What the locks on `file` were made from. They may overlap.
+    std::vector<LockRange> ranges;
+  };
+
+  Result<Held*> held_on(Key key, const Inode& inode);
+
+  std::map<Key, Held> files_;
+};
+
+}  // namespace perdure::servers::storage
