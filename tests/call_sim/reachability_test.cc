@@ -5,7 +5,7 @@
 
 #include "calls/make_client.h"
 #include "names/node_table.h"
-#include "process/life/timeouts.h"
+#include "process/calls/timeouts.h"
 #include "tests/call_sim/services.h"
 #include "tests/control/memory_store.h"
 

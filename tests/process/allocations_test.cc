@@ -7,7 +7,7 @@
 #include "calls/channel.h"
 #include "calls/gate.h"
 #include "net/loop.h"
-#include "process/life/call_table.h"
+#include "process/calls/call_table.h"
 #include "tests/calls/unconnected_client.h"
 
 namespace {

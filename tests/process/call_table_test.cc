@@ -1,9 +1,9 @@
-#include "process/life/call_table.h"
+#include "process/calls/call_table.h"
 
 #include <gmock/gmock.h>
 
 #include "perdure/ops.h"
-#include "process/life/upgrade_point.h"
+#include "process/upgrade/upgrade_point.h"
 
 namespace perdure::process {
 namespace {

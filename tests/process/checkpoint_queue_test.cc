@@ -1,4 +1,4 @@
-#include "process/life/checkpoint_queue.h"
+#include "process/checkpoint/checkpoint_queue.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -3,7 +3,7 @@
 #include "net/loop.h"
 #include "outside/uploads.h"
 #include "process/life/emulation.h"
-#include "process/life/tape.h"
+#include "process/log/tape.h"
 #include "tests/process/memory_shard.h"
 #include "tests/process/read_histories.h"
 

@@ -1,4 +1,4 @@
-#include "process/life/output_pace.h"
+#include "process/checkpoint/output_pace.h"
 
 #include <gtest/gtest.h>
 

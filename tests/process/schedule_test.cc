@@ -1,4 +1,4 @@
-#include "process/life/schedule.h"
+#include "process/checkpoint/schedule.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "process/life/timeouts.h"
+#include "process/calls/timeouts.h"
 
 #include <gmock/gmock.h>
 

@@ -9,9 +9,9 @@
 #include "calls/client.h"
 #include "host/private_links.h"
 #include "io/strand.h"
-#include "process/life/checkpoint_queue.h"
+#include "process/calls/stall_watch.h"
+#include "process/checkpoint/checkpoint_queue.h"
 #include "process/life/meters.h"
-#include "process/life/stall_watch.h"
 #include "process/pins/pins.h"
 
 namespace perdure::kernel {

@@ -5,11 +5,11 @@
 #include <optional>
 
 #include "io/strand_loop.h"
-#include "process/life/checkpointer.h"
-#include "process/life/holding_check.h"
+#include "process/checkpoint/checkpointer.h"
+#include "process/checkpoint/output_pace.h"
+#include "process/checkpoint/restorer.h"
+#include "process/claims/holding_check.h"
 #include "process/life/locked_outside.h"
-#include "process/life/output_pace.h"
-#include "process/life/restorer.h"
 #include "process/life/weight.h"
 
 namespace perdure::process {

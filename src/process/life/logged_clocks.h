@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "outside/outside.h"
-#include "process/life/tape.h"
+#include "process/log/tape.h"
 
 namespace perdure::process {
 

@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "outside/outside.h"
+#include "process/calls/lock_keeper.h"
+#include "process/calls/logged_calls.h"
 #include "process/history/checkpoint_writer.h"
-#include "process/life/lock_keeper.h"
-#include "process/life/logged_calls.h"
 #include "process/life/logged_clocks.h"
 #include "process/life/logged_streams.h"
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "process/life/takes.h"
-#include "process/life/tape.h"
-#include "process/life/upgrade_point.h"
+#include "process/claims/takes.h"
+#include "process/log/tape.h"
+#include "process/upgrade/upgrade_point.h"
 
 namespace perdure::process {
 

@@ -3,7 +3,7 @@
 #include "io/loop.h"
 #include "metrics/histogram.h"
 #include "metrics/sampler.h"
-#include "process/life/call.h"
+#include "process/calls/call.h"
 
 namespace perdure::process {
 

@@ -1,0 +1,170 @@
+#include "process/calls/host_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "calls/protocol.h"
+#include "outside/network.h"
+
+namespace perdure::process {
+namespace {
+
+struct AddressBuffer {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  [[nodiscard]] std::string_view bytes() const {
+    return {reinterpret_cast<const char*>(&storage), size};
+  }
+};
+
+const sockaddr* as_address(const std::string& bytes) {
+  return bytes.empty() ? nullptr : reinterpret_cast<const sockaddr*>(bytes.data());
+}
+
+void switch_on(int fd, int level, int option) {
+  const int on = 1;
+  ::setsockopt(fd, level, option, &on, sizeof on);
+}
+
+void reset_at_close(int fd, bool resets) {
+  const linger value{.l_onoff = resets ? 1 : 0, .l_linger = 0};
+  ::setsockopt(fd, SOL_SOCKET, SO_LINGER, &value, sizeof value);
+}
+
+/// The kernel has checked them as Linux would.
+void set_options(int fd, std::string_view options) {
+  for (outside::SocketOption option; options.size() >= sizeof option;
+       options.remove_prefix(sizeof option)) {
+    std::memcpy(&option, options.data(), sizeof option);
+    ::setsockopt(fd, option.level, option.name, option.value.data(), option.size);
+  }
+}
+
+}  // namespace
+
+void HostSocket::open(const calls::Operation& operation, int epoll) {
+  if (auto started = start_connecting(operation, epoll); !started) {
+    fd_ = {};
+    return answer_(*std::exchange(opening_, std::nullopt), std::unexpected(started.error()));
+  }
+  advance();
+}
+
+Result<> HostSocket::start_connecting(const calls::Operation& operation, int epoll) {
+  const std::int64_t family = operation.numbers(0);
+  if (family != AF_INET && family != AF_INET6) return fail(EAFNOSUPPORT);
+  is_stream_ = operation.code() == outside::network_connect;
+  fd_ = Fd(::socket(static_cast<int>(family),
+                    (is_stream_ ? SOCK_STREAM : SOCK_DGRAM) | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd_) return fail(errno);
+  if (is_stream_) {
+    // The gate has already gathered what belongs together.
+    switch_on(fd_.get(), IPPROTO_TCP, TCP_NODELAY);
+    switch_on(fd_.get(), SOL_SOCKET, SO_KEEPALIVE);
+    reset_at_close(fd_.get(), true);
+  }
+  if (operation.strings_size() > 1) set_options(fd_.get(), operation.strings(1));
+  const std::string& peer = operation.strings(0);
+  if (!peer.empty() && ::connect(fd_.get(), as_address(peer), peer.size()) != 0 &&
+      errno != EINPROGRESS) {
+    return fail(errno);
+  }
+  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = opening_->value()}};
+  if (::epoll_ctl(epoll, EPOLL_CTL_ADD, fd_.get(), &event) != 0) return fail(ENOBUFS);
+  return {};
+}
+
+void HostSocket::add(Job job) {
+  if (job.request->operation().code() == outside::network_receive) {
+    receiving_ = job.id;
+  } else {
+    is_closing_ |= job.request->operation().code() == outside::network_close;
+    output_.push_back(std::move(job));
+  }
+  advance();
+}
+
+void HostSocket::advance() {
+  if (opening_ && conclude(*opening_, finish_connecting())) opening_.reset();
+  while (has_output() && conclude(output_.front().id, send(output_.front().request->operation()))) {
+    output_.pop_front();
+    sent_ = 0;
+  }
+  if (receiving_ && conclude(*receiving_, receive())) receiving_.reset();
+}
+
+bool HostSocket::conclude(CallId id, Result<calls::Outcome> result) {
+  if (!result && result.error().code == EAGAIN) return false;
+  answer_(id, std::move(result));
+  return true;
+}
+
+Result<calls::Outcome> HostSocket::finish_connecting() {
+  pollfd ready{.fd = fd_.get(), .events = POLLOUT};
+  if (::poll(&ready, 1, 0) != 1) return fail(EAGAIN);
+  int error = 0;
+  socklen_t size = sizeof error;
+  AddressBuffer own;
+  if (::getsockopt(fd_.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0 ||
+      ::getsockname(fd_.get(), own.get(), &own.size) != 0) {
+    return fail(errno);
+  }
+  if (error != 0) return fail(error);
+  return calls::success({}, {own.bytes()});
+}
+
+Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
+  if (operation.code() == outside::network_finish || operation.code() == outside::network_close) {
+    if (operation.code() == outside::network_finish) ::shutdown(fd_.get(), SHUT_WR);
+    reset_at_close(fd_.get(), operation.numbers_size() > 1 && operation.numbers(1) != 0);
+    return calls::success();
+  }
+  if (operation.code() == outside::network_set_options) {
+    set_options(fd_.get(), operation.strings(0));
+    return calls::success();
+  }
+  const std::string& bytes = operation.strings(0);
+  const std::string& to = operation.strings(1);
+  const int more = operation.code() == outside::network_send_more ? MSG_MORE : 0;
+  do {
+    const ssize_t taken = ::sendto(fd_.get(), bytes.data() + sent_, bytes.size() - sent_,
+                                   MSG_NOSIGNAL | more, as_address(to), to.size());
+    if (taken < 0) return fail(errno);
+    sent_ += taken;
+    bytes_sent_ += taken;
+  } while (sent_ < bytes.size());
+  return calls::success();
+}
+
+Result<calls::Outcome> HostSocket::receive() {
+  std::string bytes(outside::received_bytes_max, '\0');
+  AddressBuffer sender;
+  const ssize_t size =
+      ::recvfrom(fd_.get(), bytes.data(), bytes.size(), 0, sender.get(), &sender.size);
+  if (size < 0) return fail(errno);
+  bytes.resize(size);
+  return calls::success({}, {bytes, is_stream_ ? "" : sender.bytes()});
+}
+
+void HostSocket::stop_listening() {
+  for (std::optional<CallId>* call : {&opening_, &receiving_}) {
+    if (*call) answer_(*std::exchange(*call, std::nullopt), fail(ECANCELED));
+  }
+}
+
+void HostSocket::reset_unless_closed() {
+  if (!is_closing_) reset_at_close(fd_.get(), true);
+}
+
+void HostSocket::fail_output(int error) {
+  for (const Job& job : std::exchange(output_, {})) answer_(job.id, fail(error));
+}
+
+}  // namespace perdure::process

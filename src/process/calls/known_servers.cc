@@ -1,0 +1,40 @@
+#include "process/calls/known_servers.h"
+
+namespace perdure::process {
+
+void KnownServer::abridge(const calls::Sighting& latest, calls::Sighting& abridged) const {
+  // A nonce is drawn at each start, so it tells volumes apart too.
+  if (latest.incarnation() != seen.incarnation() || latest.nonce() != seen.nonce()) {
+    abridged = latest;
+    return;
+  }
+  abridged.Clear();
+  abridged.set_commit(latest.commit());
+}
+
+void KnownServer::note(const calls::Sighting& abridged) {
+  if (abridged.incarnation() > 0) {
+    seen = abridged;
+  } else if (abridged.commit() > 0) {
+    seen.set_commit(abridged.commit());
+  }
+}
+
+void KnownServers::restore(const Image& image, const Checkpoint& checkpoint) {
+  for (const auto& [name, seen] : image.sightings()) (*this)[name].seen = seen;
+  for (const std::string& name : checkpoint.servers()) (*this)[name].is_written_to = true;
+}
+
+void KnownServers::save(Image& image, Checkpoint& checkpoint) const {
+  for (const auto& [name, server] : servers_) {
+    if (server.seen.incarnation() > 0) (*image.mutable_sightings())[name] = server.seen;
+    if (server.is_written_to) checkpoint.add_servers(name);
+  }
+}
+
+KnownServer& KnownServers::operator[](std::string_view name) {
+  if (const auto found = servers_.find(name); found != servers_.end()) return found->second;
+  return servers_.emplace(name, KnownServer{.name = std::string(name)}).first->second;
+}
+
+}  // namespace perdure::process

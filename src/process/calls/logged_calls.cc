@@ -1,0 +1,346 @@
+#include "process/calls/logged_calls.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "calls/encoding.h"
+#include "io/loop_lock.h"
+#include "perdure/ops.h"
+#include "process/calls/grants.h"
+#include "process/life/emulation.h"
+
+namespace perdure::process {
+namespace {
+
+constexpr std::size_t stream_read_bytes_max = 1 << 20;
+constexpr std::ptrdiff_t abandoned_calls_max = 1024;
+
+bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
+  const auto mounts = [&](const outside::Mount& mount) {
+    return mount.server() == server && mount.folder() == folder;
+  };
+  // The name goes into text fields, and fnmatch would stop at a zero.
+  const bool is_plain = std::ranges::all_of(server, [](char c) { return c > ' ' && c <= '~'; });
+  return is_plain && (is_granted(spec, server) || std::ranges::any_of(spec.mounts(), mounts));
+}
+
+bool is_runtimes_own(std::uint32_t code) {
+  return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
+         code == PERDURE_OP_STAND_BY;
+}
+
+/// What returns the message that the call has got, or sets it aside.
+calls::Operation undoing_of(const Call& call, bool is_acted_on) {
+  const calls::Outcome& got = call.answer.outcome;
+  if (call.is_take()) return calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1});
+  if (!got.is_kept()) return calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)});
+  const auto dequeue = static_cast<std::int64_t>(call.id.value());
+  if (is_acted_on) return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {dequeue, 1});
+  return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {dequeue});
+}
+
+}  // namespace
+
+void LoggedCalls::restore(const Image& image) {
+  servers_.restore(image, history_.checkpoint());
+  table_.emplace(history_.id(), servers_, image.calls());
+  for (const SavedClose& close : image.closes()) {
+    closed_.push_back({&servers_[close.server()], HandleId{close.handle()}, close.sequence()});
+  }
+  is_old_emulation_ =
+      image.emulation() == old_emulation_version || began_under_old_emulation(history_);
+}
+
+void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {
+  is_old_emulation_ = false;
+  servers_.save(image, checkpoint);
+  save_closes(image);
+  checkpoint.set_input_bytes(table_->input_offset());
+  // Requests and answers may be many megabytes. Only the process's own job changes what is saved.
+  const io::OffLoop off_loop;
+  *image.mutable_calls() = table_->save();
+}
+
+void LoggedCalls::save_closes(Image& image) const {
+  const auto add = [&](const KnownServer& server, HandleId handle, std::uint64_t sequence) {
+    SavedClose& close = *image.add_closes();
+    close.set_server(server.name);
+    close.set_handle(handle.value());
+    close.set_sequence(sequence);
+  };
+  for (const auto& [server, handle, sequence] : closed_) add(*server, handle, sequence);
+  for (const auto& [name, server] : servers_.all()) {
+    if (!dispatcher_ || !server.route) continue;
+    for (const auto& [handle, sequence] : dispatcher_->unconfirmed_closes(*server.route)) {
+      add(server, handle, sequence);
+    }
+  }
+}
+
+void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
+  dispatcher_ = std::move(dispatcher);
+  for (const auto& [server, handle, sequence] : std::exchange(closed_, {})) {
+    dispatcher_->settle_close(*server, handle, sequence);
+  }
+}
+
+Result<> LoggedCalls::check_room() const {
+  return table_->check_room(is_old_emulation_ ? outside::old_calls_max : outside::calls_max);
+}
+
+Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
+  if (!may_attach(history_.spec(), std::string(server), folder)) {
+    return fail(EACCES, "{} was not granted; run with --grant {}", server, server);
+  }
+  return start(SavedCall::SERVER, server, calls::make_operation(PERDURE_OP_ATTACH, {}, {folder}));
+}
+
+Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operation) {
+  if (is_runtimes_own(operation.code())) return fail(EINVAL);
+  TRY(check_room());
+  release_held(handle);
+  CallPtr call = table_->prepare(handle, operation);
+  if (call->is_dequeue() && !is_old_emulation_) {
+    calls::Parting parting;
+    *parting.mutable_claims() = takes_.claims(*table_);
+    parting.set_call(table_->next_call().value());
+    calls::append_field(call->request, calls::Request::kPartingFieldNumber, parting);
+  }
+  return start(std::move(call));
+}
+
+Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
+  TRY(check_room());
+  release_held(handle);
+  CallPtr call = table_->prepare(handle, operation);
+  if (call->is_answered) return start(std::move(call));
+  call->gathered.emplace();
+  takes_.on_call(*call);
+  return table_->add(std::move(call)).id;
+}
+
+bool LoggedCalls::extend(CallId id, std::string_view bytes) {
+  takes_.on_change();
+  return table_->extend(id, bytes);
+}
+
+void LoggedCalls::hasten(CallId id) {
+  if (const Call* call = table_->find(id); call != nullptr && call->gathered) {
+    release_held(call->handle);
+  }
+}
+
+void LoggedCalls::release_held(HandleId handle) {
+  const Call* held = table_->held_on(handle);
+  if (held == nullptr) return;
+  CallPtr completed = table_->completed(*held);
+  // While it is still held, for the reason that `start` gives.
+  log_sending(*completed, completed->fingerprint);
+  Call& call = table_->release(std::move(completed));
+  if (live()) dispatcher_->start(call);
+}
+
+Result<CallId> LoggedCalls::read_input() {
+  if (history_.spec().has_input()) {
+    upgrade_point_.on_change();
+    return start(SavedCall::INPUT, {}, {});
+  }
+  TRY(check_room());
+  return start(answered_call(outcome_of(std::string())));
+}
+
+Result<CallId> LoggedCalls::read_stream(std::string_view stream, std::uint64_t offset,
+                                        std::size_t size) {
+  const auto count = static_cast<std::int64_t>(std::min(size, stream_read_bytes_max));
+  return start(SavedCall::STREAM, {},
+               calls::make_operation(0, {static_cast<std::int64_t>(offset), count}, {stream}));
+}
+
+Result<CallId> LoggedCalls::start(Target target, std::string_view server,
+                                  const calls::Operation& operation) {
+  TRY(check_room());
+  return start(table_->prepare(target, server, operation));
+}
+
+CallId LoggedCalls::start(CallPtr prepared) {
+  // Before it is added, since this may end the replay, and a new dispatcher starts what it finds.
+  if (!prepared->is_answered && prepared->has_effect()) {
+    takes_.on_call(*prepared);
+    log_sending(*prepared, prepared->fingerprint);
+  } else if (!prepared->is_answered && prepared->target == SavedCall::SERVER) {
+    upgrade_point_.on_read(*prepared);
+  }
+  Call& call = table_->add(std::move(prepared));
+  if (call.is_answered) {
+    announce(call.id);
+  } else if (live()) {
+    dispatcher_->start(call);
+  }
+  return call.id;
+}
+
+void LoggedCalls::log_sending(const Call& call, std::uint64_t fingerprint) {
+  upgrade_point_.on_call(call);
+  const bool is_first = call.is_write() && !std::exchange(call.server->is_written_to, true);
+  tape_.observe(Entry::kSending, fingerprint, [&](Entry& entry) {
+    entry.mutable_sending()->assign(is_first ? call.server->name : std::string_view());
+  });
+}
+
+void LoggedCalls::apply(const Entry& event) {
+  Call* call =
+      table_->find(CallId{event.has_answered() ? event.answered().call() : event.timed_out()});
+  if (call == nullptr || call->is_answered || call->fingerprint != event.fingerprint()) {
+    return tape_.diverge("it made another call than the one that was answered");
+  }
+  if (event.has_answered()) return on_answered(*call, event.answered());
+  call->timed_out = true;
+  announce(call->id);
+}
+
+void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
+  if (dispatcher_) {
+    dispatcher_->on_recorded(call);
+  } else if (call.is_write() && call.code == PERDURE_OP_CLOSE) {
+    closed_.push_back({call.server, call.handle, call.sequence});
+  }
+  table_->answer(call, answered);
+  const calls::Outcome& outcome = call.answer.outcome;
+  if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();
+  if (call.server != nullptr) call.server->note(answered.seen());
+  takes_.on_answered(call, outcome);
+  release_held(call.handle);
+  if (!call.forgotten) return announce(call.id);
+  undo(call, false);
+  const std::optional<HandleId> unwanted = call.answer.opened;
+  table_->erase(call.id);
+  if (unwanted) close(*unwanted);
+}
+
+std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
+  if (is_old_emulation_ || !call.has_message()) return std::nullopt;
+  // A close lets go of what was taken.
+  if (call.is_take() && !table_->handles().contains(call.handle)) return std::nullopt;
+  if (call.is_take()) takes_.on_undone(call);
+  // Only the program itself can give back what it may have acted on.
+  const bool is_acted_on = !is_awaited && takes_.is_acted_on(call.id);
+  if (!is_acted_on) takes_.forget_peek(call.id);
+  // The call's own handle may be closed, or held up by a wait for this very message.
+  const HandleId spare = table_->add_handle_like(call);
+  CallPtr back = table_->prepare(spare, undoing_of(call, is_acted_on));
+  back->forgotten = !is_awaited;
+  back->gives_back = back->code != PERDURE_OP_ENQUEUE;
+  const CallId id = start(std::move(back));
+  close(spare);
+  return id;
+}
+
+Result<CallId> LoggedCalls::give_back(CallId id) {
+  const std::optional<CallId> back = undo(*table_->find(id), true);
+  if (!back) return fail(ENOMSG);
+  table_->erase(id);
+  return *back;
+}
+
+void LoggedCalls::announce(CallId id) {
+  news_.push_back(id);
+  has_changed_ = true;
+}
+
+const outside::Answer* LoggedCalls::answer(CallId id) const {
+  const Call* call = table_->find(id);
+  return call != nullptr && call->is_answered ? &call->answer : nullptr;
+}
+
+void LoggedCalls::set_timeout(CallId id, Duration allowance) {
+  Call* call = table_->find(id);
+  if (call == nullptr || call->is_answered) return;
+  call->allowance = std::clamp<Duration>(allowance, 1ns, std::chrono::years(100));
+  call->timed_out = false;
+  if (live()) dispatcher_->start_timeout(*call);
+}
+
+bool LoggedCalls::timed_out(CallId id) const {
+  const Call* call = table_->find(id);
+  return call != nullptr && call->timed_out;
+}
+
+void LoggedCalls::cancel(CallId id) {
+  Call* call = table_->find(id);
+  if (call == nullptr || call->is_answered || call->cancelled) return;
+  if (call->target != SavedCall::SERVER) return;
+  if (call->is_write()) log_sending(*call, hash64(id.value(), call->fingerprint));
+  call->cancelled = true;
+  if (live()) dispatcher_->cancel(*call);
+}
+
+void LoggedCalls::forget(CallId id) {
+  Call* call = table_->find(id);
+  if (call == nullptr) return;
+  takes_.on_given(id, *table_);
+  takes_.forget_peek(id);
+  if (call->has_message() && call->is_dequeue()) upgrade_point_.on_message_dequeued();
+  if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
+  call->forgotten = true;
+  if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
+  if (call->is_answered) return table_->erase(id);
+  // It might never end, or take a message that nobody will read.
+  if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
+  if (live()) dispatcher_->on_forgotten(*call);
+}
+
+void LoggedCalls::claim(CallId id) {
+  table_->erase(id);
+  takes_.on_claimed(id);
+  log_claims(id);
+}
+
+// A process that is killed with no life has only its log to tell of them.
+void LoggedCalls::log_claims(CallId id) {
+  tape_.observe(Entry::kClaims, id.value(),
+                [&](Entry& entry) { *entry.mutable_claims() = takes_.claims(*table_); });
+}
+
+void LoggedCalls::abandon(CallId id) {
+  const Call* call = table_->find(id);
+  if (call == nullptr || !call->has_message()) return forget(id);
+  if (call->is_take() && takes_.was_given(*call)) return forget(id);
+  // A server of release 0.1.0 has nothing left to set aside.
+  if (takes_.is_acted_on(id) && !call->answer.outcome.is_kept()) return forget(id);
+  undo(*call, false);
+  table_->erase(id);
+}
+
+bool LoggedCalls::has_room_to_abandon() const {
+  return std::ranges::count_if(table_->unanswered(), &Call::forgotten) < abandoned_calls_max;
+}
+
+void LoggedCalls::close(HandleId handle) {
+  release_held(handle);
+  if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
+    start(std::move(call));
+  }
+}
+
+void LoggedCalls::cancel_waits() {
+  for (const Call& call : table_->unanswered()) {
+    if (call.may_wait()) cancel(call.id);
+  }
+}
+
+bool LoggedCalls::awaits_answer() const {
+  return table_->has_unanswered([](const Call&) { return true; });
+}
+
+bool LoggedCalls::awaits_host() const {
+  return table_->has_unanswered([](const Call& call) { return call.target == SavedCall::HOST; });
+}
+
+bool LoggedCalls::has_writes_outstanding() const {
+  return table_->has_unanswered([](const Call& call) {
+    // The process's end undoes a take, and does what a close would.
+    return call.has_effect() && call.code != PERDURE_OP_TAKE_WAIT && call.code != PERDURE_OP_CLOSE;
+  });
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "process/calls/dispatcher.h"
+#include "process/claims/takes.h"
+#include "process/log/tape.h"
+#include "process/upgrade/upgrade_point.h"
+
+namespace perdure::process {
+
+/// A process's calls, as its program sees them. It enters each in the table, puts those with an
+/// effect on the tape, and applies the tape's answers and timeouts. It does the same in a replay
+/// and in a live run, but only a live run has a Dispatcher to carry them out. outside::Outside
+/// explains the requests.
+class LoggedCalls {
+ public:
+  LoggedCalls(const History& history, Tape& tape, Takes& takes, UpgradePoint& upgrade_point)
+      : history_(history), tape_(tape), takes_(takes), upgrade_point_(upgrade_point) {}
+
+  void restore(const Image& image);
+  void save(Image& image, Checkpoint& checkpoint);
+  void go_live(std::unique_ptr<Dispatcher> dispatcher);
+
+  /// Null until the life is live.
+  [[nodiscard]] Dispatcher* dispatcher() const { return dispatcher_.get(); }
+  [[nodiscard]] const CallTable& table() const { return *table_; }
+  [[nodiscard]] const KnownServers& servers() const { return servers_; }
+
+  Result<CallId> attach(std::string_view server, std::string_view folder);
+  Result<CallId> call(HandleId handle, const calls::Operation& operation);
+  Result<CallId> call_soon(HandleId handle, const calls::Operation& operation);
+  bool extend(CallId id, std::string_view bytes);
+  void hasten(CallId id);
+  /// A call that needs no handle.
+  Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
+  Result<CallId> read_input();
+  Result<CallId> read_stream(std::string_view stream, std::uint64_t offset, std::size_t size);
+  void set_timeout(CallId id, Duration allowance);
+  void cancel(CallId id);
+  void forget(CallId id);
+  void abandon(CallId id);
+  Result<CallId> give_back(CallId id);
+  [[nodiscard]] bool has_room_to_abandon() const;
+  void close(HandleId handle);
+  /// For a program that has ended: withdraws its calls that could wait for ever.
+  void cancel_waits();
+
+  /// `id` is the dequeue that has changed them.
+  void log_claims(CallId id);
+
+  /// Acts on an answer or a timeout.
+  void apply(const Entry& event);
+
+  [[nodiscard]] const outside::Answer* answer(CallId id) const;
+  [[nodiscard]] bool timed_out(CallId id) const;
+  [[nodiscard]] std::span<const CallId> take_news() {
+    taken_news_.swap(news_);
+    news_.clear();
+    return taken_news_;
+  }
+  /// A call has been answered or has timed out.
+  [[nodiscard]] bool has_change() const { return has_changed_; }
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+  [[nodiscard]] bool awaits_answer() const;
+  [[nodiscard]] bool awaits_host() const;
+  /// It has writes that it would be wrong to end without.
+  [[nodiscard]] bool has_writes_outstanding() const;
+
+ private:
+  struct Closed {
+    KnownServer* server;
+    HandleId handle;
+    std::uint64_t sequence;
+  };
+
+  void save_closes(Image& image) const;
+  [[nodiscard]] Result<> check_room() const;
+  CallId start(CallPtr prepared);
+  void release_held(HandleId handle);
+  void log_sending(const Call& call, std::uint64_t fingerprint);
+  /// Null in a replay, and once the process has diverged.
+  [[nodiscard]] Dispatcher* live() const {
+    return tape_.divergence() ? nullptr : dispatcher_.get();
+  }
+  void on_answered(Call& call, const Entry::Answered& answered);
+  /// Drops a dequeue whose message the program has been given.
+  void claim(CallId id);
+  /// Returns to its queue any message that the call has got.
+  std::optional<CallId> undo(const Call& call, bool is_awaited);
+  void announce(CallId id);
+
+  const History& history_;
+  Tape& tape_;
+  Takes& takes_;
+  UpgradePoint& upgrade_point_;
+
+  KnownServers servers_;
+  std::optional<CallTable> table_;
+  /// For the next `take_news`, and from the last.
+  std::vector<CallId> news_;
+  std::vector<CallId> taken_news_;
+  bool has_changed_ = false;
+  /// Its log is release 0.1.0's, up to the checkpoint that follows its conversion.
+  bool is_old_emulation_ = false;
+  /// Closes from the image and the replay. Their servers may not have been told to forget them.
+  std::vector<Closed> closed_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "calls/gate.h"
+#include "process/calls/call_table.h"
+#include "process/calls/stall_watch.h"
+
+namespace perdure::process {
+
+/// Decides when a call has waited its whole allowance. The count leaves out the runtime's own
+/// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
+/// calls, a stalled node. Only the last holds it while the server is down. It starts afresh in each
+/// life. While the name service is away, a server that does not answer gets a few seconds more to
+/// show that it has started again.
+class Timeouts {
+ public:
+  /// `on_timeout` must not call back, nor change the table.
+  Timeouts(io::Loop& loop, StallWatch& stalls, const calls::Client& client, const CallTable& table,
+           const calls::Gate& gate, std::function<void(CallId)> on_timeout)
+      : loop_(loop),
+        stalls_(stalls),
+        client_(client),
+        table_(table),
+        gate_(gate),
+        on_timeout_(std::move(on_timeout)) {}
+
+  /// The count is kept in the call, and waits for `causes` to be committed.
+  void start(Call& call, Mark causes);
+
+ private:
+  using ServerState = calls::Client::ServerState;
+
+  /// What a handle has sent.
+  struct Lane {
+    Instant last_sent;
+    /// A call that may wait at the server, and so holds up the rest.
+    std::optional<CallId> waiter;
+  };
+  using Lanes = std::map<HandleId, Lane>;
+
+  /// What one check has found out so far.
+  struct Survey {
+    Instant now;
+    std::optional<Lanes> lanes;
+    std::map<const KnownServer*, ServerState> servers;
+  };
+
+  void check();
+  /// When to look at the call again. Nothing if it has timed out.
+  [[nodiscard]] std::optional<Instant> review(Call& call, Survey& survey) const;
+  [[nodiscard]] const ServerState& state_of(const Call& call, Survey& survey) const;
+  [[nodiscard]] Lanes lanes() const;
+  /// The last time at which the runtime, and not the server, was keeping the call waiting.
+  [[nodiscard]] Instant last_delayed(const Call& call, Survey& survey) const;
+
+  io::Loop& loop_;
+  /// One timer serves all calls, and is left running when they are answered.
+  io::Timer timer_{loop_, [this] { check(); }};
+  StallWatch& stalls_;
+  const calls::Client& client_;
+  const CallTable& table_;
+  const calls::Gate& gate_;
+  std::function<void(CallId)> on_timeout_;
+};
+
+}  // namespace perdure::process

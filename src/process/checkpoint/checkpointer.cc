@@ -1,0 +1,280 @@
+#include "process/checkpoint/checkpointer.h"
+
+#include "guest/page_keeper.h"
+#include "io/loop_lock.h"
+#include "process/history/file_chunks.h"
+#include "process/life/emulation.h"
+
+namespace perdure::process {
+namespace {
+
+/// Each address space bounds its own, but a program may keep making new ones.
+constexpr int copy_rounds_max = 6;
+constexpr Duration write_fault_time = 1us;
+/// A put in the background may wait for a tenth of this.
+constexpr Duration unhurried_interval_min = 1s;
+/// Between requested checkpoints, while bulk crowds the disk.
+constexpr int rest_per_flight = 3;
+constexpr Duration rest_max = 1s;
+
+}  // namespace
+
+void Checkpointer::start() {
+  schedule_.emplace(interval(), facilities_.loop.now(), facilities_.loop.random());
+  if (history_.checkpoint().count() > 0) schedule_->start_quietly(facilities_.loop.now());
+}
+
+void Checkpointer::abandon() {
+  is_abandoned_ = true;
+  writer_.reset();
+  turn_.reset();
+  wanted_.reset();
+  timer_ = {};
+  rest_ = {};
+  lifetime_.renew();
+}
+
+void Checkpointer::want(store::Urgency urgency) {
+  if (wanted_ != store::Urgency::urgent) wanted_ = urgency;
+  queue_if_wanted();
+}
+
+void Checkpointer::queue_if_wanted() {
+  if (!wanted_ || is_requested_ || turn_ || is_writing()) return;
+  turn_.emplace(facilities_.checkpoints,
+                CheckpointQueue::Request{
+                    .shard = history_.log().shard(),
+                    .deadline = changed_at_.value_or(facilities_.loop.now()) + interval(),
+                    .is_first = history_.checkpoint().count() == 0,
+                    .bytes = last_bytes_,
+                    .on_turn = lifetime_.guard([this] { events_.on_change(); })});
+}
+
+void Checkpointer::request() {
+  is_requested_ = true;
+  events_.on_change();
+}
+
+void Checkpointer::request(Task done) {
+  awaiting_.push_back(std::move(done));
+  request();
+}
+
+void Checkpointer::tick(const kernel::Kernel& kernel) {
+  const bool is_busy =
+      std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);
+  if (is_busy && schedule_->has_too_much_to_redo(kernel.host_cpu_time())) {
+    want(store::Urgency::urgent);
+  }
+}
+
+// A process that has not run since its last checkpoint has no timer, and costs nothing.
+void Checkpointer::arm() {
+  const bool has_changed = has_run_since_last_ || recorder_.bytes_since_cut() > 0;
+  if (Schedule::has_too_much_to_replay(recorder_.bytes_since_cut())) want(store::Urgency::urgent);
+  if (timer_ || !has_changed) return;
+  changed_at_ = facilities_.loop.now();
+  const bool can_wait = interval() >= unhurried_interval_min;
+  const auto urgency = can_wait ? store::Urgency::background : store::Urgency::urgent;
+  timer_ =
+      facilities_.loop.after(schedule_->due() - *changed_at_, [this, urgency] { want(urgency); });
+}
+
+bool Checkpointer::is_due() const {
+  return !is_writing() &&
+         ((is_requested_ && !rest_) || (turn_ && turn_->has_come()) || recorder_.needs_cut());
+}
+
+// The loop runs on during each OffLoop, and may abandon the life meanwhile.
+void Checkpointer::take(kernel::Kernel& kernel) {
+  const Instant start = held_since_.value_or(facilities_.loop.now());
+  const Duration cpu_time = kernel.host_cpu_time();
+  const bool is_copying = start_copying(kernel, schedule_->is_computing(cpu_time));
+  pause_ = std::max(pause_, facilities_.loop.now() - start);
+  if (is_copying || is_abandoned()) return;
+
+  CheckpointWriter::Draft draft{.standing = history_.standing()};
+  draft.snapshot.lost = find_lost_blobs();
+  auto saved = [&] {
+    const io::OffLoop off_loop;
+    return kernel.save(draft.snapshot);
+  }();
+  if (is_abandoned()) return;
+  if (!saved) return events_.on_failure(saved.error().message);
+  // Protobuf gives nothing for a message that is too large.
+  if (saved->empty() || saved->size() > saved_kernel_bytes_max) {
+    return events_.on_failure("its pipes, sockets and open files hold more than 2,000 MiB");
+  }
+  Image image;
+  image.set_kernel(std::move(*saved));
+  draft.checkpoint.set_has_dropped_bytes(history_.checkpoint().has_dropped_bytes() ||
+                                         kernel.has_dropped_bytes());
+  save_outside(std::move(image), draft);
+  pause_ = std::max(pause_, facilities_.loop.now() - start);
+  const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);
+  schedule_->on_checkpoint(start, pause_, cpu_time, faults);
+  write(std::move(draft));
+}
+
+bool Checkpointer::is_abandoned() const { return is_abandoned_ || io::is_job_cancelled(); }
+
+bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
+  if (held_since_ || copy_rounds_ == copy_rounds_max) return false;
+  const Instant now = facilities_.loop.now();
+  const bool is_frugal = facilities_.checkpoints.must_be_frugal();
+  std::vector<Task> chores;
+  bool holds_program = false;
+  {
+    const io::OffLoop off_loop;
+    for (guest::PageKeeper* keeper : kernel.page_keepers()) {
+      keeper->be_frugal(is_frugal);
+      std::optional<guest::PageKeeper::Chore> chore = keeper->prepare(now, is_computing);
+      if (!chore) continue;
+      chores.push_back(std::move(chore->work));
+      holds_program = holds_program || chore->holds_program;
+    }
+  }
+  if (holds_program) held_since_ = now;
+  if (chores.empty() || is_abandoned()) return false;
+
+  ++copy_rounds_;
+  is_copying_ = true;
+  facilities_.restorer.run(
+      [chores = std::move(chores)]() mutable {
+        for (Task& chore : chores) chore();
+        chores.clear();
+      },
+      lifetime_.guard([this] {
+        is_copying_ = false;
+        events_.on_change();
+      }));
+  return true;
+}
+
+void Checkpointer::take(const Standing& ending) {
+  CheckpointWriter::Draft draft{.standing = history_.standing()};
+  Image image;
+  *image.mutable_ending() = ending;
+  save_outside(std::move(image), draft);
+  schedule_->on_checkpoint(facilities_.loop.now(), {}, {});
+  write(std::move(draft));
+}
+
+void Checkpointer::take_last(const Standing& ending) {
+  CheckpointWriter::Draft draft{.standing = ending};
+  Image unused;
+  outside_.save(unused, draft);
+  tell_commands(unused, draft.checkpoint);
+  draft.checkpoint.clear_files();
+  write(std::move(draft));
+}
+
+std::set<BlobId> Checkpointer::find_lost_blobs() const {
+  std::set<BlobId> lost;
+  for (const std::string& name : history_.checkpoint().blobs()) {
+    if (const auto id = stored_id<BlobId>(name); facilities_.store.lacks(id)) lost.insert(id);
+  }
+  return lost;
+}
+
+void Checkpointer::add_lost_chunks(CheckpointWriter::Draft& draft) const {
+  for (const FileRef& file : draft.checkpoint.files()) {
+    const std::vector<BlobId> chunks = chunks_of(file);
+    for (std::size_t number = 0; number < chunks.size(); ++number) {
+      if (!facilities_.store.lacks(chunks[number])) continue;
+      const auto pin = facilities_.pins.find(stored_id<FileId>(file.id()));
+      if (!pin) break;
+      draft.lost_chunks.emplace_back(
+          [pin, number, id = chunks[number]] { return PackedBlob{id, read_chunk(*pin, number)}; });
+    }
+  }
+}
+
+void Checkpointer::tell_commands(const Image& image, Checkpoint& checkpoint) const {
+  checkpoint.set_input_digest(image.calls().input_digest());
+  checkpoint.set_input_has_ended(image.calls().input_has_ended());
+  if (history_.is_at(Upgrade::ASKED)) *checkpoint.mutable_signals() = image.position().signals();
+}
+
+void Checkpointer::save_outside(Image image, CheckpointWriter::Draft& draft) {
+  image.set_emulation(emulation_version);
+  outside_.save(image, draft);
+  tell_commands(image, draft.checkpoint);
+  add_lost_chunks(draft);
+  draft.image_bytes = image.kernel().size();
+  draft.serialise_image = [image = std::move(image)]() mutable {
+    return serialise_image(std::move(image));
+  };
+}
+
+void Checkpointer::write(CheckpointWriter::Draft draft) {
+  if (is_abandoned()) return;
+  has_run_since_last_ = false;
+  copy_rounds_ = 0;
+  held_since_.reset();
+  timer_ = {};
+  const Recorder::Cut cut = recorder_.cut();
+  const bool is_last = draft.standing.state() == Standing::ENDED;
+  if (turn_ && !turn_->has_come()) turn_.reset();
+  std::size_t bytes = draft.image_bytes;
+  for (const auto& [id, blob] : draft.snapshot.added) bytes += blob.size();
+  if (turn_) turn_->on_copied(bytes);
+  draft.urgency = choose_urgency(draft.standing);
+  const bool was_requested = is_requested_;
+  is_requested_ = false;
+  wanted_.reset();
+  changed_at_.reset();
+  draft.checkpoint.set_next_batch(cut.next_batch);
+  draft.checkpoint.set_count(history_.checkpoint().count() + 1);
+  // The image is of the start of the pause.
+  const Instant taken_at = facilities_.loop.now() - pause_;
+  draft.checkpoint.set_wall_ns((facilities_.loop.wall_time() - pause_).count());
+  draft.checkpoint.set_pause_ns(std::exchange(pause_, {}).count());
+  history_.on_tick(outside_.tape().running_now());
+
+  auto waiters = std::make_shared<std::vector<Task>>(std::exchange(awaiting_, {}));
+  writer_ = std::make_unique<CheckpointWriter>(
+      facilities_.packer, history_, std::move(draft),
+      [this, cut, is_last, was_requested, bytes, taken_at, waiters](LogIndex index) {
+        on_appended(index, bytes, taken_at);
+        for (Task& done : *waiters) facilities_.loop.post(std::move(done));
+        if (is_last) return events_.on_last_appended();
+        if (was_requested) give_way_to_bulk(facilities_.loop.now() - taken_at);
+        outside_.on_checkpoint_appended();
+        recorder_.on_checkpoint_appended(cut, index);
+        queue_if_wanted();
+        events_.on_change();
+      },
+      [this] {
+        if (turn_) turn_->on_progress();
+      });
+}
+
+store::Urgency Checkpointer::choose_urgency(const Standing& standing) const {
+  const bool is_awaited =
+      is_requested_ || recorder_.is_holding() || standing.state() == Standing::ENDED;
+  if (is_awaited || !turn_) return store::Urgency::urgent;
+  if (wanted_ == store::Urgency::urgent && !facilities_.checkpoints.is_congested()) return *wanted_;
+  return turn_->is_bulk() ? store::Urgency::bulk : store::Urgency::background;
+}
+
+// A program that needs a checkpoint for each output takes one after another, and those are urgent.
+// A few such programs would keep a third of a slow disk from the large checkpoints.
+void Checkpointer::give_way_to_bulk(Duration took) {
+  if (!facilities_.store.is_crowded_by_bulk()) return;
+  rest_ = facilities_.loop.after(std::min(rest_per_flight * took, rest_max), [this] {
+    rest_ = {};
+    events_.on_change();
+  });
+}
+
+void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_at) {
+  writer_.reset();
+  if (turn_) turn_->on_stored();
+  turn_.reset();
+  // A first checkpoint holds the whole heap, so it says little of the next.
+  if (history_.checkpoint().count() > 1) last_bytes_ = bytes;
+  events_.on_appended(index, bytes, taken_at);
+}
+
+}  // namespace perdure::process

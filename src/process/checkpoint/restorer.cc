@@ -1,0 +1,129 @@
+#include "process/checkpoint/restorer.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <ranges>
+
+#include "kernel/factory.h"
+
+namespace perdure::process {
+namespace {
+
+class StoreSource final : public image::Source {
+ public:
+  StoreSource(Facilities& facilities, const PinnedFiles& files)
+      : facilities_(facilities), files_(files) {}
+
+  /// Gives the disk all these at once.
+  void read_ahead(std::span<const store::BlobPart> whole) {
+    auto packed = facilities_.store.read_blob_parts(whole, store::Urgency::urgent);
+    for (std::size_t i = 0; i < whole.size(); ++i)
+      ahead_.emplace(whole[i].id, std::move(packed[i]));
+  }
+
+  Result<std::string> blob(BlobId id) override {
+    const auto read = ahead_.extract(id);
+    if (!read) return read_packed_blob(facilities_.store, id);
+    return unpack_blob(id, TRY(std::move(read.mapped())));
+  }
+
+  image::Pager* pager() override { return facilities_.pager; }
+
+  Result<image::PinnedFile> file(FileId id) override {
+    const auto found = files_.find(id);
+    if (found == files_.end()) return fail(EIO, "the checkpoint lacks file {}", id.hex());
+    return found->second.pin->content->open();
+  }
+
+ private:
+  Facilities& facilities_;
+  const PinnedFiles& files_;
+  std::map<BlobId, Result<std::string>> ahead_;
+};
+
+Result<Fd> connect_trace(const Path& path) {
+  if (path.empty()) return Fd();
+  // Through a descriptor, as a socket's address is too short for some paths.
+  const Fd file = TRY(open_file(path, O_PATH));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path, "/proc/self/fd/{}", file.get());
+  Fd socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (!socket ||
+      ::connect(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
+    return fail_errno("cannot reach the trace socket {}", path.string());
+  }
+  return socket;
+}
+
+Result<Image> read_image(image::Source& source, const std::vector<BlobId>& pieces) {
+  if (pieces.empty()) return Image();
+  std::string bytes;
+  for (const BlobId piece : pieces) bytes += TRY(source.blob(piece));
+  return parse_image(bytes);
+}
+
+}  // namespace
+
+Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> spec)
+    : is_readable_(check_formats(history)),
+      spec_(std::move(spec)),
+      origin_{history.id(), began_under_old_emulation(history)},
+      first_count_(history.checkpoint().first_blobs()),
+      files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
+  for (const std::string& piece : history.checkpoint().image()) {
+    image_.push_back(stored_id<BlobId>(piece));
+  }
+  for (const std::string& blob : history.checkpoint().blobs()) {
+    blobs_.push_back(stored_id<BlobId>(blob));
+  }
+  for (const auto& logged : history.batches()) {
+    if (logged.batch.is_plain()) continue;
+    const Batch batch = logged.batch.decode();
+    for (const Entry& entry : batch.entries()) {
+      if (entry.answered().has_pinned()) files_.push_back(entry.answered().pinned());
+    }
+  }
+}
+
+Result<Restorer::Restored> Restorer::run(Facilities& facilities, outside::Outside& outside) const {
+  TRY(is_readable_);
+  Result<Restored> restored = restore(facilities, outside);
+  if (!restored && restored.error().code == EIO) {
+    // The store repairs the damage that a read finds. Finding one blob in each try would use up
+    // the tries, and park the process.
+    for (const BlobId blob : blobs_) std::ignore = facilities.store.read_blob(blob);
+  }
+  return restored;
+}
+
+Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
+                                             outside::Outside& outside) const {
+  Restored restored;
+  StoreSource source(facilities, restored.files);
+  std::vector<store::BlobPart> first;
+  first.reserve(image_.size() + first_count_);
+  for (const BlobId id : image_) first.push_back({id});
+  for (const BlobId id : blobs_ | std::views::take(first_count_)) first.push_back({id});
+  source.read_ahead(first);
+
+  restored.image = TRY(read_image(source, image_));
+  for (const FileRef& file : files_) {
+    auto pin = TRY(facilities.pins.load(file));
+    const FileId id = pin->id;
+    restored.files[id] = {std::move(pin)};
+  }
+  if (restored.image.has_ending()) return restored;
+
+  Fd trace = TRY(connect_trace(facilities.trace_socket));
+  if (image_.empty()) {
+    restored.kernel = TRY(facilities.kernels.create(outside, *spec_, std::move(trace), origin_));
+  } else {
+    restored.kernel = TRY(facilities.kernels.restore(outside, *spec_, std::move(trace),
+                                                     restored.image.kernel(), source));
+  }
+  return restored;
+}
+
+}  // namespace perdure::process

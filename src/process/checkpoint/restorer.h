@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "kernel/kernel.h"
+#include "process/history/history.h"
+#include "process/life/emulation.h"
+#include "process/life/facilities.h"
+#include "process/pins/pinned_files.h"
+
+namespace perdure::process {
+
+/// Turns a process's last checkpoint into a stopped host process.
+class Restorer {
+ public:
+  struct Restored {
+    Image image;
+    PinnedFiles files;
+    /// Null if the program had already ended.
+    std::unique_ptr<kernel::Kernel> kernel;
+  };
+
+  /// On the loop: copies what it needs from the history.
+  Restorer(const History& history, std::shared_ptr<const outside::Spec> spec);
+
+  /// Off the loop. `outside` is only remembered.
+  Result<Restored> run(Facilities& facilities, outside::Outside& outside) const;
+
+ private:
+  Result<Restored> restore(Facilities& facilities, outside::Outside& outside) const;
+
+  Result<> is_readable_;
+  std::shared_ptr<const outside::Spec> spec_;
+  kernel::Origin origin_;
+  std::vector<BlobId> image_;
+  /// The others that the image reaches.
+  std::vector<BlobId> blobs_;
+  /// How many of those, from the start, are wanted at once.
+  std::size_t first_count_;
+  std::vector<FileRef> files_;
+};
+
+}  // namespace perdure::process
