@@ -14,6 +14,8 @@ constexpr int nodes_max = 50'000;
 constexpr int explicit_nodes_max = 5'000;
 /// Above this, a table of distances misses the cache and costs more than it saves.
 constexpr int tabled_nodes_max = 1'200;
+/// Between points that lie closer together, rounding changes a typical leg by a tenth or more.
+constexpr double rounded_spread_min = 5;
 
 double euclidean(double across, double up) { return std::sqrt(across * across + up * up); }
 double rounded(double across, double up) { return std::floor(euclidean(across, up) + 0.5); }
@@ -108,6 +110,37 @@ void read_points(const VrpFile& file, Instance& instance) {
   instance.weights = std::move(weights);
 }
 
+double median(std::vector<double> values) {
+  const auto middle = values.begin() + values.size() / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+/// Refuses fractional points, such as degrees of latitude and longitude, whose distances would be
+/// lost in the rounding. Medians keep a far depot or a stray stop from hiding that.
+void check_rounding(const Text& type, const std::vector<Instance::Point>& points) {
+  std::vector<double> xs;
+  std::vector<double> ys;
+  bool is_whole = true;
+  for (const auto& [x, y] : points) {
+    xs.push_back(x);
+    ys.push_back(y);
+    is_whole = is_whole && x == std::floor(x) && y == std::floor(y);
+  }
+  const Instance::Point centre{median(xs), median(ys)};
+  std::vector<double> offsets;
+  for (const auto& [x, y] : points) {
+    const double offset = euclidean(x - centre.x, y - centre.y);
+    if (offset > 0) offsets.push_back(offset);
+  }
+  if (is_whole || offsets.empty() || median(offsets) >= rounded_spread_min) return;
+  type.reject(
+      "{} rounds each distance to a whole number, and most points lie within {:.2g} of their "
+      "centre. If they are degrees, project them to metres or give EXPLICIT weights. Otherwise "
+      "scale them up, or use --unrounded",
+      type.upper(), median(offsets));
+}
+
 void read_distances(const VrpFile& file, bool unrounded, Instance& instance) {
   const Text& type = file.require("EDGE_WEIGHT_TYPE").value;
   if (type.upper() == "EXPLICIT") {
@@ -124,6 +157,7 @@ void read_distances(const VrpFile& file, bool unrounded, Instance& instance) {
   }
   instance.metric = unrounded ? euclidean : type.upper() == "EUC_2D" ? rounded : rounded_up;
   read_points(file, instance);
+  if (!unrounded) check_rounding(type, instance.points);
 }
 
 Node read_depot(const VrpFile& file, int size) {

@@ -38,6 +38,31 @@ def explicit(layout, weights, size, capacity=2, keys=""):
             f"DEMAND_SECTION\n{demands}DEPOT_SECTION\n1\n-1\nEOF\n")
 
 
+def on_a_plane(points, metric="EUC_2D"):
+    rows = "".join(f"{node} {x} {y}\n" for node, (x, y) in enumerate(points, 1))
+    demands = "".join(f"{node} {int(node > 1)}\n" for node in range(1, len(points) + 1))
+    return (f"DIMENSION: {len(points)}\nCAPACITY: 10\nEDGE_WEIGHT_TYPE: {metric}\n"
+            f"NODE_COORD_SECTION\n{rows}DEMAND_SECTION\n{demands}EOF\n")
+
+
+@pytest.mark.parametrize("metric, depot, width", [
+    ("EUC_2D", (52.5, -1.9), 0.2), ("CEIL_2D", (52.5, -1.9), 0.2),
+    ("EUC_2D", (40.4, -3.7), 0.2), ("EUC_2D", (52.5, -1.9), 6)])
+def test_points_whose_distances_rounding_would_erase_are_refused(attempt, plan, metric, depot,
+                                                                 width):
+    draw = random.Random(3)
+    degrees = [depot] + [(52.4 + draw.random() * width, -2 + draw.random() * width)
+                         for _ in range(40)]
+
+    refused = attempt(on_a_plane(degrees, metric))
+
+    assert refused.returncode != 0 and not refused.stdout
+    assert f"line 3: {metric} rounds" in refused.stderr and "degrees" in refused.stderr
+    assert len(routes_of(plan(on_a_plane(degrees, metric), "--unrounded"))) <= 5
+    metres = [(x * 111e3, y * 68e3) for x, y in degrees]
+    assert len(routes_of(plan(on_a_plane(metres, metric)))) <= 5
+
+
 def test_more_search_gives_a_cheaper_feasible_plan(plan, tmp_path):
     subprocess.run([PLANNER, TOWNS, "--iterations=1", "-o", tmp_path / "first.sol"], check=True)
     towns = Instance(CLEAN)
