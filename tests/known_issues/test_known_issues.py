@@ -1,4 +1,4 @@
-"""Shows each of the README's known issues. Every test here is expected to fail.
+"""Shows that each of the README's known issues is still there, as its script describes it.
 
 Each script beside this file says in its first lines what is right. It exits with 0 if Perdure does
 that, with 1 if it shows the bug, and with 2 if its own set-up failed.
@@ -30,7 +30,6 @@ def installed():
         yield prefix
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False)
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_known_issue(script, installed, tmp_path):
     env = {**os.environ, "PERDURE_PREFIX": installed, "PERDURE": f"{installed}/bin/perdure",
@@ -40,4 +39,6 @@ def test_known_issue(script, installed, tmp_path):
     status = subprocess.run([*APART, script], env=env, stdin=subprocess.DEVNULL,
                             timeout=LIMIT_S + 10).returncode
 
-    assert status == 0
+    assert status != 0, "it did not show: if it is fixed, delete this script and its README row"
+    assert status == 1, "the script's set-up failed, or its time ran out"
+    pytest.xfail("a known issue")
