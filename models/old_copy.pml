@@ -6,10 +6,18 @@
  * replica's disk may be old as well. BESIDE is 1 if the original runs on beside the copy. With
  * LOSS at 1, a replica may then lose its fence with its disk.
  *
+ * With RETIRE at 1 no copy starts. An operator gives the original's volume up instead, and the
+ * command's report takes the place of the admission. `copy_has_write` then says that the write came
+ * before the report.
+ *
  * The round of questions is a start's second one, whose fences never lapse.
  */
 
 #include "checking.pml"
+
+#ifndef RETIRE
+#define RETIRE 0
+#endif
 
 mtype = {
   nothing,
@@ -24,10 +32,12 @@ mtype = {
   confirm_after_save,  /* and then hears from a server that has the write */
   fence_before_ack,    /* an owner hears of a replica's fence before it counts that replica */
   keep_fence,          /* a replica that has answered has its fence on its disk */
-  fence_on_quorum      /* a copy whose original may run waits for a quorum's answers */
+  fence_on_quorum,     /* a copy whose original may run waits for a quorum's answers */
+  fence_before_report  /* a rebind or a retirement is reported only once the shard has answered */
 };
 
 hidden byte exposed_write_is_served;
+hidden byte exposed_write_precedes_report;
 
 #define REPLICAS 4
 #define QUORUM 3
@@ -142,12 +152,13 @@ inline judge() {
     count = count + (answer[i] != NO_ANSWER);
     best = (answer[i] > best -> answer[i] : best)
   };
-  is_admitted = !keeps(ask_shards) ||
+  is_admitted = !keeps(ask_shards) || !keeps(fence_before_report) ||
       (count >= (keeps(enough_answers) -> 2 : 1) + (old_has_answered && keeps(spare_answer)) &&
        (count >= QUORUM || !LOSS || !keeps(fence_on_quorum)) &&
        (answering_owner >= (keeps(latest_owner) -> best / 3 : 1) || best % 3 != WRITING ||
         !keeps(wait_while_writing)) &&
-       (copy_has_write || !position_is_told))
+       (RETIRE || copy_has_write || !position_is_told));
+  copy_has_write = (RETIRE -> is_admitted && server_has_write : copy_has_write)
 }
 
 #define copy_runs (copy_is_taken && (BESIDE || !server_runs))
@@ -194,9 +205,12 @@ end:
               is_exposed = is_exposed || !keeps(save_before_success) }
   :: d_step { !COMMAND && is_exposed -> is_purged = true }
   :: d_step { server_runs && !copy_is_taken ->
-              copy_is_taken = true; copy_has_write = server_has_write }
+              copy_is_taken = true; copy_has_write = !RETIRE && server_has_write }
   :: d_step { !BESIDE && server_runs && copy_is_taken -> server_runs = false }
   :: d_step { copy_runs && !is_admitted -> judge() }
-  :: d_step { is_admitted && is_exposed -> check(exposed_write_is_served, copy_has_write) }
+  :: d_step { !RETIRE && is_admitted && is_exposed ->
+              check(exposed_write_is_served, copy_has_write) }
+  :: d_step { RETIRE && is_admitted && is_exposed ->
+              check(exposed_write_precedes_report, copy_has_write) }
   od
 }

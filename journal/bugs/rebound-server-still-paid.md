@@ -14,7 +14,6 @@ The first start after a rebind never counts as a restart in place, so [a quorum 
 Changed to go on without waiting, it lost payments before the fix and none after it. No test covers the answer to a command.
 
 **Cost.** About 50 bytes for each former volume, in each node's fences. An empty folder that was rebound waits for the shards as any restart does.
-Until the new volume starts, and after a retirement, a node with an old table may still write to the old one. No confirmed write on another volume contradicts those.
 
 **Failed attempts.** None in code. Rejected: to wait while any fence of the name is for an unknown volume. A fence from another site's name replica would then stop the name for good.
 
@@ -22,5 +21,15 @@ Until the new volume starts, and after a retirement, a node with an old table ma
 stopped the other replica, and let the first machine reach only the nodes. No process was told of a payment on the original, a command's payment and read there failed, and the original was refused at two restarts.
 The new volume served on. The command says that "another copy of the server is starting", though that one has long been admitted.
 
-**Still open.** `tests/known_issues/rebind-misses-cut-off-nodes.sh` shows the gap under Cost: with the nodes and the original cut off from the operator, 15 payments were confirmed in the 3 s after the rebind.
-They are lost with the old volume. No fix was tried. The rebind would have to fence a quorum of each shard first, and so could not be given while the nodes are stopped or lost.
+**Second fix: the command fences before it reports.** With the nodes and the original cut off from the operator, 15 payments were confirmed in the 3 s after a rebind, and lost with the old volume.
+`rebind` and `retire` now ask the nodes twice: first to see that each shard has a quorum, so that a hopeless command changes nothing, and after saving the binding, to fence its former volumes.
+The list comes from the saved binding, and not from the name service's current volume, which after an interrupted command is already the new one. So a repeat finishes the job.
+Where the whole site is stopped on one host, no node can be asked. A replica would then admit the retired server from its saved table until it could read the control store, so the command updates that table.
+
+| Option | Why not |
+|---|---|
+| Fence first, and save afterwards | An interrupted command would leave a bound volume that no node ever calls again |
+| A lease from the name service, without which a node makes no call | Every outage of the name service would stop all calls, and it would trust clocks through a freeze |
+| Do not wait for a shard that was writing to the server, since its positions no longer matter | Spin's `retirement.without_wait_while_writing`: an owner that is cut off sends its announced write after the report, and commits the reply later |
+
+Tests: `Retirement.*`, and three in `test_rebind.py`. The cost is two rounds to the nodes. On several hosts both commands now need a quorum of each shard, as the new volume's start always did.

@@ -90,9 +90,11 @@ void Witness::beat(Caller& caller) {
 void Witness::on_inquiry(Caller& caller, const names::Inquiry& inquiry) {
   store::wire::FenceList list;
   for (const names::Inquiry::Server& server : inquiry.servers()) {
-    store::wire::Fence& fence = *list.add_fences() = fence_for(server);
-    // It is about to be refused, and must not stop the start that came first.
-    if (store_.fences()->has_rival(fence)) fence.clear_admitted();
+    if (server.incarnation() > 0) {
+      store::wire::Fence& fence = *list.add_fences() = fence_for(server);
+      // It is about to be refused, and must not stop the start that came first.
+      if (store_.fences()->has_rival(fence)) fence.clear_admitted();
+    }
     for (const std::string& volume : server.former_volumes()) {
       *list.add_fences() = make_fence(server.name(), volume, given_up, given_up);
     }

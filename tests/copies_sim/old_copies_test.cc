@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/copies_sim/faults.h"
 #include "tests/copies_sim/site.h"
 
 namespace perdure::copies_sim {
@@ -7,51 +8,19 @@ namespace {
 
 using ::testing::HasSubstr;
 
-void strike(Site& site) {
-  sim::Chance& chance = site.world.chance;
-  sim::Machine& node = site.nodes[chance.below(node_count)];
-  sim::Machine& names = site.names[chance.below(site.names.size())];
-  switch (chance.below(8)) {
-    case 0:
-      return node.cut_power();
-    case 1:
-      if (node.running()) node.loop().pause(chance.between(1ms, 2s));
-      return;
-    case 2:
-      return site.world.fabric.isolate(node.host());
-    case 3:
-      return site.world.fabric.cut(node.host(), site.nodes[chance.below(node_count)].host());
-    case 4:
-      return site.world.fabric.delay(site.ledger.host(), node.host(), chance.between(1ms, 500ms));
-    case 5:
-      for (const sim::Machine& each : site.names) site.world.fabric.cut(node.host(), each.host());
-      return;
-    case 6:
-      return names.cut_power();
-    default:
-      for (sim::Machine& each : site.nodes) {
-        if (chance.percent(70)) each.cut_power();
-      }
-  }
-}
-
 enum class Verdict { refused, admitted, lost_a_write };
 
 /// Swaps the ledger's disk for a copy of a few milliseconds before, amid faults.
 Verdict swap_amid_faults(std::uint64_t seed, bool asks_shards) {
   Site site(seed, asks_shards);
   sim::Chance& chance = site.world.chance;
-  const auto strike_some = [&](Duration span) {
-    for (std::uint64_t left = chance.below(3); left > 0; --left) strike(site);
-    site.world.clock.run_for(chance.between({}, span));
-  };
-  strike_some(chance.percent(50) ? 20ms : 1500ms);
+  strike_some(site, chance.percent(50) ? 20ms : 1500ms);
   const sim::Disk::Image copy = site.ledger.disk().image();
-  strike_some(30ms);
+  strike_some(site, 30ms);
   site.stop_ledger();
   const sim::Disk::Image original = site.ledger.disk().image();
   site.ledger.disk().restore(copy);
-  strike_some(2ms);
+  strike_some(site, 2ms);
   site.start_ledger();
   site.world.clock.run_until([&] { return site.fate.is_admitted; }, chance.between({}, 3s));
   // Stopped at once, it repeats no lost write, which would hide that the write was lost.
@@ -537,19 +506,14 @@ TEST(OldCopies, AmidFaultsNoWriteIsExposedThatOnlyTheOriginalOfAnAdmittedCopyHas
   for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoul(seeds) : 20); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Site site(seed);
-    sim::Chance& chance = site.world.chance;
-    const auto strike_some = [&](Duration span) {
-      for (std::uint64_t left = chance.below(3); left > 0; --left) strike(site);
-      site.world.clock.run_for(chance.between({}, span));
-    };
     site.load.shards = 0;
-    strike_some(1s);
+    strike_some(site, 1s);
     site.start_twin();
-    strike_some(10ms);
+    strike_some(site, 10ms);
     site.load.shards = shard_count;
     if (!site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 2s)) continue;
     ++admitted;
-    strike_some(10ms);
+    strike_some(site, 10ms);
     heal_all_but_names(site);
     for (std::size_t node = 0; node < node_count; ++node) {
       if (!site.nodes[node].running()) site.start_node(node);

@@ -207,6 +207,28 @@ struct Rebinder {
   testing::MemoryStore control;
 };
 
+/// What `server retire` does once it has checked that the nodes answer.
+struct Retirer {
+  Retirer(sim::Machine& machine, testing::ControlData& data, const names::Entry& known,
+          Task on_reported)
+      : control(machine.loop(), data),
+        witnesses(machine.loop(), machine.network(), {node_addresses(), shard_count}),
+        report(std::move(on_reported)) {
+    names::rebind(control, known, std::nullopt, [this](const Result<>& done) {
+      INVARIANT(done.has_value());
+      names::list_bindings(control, [this](const Result<std::vector<names::Entry>>& bindings) {
+        asking = witnesses.fence_former_volumes(bindings->front(), std::move(report),
+                                                [](const std::string&) {});
+      });
+    });
+  }
+
+  testing::MemoryStore control;
+  names::Witnesses witnesses;
+  Task report;
+  Hold asking;
+};
+
 std::set<std::string> stop_and_read(sim::Machine& machine, const Path& folder) {
   machine.disk().freeze_after(0, nullptr);
   machine.kill();
@@ -260,6 +282,7 @@ Site::Site(std::uint64_t seed, bool asks_shards)
 Site::~Site() {
   stop_ledger();
   twin.kill();
+  console.kill();
   for (sim::Machine& machine : nodes) machine.kill();
   for (sim::Machine& machine : names) machine.kill();
 }
@@ -310,6 +333,12 @@ void Site::start_rebound_twin(bool is_empty) {
                             kit::sqlite::renew_volume(twin_folder_.path()).value());
   world.clock.run_for(20ms);
   twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, true);
+}
+
+void Site::start_retirement() {
+  console.kill();
+  console.start<Retirer>(control_, caches_[0].front(),
+                         [this] { disk_at_retirement = ledger.disk().image(); });
 }
 
 void Site::start_twin(bool is_wary) {

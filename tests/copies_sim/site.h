@@ -52,6 +52,8 @@ class Site {
   void start_twin(bool is_wary = false);
   /// The same, after an operator has bound the name to the copy, or to an empty folder.
   void start_rebound_twin(bool is_empty);
+  /// An operator retires the ledger, after interrupting any earlier try.
+  void start_retirement();
   /// Asks the node, which must own the shard, to give it these members.
   void propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members);
   /// Ends every fault, and starts the nodes and name replicas that are stopped.
@@ -69,6 +71,9 @@ class Site {
   std::array<calls::Client*, node_count> clients{};
   sim::Machine ledger{world, "ledger"};
   sim::Machine twin{world, "twin"};
+  sim::Machine console{world, "console"};
+  /// The ledger's, when its retirement was reported.
+  std::optional<sim::Disk::Image> disk_at_retirement;
   Load load;
   Fate fate;
   Fate twin_fate;

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+import pytest
 from conftest import PATIENCE_S, eventually
 
 SPARE_MACHINE = """
@@ -60,6 +61,47 @@ def test_a_retirement_is_not_reported_while_the_server_can_still_pay(lone):
     with retire:
         assert "is retired" in retire.communicate(timeout=PATIENCE_S)[0]
     assert "retired" in lone.refusal("ledger", "open", "firm", 100)
+
+
+@pytest.mark.parametrize("command", ["rebind", "retire"])
+def test_nothing_is_changed_or_reported_until_the_nodes_can_be_fenced(lone, command):
+    lone.run("down", "--only", "ledger-0")
+    binding = lone.dir / "control/bindings/ledger-0.item"
+    before = binding.read_bytes()
+
+    with frozen(lone, "node"):
+        change = lone.start("server", command, "ledger-0", "--yes")
+        assert_waits(change, 2)
+        assert binding.read_bytes() == before
+
+    with change:
+        assert change.wait(PATIENCE_S) == 0
+
+
+def test_a_repeated_retirement_fences_what_the_first_only_saved(lone):
+    def fences():
+        return b"".join(file.read_bytes() for file in lone.dir.glob("node-0/store/fences-*"))
+
+    lone.run("down")
+    lone.run("server", "retire", "ledger-0", "--yes")
+    lone.run("up", "--only", "node-0", "--only", "names-0")
+    assert b"ledger-0" not in fences()
+
+    lone.run("server", "retire", "ledger-0", "--yes")
+
+    lone.run("down")
+    assert b"ledger-0" in fences()
+
+
+def test_a_server_that_was_retired_in_a_stopped_site_is_not_admitted_by_a_saved_table(lone):
+    lone.run("down")
+    lone.run("server", "retire", "ledger-0", "--yes")
+    (lone.dir / "control/bindings/ledger-0.item").write_text("unreadable")
+
+    lone.run("up", "--no-wait")
+
+    eventually(lambda: "ledger-0 waits" in (log := (lone.dir / "names-0/log").read_text())
+               and "ledger-0.item" in log)
 
 
 def test_a_site_that_is_switched_off_can_rebind_and_retire(lone):

@@ -41,6 +41,11 @@ class Witnesses {
   /// `needs_quorums`, a quorum of each shard must have its fence. The Hold must not outlive this
   /// object.
   Hold ask(const Entry& server, Events events, bool has_passed = false, bool needs_quorums = false);
+  /// Has a quorum of each shard fence the binding's former volumes for good. After `on_fenced`, no
+  /// caller is told of anything that one of them does later. With no such volume, this only shows
+  /// that enough nodes answer.
+  Hold fence_former_volumes(const Entry& binding, Task on_fenced,
+                            std::function<void(const std::string& reason)> on_waiting);
 
  private:
   struct Question {
