@@ -15,6 +15,7 @@
 #include "files/systems/streams.h"
 #include "files/tree/fixed_file.h"
 #include "files/vfs_parts.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -80,8 +81,8 @@ Vfs::~Vfs() = default;
 
 outside::Outside& Vfs::outside() const { return parts_->services.outside; }
 const outside::Spec& Vfs::spec() const { return parts_->services.spec; }
-bool Vfs::is_old_emulation() const { return parts_->services.is_old_emulation(); }
-void Vfs::set_old_emulation(bool is_old) { parts_->services.old_emulation = is_old; }
+outside::Emulation Vfs::emulation() const { return parts_->services.emulation; }
+void Vfs::set_emulation(outside::Emulation emulation) { parts_->services.emulation = emulation; }
 std::uint64_t Vfs::private_bytes() const { return parts_->private_files.held_bytes(); }
 
 void Vfs::show(KernelTree& tree) { parts_->services.kernel_tree = &tree; }
@@ -174,14 +175,14 @@ Result<> Vfs::sync(Memo& memo, const File& file) {
   TRY(parts_->writes.wait_for_all(memo));
   TRY(sync_streams(outside(), memo));
   const auto* mounted = dynamic_cast<const MountedFile*>(&file);
-  if (mounted == nullptr || is_old_emulation()) return {};
+  if (mounted == nullptr || has(quirk::no_sync_calls)) return {};
   TRY(mounted->mount().sync(memo, mounted->handle(), Mount::Extent::server));
   WriteBehind& writes = parts_->writes;
   return writes.lost().confirm_server(MountedInode::of(mounted->first_status()), writes.author());
 }
 
 void Vfs::set_author(Author author) {
-  parts_->writes.set_author(is_old_emulation() ? Author{} : author);
+  parts_->writes.set_author(has(quirk::authorless_writes) ? Author{} : author);
   parts_->host.locks().set_author(author);
 }
 

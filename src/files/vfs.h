@@ -14,6 +14,7 @@
 #include "files/file.h"
 #include "files/saving.h"
 #include "image/shared_pages.h"
+#include "outside/emulation.h"
 #include "outside/outside.h"
 #include "outside/spec.pb.h"
 
@@ -154,8 +155,9 @@ class Vfs {
   [[nodiscard]] outside::Outside& outside() const;
   [[nodiscard]] const outside::Spec& spec() const;
   /// As Services has it.
-  [[nodiscard]] bool is_old_emulation() const;
-  void set_old_emulation(bool is_old);
+  [[nodiscard]] outside::Emulation emulation() const;
+  [[nodiscard]] bool has(outside::Quirk quirk) const { return emulation().has(quirk); }
+  void set_emulation(outside::Emulation emulation);
 
   /// Call after all tables and memos have been saved.
   [[nodiscard]] SavedFiles save(Saver& saver);

@@ -10,6 +10,7 @@
 #include "files/tree/walk.h"
 #include "files/vfs_parts.h"
 #include "host/paths.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -62,7 +63,8 @@ Result<> check_not_running(const Services& services, Place& place) {
   const auto is_here = [&](const NamedFile* program) {
     return &services.mounts.system_at(program->path().text()) == &place.system;
   };
-  if (services.is_old_emulation() || std::ranges::none_of(services.programs, is_here)) return {};
+  if (services.has(quirk::simple_exec) || std::ranges::none_of(services.programs, is_here))
+    return {};
   const Result<Status> status = place.system.stat(place);
   if (!status) return status.error().code < 0 ? std::unexpected(status.error()) : Result<>{};
   const auto is_it = [&](const NamedFile* program) { return program->is(*status); };
@@ -72,7 +74,7 @@ Result<> check_not_running(const Services& services, Place& place) {
 
 /// O_PATH.
 Result<FileRef> open_object(Services& services, const Walk& walk, Place& place, int flags) {
-  if (place.system.holds_objects() && !services.is_old_emulation()) {
+  if (place.system.holds_objects() && !services.has(quirk::paths_by_name)) {
     Result<FileRef> file =
         place.system.open(place, flags | (walk.wants_folder() ? O_DIRECTORY : 0), 0);
     if (file || !walk.stands_in(place, file.error())) return file;
@@ -80,7 +82,7 @@ Result<FileRef> open_object(Services& services, const Walk& walk, Place& place, 
   const Status status = TRY(checked_stat(walk, place));
   if ((flags & O_DIRECTORY) != 0 && !S_ISDIR(status.mode)) return fail(ENOTDIR);
   if (auto* named = dynamic_cast<NamedFile*>(place.open_file.get());
-      named != nullptr && !services.is_old_emulation()) {
+      named != nullptr && !services.has(quirk::paths_by_name)) {
     return named->reopen(flags);
   }
   return std::make_shared<FixedFile>(Opening{services, flags, place.path, status});
@@ -178,7 +180,7 @@ Result<Space> Vfs::space(const Caller& caller, PathAt path) {
 Result<Space> Vfs::space(const Caller& caller, const File& file) {
   const auto* named = dynamic_cast<const NamedFile*>(&file);
   if (named == nullptr) return parts_->made_up.space(caller.memo);
-  if (named->path().text().starts_with(memfd_prefix) && !is_old_emulation()) {
+  if (named->path().text().starts_with(memfd_prefix) && !has(quirk::fewer_options)) {
     return parts_->private_files.space(caller.memo);
   }
   return parts_->services.mounts.system_at(named->path().text()).space(caller.memo);
@@ -214,12 +216,12 @@ Result<Status> Vfs::make_special(const Caller& caller, PathAt path, std::uint32_
   Walk walk(parts_->services, caller, "make special", not_following(path));
   return walk.run([&](Place& place) -> Result<Status> {
     if (is_fixed(mounts, place)) return fail(EEXIST);
-    if (walk.wants_folder() && !is_old_emulation()) {
+    if (walk.wants_folder() && !has(quirk::ignored_trailing_slash)) {
       TRY(walk.stat(place));
       return fail(EEXIST);
     }
     Result<Status> made = place.system.make_special(place, mode & ~caller.context.umask);
-    if (made || made.error().code != EPERM || is_old_emulation()) return made;
+    if (made || made.error().code != EPERM || has(quirk::fewer_options)) return made;
     // A link may yet lead to a file system that can hold it.
     const Result<Status> taken = place.system.stat(place);
     if (taken) return fail(EEXIST);
@@ -309,7 +311,7 @@ Result<> Vfs::enter(const Caller& caller, PathAt path) {
         status.uid ? place.system.access(place, X_OK) : check_owner_access(status, X_OK);
     if (!allowed && !walk.stands_in(place, allowed.error())) return allowed;
     FileRef folder;
-    if (!services.is_old_emulation()) {
+    if (!services.has(quirk::paths_by_name)) {
       // A mount's own handle already follows its folder.
       constexpr int flags = O_PATH | O_DIRECTORY;
       folder = place.system.holds_objects() && !services.mounts.is_point(place.path)
@@ -323,7 +325,7 @@ Result<> Vfs::enter(const Caller& caller, PathAt path) {
 }
 
 Result<> Vfs::hold_working_folder(const Caller& caller) {
-  if (caller.context.folder || is_old_emulation()) return {};
+  if (caller.context.folder || has(quirk::paths_by_name)) return {};
   const Key given_up("no working folder");
   if (caller.memo.note(given_up) != nullptr) return {};
   const Result<> entered = enter(caller, {"."});
@@ -336,7 +338,7 @@ Result<> Vfs::hold_working_folder(const Caller& caller) {
 Result<std::string> Vfs::working_path(const Caller& caller) {
   TRY(hold_working_folder(caller));
   const TrackedPath* path = &caller.context.working_folder;
-  if (caller.context.folder && !is_old_emulation()) {
+  if (caller.context.folder && !has(quirk::paths_by_name)) {
     TRY(current_name(*caller.context.folder, caller.memo));
     path = &dynamic_cast<NamedFile&>(*caller.context.folder).path();
   }

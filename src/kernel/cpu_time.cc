@@ -1,5 +1,7 @@
 #include "kernel/cpu_time.h"
 
+#include "outside/quirks.h"
+
 namespace perdure::kernel {
 namespace {
 
@@ -71,7 +73,7 @@ clockid_t cpu_clock_of(const Process& process) { return ~process.id << owner_shi
 bool is_usable_cpu_clock(System& system, clockid_t clock, const Thread& caller) {
   const clockid_t pinned = pin_cpu_clock(clock, caller);
   if (!cpu_time_on(system, pinned)) return false;
-  if (system.is_old_emulation()) return true;
+  if (system.has(quirk::unchecked_arguments)) return true;
   if (clock < 0 && (clock & kind_bits) == kind_bits) return false;
   return (pinned & of_thread) == 0 ||
          &system.find_thread(owner_of(pinned))->process == &caller.process;

@@ -8,6 +8,7 @@
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 constexpr std::uint64_t syscall_instruction_bytes = 2;
 
 const Table& table_of(const System& system) {
-  return system.is_old_emulation() ? old_system_calls() : system_calls();
+  return system.has(quirk::old_call_table) ? old_system_calls() : system_calls();
 }
 
 Reply run_handler(Syscall& call) {
@@ -49,12 +50,12 @@ bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
   Syscall call(system, thread);
   system.calling_thread = &thread;
-  const bool is_late = thread.progress->old_emulation;
-  if (is_late) system.vfs().set_old_emulation(true);
+  const outside::Emulation emulation = system.emulation();
+  system.vfs().set_emulation(thread.progress->emulation.value_or(emulation));
   system.vfs().set_author({thread.process.id, thread.id});
   const Reply reply = run_handler(call);
   if (system.vfs().shared_pages().take_resize()) follow_file_ends(call);
-  if (is_late) system.vfs().set_old_emulation(false);
+  system.vfs().set_emulation(emulation);
   system.calling_thread = nullptr;
   if (thread.ended || system.lost()) return true;
   if (system.vfs().has_writes_in_flight(thread.process.id) && may_have_been_heard(call, reply)) {

@@ -15,6 +15,7 @@
 #include "kernel/late_writes.h"
 #include "kernel/parallel_runs.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -111,7 +112,7 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
   std::erase_if(process.actions,
                 [](const auto& entry) { return entry.second.handler != SignalAction::ignore; });
   process.has_executed = process.dumpable = true;
-  if (!system.is_old_emulation()) {
+  if (!system.has(quirk::one_kind_of_child)) {
     process.exit_signal = SIGCHLD;
     for (auto& [signal, action] : process.actions) action = {SignalAction::ignore};
   }
@@ -152,7 +153,7 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
 
   TRY(check_memory_to_load(system, program.main));
   for (const auto& [number, entry] : process.descriptors.entries()) {
-    if (!entry.close_on_exec || call.is_old_emulation()) continue;
+    if (!entry.close_on_exec || call.has(quirk::authorless_writes)) continue;
     TRY(entry.file->flush(call.thread().memo, files::Closing::unasked));
   }
 
@@ -161,7 +162,7 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
   std::shared_ptr<Space> space = process.space;
   halt_threads(system, *space);
   std::optional<SharedMutexes> mutexes;
-  if (!borrowed && !call.is_old_emulation()) mutexes.emplace(system, process);
+  if (!borrowed && !call.has(quirk::simple_exec)) mutexes.emplace(system, process);
   if (borrowed) space = TRY(system.empty_space_like(*space));
   const Result<> loaded = load(
       call, *space, program, {.path = command.path, .environment = std::move(command.environment)});
@@ -180,7 +181,7 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
   enter_program(system, call.thread(), std::move(space));
   process.context.executable = program.path;
   files::Vfs::note_program(process.context,
-                           call.is_old_emulation() ? nullptr : program.main.source);
+                           call.has(quirk::simple_exec) ? nullptr : program.main.source);
   call.thread().name = thread_name_for(command.path);
   return finish_executing(call);
 }

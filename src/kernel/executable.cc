@@ -14,6 +14,7 @@
 #include "kernel/file_content.h"
 #include "kernel/script_line.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -103,7 +104,7 @@ Result<files::FileRef> open_executable(const Syscall& call, files::PathAt path) 
   if (files::FileRef checked = memo.held(key)) return checked;
 
   const int flags = O_RDONLY | (path.follow ? 0 : O_NOFOLLOW);
-  const bool is_old = call.is_old_emulation();
+  const bool is_old = call.has(quirk::simple_exec);
   const bool is_descriptor = path.text.empty() && path.folder != AT_FDCWD;
   files::FileRef file = is_descriptor ? TRY(call.caller().file(path.folder))
                                       : TRY(call.vfs().open(call.caller(), path, flags));

@@ -12,6 +12,7 @@
 #include "kernel/signals/sending.h"
 #include "kernel/signals/stopping.h"
 #include "kernel/usage.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -20,7 +21,7 @@ namespace {
 constexpr int signal_status_base = 128;
 
 void release(System& system, Process& process, int wait_status) {
-  if (!system.is_old_emulation() && system.find_process(process.parent) != nullptr) {
+  if (!system.has(quirk::rough_usage) && system.find_process(process.parent) != nullptr) {
     observe_residence(system, process);
   }
   // Only the threads of another process could still be waiting for this one's.
@@ -63,7 +64,7 @@ void tell_parent(System& system, Process& child) {
   }
   const SignalAction action = parent->action(SIGCHLD);
   child.reaped = action.handler == SignalAction::ignore || (action.flags & SA_NOCLDWAIT) != 0;
-  if (child.exit_signal != SIGCHLD && !system.is_old_emulation()) child.reaped = false;
+  if (child.exit_signal != SIGCHLD && !system.has(quirk::one_kind_of_child)) child.reaped = false;
   if (child.exit_signal == 0) return;
   siginfo_t info = child_changed(system, child, *child.wait_status);
   info.si_signo = child.exit_signal;
@@ -158,7 +159,7 @@ void begin_aftermath(System& system, int wait_status) {
 
 void signal_from_operator(System& system, int signal) {
   const int first = system.identity().first_process;
-  const bool to_all = signal == SIGKILL && !system.is_old_emulation();
+  const bool to_all = signal == SIGKILL && !system.has(quirk::ends_with_first_process);
   system.operators_signal = signal;
   for (auto& [id, process] : system.processes()) {
     if (system.aftermath) {
@@ -233,7 +234,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
                                               : signal_status_base + WTERMSIG(wait_status);
     system.aftermath = {{status, std::move(reason)}};
   }
-  if (!(system.is_old_emulation() ? is_first : is_last(system, process))) {
+  if (!(system.has(quirk::ends_with_first_process) ? is_first : is_last(system, process))) {
     release(system, process, wait_status);
     hang_up_stopped_groups(system, process);
     orphan_children(system, process);
@@ -265,7 +266,7 @@ bool finish_ending(System& system) {
   const Result<> sent = system.lines().check_drained();
   if (!sent && files::must_run_again(sent.error()) && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
-  const bool keeps = !system.is_old_emulation() && !system.killed_while_ending &&
+  const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending &&
                      ending.status != signal_status_base + SIGKILL;
   const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
   if (!kept && files::must_run_again(kept.error())) return false;
@@ -287,7 +288,7 @@ bool finish_ending(System& system) {
   if (const std::string left = system.vfs().name_leftovers(); kept && !left.empty()) {
     add_reason("`perdure leftovers` has the files that it left in its private folders: " + left);
   } else if (!left.empty()) {
-    if (ending.status == 0 && !system.is_old_emulation()) ending.status = EX_IOERR;
+    if (ending.status == 0 && !system.has(quirk::no_leftovers)) ending.status = EX_IOERR;
     add_reason("files that it left in its private folders are gone: " + left);
   }
   return true;
@@ -297,7 +298,7 @@ siginfo_t child_changed(const System& system, const Process& child, int wait_sta
   const auto told = [&](int code, int status) {
     siginfo_t info = signal_from(system, child, SIGCHLD, code);
     info.si_status = status;
-    if (system.is_old_emulation()) return info;
+    if (system.has(quirk::rough_usage)) return info;
     info.si_utime = child.cpu_time.user() / clock_tick;
     info.si_stime = child.cpu_time.system / clock_tick;
     return info;

@@ -7,6 +7,7 @@
 
 #include "kernel/bytes.h"
 #include "kernel/records.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -51,8 +52,9 @@ Result<> store(guest::Memory& memory, Address address, std::string_view bytes) {
 
 Result<Excerpt> read_excerpt(const Syscall& call, files::File& file, files::Key key,
                              std::uint64_t offset, std::uint64_t size) {
-  const std::uint64_t wanted =
-      call.is_old_emulation() ? size : std::min<std::uint64_t>(size, files::transfer_bytes_max);
+  const std::uint64_t wanted = call.has(quirk::unpaced_transfers)
+                                   ? size
+                                   : std::min<std::uint64_t>(size, files::transfer_bytes_max);
   Excerpt excerpt{TRY(read_content(call, file, key, offset, wanted))};
   excerpt.size = excerpt.start.size();
   if (excerpt.size < wanted || wanted == size) return excerpt;

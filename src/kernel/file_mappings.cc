@@ -8,6 +8,7 @@
 #include "host/paths.h"
 #include "kernel/file_content.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -50,7 +51,7 @@ std::vector<guest::Region> regions_that_end(const Space& space, guest::Range ran
 Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address start,
                      std::uint64_t file_bytes) {
   const std::uint64_t kept = guest::page_ceil(file_bytes);
-  if (kept >= mapping.size || call.is_old_emulation()) return {};
+  if (kept >= mapping.size || call.has(quirk::no_bus_errors)) return {};
   const FileId id = *FileId::parse(call.system().spec().executable());
   const image::PinnedFile any = call.outside().pinned(id);
   TRY(call.process().space->memory().map({start + kept, mapping.size - kept, mapping.protection,
@@ -85,7 +86,7 @@ void lift_file_ends(const Syscall& call, guest::Range range) {
 
 Result<> check_unchanging(const Syscall& call, const files::File& file) {
   const auto& named = dynamic_cast<const files::NamedFile&>(file);
-  if (call.is_old_emulation() || named.is_uploaded() ||
+  if (call.has(quirk::unreported_unsupported) || named.is_uploaded() ||
       is_installed(named.path().text(), call.process().context.executable)) {
     return {};
   }

@@ -7,6 +7,7 @@
 #include "kernel/exit.h"
 #include "kernel/scheduler.h"
 #include "kernel/signals/sending.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 
@@ -113,7 +114,7 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
       thread.progress->began_at =
           std::min(Duration(stop.began_at_ns), system_.outside().last_clocks().running);
     }
-    if (!system_.is_old_emulation()) ++thread.calls_uncharged;
+    if (!system_.has(quirk::rough_usage)) ++thread.calls_uncharged;
     // Its buffers may lie in a part of its stack that it has yet to touch.
     grow_stack_to(thread, thread.registers.rsp);
   } else if (stop.kind == guest::Stop::Kind::timestamp) {

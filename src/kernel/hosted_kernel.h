@@ -20,7 +20,7 @@ class HostedKernel : public Kernel {
   [[nodiscard]] State state() const override;
   void signal(int number) override;
   void limit_memory(std::uint64_t bytes) override { system_.limit_memory(bytes); }
-  [[nodiscard]] bool is_old_emulation() const override { return system_.is_old_emulation(); }
+  [[nodiscard]] outside::Emulation emulation() const override { return system_.emulation(); }
   void convert() override { system_.convert(); }
   [[nodiscard]] Result<std::string> save(image::Snapshot& snapshot) override;
   [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override;

@@ -14,7 +14,7 @@ static_assert(sizeof(stub::Shared::starts) <= outside::small_calls.bytes);
 
 stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallId next_call) {
   const std::size_t most = system.requests().size() + outside::small_calls.count;
-  if (!is_wanted_ || most > requests_max(system.is_old_emulation())) return {};
+  if (!is_wanted_ || most > requests_max(system.emulation())) return {};
   // A start may have to wait, or fail.
   if (system.vfs().has_unconfirmed_locks()) return {};
   if (process_ != process.id || descriptor_changes_ != process.descriptors.changes()) {

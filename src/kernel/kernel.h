@@ -12,6 +12,7 @@
 #include "image/snapshot.h"
 #include "io/loop.h"
 #include "kernel/inspection.h"
+#include "outside/emulation.h"
 #include "outside/outside.h"
 #include "outside/spec.pb.h"
 
@@ -35,8 +36,8 @@ struct Ending {
 struct Origin {
   /// From which it derives its host name and process IDs.
   ProcessId process;
-  /// Its log was begun by release 0.1.0.
-  bool is_old_emulation = false;
+  /// What its log was begun under.
+  outside::Emulation emulation;
 };
 
 /// The Linux that one durable process sees: its threads, address spaces and descriptors.
@@ -102,9 +103,9 @@ class Kernel {
   /// lets nothing out until it has a later checkpoint.
   virtual void preempt() = 0;
 
-  /// It behaves as release 0.1.0 did, so that the log which that recorded can be replayed.
-  [[nodiscard]] virtual bool is_old_emulation() const = 0;
-  /// Between steps: ends that. No replay can repeat this, as with `preempt`.
+  /// It behaves as the release did that recorded its log, so that the log can be replayed.
+  [[nodiscard]] virtual outside::Emulation emulation() const = 0;
+  /// Between steps: changes to the current one. No replay can repeat this, as with `preempt`.
   virtual void convert() = 0;
 
   /// While `ready` or `blocked`: returns the small state, and puts the bulk into `snapshot`.

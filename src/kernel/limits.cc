@@ -5,6 +5,7 @@
 #include "files/tree/named_file.h"
 #include "kernel/cpu_time.h"
 #include "kernel/signals/sending.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -36,7 +37,8 @@ void shrink_stack(System& system, Process& process, std::uint64_t size) {
 }
 
 std::uint64_t file_size_limit(const Syscall& call) {
-  return call.is_old_emulation() ? RLIM_INFINITY : call.process().limit(RLIMIT_FSIZE).rlim_cur;
+  return call.has(quirk::no_resource_limits) ? RLIM_INFINITY
+                                             : call.process().limit(RLIMIT_FSIZE).rlim_cur;
 }
 
 std::unexpected<Error> too_big(const Syscall& call) {
@@ -60,7 +62,7 @@ void set_limit(System& system, Process& process, int resource, rlimit limit) {
   if (resource == RLIMIT_NOFILE) process.descriptors.set_limit(static_cast<int>(limit.rlim_cur));
   if (!process.space) return;
   if (resource == RLIMIT_STACK) process.space->grow_stack(limit.rlim_cur);
-  if (system.is_old_emulation()) return;
+  if (system.has(quirk::no_resource_limits)) return;
   if (resource == RLIMIT_STACK) shrink_stack(system, process, limit.rlim_cur);
   if (resource == RLIMIT_CPU) watch_cpu_time(process);
 }
@@ -78,7 +80,7 @@ void on_cpu_limit(System& system, Process& process) {
 }
 
 Result<> check_mapping_limits(const Syscall& call, std::uint64_t bytes, std::uint64_t data_bytes) {
-  if (call.is_old_emulation()) return {};
+  if (call.has(quirk::no_resource_limits)) return {};
   const Process& process = call.process();
   const auto passes = [&](int resource, std::uint64_t more, auto in_use) {
     const rlim_t limit = process.limit(resource).rlim_cur;
@@ -93,7 +95,7 @@ Result<> check_mapping_limits(const Syscall& call, std::uint64_t bytes, std::uin
 }
 
 Result<> check_signal_limit(System& system, const Process& receiver) {
-  if (system.is_old_emulation()) return {};
+  if (system.has(quirk::no_resource_limits)) return {};
   std::size_t queued = 0;
   for (const auto& [id, thread] : system.threads()) queued += thread.pending.size();
   for (const auto& [id, process] : system.processes()) queued += process.pending.size();

@@ -14,6 +14,7 @@
 #include "kernel/identity.h"
 #include "kernel/signals/signal_set.h"
 #include "kernel/space.h"
+#include "outside/emulation.h"
 
 namespace perdure::kernel {
 
@@ -145,9 +146,9 @@ struct Progress {
   std::optional<FutexWait> futex;
   /// For its first attempt: the running time at which it was made, if the stub has dozed since.
   std::optional<Duration> began_at;
-  /// It began before the image was converted. It must end under the same emulation, or it might
-  /// not find the calls that it has made.
-  bool old_emulation = false;
+  /// If it began before the image was converted: the emulation of then. It must end under that, or
+  /// it might not find the calls that it has made.
+  std::optional<outside::Emulation> emulation;
 };
 
 /// In a parallel image: a thread's time on a processor, until its stop has been served.

@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "outside/quirks.h"
+
 namespace perdure::kernel {
 namespace {
 
 constexpr Duration cancel_wait_max = 1s;
 
 }  // namespace
+
+std::size_t requests_max(outside::Emulation emulation) {
+  return (emulation.has(quirk::fewer_calls) ? outside::old_calls_max : outside::calls_max) - 256;
+}
 
 void Requests::add(CallId call, Request request) {
   request.timing = request.timeout > 0ns;

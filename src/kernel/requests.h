@@ -7,14 +7,13 @@
 #include "base/time.h"
 #include "kernel/held_messages.h"
 #include "kernel/saved.pb.h"
+#include "outside/emulation.h"
 #include "outside/outside.h"
 
 namespace perdure::kernel {
 
 /// The rest of outside::calls_max is kept for files, so that uncollected results never block them.
-constexpr std::size_t requests_max(bool is_old_emulation) {
-  return (is_old_emulation ? outside::old_calls_max : outside::calls_max) - 256;
-}
+[[nodiscard]] std::size_t requests_max(outside::Emulation emulation);
 
 /// A call that a program has started through perdure.h, and whose outcome it has not yet taken.
 struct Request {
@@ -48,8 +47,8 @@ class Requests {
  public:
   explicit Requests(outside::Outside& outside) : outside_(outside) {}
 
-  [[nodiscard]] bool full(bool is_old_emulation) const {
-    return size() >= requests_max(is_old_emulation);
+  [[nodiscard]] bool full(outside::Emulation emulation) const {
+    return size() >= requests_max(emulation);
   }
   [[nodiscard]] std::size_t size() const { return requests_.size(); }
   void add(CallId call, Request request);

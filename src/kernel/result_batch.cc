@@ -6,6 +6,7 @@
 #include "calls/protocol.h"
 #include "kernel/objects/handle.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -31,7 +32,8 @@ const outside::Answer* answer_to_give(const Syscall& call, CallId id) {
   static const outside::Answer let_go{
       .outcome = calls::refusal(EBADF, "the queue has been closed, and has let go of the job")};
   const outside::Answer* answer = call.outside().answer(id);
-  if (answer == nullptr || answer->outcome.error() != 0 || call.is_old_emulation()) return answer;
+  if (answer == nullptr || answer->outcome.error() != 0 || call.has(quirk::messages_not_given_back))
+    return answer;
   return call.system().requests().find(id, call.process().id)->is_let_go ? &let_go : answer;
 }
 

@@ -20,10 +20,10 @@
 namespace perdure::kernel {
 namespace {
 
-/// Raise it with any change to the format, or to what a program or Outside can observe.
-constexpr std::uint32_t version = 6;
-/// Of release 0.1.0, and so of the old emulation.
-constexpr std::uint32_t old_version = 5;
+/// It names the emulation too, and rises with that.
+constexpr std::uint32_t version = 7;
+constexpr std::uint32_t lead_over_emulation = 3;
+static_assert(version == outside::emulation_version + lead_over_emulation);
 
 using Strings = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -49,7 +49,7 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
   saved.set_repeated_attempt(progress.repeated_attempt);
   saved.set_parked(progress.parked);
   saved.set_call_in_flight(progress.call_in_flight);
-  saved.set_old_emulation(progress.old_emulation);
+  if (progress.emulation) saved.set_emulation(progress.emulation->version());
   if (progress.deadline) {
     saved.set_deadline_ns(progress.deadline->at.count());
     saved.set_deadline_base(std::to_underlying(progress.deadline->base));
@@ -63,7 +63,8 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
 
 Progress restore_progress(const SavedProgress& saved) {
   Progress progress{saved.repeated_attempt(), saved.parked(), saved.call_in_flight()};
-  progress.old_emulation = saved.old_emulation();
+  if (saved.is_oldest_emulation()) progress.emulation.emplace(outside::oldest_emulation_version);
+  if (saved.emulation() != 0) progress.emulation.emplace(saved.emulation());
   if (saved.has_deadline_ns()) {
     progress.deadline = {Duration{saved.deadline_ns()},
                          static_cast<TimeBase>(saved.deadline_base())};
@@ -281,13 +282,15 @@ Identity identity_in(const SavedKernel& saved) {
 }
 
 Result<> System::check_saved_version(std::uint32_t found) {
-  return found == old_version ? Result<>{} : check_format("its kernel", found, version);
+  if (found >= outside::oldest_emulation_version + lead_over_emulation && found < version)
+    return {};
+  return check_format("its kernel", found, version);
 }
 
 Result<std::string> System::save(image::Snapshot& snapshot) {
   SavedKernel saved;
   files::Saver saver(snapshot);
-  saved.set_version(is_old_emulation() ? old_version : version);
+  saved.set_version(emulation().version() + lead_over_emulation);
 
   const std::vector<Space*> all_spaces = spaces();
   for (const Space* space : all_spaces) TRY(save_space(*space, *saved.add_spaces(), saver));
@@ -331,7 +334,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   SavedKernel saved;
   if (!saved.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return damaged();
   TRY(check_saved_version(saved.version()));
-  vfs_.set_old_emulation(saved.version() == old_version);
+  vfs_.set_emulation(outside::Emulation(saved.version() - lead_over_emulation));
   take_identity(identity_in(saved));
 
   files::Restorer restorer(saved.files(), source);

@@ -8,6 +8,7 @@
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/timers.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -115,7 +116,7 @@ bool is_deadlocked(System& system) {
 
 void tidy(System& system) {
   system.vfs().tidy();
-  if (!system.is_old_emulation()) system.lines().tidy();
+  if (!system.has(quirk::simple_sockets)) system.lines().tidy();
 }
 
 std::uint64_t count_pending_signals(System& system) {
@@ -126,7 +127,7 @@ std::uint64_t count_pending_signals(System& system) {
 
 /// A thread may wait for a resume, or for a signal that all of them block.
 bool has_unserved_event(System& system) {
-  return !system.is_old_emulation() &&
+  return !system.has(quirk::missed_wake_ups) &&
          (system.schedule.resumes_served != system.outside().resumes().count ||
           system.schedule.signals_served != count_pending_signals(system));
 }
@@ -146,7 +147,7 @@ bool may_have_news(System& system, const Thread& thread) {
 /// True if an answer may have come that no thread waits for, but that frees a lock or ends an exit.
 bool may_have_chores(System& system) {
   const auto awaits_writes = [](const auto& entry) { return entry.second.awaits_writes; };
-  return !system.is_old_emulation() && system.requests().outside_has_news() &&
+  return !system.has(quirk::missed_wake_ups) && system.requests().outside_has_news() &&
          (system.vfs().is_releasing_locks() ||
           std::ranges::any_of(system.processes(), awaits_writes));
 }

@@ -4,6 +4,7 @@
 #include "kernel/hosted_kernel.h"
 #include "kernel/kept_starts.h"
 #include "kernel/scheduler.h"
+#include "outside/quirks.h"
 #include "perdure/abi.h"
 
 namespace perdure::kernel {
@@ -100,7 +101,8 @@ class SerialKernel final : public HostedKernel {
   /// A perdure_start whose calls all start ends no turn and lets in no signal. So it makes no
   /// difference whether the stub has kept it.
   bool serve_plain_start(Thread& thread) {
-    if (!thread.progress || thread.registers.rax != PERDURE_SYS_START || is_old_emulation()) {
+    if (!thread.progress || thread.registers.rax != PERDURE_SYS_START ||
+        emulation().has(quirk::starts_as_steps)) {
       return false;
     }
     kept_starts_.on_trapped_start();

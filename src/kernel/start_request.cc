@@ -2,6 +2,7 @@
 
 #include "kernel/objects/handle.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -46,19 +47,19 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   thread_local calls::Operation operation;
   TRY(read_operation(call, request, operation));
   Requests& requests = call.system().requests();
-  if (requests.full(call.is_old_emulation())) return fail(EAGAIN);
+  if (requests.full(call.system().emulation())) return fail(EAGAIN);
   const CallId id = TRY(call.outside().call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;
-  requests.add(
-      id,
-      {.owner = call.process().id,
-       .handle = handle->id(),
-       .timeout = std::max(Duration{request.timeout_ns}, 0ns),
-       .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
-       .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
-       .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT && !call.is_old_emulation(),
-       .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT && !call.is_old_emulation()});
+  requests.add(id, {.owner = call.process().id,
+                    .handle = handle->id(),
+                    .timeout = std::max(Duration{request.timeout_ns}, 0ns),
+                    .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
+                    .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
+                    .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT &&
+                                       !call.has(quirk::messages_not_given_back),
+                    .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT &&
+                                          !call.has(quirk::messages_not_given_back)});
   return id;
 }
 

@@ -14,7 +14,7 @@ std::uint64_t Syscall::argument(std::size_t index) const {
 
 Process& Syscall::process() const { return thread_.process; }
 outside::Outside& Syscall::outside() const { return system_.outside(); }
-bool Syscall::is_old_emulation() const { return system_.is_old_emulation(); }
+bool Syscall::has(outside::Quirk quirk) const { return system_.has(quirk); }
 files::Vfs& Syscall::vfs() const { return system_.vfs(); }
 
 files::Caller Syscall::caller() const {

@@ -42,8 +42,8 @@ class Syscall {
   [[nodiscard]] Thread& thread() const { return thread_; }
   [[nodiscard]] Process& process() const;
   [[nodiscard]] outside::Outside& outside() const;
-  /// All that the program or Outside can see of this call must be as in release 0.1.0.
-  [[nodiscard]] bool is_old_emulation() const;
+  /// Of the emulation that this call began under.
+  [[nodiscard]] bool has(outside::Quirk quirk) const;
 
   [[nodiscard]] files::Vfs& vfs() const;
   [[nodiscard]] files::Caller caller() const;

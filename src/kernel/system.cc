@@ -5,6 +5,7 @@
 #include "kernel/limits.h"
 #include "kernel/parallel_runs.h"
 #include "outside/cores.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -33,13 +34,13 @@ void System::take_identity(Identity identity) {
 }
 
 Result<> System::create(int trace, const Origin& origin) {
-  vfs_.set_old_emulation(origin.is_old_emulation);
-  if (!is_old_emulation()) take_identity(Identity::of(origin.process, spec_.name()));
+  vfs_.set_emulation(origin.emulation);
+  if (!has(quirk::fixed_identity)) take_identity(Identity::of(origin.process, spec_.name()));
   schedule.running_thread = last_id_ = identity_.first_process;
   Process& process = add_process(last_id_, vfs_.first_context());
-  if (!is_old_emulation()) start_limits(process);
+  if (!has(quirk::no_resource_limits)) start_limits(process);
   process.descriptors = vfs_.first_descriptors();
-  if (!is_old_emulation()) {
+  if (!has(quirk::no_reserved_descriptors)) {
     for (const int number : spec_.circumstances().descriptors())
       process.descriptors.reserve(number);
   }
@@ -51,11 +52,15 @@ Result<> System::create(int trace, const Origin& origin) {
 }
 
 void System::convert() {
-  vfs_.set_old_emulation(false);
+  const outside::Emulation old = emulation();
+  vfs_.set_emulation({});
   for (auto& [id, thread] : threads_) {
-    if (thread.progress) thread.progress->old_emulation = true;
+    // A call may have been blocked since an earlier conversion.
+    if (thread.progress && !thread.progress->emulation) thread.progress->emulation = old;
   }
-  for (auto& [id, process] : processes_) start_limits(process);
+  if (old.has(quirk::no_resource_limits)) {
+    for (auto& [id, process] : processes_) start_limits(process);
+  }
 }
 
 Process* System::first_process() {
@@ -63,7 +68,7 @@ Process* System::first_process() {
 }
 
 int System::new_id() {
-  if (is_old_emulation()) return ++last_id_;
+  if (has(quirk::fixed_identity)) return ++last_id_;
   const auto holds_it = [this](const auto& entry) {
     const auto& [id, process] = entry;
     return id == last_id_ || process.group == last_id_ || process.session == last_id_;

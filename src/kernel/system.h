@@ -80,8 +80,9 @@ class System {
   /// ENOTSUP unless a SavedKernel of that version can be read.
   static Result<> check_saved_version(std::uint32_t found);
 
-  /// True until `convert`, and after it within each system call that had begun by then.
-  [[nodiscard]] bool is_old_emulation() const { return vfs_.is_old_emulation(); }
+  /// The log's until `convert`, and after it within each system call that had begun by then.
+  [[nodiscard]] outside::Emulation emulation() const { return vfs_.emulation(); }
+  [[nodiscard]] bool has(outside::Quirk quirk) const { return vfs_.has(quirk); }
   void convert();
 
   [[nodiscard]] outside::Outside& outside() const { return outside_; }

@@ -7,6 +7,7 @@
 #include "kernel/limits.h"
 #include "kernel/signals/sending.h"
 #include "outside/cores.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -50,7 +51,8 @@ std::uint64_t expire(System& system, Timer& timer) {
   if (!is_cpu_clock(timer.clock)) {
     if (running < timer.check_at) return 0;
     const std::uint64_t count = timer.countdown.expire(timer.countdown.now(clocks));
-    if (count > 0 && !system.is_old_emulation()) timer.check_at = running + signal_interval_min;
+    if (count > 0 && !system.has(quirk::simple_timers))
+      timer.check_at = running + signal_interval_min;
     return count;
   }
   if (!timer.countdown.next() || running < timer.check_at) return 0;

@@ -3,6 +3,7 @@
 #include "kernel/bytes.h"
 #include "kernel/cpu_time.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 
@@ -19,8 +20,9 @@ MemoryLevels measure_memory(System& system) {
   constexpr std::uint64_t unlimited_bytes = 16ULL << 30;
   const std::uint64_t limit = system.spec().memory_bytes_max();
   const std::uint64_t total = limit != 0 ? limit : unlimited_bytes;
-  const std::uint64_t in_spaces =
-      system.is_old_emulation() ? system.memory_in_use(1) : system.outside().read_resident_bytes();
+  const std::uint64_t in_spaces = system.has(quirk::rough_usage)
+                                      ? system.memory_in_use(1)
+                                      : system.outside().read_resident_bytes();
   return {total, total - std::min(total, in_spaces + system.vfs().private_bytes())};
 }
 

@@ -4,6 +4,7 @@
 
 #include "kernel/signals/delivery.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -97,14 +98,14 @@ Timeout timeout_of_ms(int milliseconds) {
 }
 
 TimeBase base_for(const Syscall& call, clockid_t clock, bool is_absolute) {
-  if (call.is_old_emulation()) return TimeBase::running;
+  if (call.has(quirk::simple_timers)) return TimeBase::running;
   if (clock == CLOCK_BOOTTIME) return TimeBase::boot;
   const bool is_wall = clock == CLOCK_REALTIME || clock == CLOCK_TAI;
   return is_wall && is_absolute ? TimeBase::wall : TimeBase::running;
 }
 
 bool can_wait_on(const Syscall& call, clockid_t clock) {
-  return call.is_old_emulation() ||
+  return call.has(quirk::simple_timers) ||
          (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_MONOTONIC_COARSE &&
           clock != CLOCK_REALTIME_COARSE);
 }

@@ -77,8 +77,8 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
 
   [[nodiscard]] kernel::Ending ending() const override { return ending_; }
 
-  [[nodiscard]] bool is_old_emulation() const override { return false; }
-  void convert() override { INVARIANT(is_old_emulation()); }
+  [[nodiscard]] outside::Emulation emulation() const override { return {}; }
+  void convert() override { INVARIANT(!emulation().is_current()); }
   [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override { return {}; }
   [[nodiscard]] std::vector<std::string> servers_with_locks() const override { return {}; }
   [[nodiscard]] bool has_untold_failure() const override { return false; }

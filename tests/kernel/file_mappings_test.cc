@@ -58,7 +58,7 @@ TEST(SharedMapping, OfTheProgramOrOfInstalledSoftwareIsGranted) {
 
 TEST(SharedMapping, IsStillACopyWhileAnOldLogIsReplayed) {
   testing::Run run({"/usr/bin/python3", "-c", share, "table"});
-  run.old_emulation = true;
+  run.emulation = outside::Emulation(2);
 
   EXPECT_EQ(run.finish(), (Outcome{0, "shared\n"}));
 }

@@ -52,7 +52,7 @@ TEST(Identity, PidsStartAgainAtTheLimit) {
 
 TEST(Identity, AConvertedProcessKeepsWhatTheOldEmulationToldIt) {
   testing::Run run({"/bin/sh", "-c", "echo $$; uname -n; sleep 1; sh -c 'echo $$'; uname -n"});
-  run.convert_when_asleep();
+  run.convert_when_asleep(2);
   EXPECT_EQ(run.finish().output, "2\nperdure\n5\nperdure\n");
 }
 

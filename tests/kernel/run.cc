@@ -63,7 +63,7 @@ Run::Run(const std::vector<std::string>& command) : outside(folder.path(), 1) {
 }
 
 State Run::advance() {
-  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}, {id, old_emulation}));
+  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}, {id, emulation}));
   kernel_->wake();
   while (true) {
     switch (kernel_->state()) {
@@ -141,8 +141,8 @@ void Run::crash() {
   adopt(kernel::Kernel::restore(*launcher_, outside, spec, {}, saved, *this));
 }
 
-void Run::convert_when_asleep() {
-  old_emulation = true;
+void Run::convert_when_asleep(std::uint32_t version) {
+  emulation = perdure::outside::Emulation(version);
   lets_time_pass = false;
   advance();
   kernel_->convert();

@@ -40,8 +40,8 @@ class Run final : private image::Source {
   Outcome finish();
   /// Saves the kernel, destroys it, and carries on with a restored one.
   void crash();
-  /// Runs under the old emulation until the program sleeps, and then converts it and crashes.
-  void convert_when_asleep();
+  /// Runs under an old emulation until the program sleeps, and then converts it and crashes.
+  void convert_when_asleep(std::uint32_t version);
   [[nodiscard]] std::string stream(std::string_view name) {
     return outside.streams[std::string(name)];
   }
@@ -51,7 +51,7 @@ class Run final : private image::Source {
   /// It may be changed until the first `advance`, like the next four.
   outside::Spec spec;
   ProcessId id{};
-  bool old_emulation = false;
+  perdure::outside::Emulation emulation;
   /// Crashes at every Nth chance. 0 for never.
   std::size_t crash_every = 0;
   /// Interrupts a program that computes for long, lets time pass, and pre-empts it.

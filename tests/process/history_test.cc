@@ -172,11 +172,12 @@ TEST_F(LoggedHistory, ARecordInANewerFormatIsRefused) {
 TEST_F(LoggedHistory, ALogWithNoCheckpointYetSaysWhichEmulationRecordedIt) {
   new_tape().catch_up();
   recorder.flush();
-  ASSERT_EQ(history->batches().front().batch.decode().entries(0).started(), emulation_version);
+  ASSERT_EQ(history->batches().front().batch.decode().entries(0).started(),
+            outside::emulation_version);
   EXPECT_TRUE(check_formats(*recovered()));
 
   Batch newer;
-  newer.add_entries()->set_started(emulation_version + 1);
+  newer.add_entries()->set_started(outside::emulation_version + 1);
   const auto other = History::create(log, ProcessId::random(), {});
   other->append(newer);
   EXPECT_EQ(check_formats(*other).error().code, ENOTSUP);
@@ -184,9 +185,9 @@ TEST_F(LoggedHistory, ALogWithNoCheckpointYetSaysWhichEmulationRecordedIt) {
 
 TEST_F(LoggedHistory, ANewerImageOrBundleIsRefused) {
   Image image;
-  image.set_emulation(emulation_version);
+  image.set_emulation(outside::emulation_version);
   EXPECT_TRUE(parse_image(image.SerializeAsString()));
-  image.set_emulation(emulation_version + 1);
+  image.set_emulation(outside::emulation_version + 1);
   EXPECT_EQ(parse_image(image.SerializeAsString()).error().code, ENOTSUP);
   EXPECT_EQ(parse_image("\xff").error().code, ENOTSUP);
 
@@ -199,7 +200,7 @@ TEST_F(LoggedHistory, AnImageOfOverTwoGibibytesComesBackWhole) {
   constexpr int count = 2100;
   const std::string answer(1 << 20, 'x');
   Image image;
-  image.set_emulation(emulation_version);
+  image.set_emulation(outside::emulation_version);
   image.set_kernel("kernel");
   image.mutable_calls()->set_last_call(count);
   for (int id = 1; id <= count; ++id) {

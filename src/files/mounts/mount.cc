@@ -9,6 +9,7 @@
 
 #include "files/mounts/mounted_file.h"
 #include "files/tree/status.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -82,8 +83,9 @@ Result<HandleId> Mount::attached_root() {
 /// Another volume is one that an operator has bound, and another generation is of a root that the
 /// server has accepted as a copy.
 bool Mount::is_another(const calls::Capability& folder) const {
-  return !services_.is_old_emulation() && object_ != 0 && folder.object() != object_ &&
-         folder.volume() == volume_ && folder.generation() == generation_ &&
+  return !services_.has(quirk::unchecked_mount_folder) && object_ != 0 &&
+         folder.object() != object_ && folder.volume() == volume_ &&
+         folder.generation() == generation_ &&
          spec().folder().find_first_not_of('/') != std::string::npos;
 }
 
@@ -127,7 +129,7 @@ Result<const calls::Outcome*> Mount::ask_file(Memo& memo, HandleId handle,
 }
 
 Result<> Mount::sync(Memo& memo, std::optional<HandleId> handle, Extent extent) {
-  if (services_.is_old_emulation() || (!handle && !root_)) return {};
+  if (services_.has(quirk::no_sync_calls) || (!handle && !root_)) return {};
   const auto operation = make_operation(PERDURE_OP_SYNC, {extent == Extent::server ? 1 : 0});
   const auto synced = handle ? ask_file(memo, *handle, operation) : ask_folder(memo, operation);
   // A server of release 0.1.0 has only its log to offer.
@@ -141,7 +143,7 @@ Mount::Route Mount::route_to(Place& place, bool may_use_anchor) const {
     const std::string rest = path_after(place, place.anchor_size);
     // A file's handle cannot open it with more rights than it has itself.
     if (may_use_anchor && anchor->is_folder()) return {&place, anchor->handle(), rest};
-    if (!services_.is_old_emulation()) {
+    if (!services_.has(quirk::paths_by_name)) {
       return {&place, std::nullopt, anchor->own_path() + (rest.empty() ? "" : "/") + rest};
     }
   }
@@ -232,7 +234,7 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
 }
 
 Result<bool> Mount::is_any_write_lost(Memo& memo) {
-  if (services_.is_old_emulation()) return false;
+  if (services_.has(quirk::authorless_writes)) return false;
   TRY(writes_.wait_for_preceding(memo, device_));
   return memo.first(Key("any lost"), writes_.lost().empty() ? 0 : 1) != 0;
 }
@@ -310,7 +312,7 @@ Result<> Mount::access(Place& place, int mode) {
 }
 
 bool Mount::is_on_trial(Memo& memo) {
-  if (services_.is_old_emulation()) return false;
+  if (services_.has(quirk::unchecked_mount_folder)) return false;
   const Key key("on trial");
   return memo.first(key, memo.note(key) == nullptr && services_.outside.read_is_on_trial()) != 0;
 }
@@ -344,7 +346,7 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     return fail(EOPNOTSUPP);
   }
   // A server would leave these bits out of a new file.
-  if ((mode & (S_ISUID | S_ISGID)) != 0 && !services_.is_old_emulation()) {
+  if ((mode & (S_ISUID | S_ISGID)) != 0 && !services_.has(quirk::lax_permissions)) {
     const Result<Status> existing = stat(place);
     if (!existing && existing.error().code == ENOENT) return fail(EPERM);
     TRY(existing);

@@ -4,6 +4,7 @@
 
 #include "files/saved_ranges.h"
 #include "outside/lock_term.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -71,7 +72,7 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
     const auto freed = memo.ask(Key("await lock"), [&] {
       calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
-      if (!services_.is_old_emulation()) wait.add_numbers(lock.pid);
+      if (!services_.has(quirk::unconfirmed_locks)) wait.add_numbers(lock.pid);
       return call(owner.handle, std::move(wait));
     });
     if (!freed && freed.error().code == blocked_code) return waiting();
@@ -156,7 +157,7 @@ const ServerLocks::Owner* ServerLocks::any_holder() const {
 }
 
 bool ServerLocks::needs_confirming() const {
-  return !services_.is_old_emulation() && any_holder() != nullptr;
+  return !services_.has(quirk::unconfirmed_locks) && any_holder() != nullptr;
 }
 
 const std::string& ServerLocks::server() const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "files/tree/status.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -17,7 +18,7 @@ std::uint64_t links_per_name(const Inode& inode) { return S_ISDIR(inode.status.m
 void stamp(Inode& inode, Duration now) { inode.status.modified = inode.status.changed = now; }
 
 void drop_set_ids(Status& file, const Services& services) {
-  if (!services.is_old_emulation())
+  if (!services.has(quirk::lax_permissions))
     file.mode &= ~(S_ISUID | ((file.mode & S_IXGRP) != 0 ? S_ISGID : 0));
 }
 

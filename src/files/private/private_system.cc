@@ -11,6 +11,7 @@
 #include "files/private/record_locks.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -72,7 +73,7 @@ Result<PrivateSystem::Slot> PrivateSystem::find(Place& place) {
   Slot slot{.inode = &inodes_.root()};
   std::size_t size = 0;
   if (const auto* anchor = dynamic_cast<PrivateFile*>(place.anchor.get());
-      anchor != nullptr && !services_.is_old_emulation()) {
+      anchor != nullptr && !services_.has(quirk::paths_by_name)) {
     slot.inode = &anchor->inode();
     size = place.anchor_size;
   }
@@ -135,7 +136,8 @@ Result<FileRef> PrivateSystem::open(Place& place, int flags, std::uint32_t mode)
     TRY(check_may_edit(*inode));
     return open_unnamed(fmt::format("{}/#{}", place.path, inodes_.next_number()), flags, mode);
   }
-  const bool is_removed = inode->status.links == 0 && place.anchor && !services_.is_old_emulation();
+  const bool is_removed =
+      inode->status.links == 0 && place.anchor && !services_.has(quirk::paths_by_name);
   return PrivateFile::open({services_, flags, place.path, inode->status, is_removed}, inodes_,
                            *inode);
 }
@@ -194,7 +196,8 @@ Result<> PrivateSystem::rename(Place& from, Place& to, unsigned flags) {
   TRY(check_may_edit(*source.folder));
   TRY(check_may_edit(*target.folder));
   // Its ".." would be rewritten.
-  if (is_folder(*source.inode) && source.folder != target.folder && !services_.is_old_emulation()) {
+  if (is_folder(*source.inode) && source.folder != target.folder &&
+      !services_.has(quirk::lax_permissions)) {
     TRY(check_owner_access(source.inode->status, W_OK));
   }
   if (target.inode != nullptr && !exchanges) {

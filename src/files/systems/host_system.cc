@@ -14,6 +14,7 @@
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
 #include "host/query.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -36,7 +37,7 @@ struct Start {
 };
 
 bool counts(const Services& services, Start start) {
-  return start.identity.file != 0 && !services.is_old_emulation();
+  return start.identity.file != 0 && !services.has(quirk::plain_host_files);
 }
 
 calls::Operation make_query(const Services& services, std::uint32_t query, std::string_view path,
@@ -88,7 +89,7 @@ Result<Status> parse_host_status(const calls::Outcome& outcome) {
 /// the address that Debian gives a machine with no fixed one.
 std::string preface_of(const Services& services, std::string_view path, const Status& status) {
   if (path != "/etc/hosts" || !S_ISREG(status.mode) || services.kernel_tree == nullptr ||
-      services.is_old_emulation()) {
+      services.has(quirk::plain_host_files)) {
     return "";
   }
   return fmt::format("127.0.1.1\t{}\n", services.kernel_tree->host_name());
@@ -154,7 +155,7 @@ class HostFile final : public NamedFile {
                : Key("host", first_status().device, first_status().inode).value() | (1ULL << 63);
   }
   Result<> lock(Memo& memo, int operation) override {
-    if (is_uploaded() || services().is_old_emulation()) return {};
+    if (is_uploaded() || services().has(quirk::plain_host_files)) return {};
     if ((operation & LOCK_EX) != 0) {
       return locks_->refuse("unsupported exclusive flock of a read-only file");
     }
@@ -163,7 +164,7 @@ class HostFile final : public NamedFile {
                     (operation & LOCK_NB) == 0);
   }
   Result<> lock_records(const Caller& caller, LockRange range, bool waits) override {
-    if (is_uploaded() || services().is_old_emulation()) return {};
+    if (is_uploaded() || services().has(quirk::plain_host_files)) return {};
     // SQLite would try a refused one again for ten seconds. It cannot map that file, so it reads
     // nothing there, and makes its own index of the log.
     if (range.type != F_UNLCK && locks_->is_beside_database(path().text(), "-shm")) return {};
@@ -192,7 +193,7 @@ class HostFile final : public NamedFile {
 
   [[nodiscard]] std::string_view kind() const override { return host_kind; }
   Result<FileRef> reopen(int flags) override {
-    if (services().is_old_emulation()) return NamedFile::reopen(flags);
+    if (services().has(quirk::paths_by_name)) return NamedFile::reopen(flags);
     TRY(check_existing(first_status(), flags));
     if ((access_needed(flags) & W_OK) != 0) return fail(is_uploaded() ? ETXTBSY : EROFS);
     return std::make_shared<HostFile>(Opening{services(), flags, path().text(), first_status()},
@@ -398,7 +399,7 @@ Status ExecutableSystem::status() const {
   Status status = made_up_status(executable_device, services_.spec.executable(), S_IFREG | 0555);
   status.size = services_.spec.executable_size();
   const outside::Circumstances& found = services_.spec.circumstances();
-  if (found.mode() == 0 || services_.is_old_emulation()) return status;
+  if (found.mode() == 0 || services_.has(quirk::plain_host_files)) return status;
   status.mode &= found.mode() | S_IRWXU;
   status.modified = status.changed = Duration(found.modified_ns());
   return status;

@@ -9,6 +9,7 @@
 #include "files/systems/streams.h"
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -39,7 +40,7 @@ class JournalFile final : public NamedFile {
   /// Every write appends. One that asks for another place is refused.
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
     const bool names_a_place = (flags() & O_APPEND) == 0 && (at || cursor() != resting_cursor_);
-    if (names_a_place && memo.progress() == 0 && !services().is_old_emulation() &&
+    if (names_a_place && memo.progress() == 0 && !services().has(quirk::journals_ignore_offsets) &&
         at.value_or(cursor()) != outside().stream_end(stream())) {
       return fail(EPERM);
     }

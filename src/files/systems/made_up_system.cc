@@ -13,6 +13,7 @@
 #include "files/tree/fixed_file.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -68,7 +69,7 @@ struct MadeUpSystem::Node {
 
 Result<MadeUpSystem::Node> MadeUpSystem::describe(const Caller& caller, std::string key) const {
   const bool is_kernels = !host::is_within(key, "/dev") && !host::is_within(key, "/perdure");
-  if (is_kernels && services_.kernel_tree != nullptr && !services_.is_old_emulation()) {
+  if (is_kernels && services_.kernel_tree != nullptr && !services_.has(quirk::small_proc)) {
     std::optional<KernelTree::Node> found = services_.kernel_tree->find(key);
     if (!found) return fail(ENOENT);
     return Node{key, {found->type}, found->open_file, found};
@@ -95,7 +96,7 @@ Result<MadeUpSystem::Node> MadeUpSystem::find(Place& place) const {
     node = TRY(describe(place.caller, fmt::format("{}/{}", node.key, name)));
 
     if (node.made_up.type != S_IFLNK || (size == place.path.size() && !place.follow)) continue;
-    const auto named = services_.is_old_emulation()
+    const auto named = services_.has(quirk::paths_by_name)
                            ? nullptr
                            : std::dynamic_pointer_cast<NamedFile>(node.descriptor);
     if (named && named->anchors_paths()) return place.through_link(size, named);
@@ -163,7 +164,7 @@ Result<Space> MadeUpSystem::space(Memo&) { return Space{.magic = PROC_SUPER_MAGI
 Result<std::string> MadeUpSystem::read_link(Place& place) {
   const Node node = TRY(find(place));
   if (node.made_up.type != S_IFLNK) return fail(EINVAL);
-  if (node.descriptor && !services_.is_old_emulation()) {
+  if (node.descriptor && !services_.has(quirk::paths_by_name)) {
     return current_name(*node.descriptor, place.caller.memo);
   }
   return text_of(place.caller, node);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "files/tree/status.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 
@@ -46,7 +47,8 @@ Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
   if (!is_folder()) return fail(ENOTDIR);
   // Another may have moved it, and what was removed at its path was then something else.
   const bool knows_better = anchors_paths() && status_.device != private_device;
-  if (path_.removed() && (!knows_better || services_.is_old_emulation())) return fail(ENOENT);
+  if (path_.removed() && (!knows_better || services_.has(quirk::paths_by_name)))
+    return fail(ENOENT);
   if (!listing_) listing_ = std::make_unique<Listing>();
   return listing_->peek([&](const std::string& after) { return list(memo, after); }, status_.inode,
                         [&] { return services_.mounts.entries_in(path_.text()); });
@@ -85,7 +87,8 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
   }
 
   if (is_folder() && (static_cast<std::uint64_t>(target) != cursor_ || target == 0)) {
-    if (!listing_ || services_.is_old_emulation()) listing_ = std::make_unique<Listing>();
+    if (!listing_ || services_.has(quirk::restarted_listings))
+      listing_ = std::make_unique<Listing>();
     listing_->seek(target);
   }
   cursor_ = target;

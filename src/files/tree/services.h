@@ -5,6 +5,7 @@
 
 #include "files/tracked_path.h"
 #include "files/tree/mount_table.h"
+#include "outside/emulation.h"
 #include "outside/outside.h"
 #include "outside/spec.pb.h"
 
@@ -28,15 +29,12 @@ struct Services {
   std::vector<CallId> released_calls;
   /// The kernel sets these two, through the Vfs.
   KernelTree* kernel_tree = nullptr;
-  bool old_emulation = false;
+  outside::Emulation emulation;
 
-  /// All that a program or Outside can see must be as in release 0.1.0. Ask afresh each time.
-  [[nodiscard]] bool is_old_emulation() const { return old_emulation; }
+  [[nodiscard]] bool has(outside::Quirk quirk) const { return emulation.has(quirk); }
   /// To stamp a file with. It costs a log entry, since the last reading may be hours of computing
   /// old.
-  [[nodiscard]] Duration now() const {
-    return (old_emulation ? outside.last_clocks() : outside.read_clocks()).wall;
-  }
+  [[nodiscard]] Duration now() const;
   /// The Spec's limit, or 1 GiB if it gives none.
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return spec.memory_bytes_max() > 0 ? spec.memory_bytes_max() : 1 << 30;

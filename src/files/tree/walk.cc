@@ -8,6 +8,7 @@
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -66,7 +67,7 @@ Result<> Walk::start() {
     const Context& context = caller_.context;
     if (given_.folder != AT_FDCWD) {
       TRY(start_from(TRY(caller_.file(given_.folder))));
-    } else if (context.folder && !services_.is_old_emulation()) {
+    } else if (context.folder && !services_.has(quirk::paths_by_name)) {
       TRY(start_from(context.folder));
       // Another thread may change the working folder before the next run.
       if (anchor_ > 0) caller_.memo.hold(key_, context.folder);
@@ -84,7 +85,7 @@ Result<> Walk::start() {
 Result<> Walk::start_from(const FileRef& file) {
   const auto* named = dynamic_cast<const NamedFile*>(file.get());
   if (named == nullptr || !(named->is_folder() || given_.text.empty())) return fail(ENOTDIR);
-  const bool is_old = services_.is_old_emulation();
+  const bool is_old = services_.has(quirk::paths_by_name);
   if (named->path().removed() && (is_old || !named->anchors_paths())) return fail(ENOENT);
   append(named->path().text());
   if (is_old || named->anchors_paths()) anchor_ = path_.size();
@@ -122,8 +123,8 @@ Result<> Walk::replace_link(std::size_t size, std::string_view target) {
   if (++links_ > host::links_max) return fail(ELOOP);
   if (target.empty()) return fail(ENOENT);
   const std::string rest = path_.substr(std::min(size, path_.size()));
-  link_wants_folder_ |=
-      rest.empty() && host::asks_for_folder(target) && !services_.is_old_emulation();
+  link_wants_folder_ |= rest.empty() && host::asks_for_folder(target) &&
+                        !services_.has(quirk::ignored_trailing_slash);
   // The file system found no link above this one.
   const std::size_t parent = size_of_parent(std::string_view(path_).substr(0, size));
   settled_ = target.starts_with('/') ? 0 : parent;
@@ -177,7 +178,7 @@ Result<Place> Walk::locate() {
       TRY(settle(dots));
       continue;
     }
-    if (anchor_ > 0 && dots == anchor_ && !services_.is_old_emulation()) {
+    if (anchor_ > 0 && dots == anchor_ && !services_.has(quirk::paths_by_name)) {
       TRY(drop_anchor());
       continue;
     }

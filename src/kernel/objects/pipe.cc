@@ -10,6 +10,7 @@
 #include "kernel/objects/objects.pb.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 
@@ -83,7 +84,7 @@ Result<files::FileRef> PipeEnd::open_named(const Syscall& call, const files::Fil
     flags &= O_ACCMODE | O_NONBLOCK;
     if (flags == (O_WRONLY | O_NONBLOCK) && pipe->readers == 0) return fail(ENXIO);
     const std::shared_ptr<PipeEnd> opened = open(pipe, flags);
-    if (!call.is_old_emulation()) opened->node_ = node;
+    if (!call.has(quirk::paths_by_name)) opened->node_ = node;
     memo.hold(key, opened);
   }
   auto end = std::dynamic_pointer_cast<PipeEnd>(memo.held(key));

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 
@@ -19,7 +20,7 @@ Result<int> ProcessFile::process_behind(const Syscall& call, int descriptor) {
   // A process's folder in /proc serves too.
   const std::string name = file->name();
   for (const auto& [id, process] : call.system().processes()) {
-    const bool is_shown = id == call.process().id || !call.is_old_emulation();
+    const bool is_shown = id == call.process().id || !call.has(quirk::small_proc);
     if (is_shown && name == fmt::format("/proc/{}", id)) return id;
   }
   return fail(EBADF);

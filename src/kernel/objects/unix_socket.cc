@@ -11,6 +11,7 @@
 #include "kernel/syscall.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -34,7 +35,7 @@ Result<std::string> place_of(const Syscall& call, const std::string& name) {
   if (name.empty()) return fail(EINVAL);
   if (is_abstract(name)) return name;
   const files::Status status = TRY(call.vfs().stat(call.caller(), {name}));
-  if (!call.is_old_emulation() && S_ISSOCK(status.mode))
+  if (!call.has(quirk::lax_permissions) && S_ISSOCK(status.mode))
     TRY(files::check_owner_access(status, W_OK));
   if (!S_ISSOCK(status.mode)) return fail(ECONNREFUSED);
   return fmt::format("{}:{}", status.device, status.inode);
@@ -116,7 +117,8 @@ Result<> UnixSocket::listen(const Syscall& call, int backlog) {
 
 Result<> UnixSocket::check_is_heard_by(const UnixEndpoint& target) const {
   const std::uint64_t its_peer = target.state.peer();
-  return its_peer == 0 || its_peer == id_ || system_.is_old_emulation() ? Result<>{} : fail(EPERM);
+  return its_peer == 0 || its_peer == id_ || system_.has(quirk::simple_sockets) ? Result<>{}
+                                                                                : fail(EPERM);
 }
 
 Result<UnixEndpoint*> UnixSocket::look_up(const Syscall& call, std::string_view address) const {
@@ -129,7 +131,7 @@ Result<UnixEndpoint*> UnixSocket::look_up(const Syscall& call, std::string_view 
 
 Result<> UnixSocket::connect(const Syscall& call, std::string_view address) {
   if (type() == SOCK_DGRAM && leading<sa_family_t>(address) == AF_UNSPEC &&
-      !call.is_old_emulation()) {
+      !call.has(quirk::fewer_options)) {
     state().clear_peer();
     return {};
   }
@@ -202,7 +204,7 @@ Result<std::size_t> UnixSocket::write(files::Memo&, std::string_view bytes, file
 
 Result<std::size_t> UnixSocket::write_corked(std::string_view bytes) {
   return send_to(*TRY(connected_peer()), {std::string(bytes.substr(0, socket_bytes_max))},
-                 !system_.is_old_emulation());
+                 !system_.has(quirk::simple_sockets));
 }
 
 void UnixSocket::uncork() {
@@ -281,7 +283,7 @@ Result<> UnixSocket::set_option(const Syscall& call, int level, int name, std::s
   // A buffer's size is a hint, and the others mean nothing to this family.
   constexpr std::array harmless{SO_SNDBUF, SO_RCVBUF, SO_REUSEADDR, SO_KEEPALIVE, SO_LINGER};
   if (std::ranges::count(harmless, name) == 0) return fail(ENOPROTOOPT);
-  if (call.is_old_emulation()) return {};
+  if (call.has(quirk::simple_sockets)) return {};
   const std::optional<int> number = leading<int>(value);
   if (!number) return fail(EINVAL);
   const std::uint64_t bit = std::uint64_t{1} << name;

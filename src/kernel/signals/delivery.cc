@@ -7,6 +7,7 @@
 #include "kernel/signals/frame.h"
 #include "kernel/signals/sending.h"
 #include "kernel/signals/stopping.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -24,7 +25,7 @@ SignalSet left_to_first_thread(System& system, const Thread& thread) {
   // These go to whichever thread has used the time.
   constexpr SignalSet of_cpu_time =
       signal_bit(SIGPROF) | signal_bit(SIGVTALRM) | signal_bit(SIGXCPU);
-  if (thread.id == thread.process.id || system.is_old_emulation()) return 0;
+  if (thread.id == thread.process.id || system.has(quirk::simple_signals)) return 0;
   const Thread* first = system.find_thread(thread.process.id);
   return first == nullptr ? 0 : ~(first->mask | of_cpu_time | signals_in(thread.pending));
 }
@@ -54,7 +55,7 @@ void run_handler(const System& system, Thread& thread, const siginfo_t& info) {
   if ((action.flags & SA_NODEFER) == 0) thread.mask |= signal_bit(signal);
   if ((action.flags & SA_RESETHAND) == 0) return;
   thread.process.actions[signal].handler = SignalAction::by_default;
-  if (system.is_old_emulation()) thread.process.actions.erase(signal);
+  if (system.has(quirk::simple_signals)) thread.process.actions.erase(signal);
 }
 
 }  // namespace

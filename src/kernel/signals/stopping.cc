@@ -7,6 +7,7 @@
 
 #include "kernel/exit.h"
 #include "kernel/signals/sending.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -21,7 +22,7 @@ bool is_orphaned(System& system, int group) {
   return std::ranges::none_of(system.processes(), [&](const auto& entry) {
     const Process& member = entry.second;
     if (member.group != group || !is_controlled(system, member)) return false;
-    return system.is_old_emulation() ||
+    return system.has(quirk::lax_process_groups) ||
            (!member.wait_status && !system.find_process(member.parent)->wait_status);
   });
 }
@@ -43,7 +44,7 @@ void stop_process(System& system, Process& process, int signal) {
 }
 
 void hang_up_stopped_groups(System& system, const Process& ended) {
-  if (system.is_old_emulation()) return;
+  if (system.has(quirk::lax_process_groups)) return;
   std::set<int> let_go;
   for (const auto& [id, each] : system.processes()) {
     const bool is_its_own = id == ended.id || each.parent == ended.id;

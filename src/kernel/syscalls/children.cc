@@ -10,6 +10,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/usage.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -48,7 +49,7 @@ Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
   child.descriptors = parent.descriptors;
   child.actions = parent.actions;
   child.limits = parent.limits;
-  if (!call.is_old_emulation()) start_limits(child);
+  if (!call.has(quirk::no_resource_limits)) start_limits(child);
   child.nice = call.thread().nice;
   child.dumpable = parent.dumpable;
   child.started_at = call.outside().last_clocks().boot;
@@ -85,7 +86,8 @@ Reply sys_clone(Syscall& call, std::uint32_t flags, Address stack, Address id_fo
   System& system = call.system();
   if (call.thread().memo.note(vfork_child) != nullptr) return wait_for_vfork_child(call, 0);
   const bool is_thread = (flags & thread_flags) == thread_flags;
-  const bool holds_for_thread = is_thread && (flags & CLONE_VFORK) != 0 && !call.is_old_emulation();
+  const bool holds_for_thread =
+      is_thread && (flags & CLONE_VFORK) != 0 && !call.has(quirk::unreported_unsupported);
   if ((flags & ~other_known_flags & ~(is_thread ? thread_flags : 0)) != 0 || holds_for_thread) {
     return call.unsupported(fmt::format("clone flags {:#x}", flags), EINVAL);
   }
@@ -129,13 +131,13 @@ constexpr int wait_options = WNOHANG | WSTOPPED | WCONTINUED | __WNOTHREAD | __W
 
 /// A child that does not send SIGCHLD is waited for only by those who ask for such.
 bool is_of_kind(const Syscall& call, const Process& child, int options) {
-  if (call.is_old_emulation() || (options & __WALL) != 0) return true;
+  if (call.has(quirk::one_kind_of_child) || (options & __WALL) != 0) return true;
   return (child.exit_signal != SIGCHLD) == ((options & __WCLONE) != 0);
 }
 
 /// Under WNOHANG it may name no child. `id` 0 with P_PGID is the caller's own group.
 Result<Report> await_child(const Syscall& call, idtype_t type, int id, int options) {
-  if (!call.is_old_emulation()) {
+  if (!call.has(quirk::unchecked_arguments)) {
     if ((options & ~(wait_options | WEXITED | WNOWAIT)) != 0) return fail(EINVAL);
     if ((type == P_PID && id <= 0) || (type == P_PGID && id < 0)) return fail(EINVAL);
     if ((options & __WNOTHREAD) != 0 && call.system().threads_of(call.process()).size() > 1) {
@@ -188,7 +190,7 @@ Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Add
   if (type == P_PIDFD) {
     type = P_PID;
     is_impatient = (TRY(call.caller().file(id))->flags() & O_NONBLOCK) != 0 &&
-                   (options & WNOHANG) == 0 && !call.is_old_emulation();
+                   (options & WNOHANG) == 0 && !call.has(quirk::fewer_options);
     id = TRY(ProcessFile::process_behind(call, id));
   }
   if (type != P_ALL && type != P_PID && type != P_PGID) return fail(EINVAL);
@@ -205,7 +207,8 @@ Reply sys_waitid(Syscall& call, int type, int id, Address info, int options, Add
 Reply sys_pidfd_open(Syscall& call, int id, int flags) {
   if (id <= 0 || (flags & ~O_NONBLOCK) != 0) return fail(EINVAL);
   if (call.system().find_process(id) == nullptr) {
-    const bool is_thread = call.system().find_thread(id) != nullptr && !call.is_old_emulation();
+    const bool is_thread =
+        call.system().find_thread(id) != nullptr && !call.has(quirk::plain_process_ids);
     return fail(is_thread ? EINVAL : ESRCH);
   }
   const auto file = std::make_shared<ProcessFile>(call.system(), id, flags);

@@ -11,6 +11,7 @@
 #include "kernel/syscalls/files/buffers.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -50,7 +51,7 @@ Reply sys_epoll_ctl(Syscall& call, int descriptor, int operation, int watched, A
   const bool removes = operation == EPOLL_CTL_DEL;
   if (!removes && operation != EPOLL_CTL_ADD && operation != EPOLL_CTL_MOD) return fail(EINVAL);
   const auto event = removes ? epoll_event{} : TRY(call.read<epoll_event>(event_at));
-  const bool is_new = !call.is_old_emulation();
+  const bool is_new = !call.has(quirk::unchecked_arguments);
   if (is_new) TRY(check_watch(*epoll, *file, operation, event.events));
   if (removes) return zero_or_error(epoll->remove(watched, file));
   if (operation == EPOLL_CTL_MOD) return zero_or_error(epoll->modify(watched, file, event, is_new));
@@ -72,8 +73,8 @@ void wake_no_others(System& system, const Epoll& woken) {
 Reply wait_for_events(const Syscall& call, int descriptor, Address events_at, int capacity,
                       Timeout timeout) {
   constexpr std::size_t event_bytes = sizeof(epoll_event);
-  if (capacity <= 0 ||
-      (std::cmp_greater(capacity, INT_MAX / event_bytes) && !call.is_old_emulation())) {
+  if (capacity <= 0 || (std::cmp_greater(capacity, INT_MAX / event_bytes) &&
+                        !call.has(quirk::unchecked_arguments))) {
     return fail(EINVAL);
   }
   const std::shared_ptr<Epoll> epoll = TRY(epoll_of(call, descriptor));

@@ -7,6 +7,7 @@
 #include "kernel/futexes.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -63,7 +64,7 @@ int requeue(const Syscall& call, Address from, int wake_count, int move_count, A
 /// Linux looks up the page of a futex that other processes may share.
 Result<> check_word(const Syscall& call, Address word, int operation) {
   if (word % sizeof(std::uint32_t) != 0) return fail(EINVAL);
-  if ((operation & FUTEX_PRIVATE_FLAG) != 0 || call.is_old_emulation()) return {};
+  if ((operation & FUTEX_PRIVATE_FLAG) != 0 || call.has(quirk::unchecked_arguments)) return {};
   if (call.process().space->memory().accessible(word, 1, PROT_READ) == 0) return fail(EFAULT);
   return {};
 }
@@ -74,7 +75,7 @@ Reply sys_futex(Syscall& call, Address word, int operation, int value, std::uint
   // The page of a word that has been waited on may have gone since.
   if (!call.thread().progress->repeated_attempt) TRY(check_word(call, word, operation));
   const int command = operation & FUTEX_CMD_MASK;
-  if (!call.is_old_emulation()) {
+  if (!call.has(quirk::unchecked_arguments)) {
     const bool is_requeue = command == FUTEX_REQUEUE || command == FUTEX_CMP_REQUEUE;
     if ((operation & FUTEX_CLOCK_REALTIME) != 0 && command != FUTEX_WAIT_BITSET) {
       return call.unsupported(fmt::format("futex operation {} on the wall clock", command));

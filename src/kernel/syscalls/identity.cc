@@ -12,6 +12,7 @@
 #include "kernel/limits.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -22,12 +23,12 @@ constexpr std::uint32_t unchanged_id = -1;
 Result<Process*> process_of(const Syscall& call, int id) {
   if (Process* process = id == 0 ? &call.process() : call.system().find_process(id)) return process;
   Thread* thread = call.system().find_thread(id);
-  if (thread == nullptr || call.is_old_emulation()) return fail(ESRCH);
+  if (thread == nullptr || call.has(quirk::plain_process_ids)) return fail(ESRCH);
   return &thread->process;
 }
 
 bool is_init(const Syscall& call, int id) {
-  return id == init_process_id && !call.is_old_emulation();
+  return id == init_process_id && !call.has(quirk::plain_process_ids);
 }
 
 /// Any of its members, or null.
@@ -69,7 +70,7 @@ Reply sys_setpgid(Syscall& call, int id, int group) {
   if (id != 0 && id != process.id) return fail(EINVAL);
   if (&process != &call.process() && process.parent != call.process().id) return fail(ESRCH);
   if (group == 0) group = process.id;
-  if (!call.is_old_emulation()) TRY(check_may_join(call, process, group));
+  if (!call.has(quirk::lax_process_groups)) TRY(check_may_join(call, process, group));
   process.group = group;
   return 0;
 }
@@ -77,7 +78,8 @@ Reply sys_setpgid(Syscall& call, int id, int group) {
 Reply sys_setsid(Syscall& call) {
   Process& process = call.process();
   if (process.group == process.id) return fail(EPERM);
-  if (!call.is_old_emulation() && find_group(call, process.id) != nullptr) return fail(EPERM);
+  if (!call.has(quirk::lax_process_groups) && find_group(call, process.id) != nullptr)
+    return fail(EPERM);
   return process.session = process.group = process.id;
 }
 
@@ -100,7 +102,8 @@ Reply get_ids(Syscall& call, Address real, Address effective, Address saved) {
 template <Credential credential, typename... Ids>
 Reply set_ids(Syscall& call, Ids... ids) {
   const std::uint32_t own = (call.system().spec().*credential)();
-  if (sizeof...(ids) == 1 && ((ids == unchanged_id) && ...) && !call.is_old_emulation())
+  if (sizeof...(ids) == 1 && ((ids == unchanged_id) && ...) &&
+      !call.has(quirk::unchecked_arguments))
     return fail(EINVAL);
   if (((ids != own && ids != unchanged_id) || ...)) return fail(EPERM);
   return 0;
@@ -127,19 +130,19 @@ Reply sys_prlimit(Syscall& call, int id, int resource, Address limit_at, Address
 }
 
 Reply sys_getrlimit(Syscall& call, int resource, Address limit) {
-  if (limit == 0 && !call.is_old_emulation()) return fail(EFAULT);
+  if (limit == 0 && !call.has(quirk::unchecked_arguments)) return fail(EFAULT);
   return sys_prlimit(call, 0, resource, 0, limit);
 }
 
 Reply sys_setrlimit(Syscall& call, int resource, Address limit) {
-  if (limit == 0 && !call.is_old_emulation()) return fail(EFAULT);
+  if (limit == 0 && !call.has(quirk::unchecked_arguments)) return fail(EFAULT);
   return sys_prlimit(call, 0, resource, limit, 0);
 }
 
 /// Where the priorities that a call names are kept.
 Result<std::vector<int*>> priorities_of(const Syscall& call, int which, int id) {
   if (which < PRIO_PROCESS || which > PRIO_USER) return fail(EINVAL);
-  const bool is_old = call.is_old_emulation();
+  const bool is_old = call.has(quirk::one_priority);
   // The old emulation kept one for each process, and took any group or user for the caller.
   if (is_old && which != PRIO_PROCESS) id = 0;
   const Thread* named = id == 0 ? &call.thread() : call.system().find_thread(id);
@@ -217,7 +220,7 @@ std::optional<Reply> newer_prctl(const Syscall& call, int option, std::uint64_t 
 }
 
 Reply sys_prctl(Syscall& call, int option, std::uint64_t argument) {
-  if (!call.is_old_emulation()) {
+  if (!call.has(quirk::fewer_options)) {
     if (const std::optional<Reply> reply = newer_prctl(call, option, argument)) return *reply;
   } else if (option == PR_SET_DUMPABLE) {
     call.process().dumpable = argument != 0;

@@ -15,6 +15,7 @@
 #include "kernel/system.h"
 #include "kernel/usage.h"
 #include "outside/cores.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -37,7 +38,7 @@ Reply sys_sysinfo(Syscall& call, Address address) {
   std::memset(&info, 0, sizeof info);
   info.uptime = call.outside().read_clocks().boot / 1s;
   static_assert(Load::one == 1 << SI_LOAD_SHIFT);
-  if (!call.is_old_emulation()) std::ranges::copy(measure_load(system), info.loads);
+  if (!call.has(quirk::rough_usage)) std::ranges::copy(measure_load(system), info.loads);
   info.totalram = memory.total_bytes;
   info.freeram = memory.free_bytes;
   info.procs = static_cast<std::uint16_t>(system.threads().size());
@@ -49,7 +50,8 @@ Reply sys_sysinfo(Syscall& call, Address address) {
 Reply sys_getrandom(Syscall& call, Address buffer, std::size_t size, unsigned flags) {
   if ((flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) != 0) return fail(EINVAL);
   constexpr unsigned opposites = GRND_RANDOM | GRND_INSECURE;
-  if ((flags & opposites) == opposites && !call.is_old_emulation()) return fail(EINVAL);
+  if ((flags & opposites) == opposites && !call.has(quirk::unchecked_arguments))
+    return fail(EINVAL);
   size = std::min(size, random_bytes_max);
   if (size > 0) TRY(call.write_bytes(buffer, call.outside().read_random(size)));
   return size;
@@ -63,7 +65,7 @@ Result<Thread*> thread_of(const Syscall& call, int id) {
 }
 
 Result<> check_scheduled(const Syscall& call, int thread, bool has_arguments = true) {
-  if (!call.is_old_emulation() && (thread < 0 || !has_arguments)) return fail(EINVAL);
+  if (!call.has(quirk::unchecked_arguments) && (thread < 0 || !has_arguments)) return fail(EINVAL);
   TRY(thread_of(call, thread));
   return {};
 }
@@ -111,9 +113,9 @@ constexpr auto sys_sched_get_priority_max = priority_bound<99>;
 
 /// Turns are equal, so the only policy is the one that every thread has.
 Reply sys_sched_setscheduler(Syscall& call, int thread, int policy, Address parameters) {
-  const bool is_init = thread == init_process_id && !call.is_old_emulation();
+  const bool is_init = thread == init_process_id && !call.has(quirk::plain_process_ids);
   TRY(check_scheduled(call, is_init ? 0 : thread, parameters != 0));
-  if (policy != SCHED_OTHER && call.is_old_emulation()) return fail(EPERM);
+  if (policy != SCHED_OTHER && call.has(quirk::one_priority)) return fail(EPERM);
   const int priority = TRY(call.read<sched_param>(parameters)).sched_priority;
   const int kind = policy & ~SCHED_RESET_ON_FORK;
   if (priority < TRY(sys_sched_get_priority_min(call, kind)) ||

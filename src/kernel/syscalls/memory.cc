@@ -10,6 +10,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/memory/pages.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 #include "outside/uploads.h"
 #include "perdure/abi.h"
 
@@ -71,7 +72,7 @@ Reply map_anonymous(const Syscall& call, guest::Mapping mapping, int flags) {
   if (!is_shared(flags)) return map(call, mapping, flags);
   TRY(check_limit(call, mapping, flags));
   const bool is_for_leases =
-      (flags & PERDURE_MAP_LEASES) == PERDURE_MAP_LEASES && !call.is_old_emulation();
+      (flags & PERDURE_MAP_LEASES) == PERDURE_MAP_LEASES && !call.has(quirk::unmarked_leases);
   const Result<files::FileRef> file =
       call.vfs().open_unnamed(is_for_leases ? lease_memory_name : "shared");
   return file ? map_shared(call, mapping, *file) : fail(ENOMEM);
@@ -81,7 +82,7 @@ Reply map_unpinned(const Syscall& call, const guest::Mapping& mapping, const fil
                    int flags) {
   if (is_shared(flags)) {
     Reply reply = map_shared(call, mapping, file);
-    if (reply && !call.is_old_emulation()) {
+    if (reply && !call.has(quirk::no_bus_errors)) {
       const Range pages = TRY(pages_of(*reply, mapping.size));
       space_of(call).notes.marked(Mark::ends_with_file).add(pages);
       follow_file_ends(call, space_of(call), pages);
@@ -168,7 +169,7 @@ void mark_file(Space& space, Range range, const files::File& file, int protectio
 
 Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protection, int flags,
                int descriptor, std::uint64_t offset) {
-  const bool is_new = !call.is_old_emulation();
+  const bool is_new = !call.has(quirk::unchecked_arguments);
   const bool has_file = (flags & MAP_ANONYMOUS) == 0;
   if (offset % page_bytes != 0) return fail(EINVAL);
   if (is_new && has_file && (TRY(call.caller().file(descriptor))->flags() & O_PATH) != 0)
@@ -216,7 +217,7 @@ Result<Address> start_of_stack(const Syscall& call, Address address) {
 
 Reply sys_mprotect(Syscall& call, Address address, std::uint64_t size, int protection) {
   Range range = TRY(pages_of(address, size));
-  const bool is_new = !call.is_old_emulation();
+  const bool is_new = !call.has(quirk::fewer_options);
   if (is_new && (protection & PROT_GROWSDOWN) != 0 && size > 0)
     range.start = TRY(start_of_stack(call, address));
   protection &= ~PROT_GROWSDOWN;
@@ -250,7 +251,7 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
   if (region != nullptr && new_size > old_size) {
     // The new pages might be the archive's next file. Callers fall back to mapping it afresh.
     if (region->file && region->file->id == outside::bundle_archive(call.system().spec()) &&
-        page_ceil(new_size) > page_ceil(old_size) && !call.is_old_emulation()) {
+        page_ceil(new_size) > page_ceil(old_size) && !call.has(quirk::unchecked_arguments)) {
       return fail(ENOMEM);
     }
     const std::uint64_t more = new_size - old_size;

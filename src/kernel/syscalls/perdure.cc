@@ -14,6 +14,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 #include "perdure/abi.h"
 
 namespace perdure::kernel {
@@ -37,7 +38,7 @@ Reply sys_attach(Syscall& call, Address server_at) {
 Reply sys_attach_start(Syscall& call, Address server_at) {
   const std::string server = TRY(call.read_string(server_at, name_bytes_max));
   Requests& requests = call.system().requests();
-  if (requests.full(call.is_old_emulation())) return fail(EAGAIN);
+  if (requests.full(call.system().emulation())) return fail(EAGAIN);
   const CallId id = TRY(call.outside().attach(server, ""));
   requests.add(id, {.owner = call.process().id});
   return id.value();
@@ -58,7 +59,7 @@ bool needs_locks(const perdure_request& request) {
 }
 
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
-  if (count > requests_max(false)) return fail(E2BIG);
+  if (count > requests_max({})) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
   // It cannot wait once it has started any.
@@ -90,7 +91,7 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
   requests.await(id, Duration{timeout_ns});
   const bool is_ready = requests.ready().contains(id);
-  const bool only_waits = result == 0 && !call.is_old_emulation();
+  const bool only_waits = result == 0 && !call.has(quirk::uninterruptible_waits);
   if (!is_ready && !only_waits) return waiting_through_signals();
   if (!is_ready && !next_signal(call.system(), call.thread())) return files::waiting();
 
@@ -104,7 +105,7 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
 
 Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buffer,
                std::size_t buffer_size) {
-  if (call.is_old_emulation()) return fail(ENOSYS);
+  if (call.has(quirk::fewer_options)) return fail(ENOSYS);
   Requests& requests = call.system().requests();
   const CallId id{number};
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
@@ -236,7 +237,7 @@ Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address 
 
 Reply sys_journal_start(Syscall& call, Address name, Address data, std::size_t size) {
   Requests& requests = call.system().requests();
-  if (!call.thread().progress->repeated_attempt && requests.full(call.is_old_emulation()))
+  if (!call.thread().progress->repeated_attempt && requests.full(call.system().emulation()))
     return fail(EAGAIN);
   const std::uint64_t end = TRY(append_once(call, name, data, size));
   const Result<CallId> sync = call.outside().sync_streams();

@@ -8,6 +8,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -32,7 +33,8 @@ Reply poll_descriptors(const Syscall& call, Address entries_at, std::uint32_t co
     entry.revents = 0;
     if (entry.fd < 0) continue;
     const Result<files::FileRef> file = descriptors.get(entry.fd);
-    const bool is_open = file && (((*file)->flags() & O_PATH) == 0 || call.is_old_emulation());
+    const bool is_open =
+        file && (((*file)->flags() & O_PATH) == 0 || call.has(quirk::unchecked_arguments));
     entry.revents = is_open ? (*file)->poll() & (entry.events | POLLERR | POLLHUP) : POLLNVAL;
     if (entry.revents != 0) ++ready;
   }
@@ -84,7 +86,7 @@ Reply select_descriptors(const Syscall& call, int count, Address to_read, Addres
   if (count < 0) return fail(EINVAL);
   const files::DescriptorTable& descriptors = call.process().descriptors;
   // Some may have been opened before the limit was lowered.
-  const bool has_any = !descriptors.entries().empty() && !call.is_old_emulation();
+  const bool has_any = !descriptors.entries().empty() && !call.has(quirk::no_resource_limits);
   const int end = has_any ? descriptors.entries().rbegin()->first + 1 : 0;
   count = std::min(count, std::max(descriptors.limit(), end));
   std::array sets{DescriptorSet{to_read, POLLIN | POLLHUP | POLLERR},
@@ -101,7 +103,8 @@ Reply sys_select(Syscall& call, int count, Address to_read, Address to_write, Ad
   Timeout timeout;
   if (timeout_at != 0) {
     auto time = TRY(call.read<timeval>(timeout_at));
-    const long carried = call.is_old_emulation() ? 0 : std::max(time.tv_usec / (1s / 1us), 0L);
+    const long carried =
+        call.has(quirk::fewer_options) ? 0 : std::max(time.tv_usec / (1s / 1us), 0L);
     time.tv_usec -= carried * (1s / 1us);
     timeout = TRY(to_duration(time)) + TRY(to_duration(timeval{carried, 0}));
   }

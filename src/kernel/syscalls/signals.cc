@@ -10,6 +10,7 @@
 #include "kernel/signals/sending.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -28,7 +29,7 @@ Reply sys_sigaction(Syscall& call, int signal, Address action_at, Address old_at
     if ((signal_bit(signal) & uncatchable_signals) != 0) return fail(EINVAL);
     auto action = TRY(call.read<SignalAction>(action_at));
     action.mask &= ~uncatchable_signals;
-    if (!call.is_old_emulation()) action.flags &= action_flags;
+    if (!call.has(quirk::simple_signals)) action.flags &= action_flags;
     process.actions[signal] = action;
     if (disposition(process, signal) == Disposition::ignore) {
       discard_signals(call.system(), process, signal_bit(signal));
@@ -96,7 +97,7 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
                        std::size_t set_size) {
   if (set_size != sizeof(SignalSet)) return fail(EINVAL);
   const SignalSet wanted = TRY(call.read<SignalSet>(set_at)) & ~uncatchable_signals;
-  if (!call.is_old_emulation()) TRY(read_timeout(call, timeout));
+  if (!call.has(quirk::unchecked_arguments)) TRY(read_timeout(call, timeout));
   if (const std::optional<siginfo_t> info = take_signal(call.thread(), wanted)) {
     TRY(call.write_if_asked(info_at, *info));
     return info->si_signo;
@@ -118,7 +119,7 @@ Result<> check_may_queue(const Syscall& call, const Process& receiver, const sig
 
 Reply send_to_processes(const Syscall& call, int target, const siginfo_t& info) {
   if (!is_sendable(info.si_signo)) return fail(EINVAL);
-  if (!call.is_old_emulation()) {
+  if (!call.has(quirk::plain_process_ids)) {
     if (target == init_process_id) return fail(EPERM);
     if (const Thread* thread = call.system().find_thread(target)) target = thread->process.id;
   }
@@ -167,7 +168,8 @@ Reply sys_tgkill(Syscall& call, int process, int id, int signal) {
 Result<siginfo_t> read_info(const Syscall& call, int target, int signal, Address address) {
   auto info = TRY(call.read<siginfo_t>(address));
   const bool is_posing = info.si_code >= 0 || info.si_code == SI_TKILL;
-  if (is_posing && target != call.thread().id && !call.is_old_emulation()) return fail(EPERM);
+  if (is_posing && target != call.thread().id && !call.has(quirk::unchecked_arguments))
+    return fail(EPERM);
   info.si_signo = signal;
   return info;
 }
@@ -185,7 +187,7 @@ Reply sys_tgsigqueueinfo(Syscall& call, int process, int id, int signal, Address
 Reply sys_pidfd_send_signal(Syscall& call, int descriptor, int signal, Address info, int flags) {
   if (flags != 0) return fail(EINVAL);
   const int process = TRY(ProcessFile::process_behind(call, descriptor));
-  if (info != 0 && !call.is_old_emulation() && TRY(call.read<int>(info)) != signal)
+  if (info != 0 && !call.has(quirk::unchecked_arguments) && TRY(call.read<int>(info)) != signal)
     return fail(EINVAL);
   return info != 0 ? sys_sigqueueinfo(call, process, signal, info)
                    : sys_kill(call, process, signal);

@@ -10,6 +10,7 @@
 #include "kernel/syscalls/sockets/arguments.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -30,7 +31,8 @@ Result<int> unix_type_of(int type, int protocol) {
 /// `type` may hold SOCK_NONBLOCK.
 Result<std::shared_ptr<Socket>> make_socket(const Syscall& call, int family, int type,
                                             int protocol) {
-  if ((type & ~open_flags) > SOCK_PACKET && !call.is_old_emulation()) return fail(EINVAL);
+  if ((type & ~open_flags) > SOCK_PACKET && !call.has(quirk::unchecked_arguments))
+    return fail(EINVAL);
   if (family == AF_UNIX) return UnixSocket::make(call, TRY(unix_type_of(type, protocol)), type);
   if (family == AF_INET || family == AF_INET6) {
     return InternetSocket::make(call, family, type & ~open_flags, protocol, type);
@@ -46,7 +48,8 @@ Reply sys_socket(Syscall& call, int family, int type, int protocol) {
 }
 
 Reply sys_socketpair(Syscall& call, int family, int type, int protocol, Address numbers) {
-  if ((family != AF_UNIX || (type & ~open_flags) > SOCK_PACKET) && !call.is_old_emulation()) {
+  if ((family != AF_UNIX || (type & ~open_flags) > SOCK_PACKET) &&
+      !call.has(quirk::unchecked_arguments)) {
     TRY(make_socket(call, family, type, protocol));
   }
   if (family != AF_UNIX) return fail(EOPNOTSUPP);
@@ -95,14 +98,14 @@ Reply sys_shutdown(Syscall& call, int descriptor, int how) {
 
 Reply sys_getsockname(Syscall& call, int descriptor, Address address, Address size) {
   const auto socket = TRY(socket_of(call, descriptor));
-  if (address == 0 && !call.is_old_emulation()) return fail(EFAULT);
+  if (address == 0 && !call.has(quirk::unchecked_arguments)) return fail(EFAULT);
   return zero_or_error(give_address(call, socket->own_address(), address, size));
 }
 
 Reply sys_getpeername(Syscall& call, int descriptor, Address address, Address size) {
   const auto socket = TRY(socket_of(call, descriptor));
   const std::string peer = TRY(socket->peer_address());
-  if (address == 0 && !call.is_old_emulation()) return fail(EFAULT);
+  if (address == 0 && !call.has(quirk::unchecked_arguments)) return fail(EFAULT);
   return zero_or_error(give_address(call, peer, address, size));
 }
 
@@ -127,7 +130,7 @@ Reply sys_getsockopt(Syscall& call, int descriptor, int level, int name, Address
   if (room < 0) return fail(EINVAL);
   const int own_level = socket->type() == SOCK_STREAM ? IPPROTO_TCP : IPPROTO_UDP;
   if (socket->family() == AF_INET && level != SOL_SOCKET && level != IPPROTO_IP &&
-      level != own_level && !call.is_old_emulation()) {
+      level != own_level && !call.has(quirk::unchecked_arguments)) {
     return fail(EOPNOTSUPP);
   }
   const std::string value = TRY(option_of(*socket, level, name)).substr(0, room);
@@ -144,7 +147,7 @@ Reply sys_setsockopt(Syscall& call, int descriptor, int level, int name, Address
   if (timeout == nullptr) return zero_or_error(socket->set_option(call, level, name, value));
   const std::optional<timeval> time = leading<timeval>(value);
   if (!time) return fail(EINVAL);
-  if ((time->tv_usec < 0 || time->tv_usec >= 1s / 1us) && !call.is_old_emulation())
+  if ((time->tv_usec < 0 || time->tv_usec >= 1s / 1us) && !call.has(quirk::unchecked_arguments))
     return fail(EDOM);
   *timeout = TRY(to_duration(*time));
   return 0;

@@ -8,6 +8,7 @@
 #include "kernel/system.h"
 #include "kernel/usage.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -60,9 +61,9 @@ Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
   rusage usage = to_rusage(process.children_cpu_time, process.children_peak_bytes);
   if (who != RUSAGE_CHILDREN) {
     charge_cpu_time(call.system());
-    if (!call.is_old_emulation()) observe_residence(call.system(), process);
+    if (!call.has(quirk::rough_usage)) observe_residence(call.system(), process);
     const std::uint64_t peak =
-        call.is_old_emulation() ? process.memory_bytes() : process.peak_bytes;
+        call.has(quirk::rough_usage) ? process.memory_bytes() : process.peak_bytes;
     usage = to_rusage(who == RUSAGE_SELF ? process.cpu_time : call.thread().cpu_time, peak);
     if (who == RUSAGE_SELF) call.system().lender.anchor_usage(process, peak);
   }
@@ -83,7 +84,7 @@ Reply sys_times(Syscall& call, Address times) {
 
 Reply sys_clock_nanosleep(Syscall& call, clockid_t clock, int flags, Address time_at,
                           Address left_at) {
-  if (is_cpu_clock(clock) && is_clock(call, clock) && !call.is_old_emulation()) {
+  if (is_cpu_clock(clock) && is_clock(call, clock) && !call.has(quirk::unreported_unsupported)) {
     if (clock == CLOCK_THREAD_CPUTIME_ID) return fail(EOPNOTSUPP);
     return call.unsupported("sleep on a CPU clock", EOPNOTSUPP);
   }

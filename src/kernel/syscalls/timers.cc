@@ -9,6 +9,7 @@
 #include "kernel/objects/timer_file.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -27,7 +28,7 @@ struct Notice {
 /// Call just after the clock has been read. `cpu_time` is its reading, if it is a CPU clock.
 Result<Countdown> countdown_for(const Syscall& call, clockid_t clock, itimerspec setting, int flags,
                                 Duration cpu_time = {}) {
-  if (call.is_old_emulation()) {
+  if (call.has(quirk::simple_timers)) {
     const Duration interval = TRY(to_duration(setting.it_interval));
     if (interval > 0ns) setting.it_interval = to_timespec(std::max(interval, signal_interval_min));
   }
@@ -48,7 +49,7 @@ itimerspec setting_of(const Syscall& call, const Timer& timer) {
 Result<itimerspec> set_timer(const Syscall& call, Timer& timer, itimerspec setting, int flags) {
   const Duration now = read_timer_clock(call.system(), timer);
   const Countdown fresh = TRY(countdown_for(call, timer.clock, setting, flags, now));
-  if (!call.is_old_emulation()) timer.overruns = 0;
+  if (!call.has(quirk::simple_timers)) timer.overruns = 0;
   timer.check_at = 0ns;
   return std::exchange(timer.countdown, fresh).setting(now);
 }
@@ -149,7 +150,7 @@ Reply sys_timer_delete(Syscall& call, int id) {
 
 Reply sys_timerfd_create(Syscall& call, clockid_t clock, int flags) {
   if (!reading_of(clock, {}) || (flags & ~(TFD_NONBLOCK | TFD_CLOEXEC)) != 0) return fail(EINVAL);
-  if (!can_wait_on(call, clock) || (clock == CLOCK_TAI && !call.is_old_emulation()))
+  if (!can_wait_on(call, clock) || (clock == CLOCK_TAI && !call.has(quirk::simple_timers)))
     return fail(EINVAL);
   const auto timer = std::make_shared<TimerFile>(call.system(), clock, flags);
   return TRY(call.process().descriptors.add(timer, (flags & TFD_CLOEXEC) != 0));

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "calls/encoding.h"
 #include "io/loop_lock.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 #include "process/calls/grants.h"
 #include "process/life/emulation.h"
@@ -47,12 +48,12 @@ void LoggedCalls::restore(const Image& image) {
   for (const SavedClose& close : image.closes()) {
     closed_.push_back({&servers_[close.server()], HandleId{close.handle()}, close.sequence()});
   }
-  is_old_emulation_ =
-      image.emulation() == old_emulation_version || began_under_old_emulation(history_);
+  emulation_ =
+      image.emulation() != 0 ? outside::Emulation(image.emulation()) : first_emulation(history_);
 }
 
 void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {
-  is_old_emulation_ = false;
+  emulation_ = {};
   servers_.save(image, checkpoint);
   save_closes(image);
   checkpoint.set_input_bytes(table_->input_offset());
@@ -85,7 +86,8 @@ void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
 }
 
 Result<> LoggedCalls::check_room() const {
-  return table_->check_room(is_old_emulation_ ? outside::old_calls_max : outside::calls_max);
+  return table_->check_room(emulation_.has(quirk::fewer_calls) ? outside::old_calls_max
+                                                               : outside::calls_max);
 }
 
 Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
@@ -100,7 +102,7 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
   TRY(check_room());
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
-  if (call->is_dequeue() && !is_old_emulation_) {
+  if (call->is_dequeue() && !emulation_.has(quirk::messages_not_given_back)) {
     calls::Parting parting;
     *parting.mutable_claims() = takes_.claims(*table_);
     parting.set_call(table_->next_call().value());
@@ -218,7 +220,7 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
 }
 
 std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
-  if (is_old_emulation_ || !call.has_message()) return std::nullopt;
+  if (emulation_.has(quirk::messages_not_given_back) || !call.has_message()) return std::nullopt;
   // A close lets go of what was taken.
   if (call.is_take() && !table_->handles().contains(call.handle)) return std::nullopt;
   if (call.is_take()) takes_.on_undone(call);
@@ -285,7 +287,8 @@ void LoggedCalls::forget(CallId id) {
   if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
   if (call->is_answered) return table_->erase(id);
   // It might never end, or take a message that nobody will read.
-  if (call->may_wait() && (!call->is_write() || !is_old_emulation_)) cancel(id);
+  if (call->may_wait() && (!call->is_write() || !emulation_.has(quirk::uncancelled_writes)))
+    cancel(id);
   if (live()) dispatcher_->on_forgotten(*call);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "outside/emulation.h"
 #include "process/calls/dispatcher.h"
 #include "process/claims/takes.h"
 #include "process/log/tape.h"
@@ -105,8 +106,8 @@ class LoggedCalls {
   std::vector<CallId> news_;
   std::vector<CallId> taken_news_;
   bool has_changed_ = false;
-  /// Its log is release 0.1.0's, up to the checkpoint that follows its conversion.
-  bool is_old_emulation_ = false;
+  /// Its log's, up to the checkpoint that follows a conversion.
+  outside::Emulation emulation_;
   /// Closes from the image and the replay. Their servers may not have been told to forget them.
   std::vector<Closed> closed_;
   std::unique_ptr<Dispatcher> dispatcher_;

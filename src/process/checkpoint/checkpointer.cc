@@ -197,7 +197,7 @@ void Checkpointer::tell_commands(const Image& image, Checkpoint& checkpoint) con
 }
 
 void Checkpointer::save_outside(Image image, CheckpointWriter::Draft& draft) {
-  image.set_emulation(emulation_version);
+  image.set_emulation(outside::emulation_version);
   outside_.save(image, draft);
   tell_commands(image, draft.checkpoint);
   add_lost_chunks(draft);

@@ -69,7 +69,7 @@ Result<Image> read_image(image::Source& source, const std::vector<BlobId>& piece
 Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> spec)
     : is_readable_(check_formats(history)),
       spec_(std::move(spec)),
-      origin_{history.id(), began_under_old_emulation(history)},
+      origin_{history.id(), first_emulation(history)},
       first_count_(history.checkpoint().first_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
   for (const std::string& piece : history.checkpoint().image()) {

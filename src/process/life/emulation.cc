@@ -8,23 +8,19 @@
 namespace perdure::process {
 namespace {
 
-/// That of the log's first entry, if the log still has that.
-std::optional<std::uint32_t> first_emulation(const History& history) {
-  if (history.batches().empty()) return std::nullopt;
-  const Batch first = history.batches().front().batch.decode();
-  const auto& entries = first.entries();
-  if (entries.empty() || !entries[0].has_started()) return std::nullopt;
-  return entries[0].started();
-}
-
 Result<> check_emulation(std::string_view what, std::uint32_t found) {
-  return found == old_emulation_version ? Result<>{} : check_format(what, found, emulation_version);
+  if (found >= outside::oldest_emulation_version && found < outside::emulation_version) return {};
+  return check_format(what, found, outside::emulation_version);
 }
 
 }  // namespace
 
-bool began_under_old_emulation(const History& history) {
-  return first_emulation(history) == old_emulation_version;
+outside::Emulation first_emulation(const History& history) {
+  if (history.batches().empty()) return {};
+  const Batch first = history.batches().front().batch.decode();
+  const auto& entries = first.entries();
+  if (entries.empty() || !entries[0].has_started()) return {};
+  return outside::Emulation(entries[0].started());
 }
 
 Result<> check_formats(const History& history) {
@@ -35,7 +31,7 @@ Result<> check_formats(const History& history) {
   if (const outside::Spec& spec = history.spec(); spec.has_bundles()) {
     TRY(check_format("its bundle", spec.bundles().version(), outside::bundles_version));
   }
-  return check_emulation("its log", first_emulation(history).value_or(emulation_version));
+  return check_emulation("its log", first_emulation(history).version());
 }
 
 std::string serialise_image(Image image) {

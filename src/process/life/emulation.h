@@ -4,21 +4,17 @@
 #include <string>
 
 #include "base/result.h"
+#include "outside/emulation.h"
 #include "process/history/history.h"
 #include "process/life/image.pb.h"
 
 namespace perdure::process {
 
-/// Rises whenever a log recorded before would replay differently.
-inline constexpr std::uint32_t emulation_version = 3;
-/// That of release 0.1.0. Its logs are still replayed, and their processes then converted.
-inline constexpr std::uint32_t old_emulation_version = 2;
-
 /// The kernel's part of an image is one field, and those end at 2 GiB.
 inline constexpr std::size_t saved_kernel_bytes_max = std::size_t{2000} << 20;
 
-/// For a process with no checkpoint: its log was begun under the old emulation.
-[[nodiscard]] bool began_under_old_emulation(const History& history);
+/// For a process with no checkpoint: what its log was begun under. The current one if it is empty.
+[[nodiscard]] outside::Emulation first_emulation(const History& history);
 
 /// A whole image may be larger than one protobuf message can be, so each call is encoded as an
 /// Image of its own. Those add up to the whole when they are parsed in turn.

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/hash.h"
-#include "process/life/emulation.h"
+#include "outside/emulation.h"
 
 namespace perdure::process {
 namespace {
@@ -78,7 +78,7 @@ void Tape::go_live() {
     const Duration passed = loop_.wall_time() - Duration(position_.wall_ns());
     entry.set_resumed_ns(std::max(passed - (running - last), Duration{}).count());
   } else {
-    entry.set_started(emulation_version);
+    entry.set_started(outside::emulation_version);
     entry.set_earlier_away_ns(history_.earlier_away(loop_.wall_time()).count());
   }
   record(entry);

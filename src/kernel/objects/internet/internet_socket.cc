@@ -10,6 +10,7 @@
 #include "kernel/objects/unix_socket.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -70,8 +71,9 @@ bool InternetSocket::wants_queued_errors() const {
 
 std::optional<InternetAddress> InternetSocket::inside(const Syscall& call,
                                                       const InternetAddress& given) const {
-  const bool keeps_family = call.is_old_emulation() || (given.plain().family() != family() &&
-                                                        is_on(IPPROTO_IPV6, IPV6_V6ONLY));
+  const bool keeps_family =
+      call.has(quirk::loopback_by_port) ||
+      (given.plain().family() != family() && is_on(IPPROTO_IPV6, IPV6_V6ONLY));
   const InternetAddress address = keeps_family ? given : given.plain();
   return address.is_any() || address.is_loopback() ? std::optional(address) : std::nullopt;
 }
@@ -144,13 +146,13 @@ Result<> InternetSocket::connect_outside(const Syscall& call, const InternetAddr
   files::Memo& memo = call.caller().memo;
   const files::Key awaits("connect");
   const bool is_first = !line_;
-  if (is_first && state_.has_chosen_port() && !call.is_old_emulation()) {
+  if (is_first && state_.has_chosen_port() && !call.has(quirk::unreported_unsupported)) {
     return call.unsupported("TCP connection from a chosen port", EADDRNOTAVAIL);
   }
   if (is_first) {
     TRY(call.vfs().confirm_locks(memo));
     TRY(open_line(call, peer.bytes()));
-    state_.set_is_connecting(!call.is_old_emulation());
+    state_.set_is_connecting(!call.has(quirk::simple_sockets));
   }
   const Result<> opened = line_->check_open();
   if (opened) {
@@ -186,7 +188,7 @@ Result<> InternetSocket::aim_datagrams(const Syscall& call, std::string_view add
 }
 
 Result<> InternetSocket::open_line(const Syscall& call, std::string_view peer) {
-  const std::string options = call.is_old_emulation() ? "" : options_for_host(state_);
+  const std::string options = call.has(quirk::simple_sockets) ? "" : options_for_host(state_);
   std::unique_ptr<Line> line = TRY(Line::open(call.system(), family(), is_stream(), peer, options));
   drop_line();
   if (inner_) state_.set_changes(state_.changes() + std::exchange(inner_, nullptr)->changes());
@@ -232,7 +234,7 @@ Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& mes
     return send_to_peer(call.caller().memo, message.bytes, message.has_more);
   }
   const std::string to = TRY(InternetAddress::parse(family(), message.address)).bytes();
-  if (wants_queued_errors() && !peer_address() && !call.is_old_emulation()) {
+  if (wants_queued_errors() && !peer_address() && !call.has(quirk::unreported_unsupported)) {
     return call.unsupported("IP_RECVERR on a socket that is not connected", EOPNOTSUPP);
   }
   if (!line_) TRY(open_line(call, {}));
@@ -287,7 +289,7 @@ Result<std::string> InternetSocket::option(int level, int name) {
 
 Result<> InternetSocket::set_option(const Syscall& call, int level, int name,
                                     std::string_view value) {
-  if (call.is_old_emulation()) return keep_option(state_, level, name, value);
+  if (call.has(quirk::simple_sockets)) return keep_option(state_, level, name, value);
   TRY(check_option(call, state_, level, name, value));
   const std::string before = options_for_host(state_);
   TRY(keep_option(state_, level, name, effective_value(level, name, value)));

@@ -7,6 +7,7 @@
 #include "files/tree/services.h"
 #include "kernel/system.h"
 #include "outside/network.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -51,7 +52,8 @@ void Line::release() {
   if (state_.receiving() != 0) vfs_.release(CallId{state_.receiving()});
   const CallId opening{state_.opening()};
   lines_.remove(opening);
-  if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ && !vfs_.is_old_emulation()) {
+  if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ &&
+      !vfs_.has(quirk::simple_sockets)) {
     const bool is_sending =
         !state_.has_told_error() &&
         (state_.has_cut_bytes() || std::ranges::any_of(state_.sends(), &SavedLine::Send::size));
@@ -63,7 +65,7 @@ void Line::release() {
 }
 
 Result<> Line::reopen_if_resumed(int family, std::string_view options) {
-  if (state_.is_stream() || !has_been_resumed() || vfs_.is_old_emulation()) {
+  if (state_.is_stream() || !has_been_resumed() || vfs_.has(quirk::simple_sockets)) {
     return {};
   }
   SavedLine fresh = TRY(start_opening(vfs_, family, false, state_.peer_address(), options));
@@ -201,7 +203,8 @@ Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
     // The host tells of an error only once, and may have told a send. EPIPE follows a clean end.
     const int error = state_.output_error();
     const bool was_cut = state_.is_stream() && error != 0 && error != EPIPE;
-    if (error == ECONNRESET || (was_cut && !vfs_.is_old_emulation())) return fail(tell(error));
+    if (error == ECONNRESET || (was_cut && !vfs_.has(quirk::simple_sockets)))
+      return fail(tell(error));
     return Socket::Message{};
   }
   SavedLine::Piece& first = *state_.mutable_input(0);

@@ -4,6 +4,7 @@
 #include "kernel/objects/unix_socket.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel::loopback {
 namespace {
@@ -82,7 +83,7 @@ bool is_bound(const Syscall& call, const InternetAddress& address) {
 }
 
 Result<std::shared_ptr<Socket>> bind(const Syscall& call, Binding binding) {
-  if (call.is_old_emulation()) {
+  if (call.has(quirk::loopback_by_port)) {
     const std::uint16_t port = binding.address.port();
     binding = {InternetAddress::any(binding.address.family())};
     binding.address.set_port(port);
@@ -98,7 +99,7 @@ Result<> connect(const Syscall& call, Socket& socket, const InternetAddress& pee
   const UnixEndpoint* listener = find_overlap(call, {peer});
   if (listener == nullptr) return fail(ECONNREFUSED);
   TRY(socket.connect(call, listener->state.address()));
-  if (call.is_old_emulation()) return {};
+  if (call.has(quirk::loopback_by_port)) return {};
 
   // Each end gets the one address of its binding that this connection uses.
   const std::string stand_in = socket.own_address();

@@ -10,6 +10,7 @@
 #include "kernel/limits.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -78,7 +79,8 @@ Result<std::optional<Duration>> time_to_set(Syscall& call, const timespec& time)
   if (time.tv_nsec == UTIME_NOW) {
     files::Memo& memo = call.caller().memo;
     const files::Key key("now");
-    if (memo.note(key) == nullptr && !call.is_old_emulation()) call.outside().read_clocks();
+    if (memo.note(key) == nullptr && !call.has(quirk::stale_file_times))
+      call.outside().read_clocks();
     return Duration(memo.first(key, call.outside().last_clocks().wall.count()));
   }
   if (time.tv_nsec < 0 || time.tv_nsec >= std::nano::den) return fail(EINVAL);
@@ -92,10 +94,11 @@ Reply set_times(Syscall& call, int folder, Address path, const Times& times, int
   const auto modified = TRY(time_to_set(call, times[1]));
   if (!accessed && !modified) return 0;
   const bool is_now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
-  const Change change{
-      .accessed = accessed, .modified = modified, .is_touch = is_now && !call.is_old_emulation()};
+  const Change change{.accessed = accessed,
+                      .modified = modified,
+                      .is_touch = is_now && !call.has(quirk::stale_file_times)};
   if (path != 0 || folder == AT_FDCWD) return change_path(call, folder, path, flags, change);
-  if (flags != 0 && !call.is_old_emulation()) return fail(EINVAL);
+  if (flags != 0 && !call.has(quirk::unchecked_arguments)) return fail(EINVAL);
   return change_file(call, folder, change);
 }
 
@@ -148,13 +151,13 @@ Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset
   if (!file->seekable()) return fail(ESPIPE);
   if (file->mapping().kind != files::Mapping::Kind::copy) return fail(ENODEV);
   if (mode != 0) return call.unsupported("fallocate with flags", EOPNOTSUPP);
-  if ((file->flags() & O_APPEND) != 0 && call.is_old_emulation()) return fail(EOPNOTSUPP);
+  if ((file->flags() & O_APPEND) != 0 && call.has(quirk::fewer_options)) return fail(EOPNOTSUPP);
   if (offset > INT64_MAX - size) return fail(EFBIG);
 
   files::Memo& memo = call.caller().memo;
   const std::uint64_t end = offset + size;
   TRY(check_file_limit(call, end, [&] { return file->stat(memo); }));
-  if (!call.is_old_emulation()) return zero_or_error(file->allocate(memo, offset, size));
+  if (!call.has(quirk::fewer_options)) return zero_or_error(file->allocate(memo, offset, size));
   if (TRY(file->stat(memo)).size < end) TRY(file->write(memo, std::string(1, '\0'), end - 1));
   return 0;
 }

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "kernel/records.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -72,14 +73,14 @@ Result<> Buffers::scatter(std::uint64_t start, std::string_view bytes) const {
 
 Result<std::uint64_t> writable_bytes(const Syscall& call, Address address, std::uint64_t size,
                                      std::uint64_t least) {
-  if (call.is_old_emulation()) return size;
+  if (call.has(quirk::late_buffer_checks)) return size;
   size = call.process().space->memory().accessible(address, size, PROT_WRITE);
   if (size < least) return fail(EFAULT);
   return size;
 }
 
 Result<> pace(const Syscall& call) {
-  return call.is_old_emulation() ? Result<>{} : call.caller().memo.pace();
+  return call.has(quirk::unpaced_transfers) ? Result<>{} : call.caller().memo.pace();
 }
 
 Reply count_or_error(const files::Memo& memo, Error error) {

@@ -17,6 +17,7 @@
 #include "kernel/syscalls/files/calls.h"
 #include "kernel/syscalls/files/locks.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -52,7 +53,7 @@ Reply sys_close(Syscall& call, int descriptor) {
 /// Before a call other than close(2) closes the descriptor, if that is open.
 Result<> await_writes(Syscall& call, int descriptor) {
   const Result<FileRef> file = call.caller().descriptors.get(descriptor);
-  if (!file || call.is_old_emulation()) return {};
+  if (!file || call.has(quirk::authorless_writes)) return {};
   return (*file)->flush(call.caller().memo, Closing::unasked);
 }
 
@@ -60,7 +61,7 @@ Reply sys_close_range(Syscall& call, unsigned first, unsigned last, unsigned fla
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) {
     return fail(EINVAL);
   }
-  if ((flags & CLOSE_RANGE_UNSHARE) != 0 && !call.is_old_emulation() &&
+  if ((flags & CLOSE_RANGE_UNSHARE) != 0 && !call.has(quirk::unreported_unsupported) &&
       call.system().threads_of(call.process()).size() > 1) {
     return call.unsupported("CLOSE_RANGE_UNSHARE in a process with threads", EINVAL);
   }
@@ -104,7 +105,8 @@ Reply sys_dup2(Syscall& call, int from, int to) {
 
 Reply sys_lseek(Syscall& call, int descriptor, std::int64_t offset, int whence) {
   const FileRef file = TRY(opened_file(call, descriptor));
-  if ((whence < SEEK_SET || whence > SEEK_HOLE) && !call.is_old_emulation()) return fail(EINVAL);
+  if ((whence < SEEK_SET || whence > SEEK_HOLE) && !call.has(quirk::unchecked_arguments))
+    return fail(EINVAL);
   return file->seek(call.caller().memo, offset, whence);
 }
 
@@ -122,7 +124,7 @@ Reply sys_syncfs(Syscall& call, int descriptor) {
 Reply sys_sync_file_range(Syscall& call, int descriptor, std::int64_t offset, std::int64_t size,
                           unsigned flags) {
   const FileRef file = TRY(opened_file(call, descriptor));
-  if (!call.is_old_emulation()) {
+  if (!call.has(quirk::unchecked_arguments)) {
     constexpr unsigned known =
         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     if ((flags & ~known) != 0 || offset < 0 || size < 0 || offset > INT64_MAX - size)
@@ -137,12 +139,12 @@ Reply sys_fadvise(Syscall& call, int descriptor, std::int64_t /*offset*/, std::i
                   int advice) {
   if (!TRY(opened_file(call, descriptor))->seekable()) return fail(ESPIPE);
   const bool is_known = advice >= POSIX_FADV_NORMAL && advice <= POSIX_FADV_NOREUSE;
-  return call.is_old_emulation() || (is_known && size >= 0) ? Reply(0) : fail(EINVAL);
+  return call.has(quirk::unchecked_arguments) || (is_known && size >= 0) ? Reply(0) : fail(EINVAL);
 }
 
 Reply sys_readahead(Syscall& call, int descriptor) {
   const FileRef file = TRY(opened_file(call, descriptor));
-  if (call.is_old_emulation()) return file->seekable() ? Reply(0) : fail(ESPIPE);
+  if (call.has(quirk::unchecked_arguments)) return file->seekable() ? Reply(0) : fail(ESPIPE);
   if (!file->readable()) return fail(EBADF);
   const auto* named = dynamic_cast<files::NamedFile*>(file.get());
   return named != nullptr && !named->is_folder() ? Reply(0) : fail(EINVAL);
@@ -150,7 +152,7 @@ Reply sys_readahead(Syscall& call, int descriptor) {
 
 Reply set_status_flags(Syscall& call, File& file, int flags) {
   // On a file in the tree, Linux does nothing for O_ASYNC, and O_DIRECT only avoids a cache.
-  if (!call.is_old_emulation() && !file.seekable()) {
+  if (!call.has(quirk::unreported_unsupported) && !file.seekable()) {
     if ((flags & O_ASYNC) != 0) return call.unsupported("O_ASYNC", EINVAL);
     if ((flags & O_DIRECT) != 0) return call.unsupported("O_DIRECT on a pipe or socket", EINVAL);
   }
@@ -221,7 +223,7 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_SETLKW:
       return lock_records(call, TRY(opened_file(call, descriptor)), command, argument);
     default:
-      if (!call.is_old_emulation()) TRY(opened_file(call, descriptor));
+      if (!call.has(quirk::unchecked_arguments)) TRY(opened_file(call, descriptor));
       if (const char* what = missing_command(command)) return call.unsupported(what, EINVAL);
       return fail(EINVAL);
   }
@@ -229,7 +231,7 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
 
 /// ENOTTY would say that Linux has no such request for this file.
 Reply refuse_request(Syscall& call, files::File& file, unsigned request) {
-  if (call.is_old_emulation()) return fail(ENOTTY);
+  if (call.has(quirk::unreported_unsupported)) return fail(ENOTTY);
   const bool is_socket = dynamic_cast<Socket*>(&file) != nullptr;
   if (is_socket && (_IOC_TYPE(request) == _IOC_TYPE(SIOCGIFCONF) || request == TIOCOUTQ)) {
     return call.unsupported(fmt::format("ioctl {:#x} on a socket", request), EOPNOTSUPP);

@@ -8,6 +8,7 @@
 #include "kernel/bytes.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -95,7 +96,7 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return fail(EINVAL);
   if (!file->lockable()) return fail(ENOLCK);
-  if (kind == LOCK_EX && file->lock_domain() == 0 && !call.is_old_emulation()) {
+  if (kind == LOCK_EX && file->lock_domain() == 0 && !call.has(quirk::unreported_unsupported)) {
     return call.unsupported("exclusive flock of a read-only file, which would exclude nobody",
                             ENOLCK);
   }
@@ -105,7 +106,7 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
 Reply lock_records(Syscall& call, const FileRef& opened, int command, Address address) {
   File& file = *opened;
   auto given = TRY(call.read<struct flock>(address));
-  const bool is_old = call.is_old_emulation();
+  const bool is_old = call.has(quirk::unchecked_arguments);
   if (!is_old && (given.l_whence < SEEK_SET || given.l_whence > SEEK_END ||
                   (command == F_GETLK && given.l_type == F_UNLCK))) {
     return fail(EINVAL);

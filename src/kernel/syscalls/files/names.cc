@@ -7,6 +7,7 @@
 #include "kernel/objects/pipe.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -22,7 +23,7 @@ Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint
   if (file->named_pipe()) {
     file = TRY(PipeEnd::open_named(call, file, flags));
   } else if (const auto* end = dynamic_cast<PipeEnd*>(file.get());
-             end != nullptr && !call.is_old_emulation()) {
+             end != nullptr && !call.has(quirk::fewer_options)) {
     // Through /proc/self/fd.
     file = end->reopen(flags);
   }
@@ -35,7 +36,7 @@ Reply sys_openat(Syscall& call, int folder, Address path, int flags) {
 }
 
 Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode) {
-  const bool is_old = call.is_old_emulation();
+  const bool is_old = call.has(quirk::fewer_options);
   const bool is_special = S_ISFIFO(mode) || (S_ISSOCK(mode) && !is_old);
   if ((mode & S_IFMT) != 0 && !S_ISREG(mode) && !is_special) {
     return fail(is_old || S_ISCHR(mode) || S_ISBLK(mode) || S_ISDIR(mode) ? EPERM : EINVAL);

@@ -16,6 +16,7 @@
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/files/calls.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -78,7 +79,7 @@ Reply sys_fstat(Syscall& call, int descriptor, Address out) {
 
 Reply sys_statx(Syscall& call, int folder, Address path, int flags, unsigned mask,
                 Address address) {
-  if (!call.is_old_emulation() &&
+  if (!call.has(quirk::unchecked_arguments) &&
       ((mask & STATX__RESERVED) != 0 || (flags & AT_STATX_SYNC_TYPE) == AT_STATX_SYNC_TYPE)) {
     return fail(EINVAL);
   }
@@ -135,7 +136,7 @@ Reply sys_readlinkat(Syscall& call, int folder, Address address, Address buffer,
   if (size <= 0) return fail(EINVAL);
   const PathArgument path = TRY(read_path(call, folder, address));
   files::PathAt at = path.at();
-  at.may_be_empty = !call.is_old_emulation();
+  at.may_be_empty = !call.has(quirk::fewer_options);
   const Result<std::string> whole = call.vfs().read_link(call.caller(), at);
   if (!whole && path.text.empty() &&
       (whole.error().code == EINVAL || whole.error().code == ENOTDIR)) {

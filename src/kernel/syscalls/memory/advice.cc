@@ -5,6 +5,7 @@
 
 #include "kernel/syscalls/memory/pages.h"
 #include "kernel/table.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -36,7 +37,7 @@ Reply discard(const Syscall& call, Address address, std::uint64_t size) {
     }
     const std::vector<Range> unwritten = notes.marked(Mark::file_bytes).within(copied);
     if ((unwritten.size() != 1 || unwritten[0].size() != copied.size()) &&
-        !call.is_old_emulation()) {
+        !call.has(quirk::unreported_unsupported)) {
       return call.unsupported("MADV_DONTNEED of a mapping of a file that has been writable",
                               EINVAL);
     }
@@ -71,7 +72,7 @@ Reply set_mark(const Syscall& call, Address address, std::uint64_t size, Mark ma
 }
 
 Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice) {
-  if (call.is_old_emulation()) {
+  if (call.has(quirk::fewer_options)) {
     if (advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK) return fail(EINVAL);
     if (advice == MADV_DONTFORK || advice == MADV_FREE) advice = MADV_NORMAL;
   }
@@ -116,7 +117,7 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
 /// A shared mapping is its file's very bytes, so there is nothing to write back.
 Reply sys_msync(Syscall& call, Address address, std::uint64_t size, int flags) {
   const int mode = flags & ~MS_INVALIDATE;
-  if (mode != 0 && mode != MS_SYNC && mode != MS_ASYNC && !call.is_old_emulation())
+  if (mode != 0 && mode != MS_SYNC && mode != MS_ASYNC && !call.has(quirk::unchecked_arguments))
     return fail(EINVAL);
   TRY(mapped_pages_of(call, address, size));
   return 0;
@@ -124,7 +125,7 @@ Reply sys_msync(Syscall& call, Address address, std::uint64_t size, int flags) {
 
 Reply sys_mincore(Syscall& call, Address address, std::uint64_t size, Address answer) {
   const Range range = TRY(mapped_pages_of(call, address, size));
-  const bool is_old = call.is_old_emulation();
+  const bool is_old = call.has(quirk::rough_usage);
   if (size > residence_bytes_max && !is_old)
     return call.unsupported("mincore of over 16 GiB", EAGAIN);
   const std::uint64_t step = is_old ? page_bytes * page_bytes : residence_piece_bytes;

@@ -2,12 +2,13 @@
 
 #include "kernel/records.h"
 #include "kernel/waiting.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 
 Result<std::shared_ptr<Socket>> socket_of(const Syscall& call, int descriptor) {
   const files::FileRef file = TRY(call.caller().file(descriptor));
-  if ((file->flags() & O_PATH) != 0 && !call.is_old_emulation()) return fail(EBADF);
+  if ((file->flags() & O_PATH) != 0 && !call.has(quirk::unchecked_arguments)) return fail(EBADF);
   auto socket = std::dynamic_pointer_cast<Socket>(file);
   if (!socket) return fail(ENOTSOCK);
   return socket;

@@ -10,6 +10,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/sockets/arguments.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -40,7 +41,7 @@ struct ControlHeader {
 };
 
 Result<Buffers> buffers_of(const Syscall& call, const Header& header) {
-  if (header.vector_size > IOV_MAX && !call.is_old_emulation()) return fail(EMSGSIZE);
+  if (header.vector_size > IOV_MAX && !call.has(quirk::unchecked_arguments)) return fail(EMSGSIZE);
   return Buffers::from_vector(call, header.vector, header.vector_size);
 }
 
@@ -62,7 +63,7 @@ Result<> send_pieces(const Syscall& call, Socket& socket, const Buffers& buffers
 Reply send(const Syscall& call, Socket& socket, const Buffers& buffers, Socket::Message message,
            int flags) {
   if ((flags & MSG_OOB) != 0) return call.unsupported("urgent data on a socket", EOPNOTSUPP);
-  message.has_more = (flags & MSG_MORE) != 0 && !call.is_old_emulation();
+  message.has_more = (flags & MSG_MORE) != 0 && !call.has(quirk::fewer_options);
   if (message.has_more && socket.type() == SOCK_DGRAM && socket.family() != AF_UNIX) {
     return call.unsupported("MSG_MORE on a UDP socket", EOPNOTSUPP);
   }
@@ -111,7 +112,8 @@ Reply sys_sendmsg(Syscall& call, int descriptor, Address header_at, int flags) {
   message.address = TRY(read_address(call, header.name, static_cast<int>(header.name_size)));
   if (socket->family() == AF_UNIX) {
     message.files = TRY(files_to_send(call, header));
-  } else if (header.control_size >= sizeof(ControlHeader) && !call.is_old_emulation()) {
+  } else if (header.control_size >= sizeof(ControlHeader) &&
+             !call.has(quirk::unreported_unsupported)) {
     return call.unsupported("control message on a TCP or UDP socket", EINVAL);
   }
   return send(call, *socket, buffers, std::move(message), flags);
@@ -146,11 +148,13 @@ Result<Received> receive(const Syscall& call, int descriptor, const Buffers& buf
   const auto socket = TRY(socket_of(call, descriptor));
   if ((flags & MSG_OOB) != 0) {
     // EINVAL says that none has come.
-    const bool could_have_some = socket->type() == SOCK_STREAM && !call.is_old_emulation();
+    const bool could_have_some =
+        socket->type() == SOCK_STREAM && !call.has(quirk::unreported_unsupported);
     return call.unsupported("urgent data on a socket", could_have_some ? EINVAL : EOPNOTSUPP);
   }
   if ((flags & MSG_ERRQUEUE) != 0) return call.unsupported("a socket's error queue", EAGAIN);
-  if (socket->type() == SOCK_STREAM && socket->family() != AF_UNIX && !call.is_old_emulation()) {
+  if (socket->type() == SOCK_STREAM && socket->family() != AF_UNIX &&
+      !call.has(quirk::unreported_unsupported)) {
     if ((flags & MSG_TRUNC) != 0) return call.unsupported("MSG_TRUNC on a TCP socket", EOPNOTSUPP);
     if ((flags & MSG_WAITALL) != 0 && (flags & MSG_PEEK) != 0) {
       return call.unsupported("MSG_WAITALL with MSG_PEEK on a TCP socket", EOPNOTSUPP);

@@ -1,0 +1,11 @@
+#include "files/tree/services.h"
+
+#include "outside/quirks.h"
+
+namespace perdure::files {
+
+Duration Services::now() const {
+  return (has(quirk::stale_file_times) ? outside.last_clocks() : outside.read_clocks()).wall;
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,113 @@
+// Every way in which the emulation of an earlier release differs from today's. Code that must
+// replay such a log asks `has(quirk::name)`, afresh each time, since a process is converted midway.
+//
+// A change to what a program or Outside can observe needs one line here, with the version of the
+// last release. The first such change after a release also raises `emulation_version`.
+#pragma once
+
+#include "outside/emulation.h"
+
+namespace perdure::quirk {
+
+using outside::Quirk;
+
+// Version 2 (release 0.1.0): system calls.
+
+/// Only the calls of kernel/old_calls.cc, with their fingerprints and fixed replies.
+inline constexpr Quirk old_call_table{.until = 2};
+/// Options and combinations that work now were refused or ignored.
+inline constexpr Quirk fewer_options{.until = 2};
+/// Arguments that Linux refuses were accepted, or refused with another error.
+inline constexpr Quirk unchecked_arguments{.until = 2};
+/// What is now refused by name was ignored, or failed with no report.
+inline constexpr Quirk unreported_unsupported{.until = 2};
+/// A bad buffer was found only after the bytes had been taken from their source.
+inline constexpr Quirk late_buffer_checks{.until = 2};
+/// A large read or write was one step, and its pieces could mix with another's.
+inline constexpr Quirk unpaced_transfers{.until = 2};
+
+// Version 2 (release 0.1.0): processes and signals.
+
+/// Every image had the same host name and first process ID, and IDs never wrapped.
+inline constexpr Quirk fixed_identity{.until = 2};
+/// Only the limits on descriptors and on the stack's growth had any effect.
+inline constexpr Quirk no_resource_limits{.until = 2};
+/// The numbers of descriptors that the command had inherited were free for use.
+inline constexpr Quirk no_reserved_descriptors{.until = 2};
+/// Neither a thread's ID nor init's could stand for a process.
+inline constexpr Quirk plain_process_ids{.until = 2};
+/// Any group could be joined, and an orphaned one got no SIGHUP.
+inline constexpr Quirk lax_process_groups{.until = 2};
+/// A child's exit signal did not affect waiting for it, and outlived an exec.
+inline constexpr Quirk one_kind_of_child{.until = 2};
+/// An exec released no robust mutex, and the program's file was not held or kept from writers.
+inline constexpr Quirk simple_exec{.until = 2};
+/// The image ended with its first process, which alone got an operator's SIGKILL.
+inline constexpr Quirk ends_with_first_process{.until = 2};
+/// Files that were left in private folders were dropped, whatever the status.
+inline constexpr Quirk no_leftovers{.until = 2};
+/// Any thread took a process's signal, and an action's flags were kept as given or erased.
+inline constexpr Quirk simple_signals{.until = 2};
+/// A resume, a blocked signal or a released lock did not run the waiting calls again.
+inline constexpr Quirk missed_wake_ups{.until = 2};
+/// Memory was counted as mapped, and there was no system time or load.
+inline constexpr Quirk rough_usage{.until = 2};
+/// Every wait ran on the running clock, and a timer's short interval was lengthened.
+inline constexpr Quirk simple_timers{.until = 2};
+/// A process had one priority for all its threads, and one scheduling policy.
+inline constexpr Quirk one_priority{.until = 2};
+/// A mapping's pages past the end of its file could be used.
+inline constexpr Quirk no_bus_errors{.until = 2};
+/// The memory of leases was shared memory like any other.
+inline constexpr Quirk unmarked_leases{.until = 2};
+
+// Version 2 (release 0.1.0): files.
+
+/// Open files, folders and the working folder were found again by their paths.
+inline constexpr Quirk paths_by_name{.until = 2};
+/// Set-ID bits, and the modes of sockets and of moved folders, were not heeded.
+inline constexpr Quirk lax_permissions{.until = 2};
+/// A slash at the end of a link's target or a special file's name meant nothing.
+inline constexpr Quirk ignored_trailing_slash{.until = 2};
+/// Files were stamped with the last reading of the clock.
+inline constexpr Quirk stale_file_times{.until = 2};
+/// A seek in a folder began a new listing.
+inline constexpr Quirk restarted_listings{.until = 2};
+/// /proc and /sys had only fixed entries.
+inline constexpr Quirk small_proc{.until = 2};
+/// Host files had no locks, and /etc/hosts and the uploaded program were not adjusted.
+inline constexpr Quirk plain_host_files{.until = 2};
+/// A write to a journal was appended, whatever place it named.
+inline constexpr Quirk journals_ignore_offsets{.until = 2};
+/// A sync on a mount only waited for the writes, and asked nothing of the server.
+inline constexpr Quirk no_sync_calls{.until = 2};
+/// A mount followed its path to a new folder, and ignored that its process was on trial.
+inline constexpr Quirk unchecked_mount_folder{.until = 2};
+/// Locks on mounts were not confirmed after a loss, and a waiter did not name itself.
+inline constexpr Quirk unconfirmed_locks{.until = 2};
+/// A late failure of a write went to the next user of its handle, and nothing else waited for it.
+inline constexpr Quirk authorless_writes{.until = 2};
+
+// Version 2 (release 0.1.0): sockets.
+
+/// Options did not reach the host, connections ended at once, and errors were told less exactly.
+inline constexpr Quirk simple_sockets{.until = 2};
+/// A loopback socket was bound to its port alone.
+inline constexpr Quirk loopback_by_port{.until = 2};
+
+// Version 2 (release 0.1.0): calls to servers.
+
+/// A process could have 4,096 calls, with the room for files among them.
+inline constexpr Quirk fewer_calls{.until = 2};
+/// Each start of a call was a whole step of the kernel.
+inline constexpr Quirk starts_as_steps{.until = 2};
+/// A signal did not end a wait for a result.
+inline constexpr Quirk uninterruptible_waits{.until = 2};
+/// A take or dequeue that nobody collected was not undone.
+inline constexpr Quirk messages_not_given_back{.until = 2};
+/// A waiting write that was forgotten was left to run.
+inline constexpr Quirk uncancelled_writes{.until = 2};
+
+// Version 3 (release 0.2.0).
+
+}  // namespace perdure::quirk
