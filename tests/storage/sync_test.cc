@@ -41,6 +41,20 @@ TEST_F(OwnDisk, HasAFileThatWasSyncedThroughAnyHandle) {
   EXPECT_EQ(get("plan"), "result");
 }
 
+TEST_F(OwnDisk, HasWhatAnotherProgramWroteOnceACallerHasSyncedIt) {
+  put("plan", "theirs");
+  ASSERT_EQ(call(open("plan", O_RDONLY), PERDURE_OP_SYNC, {}, {}).error(), 0);
+  cut();
+  EXPECT_EQ(get("plan"), "theirs");
+}
+
+TEST_F(OwnDisk, HasAnotherProgramsNamesOnceACallerHasSyncedTheirFolder) {
+  put("in/plan", "");
+  ASSERT_EQ(call(open("in", O_RDONLY), PERDURE_OP_SYNC, {}, {}).error(), 0);
+  cut();
+  EXPECT_EQ(get("in/plan"), "");
+}
+
 TEST_F(OwnDisk, HasAWriteThatSharedItsBatchWithTheSync) {
   const Handle plan = open("plan");
   perform(plan, PERDURE_OP_APPEND, {}, {"result"});
@@ -54,9 +68,10 @@ TEST_F(OwnDisk, HasEveryFileAfterASyncOfAll) {
   const Handle two = open("two");
   append(one, "1");
   append(two, "2");
+  put("theirs", "3");
   ASSERT_EQ(ask(PERDURE_OP_SYNC, {1}, {}), 0);
   cut();
-  EXPECT_EQ(get("one") + get("two"), "12");
+  EXPECT_EQ(get("one") + get("two") + get("theirs"), "123");
 }
 
 TEST_F(OwnDisk, NeedsNoRedoOfWhatWasSynced) {

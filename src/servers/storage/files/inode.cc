@@ -163,7 +163,12 @@ Result<int> Inode::writer() const {
   return state_->writer.get();
 }
 
-Result<> Inode::sync() const { return sync_descriptor(reopen(O_RDONLY).value_or(Fd()).get()); }
+Fd Inode::reopen_for_sync() const {
+  Result<Fd> opened = reopen(O_RDONLY);
+  return opened ? std::move(*opened) : reopen(O_WRONLY).value_or(Fd());
+}
+
+Result<> Inode::sync() const { return sync_descriptor(reopen_for_sync().get()); }
 
 std::optional<std::int64_t> Inode::clock_ns() const {
   const Fd probe(::openat(anchor(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
@@ -232,6 +237,12 @@ Result<> sync_descriptor(int descriptor) {
     return fail(EIO, "cannot sync a file: {}", std::generic_category().message(errno));
   }
   return {};
+}
+
+Result<> sync_file_system(int descriptor) {
+  if (descriptor < 0) return sync_descriptor(descriptor);
+  if (::syncfs(descriptor) == 0) return {};
+  return fail(EIO, "cannot sync a file system: {}", std::generic_category().message(errno));
 }
 
 Result<> copy_range(int source, int copy, std::int64_t from, std::int64_t to) {

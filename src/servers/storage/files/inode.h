@@ -84,6 +84,8 @@ class Inode {
   void close_writer() const { state_->writer = {}; }
   /// An open file of the caller's own.
   [[nodiscard]] Result<Fd> reopen(int flags) const;
+  /// Empty if it can be opened in no way.
+  [[nodiscard]] Fd reopen_for_sync() const;
   Result<> sync() const;
 
   /// INT64_MIN keeps a time.
@@ -125,6 +127,8 @@ Result<> read_folder(const Fd& folder, const EntryVisitor& visit);
 
 /// For -1, which is all that a link or an unreadable folder offers, it syncs every file system.
 Result<> sync_descriptor(int descriptor);
+/// The same for the whole file system that it is on.
+Result<> sync_file_system(int descriptor);
 /// To the same offsets in another file. It stops at the end of the first.
 Result<> copy_range(int source, int copy, std::int64_t from, std::int64_t to);
 

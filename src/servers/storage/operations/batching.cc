@@ -170,7 +170,7 @@ bool Batching::prepare(const kit::Call& call) {
         return parts_.jobs.has(file) || start_sync(file);
       });
     case PERDURE_OP_SYNC:
-      return start_round(call);
+      return start_round(call) || start_callers_sync(call);
     case PERDURE_OP_LIST: {
       const auto folder = parts_.objects.open(id);
       return folder && folder->is_folder() && (call.object.rights & right_to_read) != 0 &&
@@ -215,6 +215,28 @@ bool Batching::start_sync(ObjectId id) const {
     synced ? writeback.note_settled(id) : context.halt(synced.error());
   };
   parts_.jobs.start({id, *file, std::nullopt, on_done}, std::move(sync));
+  return true;
+}
+
+// Another program may have written to the file, or changed the folder.
+bool Batching::start_callers_sync(const kit::Call& call) const {
+  Syncer::Ticket& sync = preparation_of(call)->sync;
+  if (sync) return !sync->is_done();
+  const Result<Inode> own = parts_.objects.open(ObjectId{call.object.id});
+  if (!own) return false;
+  if (parts_.syncer.is_full()) return true;
+  if (call.number(0) == 0) {
+    sync =
+        parts_.syncer.run([file = own->reopen_for_sync()] { return sync_descriptor(file.get()); });
+    return true;
+  }
+  std::map<std::uint64_t, Fd> disks;
+  for (const Inode& top : parts_.mount_points.tops()) disks[top.device()] = top.reopen_for_sync();
+  disks[own->device()] = own->reopen_for_sync();
+  sync = parts_.syncer.run([disks = std::move(disks)]() -> Result<> {
+    for (const auto& [device, file] : disks) TRY(sync_file_system(file.get()));
+    return {};
+  });
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include "servers/storage/operations/locks.h"
 #include "servers/storage/operations/request.h"
+#include "servers/storage/shared/mount_points.h"
 
 namespace perdure::servers::storage {
 
@@ -22,6 +23,8 @@ class Batching {
     const Editor& editor;
     const NameChanges& names;
     FileJobs& jobs;
+    Syncer& syncer;
+    const MountPoints& mount_points;
     Listings& listings;
     Locks& locks;
     const Waker& wake;
@@ -43,6 +46,7 @@ class Batching {
   [[nodiscard]] bool prepare(const kit::Call& call);
   [[nodiscard]] bool start_round(const kit::Call& call) const;
   [[nodiscard]] bool start_sync(ObjectId id) const;
+  [[nodiscard]] bool start_callers_sync(const kit::Call& call) const;
   [[nodiscard]] bool start_reserving(const kit::Call& call, const Inode& file) const;
   [[nodiscard]] bool start_copy(const kit::Call& call, int which) const;
 

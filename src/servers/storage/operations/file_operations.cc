@@ -252,6 +252,7 @@ Result<Outcome> allocate(Request& request) {
 // misses a file that has since been moved, or redoes them over another program's.
 Result<Outcome> sync(Request& request) {
   request.writeback.trim();
+  if (const Syncer::Ticket& sync = request.preparation().sync) TRY(sync->outcome());
   return kit::success();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kit/service.h"
+#include "servers/storage/files/syncer.h"
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/listings.h"
 #include "servers/storage/shared/lock_gaps.h"
@@ -27,6 +28,7 @@ struct Preparation {
   bool has_reserved = false;
   /// For a sync: the number of the last edit that came before it.
   std::optional<std::int64_t> last_edit;
+  Syncer::Ticket sync;
   std::optional<KeptCopy> copy;
   std::shared_ptr<Listings::Reading> reading;
 };

@@ -67,6 +67,14 @@ void MountPoints::look_again() {
   }
 }
 
+std::vector<Inode> MountPoints::tops() const {
+  std::vector<Inode> found{tree_.root()};
+  for (const std::string& path : std::set(known_)) {
+    if (const auto place = tree_.find(path); place && place->entry) found.push_back(*place->entry);
+  }
+  return found;
+}
+
 void MountPoints::forget_unmounted() {
   std::erase_if(known_, [&](const std::string& path) {
     return !missing_.contains(path) && state_of(path) != State::mounted;

@@ -24,6 +24,8 @@ class MountPoints {
   /// A disk is missing no more once anything but that empty folder is at its place.
   void look_again();
   [[nodiscard]] bool holds_up(const kit::Call& call);
+  /// The root, and the top of each file system below it that the server has gone on to.
+  [[nodiscard]] std::vector<Inode> tops() const;
   /// For a clean stop. One that was unmounted under the running server is not waited for.
   void forget_unmounted();
 
