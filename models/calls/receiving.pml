@@ -1,4 +1,4 @@
-/* The way back: Channel, Dispatcher::on_answer */
+/* The way back: Channel, ServerTarget::on_answer */
 
 inline stop_zombie() {
   withdraw_calls();

@@ -1,4 +1,4 @@
-/* The way out: Dispatcher, Gate, Outbox */
+/* The way out: ServerTarget, Gate, Outbox */
 
 #define is_past(fact, rule) (fact == COMMITTED || (fact == MADE && !keeps(rule)))
 #define holds_writes_back(n) \

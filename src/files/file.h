@@ -83,7 +83,7 @@ enum class Closing {
 struct Mapping {
   enum class Kind {
     none,    ///< ENODEV.
-    pinned,  ///< Map Outside::pinned(file), and keep the file in each snapshot.
+    pinned,  ///< Map outside::Host::pinned(file), and keep the file in each snapshot.
     part,    ///< The same, but the file is only what starts at `offset` in there.
     copy,    ///< Copy what `read` gives at an offset. Stores never reach the file.
     zeros,   ///< As anonymous memory.

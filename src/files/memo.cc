@@ -9,14 +9,14 @@
 namespace perdure::files {
 
 Result<const outside::Answer*> Memo::answer(Key key) const {
-  const outside::Answer* answer = outside_->answer(calls_.at(key.value()).id);
+  const outside::Answer* answer = outside_->calls.answer(calls_.at(key.value()).id);
   if (answer == nullptr) return blocked();
   return answer;
 }
 
 HandleId Memo::take_handle(Key key) {
   Call& call = calls_.at(key.value());
-  const outside::Answer* answer = outside_->answer(call.id);
+  const outside::Answer* answer = outside_->calls.answer(call.id);
   INVARIANT(answer != nullptr && answer->opened && !call.handle_taken);
   call.handle_taken = true;
   return *answer->opened;
@@ -24,9 +24,10 @@ HandleId Memo::take_handle(Key key) {
 
 void Memo::forget_calls() {
   for (const auto& [key, call] : calls_) {
-    const outside::Answer* answer = outside_->answer(call.id);
-    if (answer != nullptr && answer->opened && !call.handle_taken) outside_->close(*answer->opened);
-    outside_->forget(call.id);
+    const outside::Answer* answer = outside_->calls.answer(call.id);
+    if (answer != nullptr && answer->opened && !call.handle_taken)
+      outside_->calls.close(*answer->opened);
+    outside_->calls.forget(call.id);
   }
   calls_.clear();
 }
@@ -35,7 +36,7 @@ Result<> Memo::yield() {
   const Key last("last yield");
   const std::string stretch = std::to_string(progress_ / yield_bytes);
   if (const std::string* done = note(last); done != nullptr && *done == stretch) return {};
-  TRY(ask(Key("yield", stretch), [&] { return outside_->yield(); }));
+  TRY(ask(Key("yield", stretch), [&] { return outside_->calls.yield(); }));
   set_note(last, stretch);
   return {};
 }
@@ -86,7 +87,7 @@ SavedMemo Memo::save(Saver& saver) const {
     entry.set_key(key);
     entry.set_id(call.id.value());
     entry.set_handle_taken(call.handle_taken);
-    const outside::Answer* answer = outside_->answer(call.id);
+    const outside::Answer* answer = outside_->calls.answer(call.id);
     if (answer != nullptr && answer->pinned) saver.snapshot().keep_file(*answer->pinned);
   }
   for (const auto& [key, text] : notes_) {

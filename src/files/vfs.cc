@@ -121,7 +121,7 @@ void Vfs::tidy() {
   parts_->writes.reap();
   for (auto& [server, locks] : parts_->locks) locks.tidy();
   parts_->host.locks().tidy();
-  for (const CallId call : std::exchange(services.released_calls, {})) outside().forget(call);
+  for (const CallId call : std::exchange(services.released_calls, {})) outside().calls.forget(call);
   for (const HandleId handle : std::exchange(services.released_handles, {})) {
     const auto unlocks_by_it = [&](const auto& entry) { return entry.second.uses(handle); };
     if (std::ranges::any_of(parts_->locks, unlocks_by_it)) {
@@ -129,7 +129,7 @@ void Vfs::tidy() {
       continue;
     }
     parts_->writes.on_closed(handle);
-    outside().close(handle);
+    outside().calls.close(handle);
   }
 }
 

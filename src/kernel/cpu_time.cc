@@ -46,7 +46,7 @@ Duration share_out(System& system, Duration spent) {
 }  // namespace
 
 void charge_cpu_time(System& system) {
-  const Duration now = system.outside().read_cpu_time();
+  const Duration now = system.outside().time.read_cpu_time();
   Duration spent = now - std::exchange(system.schedule.cpu_time_charged, now);
   if (system.is_parallel()) spent = share_out(system, spent);
   if (Thread* thread = system.find_thread(system.schedule.running_thread))

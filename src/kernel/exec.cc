@@ -68,7 +68,7 @@ Result<> load(const Syscall& call, Space& space, const Program& program, guest::
   startup.arguments = program.arguments;
   startup.uid = call.system().spec().uid();
   startup.gid = call.system().spec().gid();
-  std::ranges::copy(call.outside().read_random(startup.random.size()), startup.random.begin());
+  std::ranges::copy(call.outside().host.read_random(startup.random.size()), startup.random.begin());
 
   std::optional<guest::MappableFile> loader;
   if (program.loader) loader = program.loader->file;
@@ -189,7 +189,7 @@ Reply execute(Syscall& call, files::FileRef file, Command command) {
 Reply start_first_program(Syscall& call) {
   System& system = call.system();
   const outside::Spec& spec = system.spec();
-  call.process().started_at = call.outside().last_clocks().boot;
+  call.process().started_at = call.outside().time.last_clocks().boot;
   TRY(call.vfs().hold_working_folder(call.caller()));
   const std::string& link = spec.circumstances().link();
   const bool has_link = !link.empty() && !system.identity().machine_id.empty();
@@ -212,7 +212,7 @@ Reply start_first_program(Syscall& call) {
       fmt::format("cannot run {}: {}", spec.executable_path(), reason_of(reply.error()));
   // The Ending gives the reason too, should the stream refuse it.
   std::ignore =
-      call.outside().append(outside::standard_error, fmt::format("perdure: {}\n", reason));
+      call.outside().output.append(outside::standard_error, fmt::format("perdure: {}\n", reason));
   const int status = reply.error().code == ENOENT ? status_not_found : status_cannot_run;
   end_process(system, call.process(), W_EXITCODE(status, 0), reason);
   return reply;

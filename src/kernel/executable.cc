@@ -63,7 +63,7 @@ Result<Executable> read_executable(const Syscall& call, const files::FileRef& fi
                                    std::uint64_t place) {
   const files::Mapping mapping = file->mapping();
   if (mapping.kind == files::Mapping::Kind::pinned) {
-    return Executable{file, {mapping.file, call.outside().pinned(mapping.file)}};
+    return Executable{file, {mapping.file, call.outside().host.pinned(mapping.file)}};
   }
   Excerpt excerpt = TRY(read_excerpt(call, *file, files::Key("executable", place), 0,
                                      std::numeric_limits<std::uint64_t>::max()));

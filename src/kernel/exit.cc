@@ -151,8 +151,9 @@ void begin_aftermath(System& system, int wait_status) {
            });
   };
   if (std::ranges::none_of(system.processes(), will_live)) return;
-  system.outside().report(fmt::format("its first process has ended with status {}; waiting for {}",
-                                      system.aftermath->ending.status, describe_processes(system)));
+  system.outside().control.report(
+      fmt::format("its first process has ended with status {}; waiting for {}",
+                  system.aftermath->ending.status, describe_processes(system)));
 }
 
 }  // namespace
@@ -172,7 +173,7 @@ void signal_from_operator(System& system, int signal) {
 
 void end_deadlock(System& system) {
   if (std::exchange(system.aftermath->is_terminating, true)) return signal_all(system, SIGKILL);
-  system.outside().report(
+  system.outside().control.report(
       fmt::format("ending {}, which nothing could ever wake", describe_processes(system)));
   signal_all(system, SIGTERM);
 }

@@ -53,7 +53,7 @@ Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address
   const std::uint64_t kept = guest::page_ceil(file_bytes);
   if (kept >= mapping.size || call.has(quirk::no_bus_errors)) return {};
   const FileId id = *FileId::parse(call.system().spec().executable());
-  const image::PinnedFile any = call.outside().pinned(id);
+  const image::PinnedFile any = call.outside().host.pinned(id);
   TRY(call.process().space->memory().map({start + kept, mapping.size - kept, mapping.protection,
                                           guest::Placement::fixed, guest::MappableFile{id, any},
                                           guest::page_ceil(any.size)}));

@@ -112,14 +112,14 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
     thread.progress.emplace();
     if (stop.began_at_ns > 0) {
       thread.progress->began_at =
-          std::min(Duration(stop.began_at_ns), system_.outside().last_clocks().running);
+          std::min(Duration(stop.began_at_ns), system_.outside().time.last_clocks().running);
     }
     if (!system_.has(quirk::rough_usage)) ++thread.calls_uncharged;
     // Its buffers may lie in a part of its stack that it has yet to touch.
     grow_stack_to(thread, thread.registers.rsp);
   } else if (stop.kind == guest::Stop::Kind::timestamp) {
     // The counter ticks once for each nanosecond of running time.
-    processor.answer_timestamp(system_.outside().read_clocks().running.count());
+    processor.answer_timestamp(system_.outside().time.read_clocks().running.count());
     thread.registers = processor.registers();
   } else if (stop.kind == guest::Stop::Kind::fault) {
     if (stop.signal == SIGSEGV && grow_stack_to(thread, stop.address)) return;

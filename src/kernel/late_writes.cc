@@ -45,18 +45,19 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
   const auto* handle = dynamic_cast<const Handle*>(file.get());
   if (handle == nullptr || file.use_count() > 1) return;
   if (may_hold_writes(system) || may_have_helpers(system, process)) {
-    system.outside().expect_late_writes(handle->id());
+    system.outside().messages.expect_late_writes(handle->id());
   }
 }
 
 void prepare_handles_for_exit(System& system, const Process& process) {
   const std::vector<HandleId> closing = closing_handles(process, false);
   if (closing.empty() || !may_have_helpers(system, process)) return;
-  for (const HandleId id : closing) system.outside().expect_late_writes(id);
+  for (const HandleId id : closing) system.outside().messages.expect_late_writes(id);
 }
 
 void prepare_handles_for_exec(System& system, const Process& process) {
-  for (const HandleId id : closing_handles(process, true)) system.outside().expect_late_writes(id);
+  for (const HandleId id : closing_handles(process, true))
+    system.outside().messages.expect_late_writes(id);
 }
 
 }  // namespace perdure::kernel

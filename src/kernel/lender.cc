@@ -25,7 +25,7 @@ void lend_time(stub::Loan& loan, const outside::Clocks& offsets) {
 }  // namespace
 
 void Lender::anchor(stub::Clock clock, Duration reading, const guest::AddressSpace& guest) {
-  if (std::exchange(resumes_, outside_.resumes().count) != resumes_) anchored_ = {};
+  if (std::exchange(resumes_, outside_.time.resumes().count) != resumes_) anchored_ = {};
   lend_clock(anchored_, clock, reading - guest.host_cpu_time());
 }
 
@@ -44,7 +44,7 @@ void Lender::offer_output(int descriptor) {
 
 void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
                   const stub::DozeTerms& doze, const stub::StartTerms& start) {
-  if (std::exchange(thread_, thread.id) != thread.id || resumes_ != outside_.resumes().count) {
+  if (std::exchange(thread_, thread.id) != thread.id || resumes_ != outside_.time.resumes().count) {
     anchored_ = {};
   }
   if (!thread.process.usage_on_loan) withdraw_usage();
@@ -61,12 +61,12 @@ void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outsid
 
 void Lender::lend_clocks(guest::Processor& processor) {
   stub::Loan loan{};
-  if (const auto offsets = outside_.lend().offsets) lend_time(loan, *offsets);
+  if (const auto offsets = outside_.loans.lend().offsets) lend_time(loan, *offsets);
   processor.lend(loan, {});
 }
 
 void Lender::lend_output(stub::Loan& loan, const Thread& thread) const {
-  if (outputs_.empty() || !outside_.has_room_for_output(sizeof(stub::Shared::output))) return;
+  if (outputs_.empty() || !outside_.loans.has_room_for_output(sizeof(stub::Shared::output))) return;
   for (const int descriptor : outputs_) {
     const Result<files::FileRef> file = thread.process.descriptors.get(descriptor);
     const std::string_view stream = file ? files::output_stream_of(**file) : "";
@@ -87,7 +87,7 @@ void Lender::report(const std::optional<stub::KeptStart>& before) {
   if (readings_end == readings_reported_) return;
   const std::size_t output_end = std::clamp<std::size_t>(
       before ? before->output_bytes_before : SIZE_MAX, output_reported_, use_.output.size());
-  outside_.take_readings(
+  outside_.loans.take_readings(
       std::span(use_.readings).first(readings_end).subspan(readings_reported_), anchored_.lent != 0,
       std::string_view(use_.output).substr(0, output_end).substr(output_reported_));
   readings_reported_ = readings_end;

@@ -17,7 +17,7 @@ std::size_t requests_max(outside::Emulation emulation) {
 
 void Requests::add(CallId call, Request request) {
   request.timing = request.timeout > 0ns;
-  if (request.timing) outside_.set_timeout(call, request.timeout);
+  if (request.timing) outside_.calls.set_timeout(call, request.timeout);
   requests_.emplace_hint(requests_.end(), call, request);
   reindex(call);
 }
@@ -30,32 +30,33 @@ const Request* Requests::find(CallId call, int owner) const {
 void Requests::await(CallId call, Duration timeout) {
   Request& request = requests_.at(call);
   // A wait that a signal handler cut short carries on with what is left of its timeout.
-  if (std::exchange(request.awaited, true) || outside_.answer(call) != nullptr) return;
+  if (std::exchange(request.awaited, true) || outside_.calls.answer(call) != nullptr) return;
   if (request.is_giving_up) return;
   if (timeout == 0ns) {
     if (request.timing) return;
     timeout = request.timeout;
   }
   request.timing = timeout > 0ns;
-  if (request.timing) outside_.set_timeout(call, timeout);
+  if (request.timing) outside_.calls.set_timeout(call, timeout);
   reindex(call);
 }
 
 void Requests::cancel(CallId call) {
   Request& request = requests_.at(call);
-  if (request.journal_end || outside_.answer(call) != nullptr) return;
-  outside_.cancel(call);
-  if (!request.is_waiting_take || request.is_giving_up || !outside_.has_room_to_abandon()) return;
+  if (request.journal_end || outside_.calls.answer(call) != nullptr) return;
+  outside_.calls.cancel(call);
+  if (!request.is_waiting_take || request.is_giving_up || !outside_.calls.has_room_to_abandon())
+    return;
   request.is_giving_up = request.timing = true;
-  outside_.set_timeout(call, cancel_wait_max);
+  outside_.calls.set_timeout(call, cancel_wait_max);
   reindex(call);
 }
 
 void Requests::on_reported(CallId call) {
   ready_.erase(call);
-  if (outside_.answer(call) != nullptr || requests_.at(call).is_giving_up) {
+  if (outside_.calls.answer(call) != nullptr || requests_.at(call).is_giving_up) {
     requests_.erase(call);
-    outside_.forget(call);
+    outside_.calls.forget(call);
   } else {
     Request& request = requests_.at(call);
     request.timing = false;
@@ -66,7 +67,7 @@ void Requests::on_reported(CallId call) {
 void Requests::on_read(CallId call, int thread) {
   Request& request = requests_.at(call);
   if (!request.is_take || request.holds) return;
-  const auto& numbers = outside_.answer(call)->outcome.numbers();
+  const auto& numbers = outside_.calls.answer(call)->outcome.numbers();
   if (numbers.empty()) return;
   request.holds = numbers[0];
   // Release 0.1.0 gives no count of deliveries.
@@ -75,13 +76,13 @@ void Requests::on_read(CallId call, int thread) {
 
 void Requests::on_let_go(CallId call, std::int64_t message, int error) {
   held_.on_let_go(requests_.at(call).handle, message, error,
-                  [&](HandleId other) { return outside_.has_same_server(call, other); });
+                  [&](HandleId other) { return outside_.messages.has_same_server(call, other); });
 }
 
 void Requests::follow_unread_acks() {
   for (const CallId call : ready_) {
     Request& request = requests_.at(call);
-    const outside::Answer* answer = request.lets_go_of ? outside_.answer(call) : nullptr;
+    const outside::Answer* answer = request.lets_go_of ? outside_.calls.answer(call) : nullptr;
     if (answer == nullptr || answer->outcome.error() != 0) continue;
     on_let_go(call, *request.lets_go_of, 0);
     request.lets_go_of.reset();
@@ -89,7 +90,7 @@ void Requests::follow_unread_acks() {
 }
 
 Result<CallId> Requests::give_back(CallId call) {
-  const CallId back = TRY(outside_.give_back(call));
+  const CallId back = TRY(outside_.calls.give_back(call));
   const Request& request = requests_.at(call);
   if (request.holds)
     held_.on_let_go(request.handle, *request.holds, 0, [](HandleId) { return false; });
@@ -103,12 +104,12 @@ bool Requests::abandon_if_held_up(CallId call) {
   const auto waits = [&](const auto& entry) {
     const auto& [id, request] = entry;
     return request.handle == handle && (request.is_waiting_take || request.is_waiting_dequeue) &&
-           outside_.answer(id) == nullptr;
+           outside_.calls.answer(id) == nullptr;
   };
   const auto own = requests_.find(call);
   if (!waits(*own) || std::none_of(requests_.begin(), own, waits)) return false;
-  if (!outside_.has_room_to_abandon()) return false;
-  outside_.abandon(call);
+  if (!outside_.calls.has_room_to_abandon()) return false;
+  outside_.calls.abandon(call);
   ready_.erase(call);
   requests_.erase(call);
   return true;
@@ -132,16 +133,16 @@ void Requests::abandon(int owner, bool is_survived) {
       requests_.emplace_hint(requests_.end(), call, request);
       continue;
     }
-    const outside::Answer* answer = outside_.answer(call);
-    if (answer != nullptr && answer->opened) outside_.close(*answer->opened);
-    if (is_survived) outside_.expect_work_on(call);
-    outside_.abandon(call);
+    const outside::Answer* answer = outside_.calls.answer(call);
+    if (answer != nullptr && answer->opened) outside_.calls.close(*answer->opened);
+    if (is_survived) outside_.messages.expect_work_on(call);
+    outside_.calls.abandon(call);
     ready_.erase(call);
   }
 }
 
 void Requests::gather_news() {
-  for (const CallId call : outside_.take_news()) news_.insert(call);
+  for (const CallId call : outside_.calls.take_news()) news_.insert(call);
 }
 
 bool Requests::outside_has_news() {
@@ -156,7 +157,7 @@ void Requests::refresh() {
   if (std::exchange(indexed_, true)) return;
   for (auto& [call, request] : requests_) {
     // A checkpoint of release 0.1.0 does not say.
-    request.is_take = request.is_take || outside_.is_take(call);
+    request.is_take = request.is_take || outside_.messages.is_take(call);
     reindex(call);
   }
 }
@@ -173,7 +174,8 @@ bool Requests::has_news() const {
 }
 
 bool Requests::is_ready(CallId call, const Request& request) const {
-  return outside_.answer(call) != nullptr || (request.timing && outside_.timed_out(call));
+  return outside_.calls.answer(call) != nullptr ||
+         (request.timing && outside_.calls.timed_out(call));
 }
 
 void Requests::reindex(CallId call) {

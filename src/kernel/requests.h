@@ -62,7 +62,7 @@ class Requests {
   void cancel(CallId call);
   /// The program has been given the call's result. An outcome ends the request; a timeout does not.
   void on_reported(CallId call);
-  /// As Outside::give_back, and that ends the request.
+  /// As outside::Calls::give_back, and that ends the request.
   Result<CallId> give_back(CallId call);
   /// Ends a wait for a message that stands behind another on its handle, and so might never be
   /// answered. False if it is no such wait.

@@ -31,7 +31,7 @@ std::size_t bytes_of(const calls::Outcome& outcome) {
 const outside::Answer* answer_to_give(const Syscall& call, CallId id) {
   static const outside::Answer let_go{
       .outcome = calls::refusal(EBADF, "the queue has been closed, and has let go of the job")};
-  const outside::Answer* answer = call.outside().answer(id);
+  const outside::Answer* answer = call.outside().calls.answer(id);
   if (answer == nullptr || answer->outcome.error() != 0 || call.has(quirk::messages_not_given_back))
     return answer;
   return call.system().requests().find(id, call.process().id)->is_let_go ? &let_go : answer;
@@ -98,7 +98,7 @@ Result<> ResultBatch::deliver(Address results) {
   Requests& requests = call_.system().requests();
   for (const perdure_result& result : results_) {
     const CallId id(result.call);
-    const outside::Answer* answer = call_.outside().answer(id);
+    const outside::Answer* answer = call_.outside().calls.answer(id);
     if (answer != nullptr && answer->opened) {
       // With no descriptor to hold it, the handle closes here.
       const auto handle = std::make_shared<Handle>(*answer->opened, call_.vfs(), requests);

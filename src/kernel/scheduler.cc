@@ -17,14 +17,14 @@ namespace {
 constexpr std::uint32_t traps_per_turn = 64;
 
 bool is_due(System& system, std::optional<Duration> deadline) {
-  return deadline && *deadline <= system.outside().last_clocks().running;
+  return deadline && *deadline <= system.outside().time.last_clocks().running;
 }
 
 bool may_move(System& system, const Thread& thread) {
   if (thread.process.stopped) return false;
   const std::optional<Deadline>& deadline = thread.progress->deadline;
   return !thread.progress->parked ||
-         (deadline && deadline->is_due(system.outside().last_clocks())) ||
+         (deadline && deadline->is_due(system.outside().time.last_clocks())) ||
          next_signal(system, thread);
 }
 
@@ -81,7 +81,7 @@ struct Alarm {
 
 /// For the nearest deadline that was not yet due at `seen`.
 Alarm next_alarm(System& system, const outside::Clocks& seen) {
-  const outside::Clocks now = system.outside().last_clocks();
+  const outside::Clocks now = system.outside().time.last_clocks();
   Alarm alarm;
   const auto consider = [&](std::optional<Deadline> deadline) {
     if (!deadline || deadline->is_due(seen)) return;
@@ -109,7 +109,7 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
 
 /// Only an operator's signal could ever make anything happen.
 bool is_deadlocked(System& system) {
-  return !system.schedule.wake_at && !system.outside().awaits_answer() &&
+  return !system.schedule.wake_at && !system.outside().calls.awaits_answer() &&
          std::ranges::none_of(system.threads(),
                               [](const auto& entry) { return entry.second.can_run(); });
 }
@@ -128,7 +128,7 @@ std::uint64_t count_pending_signals(System& system) {
 /// A thread may wait for a resume, or for a signal that all of them block.
 bool has_unserved_event(System& system) {
   return !system.has(quirk::missed_wake_ups) &&
-         (system.schedule.resumes_served != system.outside().resumes().count ||
+         (system.schedule.resumes_served != system.outside().time.resumes().count ||
           system.schedule.signals_served != count_pending_signals(system));
 }
 
@@ -163,7 +163,7 @@ void settle(System& system) {
   // A handler that reads a clock may bring a timer or a deadline due.
   outside::Clocks seen{};
   do {
-    seen = system.outside().last_clocks();
+    seen = system.outside().time.last_clocks();
     serve_all(system);
   } while (!system.lost() && (fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
@@ -172,11 +172,12 @@ void settle(System& system) {
   if (!system.is_parallel()) choose_thread(system);
   const Alarm alarm = next_alarm(system, seen);
   Schedule& schedule = system.schedule;
-  schedule.resumes_served = system.outside().resumes().count;
+  schedule.resumes_served = system.outside().time.resumes().count;
   schedule.signals_served = count_pending_signals(system);
-  if (std::exchange(schedule.wake_at, alarm.at) != alarm.at) system.outside().wake_at(alarm.at);
+  if (std::exchange(schedule.wake_at, alarm.at) != alarm.at)
+    system.outside().time.wake_at(alarm.at);
   schedule.wall_offset.reset();
-  if (alarm.follows_wall) schedule.wall_offset = wall_offset(system.outside().last_clocks());
+  if (alarm.follows_wall) schedule.wall_offset = wall_offset(system.outside().time.last_clocks());
 
   if (system.aftermath && !system.ending && is_deadlocked(system)) {
     end_deadlock(system);
@@ -192,7 +193,7 @@ Thread* chosen_thread(System& system) {
 bool others_are_waiting(System& system) {
   if (is_due(system, system.schedule.wake_at) || may_have_chores(system)) return true;
   const std::optional<Duration>& offset = system.schedule.wall_offset;
-  if (offset && has_jumped(*offset, system.outside().last_clocks())) return true;
+  if (offset && has_jumped(*offset, system.outside().time.last_clocks())) return true;
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {
     const auto& [id, thread] = entry;
     if (has_signal_to_act_on(system, thread)) return true;

@@ -124,7 +124,7 @@ class SerialKernel final : public HostedKernel {
 
   void lend(guest::AddressSpace& guest, const Thread& thread) {
     Lender& lender = system().lender;
-    const outside::LoanTerms terms = system().outside().lend();
+    const outside::LoanTerms terms = system().outside().loans.lend();
     const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
     const bool is_alone = (may_doze || lender.offers_output()) && !wants_preemption();
     // With fewer traps, another thread's turn would have to come by pre-emption.
@@ -143,7 +143,7 @@ class SerialKernel final : public HostedKernel {
     const auto is_parked_or_running = [](const auto& entry) {
       return !entry.second.progress || entry.second.progress->parked;
     };
-    const outside::Resumes resumes = system().outside().resumes();
+    const outside::Resumes resumes = system().outside().time.resumes();
     return {.until = std::min(until, system().schedule.wake_at.value_or(until)).count(),
             .may_collect = system().requests().ready().empty(),
             .may_repeat_poll =

@@ -48,7 +48,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   TRY(read_operation(call, request, operation));
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
-  const CallId id = TRY(call.outside().call(handle->id(), operation));
+  const CallId id = TRY(call.outside().calls.call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;
   requests.add(id, {.owner = call.process().id,

@@ -140,7 +140,7 @@ Result<std::shared_ptr<Space>> System::empty_space_like(const Space& original) {
 Result<std::shared_ptr<Space>> System::copy_space(const Space& original) {
   halt_threads(*this, original);
   const auto find_file = [this](FileId file) {
-    return file == image::shared_pages_id ? vfs_.shared_pages().file() : outside_.pinned(file);
+    return file == image::shared_pages_id ? vfs_.shared_pages().file() : outside_.host.pinned(file);
   };
   std::shared_ptr<Space> copy =
       TRY(make_space(original.guest().fork(launcher_, host_options(-1), find_file)));
@@ -167,7 +167,7 @@ std::uint64_t System::memory_in_use(std::uint64_t wanted) {
   for (const Space* space : spaces()) mapped += space->charged_bytes();
   const std::uint64_t limit = spec_.memory_bytes_max();
   if (limit != 0 && mapped + vfs_.private_bytes() + wanted <= limit) return mapped;
-  return outside_.read_resident_bytes();
+  return outside_.host.read_resident_bytes();
 }
 
 Result<> System::check_memory_for(std::uint64_t bytes) {
@@ -200,7 +200,7 @@ void System::lose(Error cause) {
 
 void System::report_unsupported(std::string_view what) {
   if (reported_.size() < reports_max && reported_.emplace(what).second) {
-    outside_.report(fmt::format("unsupported {}", what));
+    outside_.control.report(fmt::format("unsupported {}", what));
   }
 }
 

@@ -33,7 +33,7 @@ struct Schedule {
   int running_thread = 0;
   /// The traps that it may make before another gets a turn.
   std::uint32_t turn_left = 0;
-  /// As last given to Outside::wake_at.
+  /// As last given to outside::Time::wake_at.
   std::optional<Duration> wake_at;
   /// How much of the image's CPU time has been charged to threads.
   Duration cpu_time_charged{};

@@ -46,7 +46,7 @@ void send_expiry(System& system, Process& process, int id, const Timer& timer,
 /// CPU time passes no faster than running time on each core. So a timer on it is looked at when it
 /// would have expired had it run without a break.
 std::uint64_t expire(System& system, Timer& timer) {
-  const outside::Clocks clocks = system.outside().last_clocks();
+  const outside::Clocks clocks = system.outside().time.last_clocks();
   const Duration running = clocks.running;
   if (!is_cpu_clock(timer.clock)) {
     if (running < timer.check_at) return 0;
@@ -67,13 +67,13 @@ std::uint64_t expire(System& system, Timer& timer) {
 }  // namespace
 
 Duration read_timer_clock(System& system, const Timer& timer) {
-  if (!is_cpu_clock(timer.clock)) return timer.countdown.now(system.outside().read_clocks());
+  if (!is_cpu_clock(timer.clock)) return timer.countdown.now(system.outside().time.read_clocks());
   charge_cpu_time(system);
   return cpu_time_on(system, timer.clock).value_or(0ns);
 }
 
 bool fire_timers(System& system) {
-  bool fired = system.unix_network().uncork_due(system.outside().last_clocks().running);
+  bool fired = system.unix_network().uncork_due(system.outside().time.last_clocks().running);
   for (auto& [process_id, process] : system.processes()) {
     for (auto& [id, timer] : process.timers) {
       const std::uint64_t count = expire(system, timer);

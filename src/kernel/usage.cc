@@ -9,7 +9,7 @@ namespace perdure::kernel {
 
 guest::Residence observe_residence(System& system, Process& process) {
   const std::string seen =
-      system.outside().observe([&] { return to_bytes(process.space->guest().residence()); });
+      system.outside().host.observe([&] { return to_bytes(process.space->guest().residence()); });
   const auto residence = leading<guest::Residence>(seen).value_or(guest::Residence{});
   process.peak_bytes = std::max(process.peak_bytes, residence.peak_bytes);
   return residence;
@@ -22,7 +22,7 @@ MemoryLevels measure_memory(System& system) {
   const std::uint64_t total = limit != 0 ? limit : unlimited_bytes;
   const std::uint64_t in_spaces = system.has(quirk::rough_usage)
                                       ? system.memory_in_use(1)
-                                      : system.outside().read_resident_bytes();
+                                      : system.outside().host.read_resident_bytes();
   return {total, total - std::min(total, in_spaces + system.vfs().private_bytes())};
 }
 
@@ -31,7 +31,7 @@ Load::Averages measure_load(System& system) {
   constexpr std::array<Duration, 3> spans{1min, 5min, 15min};
   charge_cpu_time(system);
   Load& load = system.load;
-  const Duration now = system.outside().last_clocks().running;
+  const Duration now = system.outside().time.last_clocks().running;
   const Duration passed = now - load.measured_at;
   if (passed < 1s) return load.averages;
   load.measured_at = now;

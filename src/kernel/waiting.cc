@@ -20,7 +20,8 @@ void Wait::limit_to(Timeout timeout) const {
   if (progress.began_at) {
     progress.deadline = {*progress.began_at + *timeout};
   } else {
-    progress.deadline = {*timeout == 0ns ? 0ns : call_.outside().read_clocks().running + *timeout};
+    progress.deadline = {*timeout == 0ns ? 0ns
+                                         : call_.outside().time.read_clocks().running + *timeout};
   }
 }
 
@@ -31,7 +32,7 @@ void Wait::limit_on(clockid_t clock, Duration time, bool is_absolute) const {
   if (is_absolute && clock == CLOCK_MONOTONIC) {
     progress.deadline = {time};
   } else if (is_absolute || (time > 0ns && !progress.began_at)) {
-    const outside::Clocks now = call_.outside().read_clocks();
+    const outside::Clocks now = call_.outside().time.read_clocks();
     const Duration length = is_absolute ? time - *reading_of(clock, now) : time;
     progress.deadline = {reading_on(base, now) + length, base};
   } else {
@@ -50,13 +51,13 @@ Result<> Wait::use_mask(Address address, std::size_t size) const {
 
 bool Wait::expired() const {
   const std::optional<Deadline>& deadline = call_.thread().progress->deadline;
-  return deadline && deadline->is_due(call_.outside().last_clocks());
+  return deadline && deadline->is_due(call_.outside().time.last_clocks());
 }
 
 Duration Wait::time_left() const {
   const std::optional<Deadline>& deadline = call_.thread().progress->deadline;
   if (!deadline || expired()) return 0ns;
-  return std::max(deadline->left(call_.outside().read_clocks()), 0ns);
+  return std::max(deadline->left(call_.outside().time.read_clocks()), 0ns);
 }
 
 std::unexpected<Error> Wait::block() const {

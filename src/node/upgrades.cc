@@ -105,10 +105,10 @@ bool Upgrades::has_passed_watch(const Process& process) {
   std::set<HandleId> with_waiter;
   for (const process::Call& call : life->dispatcher().table().unanswered()) {
     if (call.may_wait()) with_waiter.insert(call.handle);
-    const bool waits_for_log = call.target == process::SavedCall::SYNC ||
-                               (call.is_write() && call.stage == process::Call::Stage::gated &&
-                                !with_waiter.contains(call.handle));
-    if (!waits_for_log && !life->dispatcher().waits_for_server(call)) continue;
+    const bool is_behind_waiter = call.is_to_server() && with_waiter.contains(call.handle);
+    const bool waits_for_log =
+        !call.is_read() && !is_behind_waiter && life->dispatcher().report_on(call).is_held;
+    if (!waits_for_log && !life->dispatcher().servers().waits_for_server(call)) continue;
     if (call.may_wait() || call.timed_out || call.started_at >= end) continue;
     watch.extended_to = now + std::max(end - call.started_at, extension_min);
     return false;

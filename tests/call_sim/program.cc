@@ -33,15 +33,15 @@ void Program::exit() {
 
 void Program::step(outside::Outside& outside, Record& record, bool is_first_of_life) {
   outside_ = &outside;
-  now_ = outside.read_clocks().running;
+  now_ = outside.time.read_clocks().running;
   state_ = hash64(now_.count(), state_);
   take_news(record, is_first_of_life);
   take_acknowledgements(record);
   if (is_draining_) {
     for (const auto& [id, call] : pending_) {
-      if (history_[call.index].may_wait()) outside.cancel(id);
+      if (history_[call.index].may_wait()) outside.calls.cancel(id);
     }
-    return outside.wake_at({});
+    return outside.time.wake_at({});
   }
   if (now_ >= due_) {
     open_handles();
@@ -49,14 +49,15 @@ void Program::step(outside::Outside& outside, Record& record, bool is_first_of_l
     if (draw(4) == 0) write_journal();
     due_ = now_ + draw(400) * 1ms;
   }
-  outside.wake_at(due_);
+  outside.time.wake_at(due_);
 }
 
 void Program::take_news(Record& record, bool is_first_of_life) {
-  const std::span<const CallId> announced = outside_->take_news();
+  const std::span<const CallId> announced = outside_->calls.take_news();
   std::vector<CallId> news;
   for (const auto& [id, call] : pending_) {
-    if (outside_->answer(id) == nullptr && (call.has_timed_out || !outside_->timed_out(id)))
+    if (outside_->calls.answer(id) == nullptr &&
+        (call.has_timed_out || !outside_->calls.timed_out(id)))
       continue;
     news.push_back(id);
     if (!is_first_of_life && std::ranges::count(announced, id) == 0) {
@@ -69,14 +70,14 @@ void Program::take_news(Record& record, bool is_first_of_life) {
 void Program::write_journal() {
   const std::string line = next_tag() + "\n";
   journal_ += line;
-  INVARIANT(outside_->append("journal", line).value() == journal_.size());
-  syncs_[outside_->sync_streams().value()] = journal_.size();
+  INVARIANT(outside_->output.append("journal", line).value() == journal_.size());
+  syncs_[outside_->calls.sync_streams().value()] = journal_.size();
 }
 
 void Program::take_acknowledgements(Record& record) {
   std::erase_if(syncs_, [&](const auto& sync) {
-    if (outside_->answer(sync.first) == nullptr) return false;
-    outside_->forget(sync.first);
+    if (outside_->calls.answer(sync.first) == nullptr) return false;
+    outside_->calls.forget(sync.first);
     record.acknowledge(number_, std::string_view(journal_).substr(0, sync.second));
     return true;
   });
@@ -86,16 +87,16 @@ void Program::take(CallId id, Record& record) {
   const auto found = pending_.find(id);
   const auto [index, opens, had_timed_out] = found->second;
   Issued& call = history_[index];
-  if (outside_->answer(id) == nullptr) {
+  if (outside_->calls.answer(id) == nullptr) {
     found->second.has_timed_out = true;
     ++record.counts["a call timed out"];
     if (now_ - call.at < call_timeout) record.violation("P12: {} timed out early", call.tag);
     const bool sets_up = opens || call.code == PERDURE_OP_OPEN_ACCOUNT;
-    if (!sets_up && (call.may_wait() || draw(4) == 0)) outside_->cancel(id);
+    if (!sets_up && (call.may_wait() || draw(4) == 0)) outside_->calls.cancel(id);
     return;
   }
-  const outside::Answer answer = *outside_->answer(id);
-  outside_->forget(id);
+  const outside::Answer answer = *outside_->calls.answer(id);
+  outside_->calls.forget(id);
   pending_.erase(found);
   call.outcome = answer.outcome;
   note_outcome(call, record);
@@ -128,7 +129,7 @@ void Program::open_handles() {
     Slot& slot = slots_[role];
     if (slot.handle || slot.is_opening) continue;
     if (role == ledger || role == queues) {
-      pending_[outside_->attach(server_names[role], "").value()] = {history_.size(), role};
+      pending_[outside_->calls.attach(server_names[role], "").value()] = {history_.size(), role};
       history_.push_back({.tag = next_tag(), .code = PERDURE_OP_ATTACH});
       slot.is_opening = true;
     } else if (slots_[queues].handle) {
@@ -170,13 +171,13 @@ void Program::issue(Role role, calls::Operation operation, std::optional<Role> o
   const Issued& call = history_.emplace_back(next_tag(), *slot.handle, slot.volume,
                                              operation.code(), now_, operation.lease_token());
   operation.set_tag(call.tag);
-  const CallId id = outside_->call(*slot.handle, operation).value();
-  outside_->set_timeout(id, call_timeout);
+  const CallId id = outside_->calls.call(*slot.handle, operation).value();
+  outside_->calls.set_timeout(id, call_timeout);
   pending_[id] = {history_.size() - 1, opens};
 }
 
 void Program::close(Role role) {
-  if (const auto handle = std::exchange(slots_[role].handle, {})) outside_->close(*handle);
+  if (const auto handle = std::exchange(slots_[role].handle, {})) outside_->calls.close(*handle);
   if (role == ledger) token_ = 0;
 }
 

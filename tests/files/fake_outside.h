@@ -16,10 +16,22 @@ namespace perdure::testing {
 
 /// An Outside that outlives crashes. Calls are answered one at a time, when the test says, in a
 /// seeded order that keeps only what the real one promises: each handle's own order.
-class FakeOutside : public outside::Outside {
+class FakeOutside : public outside::Time,
+                    public outside::Loans,
+                    public outside::Host,
+                    public outside::Calls,
+                    public outside::Messages,
+                    public outside::Output,
+                    public outside::Control,
+                    public outside::Outside {
  public:
   FakeOutside(Path storage_root, std::uint64_t seed)
-      : storage(std::move(storage_root)), chance_(seed) {}
+      : Outside{*this, *this, *this, *this, *this, *this, *this},
+        storage(std::move(storage_root)),
+        chance_(seed) {}
+  FakeOutside(const FakeOutside&) = delete;
+  FakeOutside& operator=(const FakeOutside&) = delete;
+  virtual ~FakeOutside() = default;
 
   /// False if no call is in flight.
   bool answer_one();
@@ -43,14 +55,27 @@ class FakeOutside : public outside::Outside {
 
   outside::Clocks read_clocks() override { return last_clocks(); }
   Duration read_cpu_time() override { return {}; }
-  std::uint64_t read_resident_bytes() override { return 0; }
-  std::string read_random(std::size_t count) override;
   [[nodiscard]] outside::Clocks last_clocks() const override { return {1s, 1s, 1'700'000'000s}; }
   void wake_at(std::optional<Duration>) override {}
   [[nodiscard]] outside::Resumes resumes() const override { return resumes_so_far; }
 
+  outside::LoanTerms lend() override { return {}; }
+  void take_readings(std::span<std::int64_t>, bool, std::string_view) override {}
+  [[nodiscard]] bool has_room_for_output(std::size_t) const override { return false; }
+
+  std::uint64_t read_resident_bytes() override { return 0; }
+  std::string read_random(std::size_t count) override;
+  std::string observe(const std::function<std::string()>& look) override { return look(); }
+  bool read_lease_is_fresh(const std::string&, std::uint64_t) override { return true; }
+  [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
   Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
+  Result<CallId> call_soon(HandleId handle, const calls::Operation& operation) override {
+    return call(handle, operation);
+  }
+  bool extend(CallId, std::string_view) override { return false; }
+  void hasten(CallId) override {}
   Result<CallId> ask_host(calls::Operation operation) override;
   Result<CallId> ask_network(calls::Operation operation) override;
   Result<CallId> read_input() override;
@@ -70,13 +95,28 @@ class FakeOutside : public outside::Outside {
     return std::ranges::any_of(answers_, [this](const auto& one) { return !answer(one.first); });
   }
   void forget(CallId call) override { INVARIANT(answers_.erase(call) == 1); }
+  void abandon(CallId call) override { forget(call); }
+  Result<CallId> give_back(CallId) override { return fail(ENOMSG); }
+  [[nodiscard]] bool has_room_to_abandon() const override { return true; }
   void close(HandleId handle) override;
-  [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+
+  [[nodiscard]] bool is_take(CallId) const override { return false; }
+  [[nodiscard]] bool has_same_server(CallId, HandleId) const override { return true; }
+  void note_peek(CallId) override {}
+  void expect_work_on(CallId) override {}
+  void expect_late_writes(HandleId) override {}
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
+  Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override {
+    return append(stream, bytes);
+  }
   Result<> trim(std::string_view, std::uint64_t) override { return fail(ENOSYS); }
   [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
   [[nodiscard]] std::vector<std::string> journals() const override;
+
+  bool pass_upgrade_point(outside::Takers) override { return false; }
+  bool read_upgrade_wanted() override { return false; }
+  bool read_is_on_trial() override { return false; }
   void report(std::string event) override { reports.push_back(std::move(event)); }
 
  protected:

@@ -156,7 +156,7 @@ void LostWrites::report_if_untold(const Loss& loss) {
 void LostWrites::report(int error) {
   if (error == 0) return;
   if (first_untold_error_ == 0) first_untold_error_ = error;
-  outside_.report(
+  outside_.control.report(
       fmt::format("a write on a mount failed, and no fsync or close told the program: {}",
                   std::generic_category().message(error)));
 }

@@ -61,14 +61,14 @@ Mount::Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int in
 Result<HandleId> Mount::attached_root() {
   if (root_) return *root_;
   outside::Outside& outside = services_.outside;
-  if (!attaching_) attaching_ = TRY(outside.attach(spec().server(), spec().folder()));
-  const outside::Answer* answer = outside.answer(*attaching_);
+  if (!attaching_) attaching_ = TRY(outside.calls.attach(spec().server(), spec().folder()));
+  const outside::Answer* answer = outside.calls.answer(*attaching_);
   if (answer == nullptr) return blocked();
 
   const std::optional<HandleId> opened = answer->opened;
   const int error = answer->outcome.error();
   const calls::Capability folder = answer->outcome.opened();
-  outside.forget(*std::exchange(attaching_, std::nullopt));
+  outside.calls.forget(*std::exchange(attaching_, std::nullopt));
   if (!opened) return fail(error != 0 ? error : EIO);
   if (is_another(folder)) {
     services_.released_handles.push_back(*opened);
@@ -314,7 +314,8 @@ Result<> Mount::access(Place& place, int mode) {
 bool Mount::is_on_trial(Memo& memo) {
   if (services_.has(quirk::unchecked_mount_folder)) return false;
   const Key key("on trial");
-  return memo.first(key, memo.note(key) == nullptr && services_.outside.read_is_on_trial()) != 0;
+  return memo.first(key,
+                    memo.note(key) == nullptr && services_.outside.control.read_is_on_trial()) != 0;
 }
 
 Result<> Mount::refuse_on_trial(Place& place, int error) {

@@ -87,14 +87,14 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
   LockRanges held = TRY(with_lock(owner.held, lock));
   // An answer that is read after a resume may be a grant from before it, which has since lapsed.
   const std::uint64_t asked_in =
-      memo.first(Key("lock asked in"), services_.outside.resumes().count);
+      memo.first(Key("lock asked in"), services_.outside.time.resumes().count);
   const outside::Answer* answer = TRY(memo.ask(Key("lock", id.value(), lock.type), [&] {
     calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
     operation.add_numbers(outside::lock_term(services_.spec).count());
     operation.add_numbers(lock.pid);
     // Giving up a lock needs no token, which is how a program gets over a loss.
     if (!unlocks) stamp(operation);
-    return services_.outside.call(owner.handle, operation);
+    return services_.outside.calls.call(owner.handle, operation);
   }));
   if (!unlocks) {
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
@@ -135,11 +135,11 @@ Result<> ServerLocks::wait_for_releases(Memo& memo) {
 
 Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
   stamp(operation);
-  return services_.outside.call(handle, operation);
+  return services_.outside.calls.call(handle, operation);
 }
 
 Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
-  const std::uint64_t resumes = services_.outside.resumes().count;
+  const std::uint64_t resumes = services_.outside.time.resumes().count;
   if (!holds_any() || confirmed_in_ == resumes) return {};
   const outside::Answer* answer = TRY(memo.ask(Key("confirm locks", resumes), [&] {
     return call(handle, make_operation(PERDURE_OP_PROBE));
@@ -167,16 +167,16 @@ const std::string& ServerLocks::server() const {
 Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
   if (!needs_confirming()) return {};
   const Owner& holder = *any_holder();
-  const std::uint64_t resumes = services_.outside.resumes().count;
+  const std::uint64_t resumes = services_.outside.time.resumes().count;
   const Key key("confirm for elsewhere", holder.handle.value(), holder.token, resumes);
   if (!memo.started(key) && confirmed_in_ == resumes &&
-      services_.outside.read_lease_is_fresh(server(), holder.token)) {
+      services_.outside.host.read_lease_is_fresh(server(), holder.token)) {
     return {};
   }
   const outside::Answer* answer = TRY(memo.ask(key, [&] {
     calls::Operation probe = make_operation(PERDURE_OP_PROBE);
     probe.set_lease_token(holder.token);
-    return services_.outside.call(holder.handle, probe);
+    return services_.outside.calls.call(holder.handle, probe);
   }));
   if (answer->outcome.error() != 0) return await_letting_go();
   confirmed_in_ = resumes;
@@ -190,9 +190,9 @@ Result<> ServerLocks::await_letting_go() {
     if (owner.has_left || owner.held.empty()) continue;
     if (owner.taker == writes_.author().thread) return fail(EIO);
     if (owner.awaited_until != Duration{}) continue;
-    owner.awaited_until = services_.outside.read_clocks().running + letting_go_patience;
+    owner.awaited_until = services_.outside.time.read_clocks().running + letting_go_patience;
   }
-  if (services_.outside.last_clocks().running < awaited_until()) return blocked();
+  if (services_.outside.time.last_clocks().running < awaited_until()) return blocked();
   return fail(EIO);
 }
 
@@ -221,12 +221,12 @@ bool ServerLocks::release(LockOwner id, Owner& owner) {
   if (!owner.unlocking) {
     if (!writes_.are_answered_through(owner.last_write, device_)) return false;
     const Result<CallId> call =
-        outside.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
+        outside.calls.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
     if (!call) return false;
     owner.unlocking = *call;
   }
-  if (outside.answer(*owner.unlocking) == nullptr) return false;
-  outside.forget(*owner.unlocking);
+  if (outside.calls.answer(*owner.unlocking) == nullptr) return false;
+  outside.calls.forget(*owner.unlocking);
   return true;
 }
 

@@ -46,8 +46,8 @@ Result<> WriteBehind::start(Target target, const calls::Operation& write, bool m
   const bool may_grow =
       size < joined_bytes_max && std::ranges::count_if(in_flight_, is_its_own) >= burst_writes;
   const std::uint64_t sequel = may_grow ? shape_of(write, moves_cursor, size) : 0;
-  const Result<CallId> call =
-      may_grow ? outside_.call_soon(target.handle, write) : outside_.call(target.handle, write);
+  const Result<CallId> call = may_grow ? outside_.calls.call_soon(target.handle, write)
+                                       : outside_.calls.call(target.handle, write);
   if (!call && call.error().code == EAGAIN) return blocked();
   in_flight_.push_back(
       {TRY(call), target, size, moves_cursor, sequel, author_, author_.process != 0});
@@ -61,7 +61,7 @@ bool WriteBehind::join(HandleId handle, const calls::Operation& write, bool move
   const std::string& bytes = write.strings(0);
   if (last == in_flight_.rend() || last->sequel != shape_of(write, moves_cursor, 0) ||
       last->author != author_ || last->size + bytes.size() > joined_bytes_max ||
-      !outside_.extend(last->call, bytes)) {
+      !outside_.calls.extend(last->call, bytes)) {
     return false;
   }
   last->size += bytes.size();
@@ -70,7 +70,7 @@ bool WriteBehind::join(HandleId handle, const calls::Operation& write, bool move
 }
 
 void WriteBehind::hasten(Write& write) {
-  if (std::exchange(write.sequel, 0) != 0) outside_.hasten(write.call);
+  if (std::exchange(write.sequel, 0) != 0) outside_.calls.hasten(write.call);
 }
 
 CallId WriteBehind::newest() const {
@@ -186,10 +186,10 @@ Result<std::optional<std::uint64_t>> WriteBehind::take_cursor(HandleId handle) {
 
 void WriteBehind::reap() {
   std::erase_if(in_flight_, [&](const Write& write) {
-    const outside::Answer* answer = outside_.answer(write.call);
+    const outside::Answer* answer = outside_.calls.answer(write.call);
     if (answer == nullptr) return false;
     finish(write, answer->outcome);
-    outside_.forget(write.call);
+    outside_.calls.forget(write.call);
     return true;
   });
 }
@@ -242,7 +242,7 @@ Result<> WriteBehind::check_none_lost() {
 
 bool WriteBehind::has_untold_failure() const {
   const auto has_failed = [&](const Write& write) {
-    const outside::Answer* answer = outside_.answer(write.call);
+    const outside::Answer* answer = outside_.calls.answer(write.call);
     return answer != nullptr && error_in(answer->outcome) != 0;
   };
   return lost_.has_untold() || std::ranges::any_of(in_flight_, has_failed) ||

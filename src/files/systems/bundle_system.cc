@@ -22,7 +22,8 @@ constexpr std::string_view bundled_kind = "bundled";
 constexpr std::size_t page_entries_max = 1024;
 
 Result<std::string> read_archive(const Services& services, std::uint64_t offset, std::size_t size) {
-  return read_at(services.outside.pinned(outside::bundle_archive(services.spec)).fd, offset, size);
+  return read_at(services.outside.host.pinned(outside::bundle_archive(services.spec)).fd, offset,
+                 size);
 }
 
 Result<BundleFolder> read_folder(const Services& services, std::uint64_t offset, std::size_t size) {

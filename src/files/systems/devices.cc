@@ -41,9 +41,9 @@ const DeviceName* find_device(std::string_view path) {
 /// Stretches one logged key with ChaCha20, as Linux does, so that a long read keeps the log short.
 std::string draw_random(outside::Outside& outside, std::size_t size) {
   constexpr std::size_t key_bytes = 32;
-  if (size <= key_bytes) return outside.read_random(size);
+  if (size <= key_bytes) return outside.host.read_random(size);
 
-  const std::string key = outside.read_random(key_bytes);
+  const std::string key = outside.host.read_random(key_bytes);
   const std::array<unsigned char, 16> counter_and_nonce{};
   const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> cipher(EVP_CIPHER_CTX_new(),
                                                                           EVP_CIPHER_CTX_free);
@@ -98,17 +98,17 @@ class Resumed final : public File {
   Result<std::string> read(Memo&, std::size_t size, Offset) override {
     if (size < sizeof(perdure_status)) return fail(EINVAL);
     if (poll() == 0) return not_ready();
-    const outside::Resumes resumes = outside_.resumes();
+    const outside::Resumes resumes = outside_.time.resumes();
     seen_ = resumes.count;
-    const perdure_status status{.running_ns = outside_.last_clocks().running.count(),
+    const perdure_status status{.running_ns = outside_.time.last_clocks().running.count(),
                                 .resumes = resumes.count,
                                 .away_ns = resumes.away.count()};
     return std::string(reinterpret_cast<const char*>(&status), sizeof status);
   }
 
-  int poll() override { return outside_.resumes().count > seen_ ? POLLIN | POLLRDNORM : 0; }
+  int poll() override { return outside_.time.resumes().count > seen_ ? POLLIN | POLLRDNORM : 0; }
   [[nodiscard]] std::optional<std::uint64_t> edges(int) const override {
-    return outside_.resumes().count;
+    return outside_.time.resumes().count;
   }
   Result<Status> stat(Memo&) override { return device_status(resumed_path); }
   [[nodiscard]] std::string name() const override { return std::string(resumed_path); }
@@ -146,7 +146,7 @@ FileRef open_device(Services& services, std::string_view path, int flags) {
   if (const DeviceName* device = find_device(path)) {
     return std::make_shared<MemoryDevice>(outside, *device, flags);
   }
-  return std::make_shared<Resumed>(outside, flags, outside.resumes().count);
+  return std::make_shared<Resumed>(outside, flags, outside.time.resumes().count);
 }
 
 void add_device_kinds(Restorer& restorer, Services& services) {

@@ -46,11 +46,11 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
                          const std::function<Result<bool>(const calls::Outcome&)>& vouches) {
   const Key key("host lock");
   const std::uint64_t asked_in =
-      memo.first(Key("host lock asked in"), services_.outside.resumes().count);
+      memo.first(Key("host lock asked in"), services_.outside.time.resumes().count);
   const auto answer = memo.ask(key, [&]() -> Result<CallId> {
     const std::uint64_t id = next_id();
     query.add_strings(std::to_string(id));
-    const CallId call = TRY(services_.outside.ask_host(query));
+    const CallId call = TRY(services_.outside.calls.ask_host(query));
     std::ignore = memo.first(Key("host lock's ID"), id);
     // Its owner's end releases it, even if this thread never gets the answer.
     Lock& lock = *state_.add_locks();
@@ -174,7 +174,7 @@ bool HostLocks::has_gaps() {
 }
 
 Result<> HostLocks::refuse(const std::string& why) {
-  if (reported_.insert(why).second) services_.outside.report(why);
+  if (reported_.insert(why).second) services_.outside.control.report(why);
   return fail(ENOLCK);
 }
 
@@ -186,11 +186,11 @@ void HostLocks::tidy() {
       keep(*next++);
       continue;
     }
-    const Result<CallId> call =
-        outside.ask_host(make_operation(host::query_unlock, {}, {std::to_string(next->id())}));
+    const Result<CallId> call = outside.calls.ask_host(
+        make_operation(host::query_unlock, {}, {std::to_string(next->id())}));
     if (!call) return;
-    outside.forget(*call);
-    if (next->retaking() != 0) outside.forget(CallId{next->retaking()});
+    outside.calls.forget(*call);
+    if (next->retaking() != 0) outside.calls.forget(CallId{next->retaking()});
     next = locks.erase(next);
   }
   if (!locks.empty()) return;
@@ -213,8 +213,8 @@ void HostLocks::restore(const SavedHostLocks& saved) {
 void HostLocks::keep(Lock& lock) {
   outside::Outside& outside = services_.outside;
   if (!lock.has_held_in()) return;
-  const outside::Resumes resumes = outside.resumes();
-  const outside::Clocks now = outside.last_clocks();
+  const outside::Resumes resumes = outside.time.resumes();
+  const outside::Clocks now = outside.time.last_clocks();
   if (lock.held_in() != resumes.count) {
     const bool was_held = lock.retaking() == 0 && !lock.is_lost();
     const bool has_new_gap = was_held && lock.gaps_size() < gaps_max;
@@ -237,21 +237,21 @@ void HostLocks::keep(Lock& lock) {
 
 void HostLocks::retake(Lock& lock) {
   outside::Outside& outside = services_.outside;
-  if (lock.retaking() != 0) outside.forget(CallId{lock.retaking()});
+  if (lock.retaking() != 0) outside.calls.forget(CallId{lock.retaking()});
   calls::Operation query;
   query.ParseFromString(lock.query());
-  const Result<CallId> call = outside.ask_host(std::move(query));
+  const Result<CallId> call = outside.calls.ask_host(std::move(query));
   lock.set_retaking(call.value_or(CallId{}).value());
   lock.set_is_lost(!call);
-  lock.set_held_in(outside.resumes().count);
-  lock.set_tried_at_ns(outside.last_clocks().running.count());
+  lock.set_held_in(outside.time.resumes().count);
+  lock.set_tried_at_ns(outside.time.last_clocks().running.count());
 }
 
 // The lock passes to whatever file has its path now, as on another host.
 void HostLocks::finish_retaking(Lock& lock) {
   outside::Outside& outside = services_.outside;
   const CallId call{lock.retaking()};
-  const outside::Answer* answer = outside.answer(call);
+  const outside::Answer* answer = outside.calls.answer(call);
   if (answer == nullptr) return;
   const calls::Outcome& now = answer->outcome;
   SavedHostLocks::Gap& gap = *lock.mutable_gaps()->rbegin();
@@ -263,12 +263,12 @@ void HostLocks::finish_retaking(Lock& lock) {
   const bool is_held = now.numbers_size() > time_index && now.numbers(0) == 0;
   lock.set_is_lost(!is_held && now.error() != ENOENT);
   if (!lock.is_lost()) {
-    gap.set_ended_ns(is_held ? now.numbers(time_index) : outside.last_clocks().wall.count());
+    gap.set_ended_ns(is_held ? now.numbers(time_index) : outside.time.last_clocks().wall.count());
     lock.set_held_at_ns(gap.ended_ns() - tick.count());
   }
-  outside.forget(call);
+  outside.calls.forget(call);
   lock.clear_retaking();
-  lock.set_tried_at_ns(outside.last_clocks().running.count());
+  lock.set_tried_at_ns(outside.time.last_clocks().running.count());
 }
 
 }  // namespace perdure::files

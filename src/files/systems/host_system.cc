@@ -62,7 +62,7 @@ Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uin
   Key key("host", query, path, follow, argument, after);
   if (counts(services, start)) key = Key("from", key.value(), start.identity.file);
   return memo.ask(key, [&] {
-    return services.outside.ask_host(
+    return services.outside.calls.ask_host(
         make_query(services, query, path, follow, argument, after, start));
   });
 }
@@ -209,7 +209,7 @@ class HostFile final : public NamedFile {
 
   Result<std::string> read_at(Memo&, std::uint64_t offset, std::size_t size) override {
     if (may_be_locked()) TRY(locks_->allow_using(path().text(), copy()));
-    const image::PinnedFile file = services().outside.pinned(*pinned_);
+    const image::PinnedFile file = services().outside.host.pinned(*pinned_);
     if (offset >= file.size) return "";
     return perdure::read_at(file.fd, offset, std::min<std::uint64_t>(size, file.size - offset));
   }
@@ -367,7 +367,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
     }));
     locks_.note_use(place.path, copy_of(status, pinned));
     // The file may have changed between the host's stat and its pinning.
-    const image::PinnedFile file = services_.outside.pinned(*pinned);
+    const image::PinnedFile file = services_.outside.host.pinned(*pinned);
     status.size = file.size;
     if (std::string text = preface_of(services_, place.path, status); !text.empty()) {
       text += TRY(read_at(file.fd, 0, file.size));

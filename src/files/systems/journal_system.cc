@@ -24,7 +24,7 @@ std::string_view stream_of(std::string_view path) {
 Result<Status> journal_status(const outside::Outside& outside, std::string_view stream) {
   if (stream.empty()) return made_up_status(journal_device, stream, S_IFDIR | 0700);
   const std::string_view name = stream.substr(0, stream.find('/'));
-  const std::optional<std::uint64_t> end = outside.stream_end(name);
+  const std::optional<std::uint64_t> end = outside.output.stream_end(name);
   if (!end) return fail(ENOENT);
   if (name != stream) return fail(ENOTDIR);
   Status status = made_up_status(journal_device, stream, S_IFREG | 0600);
@@ -41,12 +41,12 @@ class JournalFile final : public NamedFile {
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
     const bool names_a_place = (flags() & O_APPEND) == 0 && (at || cursor() != resting_cursor_);
     if (names_a_place && memo.progress() == 0 && !services().has(quirk::journals_ignore_offsets) &&
-        at.value_or(cursor()) != outside().stream_end(stream())) {
+        at.value_or(cursor()) != outside().output.stream_end(stream())) {
       return fail(EPERM);
     }
     TRY(pace_long_write(outside(), memo));
     const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
-    if (!at) set_cursor(resting_cursor_ = outside().stream_end(stream()).value_or(0));
+    if (!at) set_cursor(resting_cursor_ = outside().output.stream_end(stream()).value_or(0));
     return size;
   }
 
@@ -66,13 +66,13 @@ class JournalFile final : public NamedFile {
     size = std::min<std::uint64_t>(size, end - std::min(end, offset));
     return read_in_pieces(offset, size, [&](std::uint64_t start, std::size_t piece) {
       return memo.ask(Key("read journal", stream(), start, piece),
-                      [&] { return outside().read_stream(stream(), start, piece); });
+                      [&] { return outside().calls.read_stream(stream(), start, piece); });
     });
   }
 
   Result<Page> list(Memo&, const std::string&) override {
     Page page;
-    for (std::string& name : outside().journals()) {
+    for (std::string& name : outside().output.journals()) {
       const std::uint64_t inode = made_up_status(journal_device, name, 0).inode;
       page.entries.push_back({std::move(name), DT_REG, inode});
     }

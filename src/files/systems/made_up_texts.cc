@@ -108,7 +108,7 @@ void add_machine_nodes(Nodes& nodes) {
   nodes["/proc/loadavg"] = {S_IFREG, fixed("0.00 0.00 0.00 1/1 1\n")};
   nodes["/proc/stat"] = {S_IFREG, fixed("cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 0 0 0 0 0 0 0 0 0 0\n")};
   nodes["/proc/uptime"] = {S_IFREG, [](const Facts& facts) {
-                             const auto ticks = facts.outside.last_clocks().boot / 10ms;
+                             const auto ticks = facts.outside.time.last_clocks().boot / 10ms;
                              return fmt::format("{}.{:02} 0.00\n", ticks / 100, ticks % 100);
                            }};
   nodes["/proc/sys/vm/overcommit_memory"] = {S_IFREG, fixed("0\n")};

@@ -366,7 +366,7 @@ Result<> SharedTmp::hand_over(Memo& memo, outside::Outside& outside) {
     Inode& inode = *inodes.child(top(), name);
     const std::string taken = TRY(copy_out_to_free_name(memo, mount_, inodes, inode, name));
     if (taken != name) {
-      outside.report(
+      outside.control.report(
           fmt::format("{0}/{1} was taken, so its own is left as {0}/{2}", path(), name, taken));
     }
     finish_moving_out(memo, inodes, top(), name);

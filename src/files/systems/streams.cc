@@ -52,7 +52,7 @@ class Input final : public File {
   [[nodiscard]] std::optional<std::uint64_t> edges(int) const override { return arrivals_; }
 
   [[nodiscard]] bool has_arrival() const override {
-    return call_ && services_.outside.answer(*call_) != nullptr;
+    return call_ && services_.outside.calls.answer(*call_) != nullptr;
   }
 
   Result<std::uint64_t> bytes_ready(Memo&) override { return fill() ? unread().size() : 0; }
@@ -82,17 +82,17 @@ class Input final : public File {
     if (ended_ || !unread().empty()) return true;
     outside::Outside& outside = services_.outside;
     if (!call_) {
-      const Result<CallId> call = outside.read_input();
+      const Result<CallId> call = outside.calls.read_input();
       if (!call) return ended_ = call.error().code != EAGAIN;
       call_ = *call;
     }
-    const outside::Answer* answer = outside.answer(*call_);
+    const outside::Answer* answer = outside.calls.answer(*call_);
     if (answer == nullptr) return false;
     buffered_ = answer->outcome.strings().empty() ? "" : answer->outcome.strings(0);
     consumed_ = 0;
     ++arrivals_;
     ended_ = buffered_.empty();
-    outside.forget(*std::exchange(call_, std::nullopt));
+    outside.calls.forget(*std::exchange(call_, std::nullopt));
     return true;
   }
 
@@ -158,7 +158,7 @@ Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view
                                      std::string_view bytes, bool continues) {
   bytes = bytes.substr(0, outside::append_bytes_max);
   const Result<std::uint64_t> end =
-      continues ? outside.append_more(stream, bytes) : outside.append(stream, bytes);
+      continues ? outside.output.append_more(stream, bytes) : outside.output.append(stream, bytes);
   if (!end && end.error().code == EAGAIN) return blocked();
   TRY(end);
   return bytes.size();
@@ -167,12 +167,13 @@ Result<std::size_t> append_to_stream(outside::Outside& outside, std::string_view
 Result<> pace_long_write(outside::Outside& outside, Memo& memo) {
   const std::uint64_t stretch = memo.progress() / unsynced_bytes_max;
   if (stretch == 0) return {};
-  TRY(memo.ask(Key("pace", stretch), [&] { return outside.sync_streams(); }));
+  TRY(memo.ask(Key("pace", stretch), [&] { return outside.calls.sync_streams(); }));
   return {};
 }
 
 Result<> sync_streams(outside::Outside& outside, Memo& memo) {
-  TRY(outcome_of(*TRY(memo.ask(Key("sync streams"), [&] { return outside.sync_streams(); }))));
+  TRY(outcome_of(
+      *TRY(memo.ask(Key("sync streams"), [&] { return outside.calls.sync_streams(); }))));
   return {};
 }
 

@@ -5,7 +5,8 @@
 namespace perdure::files {
 
 Duration Services::now() const {
-  return (has(quirk::stale_file_times) ? outside.last_clocks() : outside.read_clocks()).wall;
+  return (has(quirk::stale_file_times) ? outside.time.last_clocks() : outside.time.read_clocks())
+      .wall;
 }
 
 }  // namespace perdure::files

@@ -27,7 +27,7 @@ TimerFile::~TimerFile() { system_.timer_files.erase(this); }
 
 void TimerFile::set(Countdown countdown, bool is_cancellable) {
   watched_offset_.reset();
-  if (is_cancellable) watched_offset_ = wall_offset(system_.outside().last_clocks());
+  if (is_cancellable) watched_offset_ = wall_offset(system_.outside().time.last_clocks());
   countdown_ = countdown;
   ++uses_;
 }
@@ -36,7 +36,7 @@ Result<std::string> TimerFile::read(files::Memo&, std::size_t size, files::Offse
   if (size < sizeof(std::uint64_t)) return fail(EINVAL);
   // A read that goes on waiting must add nothing to the log.
   if (!is_due() && (flags() & O_NONBLOCK) == 0) return not_ready();
-  const Duration now = countdown_.now(system_.outside().read_clocks());
+  const Duration now = countdown_.now(system_.outside().time.read_clocks());
   if (is_cancelled()) {
     set(countdown_, true);
     return fail(ECANCELED);
@@ -52,11 +52,11 @@ int TimerFile::poll() { return is_due() ? POLLIN | POLLRDNORM : 0; }
 std::uint64_t TimerFile::changes() const { return 2 * uses_ + (is_due() ? 1 : 0); }
 
 bool TimerFile::is_due() const {
-  return countdown_.is_due(countdown_.now(system_.outside().last_clocks())) || is_cancelled();
+  return countdown_.is_due(countdown_.now(system_.outside().time.last_clocks())) || is_cancelled();
 }
 
 bool TimerFile::is_cancelled() const {
-  return watched_offset_ && has_jumped(*watched_offset_, system_.outside().last_clocks());
+  return watched_offset_ && has_jumped(*watched_offset_, system_.outside().time.last_clocks());
 }
 
 std::string TimerFile::save(files::Saver&) const {

@@ -222,7 +222,7 @@ Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message, b
   if (size > socket_bytes_max) return fail(EMSGSIZE);
   if (target.room() < std::max<std::size_t>(size, 1)) return not_ready();
   message.address = state().address();
-  TRY(is_corked ? network_.cork(target, message.bytes, system_.outside().read_clocks().running)
+  TRY(is_corked ? network_.cork(target, message.bytes, system_.outside().time.read_clocks().running)
                 : network_.deliver(target, std::move(message)));
   return size;
 }

@@ -37,7 +37,8 @@ std::size_t count_running(System& system) {
 
 /// Of all cores together, as of the last charge.
 Duration idle_time(System& system) {
-  const Duration all = system.outside().last_clocks().running * outside::cores_of(system.spec());
+  const Duration all =
+      system.outside().time.last_clocks().running * outside::cores_of(system.spec());
   return std::max(all - system.schedule.cpu_time_charged, 0ns);
 }
 
@@ -53,7 +54,7 @@ std::string stat(System& system) {
   const std::uint32_t cores = outside::cores_of(system.spec());
   for (std::uint32_t core = 0; core < cores; ++core)
     text += times(fmt::format("cpu{}", core), clock_tick * cores);
-  const outside::Clocks now = system.outside().last_clocks();
+  const outside::Clocks now = system.outside().time.last_clocks();
   return text + fmt::format("btime {}\nprocs_running {}\n", (now.wall - now.boot) / 1s,
                             count_running(system));
 }
@@ -64,7 +65,7 @@ std::string hundredths(std::int64_t count) {
 
 std::string uptime(System& system) {
   charge_cpu_time(system);
-  return fmt::format("{} {}\n", hundredths(system.outside().last_clocks().boot / 10ms),
+  return fmt::format("{} {}\n", hundredths(system.outside().time.last_clocks().boot / 10ms),
                      hundredths(idle_time(system) / 10ms));
 }
 
@@ -151,7 +152,7 @@ const MachineTexts& machine_texts() {
       {"/proc/sys/kernel/pid_max", [](System&) { return line(std::to_string(process_id_limit)); }},
       {"/proc/sys/kernel/random/boot_id", boot_id},
       {"/proc/sys/kernel/random/uuid",
-       [](System& system) { return as_uuid(to_hex(system.outside().read_random(16))); }},
+       [](System& system) { return as_uuid(to_hex(system.outside().host.read_random(16))); }},
       {"/proc/sys/kernel/version", [](System&) { return line(uts_names.version); }},
       {"/proc/sys/vm/overcommit_memory", [](System&) { return line("0"); }},
       {"/sys/devices/system/cpu/online", all_cores},

@@ -52,7 +52,7 @@ Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
   if (!call.has(quirk::no_resource_limits)) start_limits(child);
   child.nice = call.thread().nice;
   child.dumpable = parent.dumpable;
-  child.started_at = call.outside().last_clocks().boot;
+  child.started_at = call.outside().time.last_clocks().boot;
   child.exit_signal = exit_signal;
   child.holds_parent = (flags & CLONE_VFORK) != 0;
   return &child;

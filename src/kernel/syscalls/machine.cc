@@ -36,7 +36,7 @@ Reply sys_sysinfo(Syscall& call, Address address) {
   struct sysinfo info;
   // Its padding reaches the program too.
   std::memset(&info, 0, sizeof info);
-  info.uptime = call.outside().read_clocks().boot / 1s;
+  info.uptime = call.outside().time.read_clocks().boot / 1s;
   static_assert(Load::one == 1 << SI_LOAD_SHIFT);
   if (!call.has(quirk::rough_usage)) std::ranges::copy(measure_load(system), info.loads);
   info.totalram = memory.total_bytes;
@@ -53,7 +53,7 @@ Reply sys_getrandom(Syscall& call, Address buffer, std::size_t size, unsigned fl
   if ((flags & opposites) == opposites && !call.has(quirk::unchecked_arguments))
     return fail(EINVAL);
   size = std::min(size, random_bytes_max);
-  if (size > 0) TRY(call.write_bytes(buffer, call.outside().read_random(size)));
+  if (size > 0) TRY(call.write_bytes(buffer, call.outside().host.read_random(size)));
   return size;
 }
 

@@ -88,7 +88,7 @@ Reply map_unpinned(const Syscall& call, const guest::Mapping& mapping, const fil
       follow_file_ends(call, space_of(call), pages);
       // No store is seen, so the file counts as changed from the time that one could be made.
       if ((mapping.protection & PROT_WRITE) != 0) {
-        TRY(file->change(call.thread().memo, {.modified = call.outside().last_clocks().wall}));
+        TRY(file->change(call.thread().memo, {.modified = call.outside().time.last_clocks().wall}));
       }
     }
     if (reply || reply.error().code != ENODEV) return reply;
@@ -104,7 +104,7 @@ Reply map_unpinned(const Syscall& call, const guest::Mapping& mapping, const fil
 Reply map_pinned(const Syscall& call, guest::Mapping mapping, files::File& file, int flags) {
   const files::Mapping source = file.mapping();
   const std::uint64_t offset = mapping.offset;
-  mapping.file = {source.file, call.outside().pinned(source.file)};
+  mapping.file = {source.file, call.outside().host.pinned(source.file)};
   mapping.offset += source.offset;
   const Address start = TRY(map(call, mapping, flags));
   if (source.kind == files::Mapping::Kind::part) {

@@ -28,7 +28,7 @@ Reply sys_attach(Syscall& call, Address server_at) {
   files::Memo& memo = call.thread().memo;
   const files::Key key("attach");
   const outside::Answer* answer =
-      TRY(memo.ask(key, [&] { return call.outside().attach(server, ""); }));
+      TRY(memo.ask(key, [&] { return call.outside().calls.attach(server, ""); }));
   if (answer->outcome.error() != 0) return fail(answer->outcome.error());
   const auto handle =
       std::make_shared<Handle>(memo.take_handle(key), call.vfs(), call.system().requests());
@@ -39,7 +39,7 @@ Reply sys_attach_start(Syscall& call, Address server_at) {
   const std::string server = TRY(call.read_string(server_at, name_bytes_max));
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
-  const CallId id = TRY(call.outside().attach(server, ""));
+  const CallId id = TRY(call.outside().calls.attach(server, ""));
   requests.add(id, {.owner = call.process().id});
   return id.value();
 }
@@ -116,7 +116,7 @@ Reply sys_peek(Syscall& call, std::uint64_t number, Address result, Address buff
   if (!batch.add(id)) return batch.refuse(id, result);
   TRY(batch.show(result));
   requests.on_read(id, call.thread().id);
-  call.outside().note_peek(id);
+  call.outside().messages.note_peek(id);
   return 0;
 }
 
@@ -147,9 +147,9 @@ Reply sys_call(Syscall& call, Address request_at, Address result, Address buffer
 perdure_status status_of(const Syscall& call) {
   // A call that has just been woken has the time of that wake for free.
   const outside::Clocks clocks = call.thread().progress->repeated_attempt
-                                     ? call.outside().last_clocks()
-                                     : call.outside().read_clocks();
-  const outside::Resumes resumes = call.outside().resumes();
+                                     ? call.outside().time.last_clocks()
+                                     : call.outside().time.read_clocks();
+  const outside::Resumes resumes = call.outside().time.resumes();
   return {clocks.running.count(), resumes.count, resumes.away.count()};
 }
 
@@ -173,7 +173,7 @@ Result<> wait_in_collect(const Syscall& call, std::int64_t deadline_ns, Address 
     const files::Key key("resumes seen");
     const std::uint64_t seen = memo.first(
         key, memo.note(key) != nullptr ? 0 : TRY(call.read<perdure_status>(status_at)).resumes);
-    if (call.outside().resumes().count > seen) return {};
+    if (call.outside().time.resumes().count > seen) return {};
   }
   const Wait wait(call);
   if (deadline_ns >= 0) wait.limit_on(CLOCK_MONOTONIC, Duration{deadline_ns}, true);
@@ -230,7 +230,7 @@ Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address 
   if (size > outside::append_bytes_max) return fail(EMSGSIZE);
   const std::string name = TRY(read_journal_name(call, name_at));
   const std::string bytes = TRY(call.read_bytes(data, size));
-  const Result<std::uint64_t> end = call.outside().append(name, bytes);
+  const Result<std::uint64_t> end = call.outside().output.append(name, bytes);
   if (!end && end.error().code == EAGAIN) return files::blocked();
   return memo.first(key, TRY(end));
 }
@@ -240,7 +240,7 @@ Reply sys_journal_start(Syscall& call, Address name, Address data, std::size_t s
   if (!call.thread().progress->repeated_attempt && requests.full(call.system().emulation()))
     return fail(EAGAIN);
   const std::uint64_t end = TRY(append_once(call, name, data, size));
-  const Result<CallId> sync = call.outside().sync_streams();
+  const Result<CallId> sync = call.outside().calls.sync_streams();
   // The bytes are in, so it is too late to refuse.
   if (!sync && sync.error().code == EAGAIN) return files::blocked();
   const CallId id = TRY(sync);
@@ -250,15 +250,15 @@ Reply sys_journal_start(Syscall& call, Address name, Address data, std::size_t s
 
 Reply sys_journal_append(Syscall& call, Address name, Address data, std::size_t size) {
   const std::uint64_t end = TRY(append_once(call, name, data, size));
-  const outside::Answer* answer = TRY(
-      call.thread().memo.ask(files::Key("sync"), [&] { return call.outside().sync_streams(); }));
+  const outside::Answer* answer = TRY(call.thread().memo.ask(
+      files::Key("sync"), [&] { return call.outside().calls.sync_streams(); }));
   if (answer->outcome.error() != 0) return fail(answer->outcome.error());
   return end;
 }
 
 Reply sys_journal_trim(Syscall& call, Address name_at, std::uint64_t offset) {
   const std::string name = TRY(read_journal_name(call, name_at));
-  TRY(call.outside().trim(name, offset));
+  TRY(call.outside().output.trim(name, offset));
   return 0;
 }
 
@@ -298,11 +298,14 @@ std::optional<outside::Takers> takers_at_point(const Syscall& call) {
 
 Reply sys_upgrade_point(Syscall& call) {
   const std::optional<outside::Takers> takers = takers_at_point(call);
-  if (takers && call.outside().pass_upgrade_point(*takers)) return waiting_through_signals();
+  if (takers && call.outside().control.pass_upgrade_point(*takers))
+    return waiting_through_signals();
   return 0;
 }
 
-Reply sys_upgrade_wanted(Syscall& call) { return call.outside().read_upgrade_wanted() ? 1 : 0; }
+Reply sys_upgrade_wanted(Syscall& call) {
+  return call.outside().control.read_upgrade_wanted() ? 1 : 0;
+}
 
 }  // namespace
 

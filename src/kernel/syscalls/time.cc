@@ -19,7 +19,7 @@ bool is_clock(const Syscall& call, clockid_t clock) {
 }
 
 Duration read_clock(const Syscall& call, clockid_t clock) {
-  if (!is_cpu_clock(clock)) return *reading_of(clock, call.outside().read_clocks());
+  if (!is_cpu_clock(clock)) return *reading_of(clock, call.outside().time.read_clocks());
   charge_cpu_time(call.system());
   return *cpu_time_on(call.system(), pin_cpu_clock(clock, call.thread()));
 }
@@ -44,13 +44,13 @@ Reply sys_clock_getres(Syscall& call, clockid_t clock, Address resolution) {
 }
 
 Reply sys_gettimeofday(Syscall& call, Address time, Address zone) {
-  if (time != 0) TRY(call.write(time, to_timeval(call.outside().read_clocks().wall)));
+  if (time != 0) TRY(call.write(time, to_timeval(call.outside().time.read_clocks().wall)));
   TRY(call.write_if_asked(zone, (struct timezone){}));
   return 0;
 }
 
 Reply sys_time(Syscall& call, Address time) {
-  const std::int64_t seconds = call.outside().read_clocks().wall / 1s;
+  const std::int64_t seconds = call.outside().time.read_clocks().wall / 1s;
   TRY(call.write_if_asked(time, seconds));
   return seconds;
 }
@@ -79,7 +79,7 @@ Reply sys_times(Syscall& call, Address times) {
     TRY(call.write(times, tms{own.user() / clock_tick, own.system / clock_tick,
                               children.user() / clock_tick, children.system / clock_tick}));
   }
-  return call.outside().read_clocks().running / clock_tick;
+  return call.outside().time.read_clocks().running / clock_tick;
 }
 
 Reply sys_clock_nanosleep(Syscall& call, clockid_t clock, int flags, Address time_at,

@@ -34,7 +34,7 @@ Result<Countdown> countdown_for(const Syscall& call, clockid_t clock, itimerspec
   }
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
   if (is_cpu_clock(clock)) return Countdown::from(setting, is_absolute ? 0ns : cpu_time);
-  const outside::Clocks now = call.outside().last_clocks();
+  const outside::Clocks now = call.outside().time.last_clocks();
   const TimeBase base = base_for(call, clock, is_absolute);
   const Duration origin = reading_on(base, now) - (is_absolute ? *reading_of(clock, now) : 0ns);
   return Countdown::from(setting, origin, base);
@@ -176,7 +176,7 @@ Reply sys_timerfd_settime(Syscall& call, int descriptor, int flags, Address sett
   if ((flags & ~(TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET)) != 0) return fail(EINVAL);
   const auto timer = TRY(timer_file_of(call, descriptor));
   const auto setting = TRY(call.read<itimerspec>(setting_at));
-  const outside::Clocks now = call.outside().read_clocks();
+  const outside::Clocks now = call.outside().time.read_clocks();
   const Countdown fresh = TRY(countdown_for(call, timer->clock(), setting, flags));
   TRY(call.write_if_asked(old_at, setting_of(*timer, now)));
   const bool is_on_wall =
@@ -187,7 +187,7 @@ Reply sys_timerfd_settime(Syscall& call, int descriptor, int flags, Address sett
 
 Reply sys_timerfd_gettime(Syscall& call, int descriptor, Address setting) {
   const auto timer = TRY(timer_file_of(call, descriptor));
-  TRY(call.write(setting, setting_of(*timer, call.outside().read_clocks())));
+  TRY(call.write(setting, setting_of(*timer, call.outside().time.read_clocks())));
   return 0;
 }
 

@@ -15,7 +15,6 @@ namespace {
 
 using process::Call;
 using process::Life;
-using process::SavedCall;
 using remote::Inspection;
 using remote::Stuck;
 
@@ -76,20 +75,26 @@ struct Suspect {
   Stuck::Cause cause;
   const Call* call;
   Duration lasted;
+  /// In its target's own words, if that has any.
+  std::string_view complaint;
 };
 
 /// Nothing if the wait is the program's own choice.
 std::optional<Suspect> judge(const Life& life, const Call& call, bool is_behind_waiter,
                              Duration age, const process::Facilities& facilities) {
-  if (call.target == SavedCall::HOST) return Suspect{Stuck::call, &call, age};
-  if (call.target == SavedCall::NETWORK && call.has_effect() && life.upgrade_point().is_held()) {
-    return Suspect{Stuck::call, &call, age};
+  if (!call.is_to_server()) {
+    const process::CallReport report = life.dispatcher().report_on(call);
+    if (report.waits_for_log) return Suspect{Stuck::quorum, &call, age};
+    const bool is_in_the_way =
+        life.upgrade_point().is_held() && !report.complaint_in_upgrade.empty();
+    const std::string_view complaint =
+        is_in_the_way ? report.complaint_in_upgrade : report.complaint;
+    if (complaint.empty()) return std::nullopt;
+    return Suspect{Stuck::call, &call, age, complaint};
   }
-  if (call.target == SavedCall::SYNC || call.target == SavedCall::YIELD) {
+  if (is_behind_waiter) return std::nullopt;
+  if (!life.dispatcher().servers().waits_for_server(call))
     return Suspect{Stuck::quorum, &call, age};
-  }
-  if (call.target != SavedCall::SERVER || is_behind_waiter) return std::nullopt;
-  if (!life.dispatcher().waits_for_server(call)) return Suspect{Stuck::quorum, &call, age};
   const calls::Client::ServerState server = facilities.client.state_of(call.server->name);
   if (!server.trouble.empty()) {
     const Duration away = facilities.loop.now() - server.lost_at;
@@ -135,47 +140,21 @@ std::optional<Stuck> find_deadlock(const Life& life, Duration lasted) {
       lasted);
 }
 
-std::string target_of(const Call& call) {
-  switch (call.target) {
-    case SavedCall::SERVER:
-      return call.server->name;
-    case SavedCall::HOST:
-      return "host";
-    case SavedCall::INPUT:
-      return "input";
-    case SavedCall::NETWORK:
-      return "network";
-    case SavedCall::YIELD:
-      return "log";
-    default:
-      return "journal";
-  }
-}
-
-std::string operation_of(const Call& call) {
-  if (call.target == SavedCall::SERVER) return calls::operation_name(call.code);
-  if (call.target == SavedCall::SYNC) return "sync";
-  if (call.target == SavedCall::YIELD) return "yield";
-  return call.has_effect() ? "send" : "read";
-}
-
 void list_calls(const process::Dispatcher& dispatcher, Instant now, Inspection& inspection) {
   for (const Call& call : dispatcher.table().unanswered()) {
     inspection.set_call_count(inspection.call_count() + 1);
     if (inspection.calls_size() == listed_max) continue;
-    const bool is_held = call.target == SavedCall::SYNC ||
-                         (call.target == SavedCall::SERVER && call.stage == Call::Stage::gated);
+    const process::CallReport report = dispatcher.report_on(call);
     Inspection::Call& shown = *inspection.add_calls();
     shown.set_id(call.id.value());
-    shown.set_target(target_of(call));
+    shown.set_target(std::string(report.target));
     if (dispatcher.table().handles().contains(call.handle)) shown.set_handle(call.handle.value());
-    shown.set_operation(operation_of(call));
-    shown.set_stage(call.gathered ? Inspection::Call::gathering
-                    : is_held     ? Inspection::Call::held
-                                  : Inspection::Call::sent);
+    shown.set_operation(report.operation);
+    shown.set_stage(call.gathered    ? Inspection::Call::gathering
+                    : report.is_held ? Inspection::Call::held
+                                     : Inspection::Call::sent);
     shown.set_age_ns(std::max(now - waiting_since(call, now), Duration{}).count());
-    shown.set_may_wait(call.may_wait() || call.target == SavedCall::INPUT ||
-                       call.target == SavedCall::NETWORK);
+    shown.set_may_wait(report.may_wait);
     shown.set_timed_out(call.timed_out);
   }
 }
@@ -222,7 +201,7 @@ std::set<std::string> servers_of(const process::History& history, const Life* li
 std::set<std::string> servers_awaited(const Life& life) {
   std::set<std::string> servers;
   for (const Call& call : life.dispatcher().table().unanswered()) {
-    if (call.target == SavedCall::SERVER) servers.insert(call.server->name);
+    if (call.is_to_server()) servers.insert(call.server->name);
   }
   return servers;
 }
@@ -242,16 +221,8 @@ std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facil
     const Duration still = facilities.loop.now() - life.stirred_at();
     return still >= after && life.kernel() != nullptr ? find_deadlock(life, still) : std::nullopt;
   }
-  const auto& [cause, call, lasted] = *suspect;
-  if (call->target == SavedCall::HOST) {
-    return make_stuck(cause, "waits for a file of the node's own machine", lasted);
-  }
-  if (call->target == SavedCall::NETWORK) {
-    return make_stuck(cause,
-                      "is held at its upgrade point until a peer has taken what it has sent; "
-                      "`perdure upgrade --cancel` lets it go on",
-                      lasted);
-  }
+  const auto& [cause, call, lasted, complaint] = *suspect;
+  if (!complaint.empty()) return make_stuck(cause, complaint, lasted);
   if (cause == Stuck::quorum) {
     return make_stuck(
         cause,

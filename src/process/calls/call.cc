@@ -42,6 +42,19 @@ CallPtr answered_call(calls::Outcome outcome) {
   return call;
 }
 
+calls::Outcome outcome_of(const Error& error) {
+  calls::Outcome outcome;
+  outcome.set_error(error.code);
+  outcome.set_message(error.message);
+  return outcome;
+}
+
+calls::Outcome outcome_of(std::string bytes) {
+  calls::Outcome outcome;
+  outcome.add_strings(std::move(bytes));
+  return outcome;
+}
+
 CallPtr blank_call() {
   if (spares.empty()) return CallPtr(new Call);
   CallPtr call(spares.back().release());

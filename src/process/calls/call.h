@@ -5,14 +5,14 @@
 #include <string>
 
 #include "calls/rpc.h"
-#include "outside/outside.h"
+#include "outside/calls.h"
 #include "process/calls/known_servers.h"
 #include "process/log/mark.h"
+#include "process/targets/traits.h"
 
 namespace perdure::process {
 
 struct Pin;
-using Target = SavedCall::Target;
 
 /// What the image has of a call, beside its ID, its request and its answer.
 struct CallState {
@@ -68,12 +68,11 @@ struct CallProgress {
 /// The one record of something that a process waits for, from its system call until the program
 /// has taken the answer. Only a call to a server goes through the stages of an Rpc.
 struct Call : calls::Rpc, CallState, CallProgress {
-  [[nodiscard]] bool is_write() const { return target == SavedCall::SERVER && !is_read(); }
+  [[nodiscard]] bool is_to_server() const { return target == SavedCall::SERVER; }
+  [[nodiscard]] bool is_write() const { return is_to_server() && !is_read(); }
   /// A write, or something that a peer on the network would notice.
-  [[nodiscard]] bool has_effect() const {
-    return (target == SavedCall::SERVER || target == SavedCall::NETWORK) && !is_read();
-  }
-  [[nodiscard]] bool may_wait() const { return target == SavedCall::SERVER && is_waiter(); }
+  [[nodiscard]] bool has_effect() const { return !is_read() && traits_of(target).has_effects; }
+  [[nodiscard]] bool may_wait() const { return is_to_server() && is_waiter(); }
   [[nodiscard]] bool is_take() const;
   [[nodiscard]] bool is_dequeue() const;
   /// It is a take or a dequeue, and has been answered with one.
@@ -94,5 +93,8 @@ using CallPtr = std::unique_ptr<Call, RecycleCall>;
 [[nodiscard]] CallPtr blank_call();
 /// One that needs nobody to carry it out.
 [[nodiscard]] CallPtr answered_call(calls::Outcome outcome);
+
+[[nodiscard]] calls::Outcome outcome_of(const Error& error);
+[[nodiscard]] calls::Outcome outcome_of(std::string bytes);
 
 }  // namespace perdure::process

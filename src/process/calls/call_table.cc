@@ -1,12 +1,10 @@
 #include "process/calls/call_table.h"
 
-#include <fcntl.h>
-
 #include "base/hash.h"
 #include "base/invariant.h"
 #include "calls/encoding.h"
 #include "outside/input_digest.h"
-#include "outside/network.h"
+#include "outside/loans.h"
 
 namespace perdure::process {
 namespace {
@@ -17,28 +15,12 @@ std::string_view server_name(const Call& call) {
   return call.server == nullptr ? std::string_view() : call.server->name;
 }
 
-bool leaves_no_trace(const calls::Operation& operation) {
-  switch (operation.code()) {
-    case PERDURE_OP_OPEN:
-      return !operation.numbers().empty() && (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
-    case PERDURE_OP_OPEN_QUEUE:
-    case PERDURE_OP_TAKE:
-    case PERDURE_OP_TAKE_WAIT:
-    case PERDURE_OP_CLOSE:
-      return true;
-    default:
-      return false;
-  }
-}
-
 /// Sets all that follows from the call's request, whose operation this is.
 void describe(Call& call, const calls::Operation& operation) {
   call.index_request();
   call.payload_bytes = calls::string_bytes(operation);
-  call.leaves_no_trace =
-      (call.target == SavedCall::SERVER && leaves_no_trace(operation)) ||
-      (call.target == SavedCall::NETWORK && operation.code() == outside::network_close);
-  if (call.target == SavedCall::SERVER && operation.code() == PERDURE_OP_UNDO_DEQUEUE &&
+  call.leaves_no_trace = traits_of(call.target).leaves_no_trace(operation);
+  if (call.is_to_server() && operation.code() == PERDURE_OP_UNDO_DEQUEUE &&
       !operation.numbers().empty()) {
     call.undoes = CallId(operation.numbers(0));
   }

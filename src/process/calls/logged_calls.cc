@@ -72,7 +72,8 @@ void LoggedCalls::save_closes(Image& image) const {
   for (const auto& [server, handle, sequence] : closed_) add(*server, handle, sequence);
   for (const auto& [name, server] : servers_.all()) {
     if (!dispatcher_ || !server.route) continue;
-    for (const auto& [handle, sequence] : dispatcher_->unconfirmed_closes(*server.route)) {
+    for (const auto& [handle, sequence] :
+         dispatcher_->servers().unconfirmed_closes(*server.route)) {
       add(server, handle, sequence);
     }
   }
@@ -81,7 +82,7 @@ void LoggedCalls::save_closes(Image& image) const {
 void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
   dispatcher_ = std::move(dispatcher);
   for (const auto& [server, handle, sequence] : std::exchange(closed_, {})) {
-    dispatcher_->settle_close(*server, handle, sequence);
+    dispatcher_->servers().settle_close(*server, handle, sequence);
   }
 }
 
@@ -91,6 +92,7 @@ Result<> LoggedCalls::check_room() const {
 }
 
 Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
+  const io::OnLoop lock;
   if (!may_attach(history_.spec(), std::string(server), folder)) {
     return fail(EACCES, "{} was not granted; run with --grant {}", server, server);
   }
@@ -98,6 +100,7 @@ Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view fol
 }
 
 Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operation) {
+  const io::OnLoop lock;
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
   TRY(check_room());
   release_held(handle);
@@ -112,6 +115,7 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
 }
 
 Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
+  const io::OnLoop lock;
   TRY(check_room());
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
@@ -122,11 +126,13 @@ Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& o
 }
 
 bool LoggedCalls::extend(CallId id, std::string_view bytes) {
+  const io::OnLoop lock;
   takes_.on_change();
   return table_->extend(id, bytes);
 }
 
 void LoggedCalls::hasten(CallId id) {
+  const io::OnLoop lock;
   if (const Call* call = table_->find(id); call != nullptr && call->gathered) {
     release_held(call->handle);
   }
@@ -142,7 +148,28 @@ void LoggedCalls::release_held(HandleId handle) {
   if (live()) dispatcher_->start(call);
 }
 
+Result<CallId> LoggedCalls::ask_host(calls::Operation operation) {
+  const io::OnLoop lock;
+  return start(SavedCall::HOST, {}, operation);
+}
+
+Result<CallId> LoggedCalls::ask_network(calls::Operation operation) {
+  const io::OnLoop lock;
+  return start(SavedCall::NETWORK, {}, operation);
+}
+
+Result<CallId> LoggedCalls::sync_streams() {
+  const io::OnLoop lock;
+  return start(SavedCall::SYNC, {}, {});
+}
+
+Result<CallId> LoggedCalls::yield() {
+  const io::OnLoop lock;
+  return start(SavedCall::YIELD, {}, {});
+}
+
 Result<CallId> LoggedCalls::read_input() {
+  const io::OnLoop lock;
   if (history_.spec().has_input()) {
     upgrade_point_.on_change();
     return start(SavedCall::INPUT, {}, {});
@@ -153,6 +180,7 @@ Result<CallId> LoggedCalls::read_input() {
 
 Result<CallId> LoggedCalls::read_stream(std::string_view stream, std::uint64_t offset,
                                         std::size_t size) {
+  const io::OnLoop lock;
   const auto count = static_cast<std::int64_t>(std::min(size, stream_read_bytes_max));
   return start(SavedCall::STREAM, {},
                calls::make_operation(0, {static_cast<std::int64_t>(offset), count}, {stream}));
@@ -169,7 +197,7 @@ CallId LoggedCalls::start(CallPtr prepared) {
   if (!prepared->is_answered && prepared->has_effect()) {
     takes_.on_call(*prepared);
     log_sending(*prepared, prepared->fingerprint);
-  } else if (!prepared->is_answered && prepared->target == SavedCall::SERVER) {
+  } else if (!prepared->is_answered && prepared->is_to_server()) {
     upgrade_point_.on_read(*prepared);
   }
   Call& call = table_->add(std::move(prepared));
@@ -238,6 +266,7 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
 }
 
 Result<CallId> LoggedCalls::give_back(CallId id) {
+  const io::OnLoop lock;
   const std::optional<CallId> back = undo(*table_->find(id), true);
   if (!back) return fail(ENOMSG);
   table_->erase(id);
@@ -250,11 +279,13 @@ void LoggedCalls::announce(CallId id) {
 }
 
 const outside::Answer* LoggedCalls::answer(CallId id) const {
+  const io::OnLoop lock;
   const Call* call = table_->find(id);
   return call != nullptr && call->is_answered ? &call->answer : nullptr;
 }
 
 void LoggedCalls::set_timeout(CallId id, Duration allowance) {
+  const io::OnLoop lock;
   Call* call = table_->find(id);
   if (call == nullptr || call->is_answered) return;
   call->allowance = std::clamp<Duration>(allowance, 1ns, std::chrono::years(100));
@@ -263,20 +294,30 @@ void LoggedCalls::set_timeout(CallId id, Duration allowance) {
 }
 
 bool LoggedCalls::timed_out(CallId id) const {
+  const io::OnLoop lock;
   const Call* call = table_->find(id);
   return call != nullptr && call->timed_out;
 }
 
+std::span<const CallId> LoggedCalls::take_news() {
+  const io::OnLoop lock;
+  taken_news_.swap(news_);
+  news_.clear();
+  return taken_news_;
+}
+
 void LoggedCalls::cancel(CallId id) {
+  const io::OnLoop lock;
   Call* call = table_->find(id);
   if (call == nullptr || call->is_answered || call->cancelled) return;
-  if (call->target != SavedCall::SERVER) return;
+  if (!traits_of(call->target).can_cancel) return;
   if (call->is_write()) log_sending(*call, hash64(id.value(), call->fingerprint));
   call->cancelled = true;
   if (live()) dispatcher_->cancel(*call);
 }
 
 void LoggedCalls::forget(CallId id) {
+  const io::OnLoop lock;
   Call* call = table_->find(id);
   if (call == nullptr) return;
   takes_.on_given(id, *table_);
@@ -284,12 +325,12 @@ void LoggedCalls::forget(CallId id) {
   if (call->has_message() && call->is_dequeue()) upgrade_point_.on_message_dequeued();
   if (call->is_answered && call->answer.outcome.is_kept()) return claim(id);
   call->forgotten = true;
-  if (call->target == SavedCall::NETWORK && live()) dispatcher_->hang_up(id);
-  if (call->is_answered) return table_->erase(id);
   // It might never end, or take a message that nobody will read.
-  if (call->may_wait() && (!call->is_write() || !emulation_.has(quirk::uncancelled_writes)))
+  if (call->may_wait() && (!call->is_write() || !emulation_.has(quirk::uncancelled_writes))) {
     cancel(id);
+  }
   if (live()) dispatcher_->on_forgotten(*call);
+  if (call->is_answered) table_->erase(id);
 }
 
 void LoggedCalls::claim(CallId id) {
@@ -305,6 +346,7 @@ void LoggedCalls::log_claims(CallId id) {
 }
 
 void LoggedCalls::abandon(CallId id) {
+  const io::OnLoop lock;
   const Call* call = table_->find(id);
   if (call == nullptr || !call->has_message()) return forget(id);
   if (call->is_take() && takes_.was_given(*call)) return forget(id);
@@ -315,10 +357,12 @@ void LoggedCalls::abandon(CallId id) {
 }
 
 bool LoggedCalls::has_room_to_abandon() const {
+  const io::OnLoop lock;
   return std::ranges::count_if(table_->unanswered(), &Call::forgotten) < abandoned_calls_max;
 }
 
 void LoggedCalls::close(HandleId handle) {
+  const io::OnLoop lock;
   release_held(handle);
   if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
     start(std::move(call));
@@ -332,6 +376,7 @@ void LoggedCalls::cancel_waits() {
 }
 
 bool LoggedCalls::awaits_answer() const {
+  const io::OnLoop lock;
   return table_->has_unanswered([](const Call&) { return true; });
 }
 

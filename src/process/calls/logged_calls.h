@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "outside/calls.h"
 #include "outside/emulation.h"
 #include "process/calls/dispatcher.h"
 #include "process/claims/takes.h"
@@ -15,9 +16,8 @@ namespace perdure::process {
 
 /// A process's calls, as its program sees them. It enters each in the table, puts those with an
 /// effect on the tape, and applies the tape's answers and timeouts. It does the same in a replay
-/// and in a live run, but only a live run has a Dispatcher to carry them out. outside::Outside
-/// explains the requests.
-class LoggedCalls {
+/// and in a live run, but only a live run has a Dispatcher to carry them out.
+class LoggedCalls final : public outside::Calls {
  public:
   LoggedCalls(const History& history, Tape& tape, Takes& takes, UpgradePoint& upgrade_point)
       : history_(history), tape_(tape), takes_(takes), upgrade_point_(upgrade_point) {}
@@ -31,22 +31,32 @@ class LoggedCalls {
   [[nodiscard]] const CallTable& table() const { return *table_; }
   [[nodiscard]] const KnownServers& servers() const { return servers_; }
 
-  Result<CallId> attach(std::string_view server, std::string_view folder);
-  Result<CallId> call(HandleId handle, const calls::Operation& operation);
-  Result<CallId> call_soon(HandleId handle, const calls::Operation& operation);
-  bool extend(CallId id, std::string_view bytes);
-  void hasten(CallId id);
-  /// A call that needs no handle.
-  Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
-  Result<CallId> read_input();
-  Result<CallId> read_stream(std::string_view stream, std::uint64_t offset, std::size_t size);
-  void set_timeout(CallId id, Duration allowance);
-  void cancel(CallId id);
-  void forget(CallId id);
-  void abandon(CallId id);
-  Result<CallId> give_back(CallId id);
-  [[nodiscard]] bool has_room_to_abandon() const;
-  void close(HandleId handle);
+  Result<CallId> attach(std::string_view server, std::string_view folder) override;
+  Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
+  Result<CallId> call_soon(HandleId handle, const calls::Operation& operation) override;
+  bool extend(CallId id, std::string_view bytes) override;
+  void hasten(CallId id) override;
+  Result<CallId> ask_host(calls::Operation operation) override;
+  Result<CallId> ask_network(calls::Operation operation) override;
+  Result<CallId> read_input() override;
+  Result<CallId> sync_streams() override;
+  Result<CallId> yield() override;
+  Result<CallId> read_stream(std::string_view stream, std::uint64_t offset,
+                             std::size_t size) override;
+
+  [[nodiscard]] const outside::Answer* answer(CallId id) const override;
+  [[nodiscard]] bool awaits_answer() const override;
+  void set_timeout(CallId id, Duration allowance) override;
+  [[nodiscard]] bool timed_out(CallId id) const override;
+  [[nodiscard]] std::span<const CallId> take_news() override;
+
+  void cancel(CallId id) override;
+  void forget(CallId id) override;
+  void abandon(CallId id) override;
+  Result<CallId> give_back(CallId id) override;
+  [[nodiscard]] bool has_room_to_abandon() const override;
+  void close(HandleId handle) override;
+
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();
 
@@ -56,18 +66,10 @@ class LoggedCalls {
   /// Acts on an answer or a timeout.
   void apply(const Entry& event);
 
-  [[nodiscard]] const outside::Answer* answer(CallId id) const;
-  [[nodiscard]] bool timed_out(CallId id) const;
-  [[nodiscard]] std::span<const CallId> take_news() {
-    taken_news_.swap(news_);
-    news_.clear();
-    return taken_news_;
-  }
   /// A call has been answered or has timed out.
   [[nodiscard]] bool has_change() const { return has_changed_; }
   bool take_change() { return std::exchange(has_changed_, false); }
 
-  [[nodiscard]] bool awaits_answer() const;
   [[nodiscard]] bool awaits_host() const;
   /// It has writes that it would be wrong to end without.
   [[nodiscard]] bool has_writes_outstanding() const;
@@ -81,6 +83,8 @@ class LoggedCalls {
 
   void save_closes(Image& image) const;
   [[nodiscard]] Result<> check_room() const;
+  /// A call that needs no handle.
+  Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
   CallId start(CallPtr prepared);
   void release_held(HandleId handle);
   void log_sending(const Call& call, std::uint64_t fingerprint);

@@ -47,7 +47,7 @@ void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
 // The next taker can repeat any of these without harm.
 bool Takes::changes_something(const Call& call) {
   if (call.leaves_no_trace) return false;
-  if (call.target != SavedCall::SERVER) return true;
+  if (!call.is_to_server()) return true;
   switch (call.code) {
     case PERDURE_OP_ACK:
     case PERDURE_OP_RELEASE:
@@ -75,7 +75,7 @@ void Takes::on_change_for(HandleId handle) {
 }
 
 void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
-  if (call.target != SavedCall::SERVER) return;
+  if (!call.is_to_server()) return;
   if (call.code == PERDURE_OP_CLOSE) handles_.erase(call.handle);
   if (call.undoes) forget_peek(*call.undoes);
   const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;

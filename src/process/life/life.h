@@ -9,7 +9,7 @@
 #include "process/checkpoint/output_pace.h"
 #include "process/checkpoint/restorer.h"
 #include "process/claims/holding_check.h"
-#include "process/life/locked_outside.h"
+#include "process/life/logged_outside.h"
 #include "process/life/weight.h"
 
 namespace perdure::process {
@@ -59,7 +59,7 @@ class Life {
 
   // The rest need a live one.
 
-  [[nodiscard]] std::uint64_t resumes() const { return outside_.resumes().count; }
+  [[nodiscard]] std::uint64_t resumes() const { return outside_.clocks().resumes().count; }
   [[nodiscard]] std::string waiting_for() const { return outside_.dispatcher()->waiting_for(); }
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
   /// What its queues are to be told if it ends now.
@@ -76,9 +76,10 @@ class Life {
   /// It is computing, or waits only for the host's files.
   [[nodiscard]] bool may_be_loading() const {
     if (!kernel_ || !is_settled_) return has_kernel();
-    return (settled_state_ != State::blocked && !kernel_->is_dozing()) || outside_.awaits_host();
+    return (settled_state_ != State::blocked && !kernel_->is_dozing()) ||
+           outside_.calls().awaits_host();
   }
-  [[nodiscard]] bool awaits_host() const { return outside_.awaits_host(); }
+  [[nodiscard]] bool awaits_host() const { return outside_.calls().awaits_host(); }
   /// The offset in standard input that it waits for.
   [[nodiscard]] std::optional<std::uint64_t> wanted_input() const;
   /// If it `logs_sleep`: its running time, less the host's monotonic clock.
@@ -146,7 +147,7 @@ class Life {
   void check_on_program();
   /// A timer must not start over after a crash, and the log is all that shows until when a lock on
   /// a host's file was held.
-  [[nodiscard]] bool logs_sleep() const { return outside_.alarm() || holds_host_locks_; }
+  [[nodiscard]] bool logs_sleep() const { return outside_.clocks().alarm() || holds_host_locks_; }
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
 
@@ -205,7 +206,6 @@ class Life {
   std::shared_ptr<const outside::Spec> spec_;
   Recorder recorder_;
   LoggedOutside outside_;
-  LockedOutside kernels_outside_{outside_};
   UpgradePoint& point_ = outside_.upgrade_point();
   Checkpointer checkpointer_;
   LockKeeper& lock_keeper_ = outside_.lock_keeper();

@@ -14,7 +14,7 @@ void Life::follow_upgrade() {
   if (point_.note_untaken_signal(kernel_->has_untaken_signal())) on_upgrade_changed();
   point_.update_hold(outside_.dispatcher()->table(), history_.is_at(Upgrade::ASKED),
                      state == State::blocked);
-  if (state == State::executing || outside_.has_writes_outstanding()) return;
+  if (state == State::executing || outside_.calls().has_writes_outstanding()) return;
   if (!point_.begin_saving(recorder_.mark())) return;
   facilities_.loop.post(lifetime_.guard([this] {
     if (!has_stopped_) checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
@@ -22,7 +22,7 @@ void Life::follow_upgrade() {
 }
 
 const char* Life::upgrade_obstacle() const {
-  if (outside_.input_offset() > 0) {
+  if (outside_.calls().table().input_offset() > 0) {
     return "it has read standard input, and a new program would miss what it holds of that";
   }
   if (kernel_->has_untold_failure()) {
@@ -37,7 +37,7 @@ const char* Life::upgrade_obstacle() const {
 
 // A ledger's handles are all roots.
 bool Life::may_have_unknown_taker_on(const std::set<std::string>& servers) const {
-  if (!outside_.has_unknown_takers()) return false;
+  if (!outside_.control().has_unknown_takers()) return false;
   return std::ranges::any_of(outside_.dispatcher()->table().handles(), [&](const auto& entry) {
     const Handle& handle = entry.second;
     return !handle.is_root && servers.contains(handle.server->name) &&
@@ -51,7 +51,7 @@ void Life::check_holdings() {
     when_settled([this, may_hold] {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
-      outside_.on_holdings_checked();
+      outside_.control().on_holdings_checked(outside_.takes());
       // Only its answer shows that it is no server of release 0.1.0.
       if (point_.is_saving(recorder_.mark()) && !is_held_ &&
           may_have_unknown_taker_on(holding_check_->silent_servers())) {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "io/loop_lock.h"
+
 namespace perdure::process {
 namespace {
 
@@ -28,9 +30,10 @@ void LoggedClocks::save(Image& image) const {
 
 void LoggedClocks::on_live() { cpu_offset_ = cpu_time_now() - host_cpu_time_(); }
 
-outside::Clocks LoggedClocks::read() {
+outside::Clocks LoggedClocks::read_clocks() {
+  const io::OnLoop lock;
   tape_.observe(Entry::kClocks, 0, [](Entry& entry) { entry.mutable_clocks(); });
-  return last();
+  return last_clocks();
 }
 
 Duration LoggedClocks::cpu_time_now() const {
@@ -38,11 +41,13 @@ Duration LoggedClocks::cpu_time_now() const {
 }
 
 Duration LoggedClocks::read_cpu_time() {
+  const io::OnLoop lock;
   tape_.observe(Entry::kCpuNs, 0, [&](Entry& entry) { entry.set_cpu_ns(cpu_time_now().count()); });
   return Duration(tape_.position().cpu_ns());
 }
 
-outside::Clocks LoggedClocks::last() const {
+outside::Clocks LoggedClocks::last_clocks() const {
+  const io::OnLoop lock;
   const Position& position = tape_.position();
   return {.running = Duration(position.running_ns()),
           .boot = Duration(position.running_ns()) + tape_.boot_lead(),
@@ -50,11 +55,17 @@ outside::Clocks LoggedClocks::last() const {
 }
 
 outside::Resumes LoggedClocks::resumes() const {
+  const io::OnLoop lock;
   return {tape_.position().resumes(), Duration(tape_.position().away_ns())};
 }
 
+void LoggedClocks::wake_at(std::optional<Duration> deadline) {
+  const io::OnLoop lock;
+  alarm_ = deadline;
+}
+
 void LoggedClocks::on_alarm() {
-  if (alarm_ <= last().running) alarm_.reset();
+  if (alarm_ <= last_clocks().running) alarm_.reset();
 }
 
 // A replay gives all of a step's readings in one run, so each step has only one loan of fresh ones.

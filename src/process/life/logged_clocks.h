@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "outside/outside.h"
+#include "outside/loans.h"
 #include "process/log/tape.h"
 
 namespace perdure::process {
@@ -14,8 +14,8 @@ namespace perdure::process {
 inline constexpr Duration unlogged_sleep_max = 500ms;
 
 /// A process's clocks and its alarm. Each reading is on the tape, whether the kernel made it or the
-/// program's stub did while it had the clocks on loan. outside::Outside explains the requests.
-class LoggedClocks {
+/// program's stub did while it had the clocks on loan.
+class LoggedClocks final : public outside::Time {
  public:
   /// `host_cpu_time` is the host's count for this life.
   LoggedClocks(Tape& tape, std::function<Duration()> host_cpu_time)
@@ -26,14 +26,14 @@ class LoggedClocks {
   void save(Image& image) const;
   void on_live();
 
-  outside::Clocks read();
-  Duration read_cpu_time();
-  [[nodiscard]] outside::Clocks last() const;
-  [[nodiscard]] outside::Resumes resumes() const;
+  outside::Clocks read_clocks() override;
+  Duration read_cpu_time() override;
+  [[nodiscard]] outside::Clocks last_clocks() const override;
+  void wake_at(std::optional<Duration> deadline) override;
+  [[nodiscard]] outside::Resumes resumes() const override;
 
   /// In running time.
   [[nodiscard]] std::optional<Duration> alarm() const { return alarm_; }
-  void set_alarm(std::optional<Duration> deadline) { alarm_ = deadline; }
   void on_alarm();
 
   outside::LoanTerms lend();

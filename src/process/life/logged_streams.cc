@@ -34,8 +34,18 @@ void LoggedStreams::save(Image& image, Checkpoint& checkpoint) const {
   streams_.save(*checkpoint.mutable_streams());
 }
 
-Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes,
-                                            bool continues) {
+Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes) {
+  const io::OnLoop lock;
+  return add(stream, bytes, false);
+}
+
+Result<std::uint64_t> LoggedStreams::append_more(std::string_view stream, std::string_view bytes) {
+  const io::OnLoop lock;
+  return add(stream, bytes, true);
+}
+
+Result<std::uint64_t> LoggedStreams::add(std::string_view stream, std::string_view bytes,
+                                         bool continues) {
   if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
   TRY(check_room_for(bytes.size()));
   const bool is_error = stream == outside::standard_error;
@@ -45,7 +55,7 @@ Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string
   }
   const bool is_journal = stream != outside::leftovers;
   if (is_journal && !is_journal_name(stream)) return fail(EINVAL);
-  const std::optional<std::uint64_t> old_end = end(stream);
+  const std::optional<std::uint64_t> old_end = stream_end(stream);
   if (is_journal && !old_end && streams_.all().size() >= streams_max) return fail(ENOSPC);
   if (is_journal && !bytes.empty()) {
     upgrade_point_.on_change();
@@ -115,7 +125,8 @@ void LoggedStreams::write(std::string_view stream, std::string_view bytes, bool 
 }
 
 Result<> LoggedStreams::trim(std::string_view stream, std::uint64_t offset) {
-  if (!is_journal_name(stream) || !end(stream)) return fail(ENOENT);
+  const io::OnLoop lock;
+  if (!is_journal_name(stream) || !stream_end(stream)) return fail(ENOENT);
   upgrade_point_.on_change();
   const Entry* entry = tape_.observe(Entry::kTrim, hash64(stream, offset), [&](Entry& fresh) {
     fresh.mutable_trim()->mutable_stream()->assign(stream);
@@ -125,7 +136,8 @@ Result<> LoggedStreams::trim(std::string_view stream, std::uint64_t offset) {
   return {};
 }
 
-std::optional<std::uint64_t> LoggedStreams::end(std::string_view stream) const {
+std::optional<std::uint64_t> LoggedStreams::stream_end(std::string_view stream) const {
+  const io::OnLoop lock;
   if (stream == outside::standard_output) return output_bytes_;
   if (stream == outside::standard_error) return error_bytes_;
   const Stream* found = streams_.find(stream);
@@ -134,6 +146,7 @@ std::optional<std::uint64_t> LoggedStreams::end(std::string_view stream) const {
 }
 
 std::vector<std::string> LoggedStreams::journals() const {
+  const io::OnLoop lock;
   std::vector<std::string> names;
   for (const auto& [name, stream] : streams_.all()) {
     if (outside::is_journal(name)) names.push_back(name);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "outside/output.h"
 #include "process/claims/takes.h"
 #include "process/log/tape.h"
 #include "process/upgrade/upgrade_point.h"
@@ -12,8 +13,7 @@
 namespace perdure::process {
 
 /// A process's output and journals, and the limit on their size. Each change is on the tape.
-/// outside::Outside explains the requests.
-class LoggedStreams {
+class LoggedStreams final : public outside::Output {
  public:
   LoggedStreams(const History& history, Tape& tape, Recorder& recorder, Takes& takes,
                 UpgradePoint& upgrade_point, std::function<void(std::string)> on_report)
@@ -32,12 +32,13 @@ class LoggedStreams {
   void on_checkpoint_appended() { streams_.adopt(history_.checkpoint().streams()); }
 
   [[nodiscard]] const Streams& all() const { return streams_; }
-  [[nodiscard]] std::optional<std::uint64_t> end(std::string_view stream) const;
-  [[nodiscard]] std::vector<std::string> journals() const;
   [[nodiscard]] bool has_room_for(std::size_t bytes) const;
 
-  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes, bool continues);
-  Result<> trim(std::string_view stream, std::uint64_t offset);
+  Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
+  Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override;
+  Result<> trim(std::string_view stream, std::uint64_t offset) override;
+  [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
+  [[nodiscard]] std::vector<std::string> journals() const override;
 
   /// The program's stub may take output by itself, under the present limit.
   void on_loan() { has_new_limit_ = false; }
@@ -53,6 +54,7 @@ class LoggedStreams {
   bool take_unhurried_bytes() { return std::exchange(has_unhurried_bytes_, false); }
 
  private:
+  Result<std::uint64_t> add(std::string_view stream, std::string_view bytes, bool continues);
   Result<> check_room_for(std::size_t bytes) const;
   void write(std::string_view stream, std::string_view bytes, bool continues);
 

@@ -22,12 +22,12 @@ Result<SavedLine> start_opening(files::Vfs& vfs, int family, bool is_stream, std
   const auto code = is_stream ? outside::network_connect : outside::network_open_datagrams;
   calls::Operation operation = files::make_operation(code, {family}, {peer});
   if (!options.empty()) operation.add_strings(std::string(options));
-  const Result<CallId> call = vfs.outside().ask_network(std::move(operation));
+  const Result<CallId> call = vfs.outside().calls.ask_network(std::move(operation));
   if (!call && call.error().code == EAGAIN) return fail(ENOBUFS);
   SavedLine state;
   state.set_is_stream(is_stream);
   state.set_opening(TRY(call).value());
-  state.set_resumes(vfs.outside().resumes().count);
+  state.set_resumes(vfs.outside().time.resumes().count);
   state.set_peer_address(std::string(peer));
   return state;
 }
@@ -81,13 +81,14 @@ Result<> Line::reopen_if_resumed(int family, std::string_view options) {
 }
 
 const calls::Outcome* Line::outcome_of(std::uint64_t call) const {
-  const outside::Answer* answer = call == 0 ? nullptr : vfs_.outside().answer(CallId{call});
+  const outside::Answer* answer = call == 0 ? nullptr : vfs_.outside().calls.answer(CallId{call});
   return answer == nullptr ? nullptr : &answer->outcome;
 }
 
 Result<CallId> Line::start(std::uint32_t code, std::initializer_list<std::string_view> strings) {
   const auto socket = static_cast<std::int64_t>(state_.opening());
-  const auto call = vfs_.outside().ask_network(files::make_operation(code, {socket}, strings));
+  const auto call =
+      vfs_.outside().calls.ask_network(files::make_operation(code, {socket}, strings));
   if (!call && call.error().code == EAGAIN) return files::waiting();
   return call;
 }
@@ -122,7 +123,7 @@ void Line::reap_sends() {
       state_.set_has_cut_bytes(true);
     }
     if (state_.output_error() == 0) state_.set_output_error(sent->error());
-    vfs_.outside().forget(CallId{sends[0].call()});
+    vfs_.outside().calls.forget(CallId{sends[0].call()});
     note_change();
   }
 }
@@ -141,7 +142,7 @@ void Line::reap_input() {
     piece.set_bytes(received->strings(0));
     piece.set_sender(received->strings(1));
   }
-  vfs_.outside().forget(CallId{state_.receiving()});
+  vfs_.outside().calls.forget(CallId{state_.receiving()});
   state_.clear_receiving();
   has_unreaped_input_ = false;
   note_change();

@@ -64,7 +64,7 @@ class Line {
   [[nodiscard]] std::size_t input_bytes() const;
   [[nodiscard]] std::size_t output_room() const;
   [[nodiscard]] bool has_been_resumed() const {
-    return state_.resumes() != vfs_.outside().resumes().count;
+    return state_.resumes() != vfs_.outside().time.resumes().count;
   }
   /// For an error that the program is about to get, or 0.
   int tell(int error);

@@ -18,23 +18,23 @@ void Lines::tidy() {
 bool Lines::advance(Closing& closing) {
   if (closing.call == CallId{}) {
     const auto socket = static_cast<std::int64_t>(closing.opening.value());
-    const auto call = outside_.ask_network(
+    const auto call = outside_.calls.ask_network(
         files::make_operation(outside::network_close, {socket, closing.left_input ? 1 : 0}));
     if (!call) return false;
     closing.call = *call;
-    outside_.forget(closing.opening);
+    outside_.calls.forget(closing.opening);
   }
-  if (outside_.answer(closing.call) == nullptr) return false;
+  if (outside_.calls.answer(closing.call) == nullptr) return false;
   const char* loss = loss_of(closing);
-  if (loss != nullptr && !std::exchange(has_dropped_bytes_, true)) outside_.report(loss);
-  outside_.forget(closing.call);
+  if (loss != nullptr && !std::exchange(has_dropped_bytes_, true)) outside_.control.report(loss);
+  outside_.calls.forget(closing.call);
   return true;
 }
 
 const char* Lines::loss_of(const Closing& closing) const {
-  const outside::Answer* answer = outside_.answer(closing.call);
+  const outside::Answer* answer = outside_.calls.answer(closing.call);
   if (answer == nullptr || answer->outcome.error() == 0) return nullptr;
-  if (closing.sending_in && *closing.sending_in != outside_.resumes().count) {
+  if (closing.sending_in && *closing.sending_in != outside_.time.resumes().count) {
     return "a resume reset a closed socket, which may have had bytes unsent";
   }
   if (answer->outcome.error() != ETIMEDOUT) return nullptr;

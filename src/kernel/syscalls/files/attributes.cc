@@ -80,8 +80,8 @@ Result<std::optional<Duration>> time_to_set(Syscall& call, const timespec& time)
     files::Memo& memo = call.caller().memo;
     const files::Key key("now");
     if (memo.note(key) == nullptr && !call.has(quirk::stale_file_times))
-      call.outside().read_clocks();
-    return Duration(memo.first(key, call.outside().last_clocks().wall.count()));
+      call.outside().time.read_clocks();
+    return Duration(memo.first(key, call.outside().time.last_clocks().wall.count()));
   }
   if (time.tv_nsec < 0 || time.tv_nsec >= std::nano::den) return fail(EINVAL);
   constexpr std::int64_t seconds_max = INT64_MAX / std::nano::den - 1;

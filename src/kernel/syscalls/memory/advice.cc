@@ -133,7 +133,7 @@ Reply sys_mincore(Syscall& call, Address address, std::uint64_t size, Address an
     const Range piece{start, std::min(start + step, range.end)};
     const std::string found =
         is_old ? std::string(piece.size() / page_bytes, 1)
-               : call.outside().observe([&] { return memory_of(call).find_resident(piece); });
+               : call.outside().host.observe([&] { return memory_of(call).find_resident(piece); });
     TRY(call.write_bytes(answer + (start - range.start) / page_bytes, found));
   }
   return 0;

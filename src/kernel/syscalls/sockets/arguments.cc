@@ -35,7 +35,7 @@ Error limit_wait(const Syscall& call, Error error, int flags, Duration timeout) 
   if (timeout == 0ns) return error;
   // The first attempts may have blocked on something else, such as a path.
   std::optional<Deadline>& deadline = call.thread().progress->deadline;
-  if (!deadline) deadline = {call.outside().read_clocks().running + timeout};
+  if (!deadline) deadline = {call.outside().time.read_clocks().running + timeout};
   const Wait wait(call);
   return wait.expired() ? Error{EAGAIN} : wait.block().error();
 }

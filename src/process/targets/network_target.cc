@@ -1,4 +1,4 @@
-#include "process/calls/socket_table.h"
+#include "process/targets/network_target.h"
 
 #include <sys/epoll.h>
 #include <sys/resource.h>
@@ -8,6 +8,7 @@
 
 #include "calls/protocol.h"
 #include "outside/network.h"
+#include "process/calls/grants.h"
 
 namespace perdure::process {
 namespace {
@@ -29,30 +30,58 @@ bool opens(const calls::Operation& operation) {
 
 }  // namespace
 
-void SocketTable::start(CallId id, std::shared_ptr<const calls::Request> request) {
+CallReport NetworkTarget::report_on(const Call& call) const {
+  CallReport report{.target = "network", .operation = "read", .may_wait = true};
+  if (!call.has_effect()) return report;
+  report.operation = "send";
+  report.complaint_in_upgrade =
+      "is held at its upgrade point until a peer has taken what it has sent; "
+      "`perdure upgrade --cancel` lets it go on";
+  return report;
+}
+
+bool NetworkTarget::may_connect(const std::string& address) const {
+  for (const std::string& server : context_.facilities.client.servers_open_at(address)) {
+    if (is_granted(context_.history.spec(), server)) continue;
+    context_.report(fmt::format(
+        "a connection to the database of {0} was refused, since that asks for no password. Have "
+        "it ask for one and restart {0}, or run with --grant {0}",
+        server));
+    return false;
+  }
+  return true;
+}
+
+void NetworkTarget::start(Call& call) {
+  const CallId id = call.id;
+  auto request = std::make_shared<const calls::Request>(call.decode_request());
   const calls::Operation& operation = request->operation();
+  if (operation.code() == outside::network_connect && !may_connect(operation.strings(0))) {
+    return answer(id, fail(EACCES));
+  }
   if (opens(operation)) {
     if (auto added = add_line(id); !added) return answer(id, std::unexpected(added.error()));
   }
   if (calls::is_read(operation)) return perform({id, std::move(request)});
-  events_.after_commit([this, id, request = std::move(request)] { perform({id, request}); });
+  context_.output_commit.after_commit(
+      [this, id, request = std::move(request)] { perform({id, request}); });
 }
 
-Result<> SocketTable::add_line(CallId opening) {
-  if (lines_.size() >= process_sockets_max || facilities_.sockets >= node_share()) {
+Result<> NetworkTarget::add_line(CallId opening) {
+  if (lines_.size() >= process_sockets_max || context_.facilities.sockets >= node_share()) {
     return fail(ENOBUFS);
   }
   if (!epoll_) {
     epoll_ = Fd(::epoll_create1(EPOLL_CLOEXEC));
     if (!epoll_) return fail(ENOBUFS);
-    watch_ = facilities_.loop.watch(epoll_.get(), [this] { on_ready(); });
+    watch_ = context_.facilities.loop.watch(epoll_.get(), [this] { on_ready(); });
   }
-  lines_.emplace(opening, Line{HostSocket(opening, std::bind_front(&SocketTable::answer, this))});
-  ++facilities_.sockets;
+  lines_.emplace(opening, Line{HostSocket(opening, std::bind_front(&NetworkTarget::answer, this))});
+  ++context_.facilities.sockets;
   return {};
 }
 
-void SocketTable::perform(HostSocket::Job job) {
+void NetworkTarget::perform(HostSocket::Job job) {
   const calls::Operation& operation = job.request->operation();
   if (opens(operation)) return lines_.at(job.id).socket.open(operation, epoll_.get());
   const auto line = lines_.find(CallId{static_cast<std::uint64_t>(operation.numbers(0))});
@@ -60,7 +89,7 @@ void SocketTable::perform(HostSocket::Job job) {
   line->second.socket.add(std::move(job));
 }
 
-void SocketTable::on_ready() {
+void NetworkTarget::on_ready() {
   std::array<epoll_event, process_sockets_max> ready{};
   const int count = ::epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
   for (int index = 0; index < count; ++index) {
@@ -73,9 +102,10 @@ void SocketTable::on_ready() {
   }
 }
 
-void SocketTable::hang_up(CallId opening) {
+void NetworkTarget::on_forgotten(Call& call) {
+  const CallId opening = call.id;
   if (!lines_.contains(opening)) return;
-  events_.after_commit([this, opening] {
+  context_.output_commit.after_commit([this, opening] {
     Line& line = lines_.at(opening);
     line.socket.stop_listening();
     line.socket.reset_unless_closed();
@@ -84,10 +114,10 @@ void SocketTable::hang_up(CallId opening) {
   });
 }
 
-void SocketTable::linger(CallId opening) {
+void NetworkTarget::linger(CallId opening) {
   Line& line = lines_.at(opening);
   line.linger =
-      facilities_.loop.after(linger_max, [this, opening, sent = line.socket.bytes_sent()] {
+      context_.facilities.loop.after(linger_max, [this, opening, sent = line.socket.bytes_sent()] {
         HostSocket& socket = lines_.at(opening).socket;
         // The host tells of room only once there is much of it.
         socket.advance();
@@ -96,13 +126,13 @@ void SocketTable::linger(CallId opening) {
       });
 }
 
-void SocketTable::close(CallId opening) {
+void NetworkTarget::close(CallId opening) {
   lines_.extract(opening).mapped().socket.fail_output(ETIMEDOUT);
-  --facilities_.sockets;
+  --context_.facilities.sockets;
 }
 
-void SocketTable::answer(CallId id, Result<calls::Outcome> result) {
-  events_.answer(id, result ? std::move(*result) : calls::refusal(result.error().code));
+void NetworkTarget::answer(CallId id, Result<calls::Outcome> result) {
+  context_.inbox.answer(id, result ? std::move(*result) : calls::refusal(result.error().code));
 }
 
 }  // namespace perdure::process

@@ -1,4 +1,4 @@
-#include "process/calls/host_socket.h"
+#include "process/targets/host_socket.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
-#include <utility>
 
-#include "process/calls/host_socket.h"
-#include "process/life/facilities.h"
+#include "process/targets/call_target.h"
+#include "process/targets/host_socket.h"
 
 namespace perdure::process {
 
@@ -16,26 +14,19 @@ inline constexpr std::size_t node_sockets_max = 4096;
 
 /// Carries out one life's calls of outside/network.h. Its sockets die with it, and a later life has
 /// none of them, which is why no byte can be sent twice.
-class SocketTable {
+class NetworkTarget final : public CallTarget {
  public:
-  struct Events {
-    /// It must not call back into the table.
-    std::function<void(CallId, const calls::Outcome&)> answer;
-    /// The output gate.
-    std::function<void(Task)> after_commit;
-  };
+  explicit NetworkTarget(const TargetContext& context) : context_(context) {}
+  ~NetworkTarget() { context_.facilities.sockets -= lines_.size(); }
 
-  SocketTable(Facilities& facilities, Events events)
-      : facilities_(facilities), events_(std::move(events)) {}
-  SocketTable(const SocketTable&) = delete;
-  SocketTable& operator=(const SocketTable&) = delete;
-  ~SocketTable() { facilities_.sockets -= lines_.size(); }
-
-  void start(CallId id, std::shared_ptr<const calls::Request> request);
-  /// For a call that an earlier life may have made.
-  void reset(CallId id) { answer(id, fail(ECONNRESET)); }
-  /// Closes the socket that this call opened, if it did. outside/network.h says how.
-  void hang_up(CallId opening);
+  void start(Call& call) override;
+  /// The earlier life may have sent it.
+  void resume(Call& call) override { reset(call.id); }
+  void cancel(Call& /*call*/) override {}
+  /// Closes the socket that the call opened, if it did. outside/network.h says how.
+  void on_forgotten(Call& call) override;
+  void on_recorded(Call& /*call*/) override {}
+  [[nodiscard]] CallReport report_on(const Call& call) const override;
 
  private:
   struct Line {
@@ -44,6 +35,10 @@ class SocketTable {
     Hold linger;
   };
 
+  /// False, with a report, for a database that asks for no password and whose server the process
+  /// was not granted.
+  [[nodiscard]] bool may_connect(const std::string& address) const;
+  void reset(CallId id) { answer(id, fail(ECONNRESET)); }
   Result<> add_line(CallId opening);
   void perform(HostSocket::Job job);
   void on_ready();
@@ -52,8 +47,7 @@ class SocketTable {
   void close(CallId opening);
   void answer(CallId id, Result<calls::Outcome> result);
 
-  Facilities& facilities_;
-  Events events_;
+  const TargetContext& context_;
   /// Made with the first socket.
   Fd epoll_;
   Hold watch_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/id.h"
+#include "image/snapshot.h"
+
+namespace perdure::outside {
+
+/// What the node can tell at once of itself and its machine. All but `pinned` cost a log entry.
+class Host {
+ public:
+  /// What the image's pages take of the host's memory.
+  virtual std::uint64_t read_resident_bytes() = 0;
+  virtual std::string read_random(std::size_t count) = 0;
+  /// Gives what `look` finds out about the host, or found in an earlier life.
+  virtual std::string observe(const std::function<std::string()>& look) = 0;
+  /// True if the process's standing lease on that server has this token, and is known to last a
+  /// while longer.
+  virtual bool read_lease_is_fresh(const std::string& server, std::uint64_t token) = 0;
+
+  /// Valid for an uploaded file, and for any file pinned since the last snapshot or kept by it.
+  [[nodiscard]] virtual image::PinnedFile pinned(FileId file) const = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace perdure::outside

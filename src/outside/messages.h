@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/id.h"
+
+namespace perdure::outside {
+
+/// What the program does with the messages that its calls get from queues. A queue is told which
+/// of them it may have acted on, so that half-done work is not handed out again.
+class Messages {
+ public:
+  [[nodiscard]] virtual bool is_take(CallId call) const = 0;
+  /// The call's own handle may have closed since.
+  [[nodiscard]] virtual bool has_same_server(CallId call, HandleId handle) const = 0;
+  /// The program has read the answer and keeps it. It may act on a message from now on.
+  virtual void note_peek(CallId call) = 0;
+  /// If it has peeked at that dequeue's message, it may have passed it to somebody who acts later.
+  virtual void expect_work_on(CallId call) = 0;
+  /// The handle is about to close while the program may hold writes in buffers of its own. So the
+  /// messages that were taken on it count as acted on.
+  virtual void expect_late_writes(HandleId handle) = 0;
+
+ protected:
+  ~Messages() = default;
+};
+
+}  // namespace perdure::outside

@@ -1,0 +1,67 @@
+#include "process/calls/inbox.h"
+
+#include "base/invariant.h"
+#include "calls/channel.h"
+#include "process/log/tape.h"
+
+namespace perdure::process {
+
+void Inbox::resume() {
+  is_paused_ = false;
+  deliver();
+}
+
+void Inbox::answer(CallId id, const calls::Outcome& outcome, std::shared_ptr<const Pin> pin) {
+  Call& call = *table_.find(id);
+  outcome.SerializeToString(&call.reply);
+  call.pin = std::move(pin);
+  add_reply(id);
+  deliver_.schedule();
+}
+
+void Inbox::time_out(CallId id) {
+  arrivals_.push({id, Arrival::Kind::timeout});
+  deliver_.schedule();
+}
+
+void Inbox::deliver() {
+  while (!is_paused_ && !arrivals_.empty()) {
+    const auto [id, kind] = arrivals_.pop();
+    Call* call = table_.find(id);
+    if (kind == Arrival::Kind::mismatch) {
+      events_.on_divergence("a server holds another request under its ID");
+    } else if (kind == Arrival::Kind::reply) {
+      INVARIANT(call != nullptr && !call->is_answered);
+      deliver_reply(*call);
+    } else if (call != nullptr && !call->is_answered && !call->timed_out && !call->count) {
+      // Otherwise it has been answered meanwhile, or its timeout has been set afresh.
+      deliver_timeout(*call);
+    }
+  }
+}
+
+void Inbox::deliver_reply(Call& call) {
+  Entry& event = reused_entry(Entry::kAnswered);
+  event.set_fingerprint(call.fingerprint);
+  Entry::Answered& answered = *event.mutable_answered();
+  answered.set_call(call.id.value());
+  answered.set_outcome(call.reply);
+  if (call.is_to_server()) {
+    call.server->abridge(call.route->channel.last_seen(), *answered.mutable_seen());
+  } else {
+    answered.mutable_seen()->Clear();
+  }
+  answered.clear_pinned();
+  if (call.pin) *answered.mutable_pinned() = std::exchange(call.pin, nullptr)->ref();
+  events_.on_event(std::move(event));
+}
+
+void Inbox::deliver_timeout(const Call& call) {
+  ++facilities_.meters.timeouts;
+  Entry event;
+  event.set_timed_out(call.id.value());
+  event.set_fingerprint(call.fingerprint);
+  events_.on_event(std::move(event));
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/fifo.h"
+#include "process/calls/call_table.h"
+#include "process/life/facilities.h"
+
+namespace perdure::process {
+
+/// Queues the answers and timeouts of a live process's calls, and gives them to its life one at a
+/// time, as events for the tape.
+class Inbox {
+ public:
+  struct Events {
+    /// Only inside `resume` and `deliver`, or from the loop.
+    std::function<void(Entry&&)> on_event;
+    std::function<void(std::string_view how)> on_divergence;
+  };
+
+  Inbox(Facilities& facilities, const CallTable& table, Events events)
+      : facilities_(facilities), table_(table), events_(std::move(events)) {}
+
+  /// Keeps events back until `resume`, even from inside `on_event`. A new inbox is paused.
+  void pause() { is_paused_ = true; }
+  void resume();
+
+  // These two are delivered later in the loop's turn.
+
+  /// `pin` is the host's file that comes with the answer.
+  void answer(CallId id, const calls::Outcome& outcome, std::shared_ptr<const Pin> pin = {});
+  void time_out(CallId id);
+
+  // These two wait for `deliver`.
+
+  /// The call already holds its encoded reply.
+  void add_reply(CallId id) { arrivals_.push({id, Arrival::Kind::reply}); }
+  /// The call's server holds another request under its ID.
+  void add_mismatch(CallId id) { arrivals_.push({id, Arrival::Kind::mismatch}); }
+  /// Delivers at once, unless it is paused. Never call it inside a request of the kernel.
+  void deliver();
+
+ private:
+  struct Arrival {
+    enum class Kind : std::uint8_t { reply, timeout, mismatch };
+    CallId call;
+    Kind kind = Kind::reply;
+  };
+
+  void deliver_reply(Call& call);
+  void deliver_timeout(const Call& call);
+
+  Facilities& facilities_;
+  const CallTable& table_;
+  bool is_paused_ = true;
+  /// In order. There is at most one reply for each call, and one timeout for each that was set.
+  Fifo<Arrival, 2> arrivals_;
+  Events events_;
+  io::Deferred deliver_{facilities_.loop, [this] { deliver(); }};
+};
+
+}  // namespace perdure::process

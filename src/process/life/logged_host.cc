@@ -1,0 +1,68 @@
+#include "process/life/logged_host.h"
+
+#include "base/random.h"
+#include "io/loop_lock.h"
+#include "outside/uploads.h"
+
+namespace perdure::process {
+
+void LoggedHost::save(const CallTable& table, CheckpointWriter::Draft& draft) {
+  std::set<FileId>& in_use = draft.snapshot.files;
+  for (const auto& file : outside::uploaded_files(history_.spec())) {
+    // A node of an older release starts a process without its stored input.
+    if (files_.contains(file.id)) in_use.insert(file.id);
+  }
+  for (const Call& call : table.calls()) {
+    if (call.answer.pinned) in_use.insert(*call.answer.pinned);
+    if (call.pin) in_use.insert(call.pin->id);
+  }
+  std::erase_if(files_, [&](const auto& file) { return !in_use.contains(file.first); });
+  for (const FileId id : in_use) *draft.checkpoint.add_files() = files_.at(id).pin->ref();
+}
+
+bool LoggedHost::is_fresh() {
+  tape_.catch_up();
+  return tape_.is_live();
+}
+
+std::uint64_t LoggedHost::read_resident_bytes() {
+  const io::OnLoop lock;
+  const std::uint64_t bytes = is_fresh() ? io::off_loop(std::cref(events_.resident_bytes)) : 0;
+  const Entry* entry = tape_.observe(Entry::kResidentBytes, 0,
+                                     [&](Entry& fresh) { fresh.set_resident_bytes(bytes); });
+  return entry == nullptr ? 0 : entry->resident_bytes();
+}
+
+std::string LoggedHost::read_random(std::size_t count) {
+  const io::OnLoop lock;
+  const Entry* entry = tape_.observe(Entry::kRandom, count,
+                                     [&](Entry& fresh) { fresh.set_random(random_bytes(count)); });
+  return entry == nullptr ? std::string(count, '\0') : entry->random();
+}
+
+std::string LoggedHost::observe(const std::function<std::string()>& look) {
+  const io::OnLoop lock;
+  std::string found = is_fresh() ? io::off_loop(std::cref(look)) : "";
+  const Entry* entry = tape_.observe(Entry::kObserved, 0,
+                                     [&](Entry& fresh) { fresh.set_observed(std::move(found)); });
+  return entry == nullptr ? std::string() : entry->observed();
+}
+
+bool LoggedHost::read_lease_is_fresh(const std::string& server, std::uint64_t token) {
+  const io::OnLoop lock;
+  const Entry* entry = tape_.observe(Entry::kObserved, token, [&](Entry& fresh) {
+    fresh.set_observed(lock_keeper_.is_fresh(server, token) ? "y" : "");
+  });
+  return entry != nullptr && !entry->observed().empty();
+}
+
+image::PinnedFile LoggedHost::pinned(FileId file) const {
+  const io::OnLoop lock;
+  const Pin& pin = *files_.at(file).pin;
+  Result<image::PinnedFile> opened = pin.content->open();
+  if (opened) return std::move(*opened);
+  events_.on_lost(opened.error().message);
+  return {.size = pin.size};
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,138 @@
+#include "process/targets/host_target.h"
+
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <atomic>
+
+namespace perdure::process {
+namespace {
+
+struct HostAnswer {
+  calls::Outcome outcome;
+  /// Set if there is a file to pin.
+  std::optional<std::uint64_t> size;
+  /// Null if that was too large.
+  std::shared_ptr<const Pin> pin;
+};
+
+HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewer, Pins& pins,
+                        std::uint64_t bytes_max) {
+  host::Reply reply = host::answer(query, viewer);
+  if (!reply.to_pin) return {std::move(reply.outcome)};
+  auto pin = pins.pin(reply.to_pin.get(), bytes_max);
+  if (!pin) return {outcome_of(pin.error())};
+  if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
+  struct stat status{};
+  if (::fstat(reply.to_pin.get(), &status) != 0) return {outcome_of(Error{errno})};
+  return {{}, status.st_size};
+}
+
+/// Of all the node's programs.
+std::atomic<std::size_t> host_locks = 0;
+
+/// Each takes one of the node's descriptors. Half of their share is kept for programs with few.
+bool has_room_for_lock(std::size_t own) {
+  constexpr std::size_t few = 4;
+  constexpr std::size_t own_max = 1024;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return own < own_max && host_locks < limit.rlim_cur / (own < few ? 8 : 16);
+}
+
+}  // namespace
+
+CallReport HostTarget::report_on(const Call& /*call*/) const {
+  return {.target = "host",
+          .operation = "read",
+          .complaint = "waits for a file of the node's own machine"};
+}
+
+void HostTarget::start(Call& call) {
+  const CallId id = call.id;
+  calls::Request request = call.decode_request();
+  const calls::Operation& query = request.operation();
+  if (query.code() == host::query_lock) return lock(id, query);
+  if (query.code() == host::query_unlock) {
+    locks_.erase(query.strings(0));
+    return context_.inbox.answer(id, {});
+  }
+  look(id, std::make_shared<const calls::Request>(std::move(request)), false);
+}
+
+host::Viewer HostTarget::viewer() const {
+  const outside::Spec& spec = context_.history.spec();
+  return {spec.uid(), spec.gid(), context_.facilities.hidden};
+}
+
+void HostTarget::lock(CallId id, const calls::Operation& query) {
+  const std::string& name = *query.strings().rbegin();
+  if (!locks_.contains(name)) {
+    if (!has_room_for_lock(locks_.size())) {
+      return refuse(id, {ENOLCK, "the program or its node has too many locks on host files"});
+    }
+    ++host_locks;
+    locks_[name].share = Hold([] { --host_locks; });
+  }
+  context_.facilities.reader.compute(
+      [query, &pins = context_.facilities.pins, viewer = viewer()] {
+        host::Reply reply = host::answer(query, viewer);
+        if (reply.to_pin) {
+          const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
+          reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
+        }
+        return std::pair(std::move(reply.outcome), std::make_shared<Fd>(std::move(reply.to_hold)));
+      },
+      lifetime_.guard([this, id, name](const auto& taken) {
+        // It may have been released meanwhile.
+        if (const auto held = locks_.find(name); held != locks_.end())
+          held->second.file = taken.second;
+        calls::Outcome outcome = taken.first;
+        if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
+        context_.inbox.answer(id, outcome);
+      }));
+}
+
+void HostTarget::look(CallId id, const std::shared_ptr<const calls::Request>& request,
+                      bool has_shed) {
+  context_.facilities.reader.compute(
+      [request, &pins = context_.facilities.pins, bytes_max = quota_.bytes_left(),
+       viewer = viewer()] { return look_at_host(request->operation(), viewer, pins, bytes_max); },
+      lifetime_.guard([this, id, request, has_shed](HostAnswer found) {
+        // The node's own shortage says nothing of the file, and the program would keep that answer.
+        if (found.outcome.error() == EMFILE || found.outcome.error() == ENFILE) {
+          retries_[id] =
+              context_.facilities.loop.after(read_again_after, [this, id, request, has_shed] {
+                look(id, request, has_shed);
+                retries_.erase(id);
+              });
+          return;
+        }
+        if (!found.size || (found.pin && files_.contains(found.pin->id))) {
+          return context_.inbox.answer(id, found.outcome, found.pin);
+        }
+        if ((found.pin && quota_.covers(found.pin->id)) || quota_.check(*found.size)) {
+          if (!found.pin) return look(id, request, has_shed);
+          return answer_when_stored(id, std::move(found.outcome), found.pin);
+        }
+        const Result<> fits = has_shed ? quota_.check_beside_checkpoint(*found.size) : Result<>{};
+        if (!fits) return refuse(id, fits.error());
+        checkpoint_(lifetime_.guard([this, id, request] { look(id, request, true); }));
+      }));
+}
+
+void HostTarget::refuse(CallId id, const Error& error) {
+  if (reported_.insert(error.code).second) context_.report(error.message);
+  context_.inbox.answer(id, outcome_of(error));
+}
+
+void HostTarget::answer_when_stored(CallId id, calls::Outcome outcome,
+                                    const std::shared_ptr<const Pin>& pin) {
+  quota_.on_uploading(*pin);
+  claims_[id] = uploads_.upload(pin, lifetime_.guard([this, id, pin, outcome = std::move(outcome)] {
+    quota_.on_stored({pin, std::move(claims_.extract(id).mapped())});
+    context_.inbox.answer(id, outcome, pin);
+  }));
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "host/query.h"
+#include "process/pins/pin_quota.h"
+#include "process/targets/call_target.h"
+
+namespace perdure::process {
+
+/// Answers the queries of host/query.h from the files of the node's own machine.
+class HostTarget final : public RepeatableTarget {
+ public:
+  /// `checkpoint` runs a task once a checkpoint of this moment or a later one has been appended.
+  HostTarget(const TargetContext& context, Uploads& uploads, PinnedFiles& files,
+             std::function<void(Task)> checkpoint)
+      : context_(context),
+        uploads_(uploads),
+        files_(files),
+        quota_(context.facilities.pins, context.history, files),
+        checkpoint_(std::move(checkpoint)) {}
+
+  /// A file that it pins is answered only once the shard holds it. Before one is refused for the
+  /// quota, a checkpoint drops those that the program has closed.
+  void start(Call& call) override;
+  [[nodiscard]] CallReport report_on(const Call& call) const override;
+
+ private:
+  struct HostLock {
+    Hold share;
+    std::shared_ptr<Fd> file;
+  };
+
+  [[nodiscard]] host::Viewer viewer() const;
+  void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
+  void lock(CallId id, const calls::Operation& query);
+  void refuse(CallId id, const Error& error);
+  void answer_when_stored(CallId id, calls::Outcome outcome, const std::shared_ptr<const Pin>& pin);
+
+  const TargetContext& context_;
+  Uploads& uploads_;
+  PinnedFiles& files_;
+  PinQuota quota_;
+  std::function<void(Task)> checkpoint_;
+  /// By the wall clock.
+  Duration began_at_ = context_.facilities.loop.wall_time();
+  /// The kinds of refusal that the operator has been told of.
+  std::set<int> reported_;
+  std::map<CallId, Uploads::Claim> claims_;
+  /// By name, the files that hold the program's locks on the host. One being taken has none yet.
+  std::map<std::string, HostLock> locks_;
+  /// The reads that will be tried again.
+  std::map<CallId, Hold> retries_;
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,148 @@
+#include "process/targets/server_target.h"
+
+#include "calls/channel.h"
+#include "calls/operation_names.h"
+
+namespace perdure::process {
+namespace {
+
+using Awaited = calls::Gate::Awaited;
+
+}  // namespace
+
+ServerTarget::ServerTarget(const TargetContext& context, const KnownServers& servers,
+                           std::function<void()> on_fenced)
+    : context_(context),
+      gate_(context.facilities.loop, context.facilities.client, context.history.caller(), *this,
+            true),
+      on_fenced_(std::move(on_fenced)) {
+  // Ahead of its first call, so that none runs on a copy that lacks what it has seen.
+  for (const auto& [name, server] : servers.all()) {
+    if (server.seen.incarnation() == 0) continue;
+    context.facilities.client.recall(name, server.seen);
+    positions().note(server.seen);
+  }
+}
+
+ServerTarget::~ServerTarget() {
+  for (const Call& call : context_.table.calls()) {
+    if (call.is_writing) positions().end_write(*call.server->positions);
+  }
+}
+
+calls::Route& ServerTarget::route_to(KnownServer& server) {
+  if (!server.route) {
+    server.route.emplace(gate_.make_route(server.name));
+    server.positions = &positions().server(server.name);
+  }
+  return *server.route;
+}
+
+void ServerTarget::start(Call& call) {
+  context_.facilities.meters.on_call(call, context_.facilities.loop);
+  calls::Route& route = route_to(*call.server);
+  if (call.is_write()) {
+    call.is_writing = true;
+    positions().begin_write(*call.server->positions);
+    context_.output_commit.hurry();
+  } else if (call.code == PERDURE_OP_ATTACH && !attach_check_.is_set()) {
+    attach_check_.set_after(wait_check_every, wait_check_slack);
+  }
+  if (call.code != PERDURE_OP_ATTACH) {
+    await_farewells(*call.server);
+    if (call.is_read()) await_quorum(route);
+  }
+  gate_.admit(call, route, context_.recorder.mark());
+  if (call.gives_back) gate_.bar_now(call);
+}
+
+void ServerTarget::await_farewells(const KnownServer& server) {
+  Farewells& farewells = context_.history.log().farewells();
+  const std::string& name = context_.history.spec().name();
+  const calls::Route& route = *server.route;
+  if (!farewells.is_pending(name, server.name) || !gate_.hold(route, Awaited::farewell)) return;
+  farewells.after(name, server.name,
+                  lifetime_.guard([this, &route] { gate_.release(route, Awaited::farewell); }));
+}
+
+void ServerTarget::await_quorum(const calls::Route& route) {
+  ShardLog& log = context_.history.log();
+  const Instant now = context_.facilities.loop.now();
+  if (log.is_in_touch(now) || !gate_.hold(route, Awaited::quorum)) return;
+  log.get_in_touch(now, lifetime_.guard([this, &route] { gate_.release(route, Awaited::quorum); }));
+}
+
+void ServerTarget::cancel(Call& call) {
+  if (call.gathered) return;
+  context_.output_commit.hurry();
+  gate_.cancel(call, context_.recorder.mark());
+}
+
+void ServerTarget::on_forgotten(Call& call) {
+  if (call.is_answered) return;
+  const bool may_get_message = call.server != nullptr && (call.is_take() || call.is_dequeue());
+  if (may_get_message && (call.cancelled || !call.may_wait())) gate_.bar_once_out(call);
+}
+
+void ServerTarget::on_recorded(Call& call) {
+  if (gate_.retire(call, context_.recorder.mark())) context_.output_commit.hurry();
+}
+
+CallReport ServerTarget::report_on(const Call& call) const {
+  return {.target = call.server->name,
+          .operation = calls::operation_name(call.code),
+          .is_held = call.stage == Call::Stage::gated,
+          .may_wait = call.may_wait()};
+}
+
+void ServerTarget::settle_close(KnownServer& server, HandleId handle, std::uint64_t sequence) {
+  gate_.settle(route_to(server), handle, sequence, true, context_.recorder.mark());
+}
+
+bool ServerTarget::waits_for_server(const Call& call) const {
+  return call.is_in_outbox() || (call.stage == Call::Stage::gated && gate_.is_held(call.route));
+}
+
+void ServerTarget::check_attaches() {
+  for (Call& call : context_.table.unanswered()) {
+    if (!call.is_in_outbox() || call.code != PERDURE_OP_ATTACH) continue;
+    if (!context_.facilities.may_exist(call.server->name)) {
+      call.is_misaddressed = true;
+      gate_.cancel(call, {});
+    } else if (!attach_check_.is_set()) {
+      attach_check_.set_after(wait_check_every, wait_check_slack);
+    }
+  }
+}
+
+std::string ServerTarget::waiting_for() const {
+  std::string first;
+  for (const Call& call : context_.table.unanswered()) {
+    if (!waits_for_server(call)) continue;
+    const std::string trouble = context_.facilities.client.state_of(call.server->name).trouble;
+    if (!trouble.empty()) return fmt::format("{}: {}", call.server->name, trouble);
+    if (first.empty()) first = call.server->name;
+  }
+  return first;
+}
+
+void ServerTarget::on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) {
+  Call& call = static_cast<Call&>(rpc);
+  if (kind != calls::Answer::OUTCOME) {
+    gate_.shut();
+    if (kind == calls::Answer::FENCED) return on_fenced_();
+    context_.inbox.add_mismatch(call.id);
+    return context_.inbox.deliver();
+  }
+  context_.facilities.meters.on_answer(call, context_.facilities.loop);
+  positions().note(*call.server->positions, call.route->channel.last_seen());
+  if (std::exchange(call.is_writing, false)) positions().end_write(*call.server->positions);
+  if (call.is_misaddressed && call.is_cancelled) {
+    call.reply = calls::encode(
+        calls::refusal(ENOENT, fmt::format("no server is named {}", call.server->name)));
+  }
+  context_.inbox.add_reply(call.id);
+  context_.inbox.deliver();
+}
+
+}  // namespace perdure::process

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "calls/gate.h"
+#include "process/targets/call_target.h"
+
+namespace perdure::process {
+
+/// Sends calls to the site's servers, through the life's output gate.
+class ServerTarget final : public CallTarget, private calls::Sender {
+ public:
+  ServerTarget(const TargetContext& context, const KnownServers& servers,
+               std::function<void()> on_fenced);
+  ~ServerTarget();
+
+  void start(Call& call) override;
+  /// It keeps its ID, so its server runs it at most once.
+  void resume(Call& call) override { start(call); }
+  void cancel(Call& call) override;
+  /// If the call may get a message that must go back, later calls to its server wait for that. They
+  /// would otherwise miss the message, and get the one behind it.
+  void on_forgotten(Call& call) override;
+  void on_recorded(Call& call) override;
+  [[nodiscard]] CallReport report_on(const Call& call) const override;
+
+  [[nodiscard]] const calls::Gate& gate() const { return gate_; }
+  void on_committed(Mark mark) { gate_.on_committed(mark); }
+  /// Lets the server forget a handle whose close an earlier life saw answered.
+  void settle_close(KnownServer& server, HandleId handle, std::uint64_t sequence);
+  [[nodiscard]] auto unconfirmed_closes(const calls::Route& route) {
+    return gate_.unconfirmed_closes(route);
+  }
+  /// It has left, or its server has yet to answer the farewell of an earlier process of the name.
+  [[nodiscard]] bool waits_for_server(const Call& call) const;
+  /// The oldest call that waits for a server, in words. Empty if there is none.
+  [[nodiscard]] std::string waiting_for() const;
+
+ private:
+  [[nodiscard]] Positions& positions() const { return context_.history.log().positions(); }
+  calls::Route& route_to(KnownServer& server);
+  void await_farewells(const KnownServer& server);
+  /// A write waits for a commit, which does the same.
+  void await_quorum(const calls::Route& route);
+  /// Withdraws those that name no server of the site.
+  void check_attaches();
+  void on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) override;
+
+  const TargetContext& context_;
+  calls::Gate gate_;
+  std::function<void()> on_fenced_;
+  /// Runs while an attach waits.
+  io::Timer attach_check_{context_.facilities.loop, [this] { check_attaches(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::process
