@@ -3,7 +3,7 @@
  * each shortcut here allows all that the code can do.
  *
  * Bounds, given with -D:
- *   REPLICAS   3 to 5 nodes, of which the first MEMBERS start in the shard
+ *   REPLICAS   3 to 6 nodes, of which the first MEMBERS start in the shard
  *   BALLOTS    at most 4
  *   ENTRIES    for each ballot, its opening entry included; at most 9 in all
  *   FAULTS     restarts; at most 3
@@ -11,9 +11,18 @@
  *              TOMBSTONE, a removed member that drops its log counts as a fault too
  *   CHANGES    of members, at most 2; the only record is then one right after the last
  *   MOVES      what a change may be: any of ADD, REMOVE and REPLACE, joined by +
+ *   SPARES     0, or 2 if the last two of six nodes are spares, which the code does not have yet
+ *   DROPS      1 if a spare may drop its entries
+ *   FAILING    who may restart: A_MEMBER, A_SPARE or both, joined by +
  */
 
 #include "checking.pml"
+
+#ifndef SPARES
+#define SPARES 0
+#define DROPS 0
+#define FAILING A_MEMBER
+#endif
 
 /* The rules. */
 mtype = {
@@ -41,7 +50,13 @@ mtype = {
   proof_follows_log,        /* a proof is by the members that the log names when it ends */
   return_after_removal,     /* a tombstone counts again only once its log holds its removal */
   tombstone_again,          /* a former member that has lost its disk is given its tombstone */
-  shed_tail_disowned        /* a replica that gives up a rotten tail no longer answers proofs */
+  shed_tail_disowned,       /* a replica that gives up a rotten tail no longer answers proofs */
+  both_spares,              /* two members need both spares for a quorum */
+  two_members,              /* ... and both spares need two members */
+  proof_meets_spares,       /* a member's proof also takes the third other member, or a spare */
+  proof_of_spare,           /* a spare's proof takes the other spare, or three members */
+  spare_keeps_entries,      /* a spare keeps its entries until three members have them */
+  spare_keeps_head          /* ... and then still votes with its head */
 };
 
 /* The properties. */
@@ -78,6 +93,9 @@ typedef Replica {
   unsigned first_sets : 3;     /* without proof_follows_log: those in force when it started */
   unsigned old : 1;            /* the faults' own notes, until it is proven */
   unsigned wiped : 1;
+  unsigned is_spare : 1;       /* of the first set */
+  unsigned dropped : 1;        /* a spare that has its head, and no entries */
+  unsigned has_told : 1;       /* a member that has told the spares that it has all committed */
   unsigned removed_by : 3;     /* a tombstone's: the set that it was left out of */
   /* Masks of ballots, for the quorum that the claimant of each is gathering: */
   unsigned counted : 5;        /* its report is in it, or on its way there */
@@ -112,7 +130,7 @@ byte changes;
 byte committed;                /* the head of the longest log that any owner has called committed */
 
 /* Scratch, within one step. */
-hidden byte i, set, size, found, enough, wanted, spare, was_catching_up;
+hidden byte i, set, size, found, spares, enough, wanted, chosen, was_catching_up;
 
 #define me replica[_pid - 1]
 #define is_proven(r) (r.nonce == 0)
@@ -120,6 +138,7 @@ hidden byte i, set, size, found, enough, wanted, spare, was_catching_up;
 #define is_joint(sets) (((sets) & ((sets) - 1)) != 0)
 #define newest(sets) ((sets) >= 4 -> 4 : ((sets) >= 2 -> 2 : 1))
 
+#include "shard_log/spares.pml"
 #include "shard_log/quorums.pml"
 #include "shard_log/ballots.pml"
 #include "shard_log/members.pml"
@@ -150,6 +169,10 @@ end:
 #else
   step(may_append, append_next(in_force[mine.end]))
 #endif
+#if DROPS
+  report(may_tell, tell())
+  step(may_drop, drop())
+#endif
 #if FAULTS > 0
   for_replicas(report, may_answer, answer)
   report(may_answer_early, report_to(faults + 1))
@@ -175,6 +198,7 @@ init {
       in_force[0] = 1;
       each (i, 0, REPLICAS - 1) {
         replica[i].sets = i < MEMBERS;
+        replica[i].is_spare = i >= REPLICAS - SPARES;
         replica[i].whole = true;
         replica[i].promise = 1
       }

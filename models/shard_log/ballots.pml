@@ -102,11 +102,11 @@ inline acknowledge(b) {
   check_quorum(b, keeps(joint_commit), ballot[b].end);
   if
   :: enough ->
-     spare = ballot[b].reported;
-     printf("ballot %d commits through entry %d\n", b, spare);
-     check(committed_is_never_changed, holds(spare, committed) || holds(committed, spare));
-     committed = higher(committed, spare);
-     ballot[b].committed = spare;
+     chosen = ballot[b].reported;
+     printf("ballot %d commits through entry %d\n", b, chosen);
+     check(committed_is_never_changed, holds(chosen, committed) || holds(committed, chosen));
+     committed = higher(committed, chosen);
+     ballot[b].committed = chosen;
      clear_quorum(b)
   :: else
   fi

@@ -5,7 +5,9 @@
 #define WIPED 4
 #define TOMBSTONE 8
 #define ROTTEN 16
-#define may_fail(disk) (faults < FAULTS && ((DISKS) & disk))
+#define A_MEMBER 1
+#define A_SPARE 2
+#define may_fail(disk) (faults < FAULTS && ((DISKS) & disk) && has(FAILING, me.is_spare))
 
 inline restart() {
   resign();
@@ -53,6 +55,7 @@ inline lose_disk_if_allowed(disk) {
      resign();
      me.promise = (disk == ROTTEN -> me.promise : 0);
      me.head = 0;
+     me.dropped = false;
      me.whole = disk == OLD || (disk == ROTTEN && !keeps(shed_tail_disowned));
      me.old = disk == OLD;
      me.wiped = disk != OLD;

@@ -6,11 +6,12 @@
 
 inline take_from(e) {
   raise_promise(ballot_of(e));
-  spare = 1;
+  chosen = 1;
   do
-  :: holds(e, spare) && !holds(me.head, spare) -> break
-  :: else -> spare++
+  :: holds(e, chosen) && !holds(me.head, chosen) -> break
+  :: else -> chosen++
   od;
-  printf("%d takes entry %d from the log with head %d\n", _pid - 1, spare, e);
-  me.head = spare
+  printf("%d takes entry %d from the log with head %d\n", _pid - 1, chosen, e);
+  me.head = chosen;
+  me.dropped = false
 }

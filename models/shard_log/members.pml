@@ -5,7 +5,8 @@
 #define REPLACE 4
 #define is_member(n) ((replica[n % REPLICAS].sets & in_force[mine.end]) != 0)
 #define members_now (is_member(0) + is_member(1) + is_member(2) + \
-                     (REPLICAS > 3 && is_member(3)) + (REPLICAS > 4 && is_member(4)))
+                     (REPLICAS > 3 && is_member(3)) + (REPLICAS > 4 && is_member(4)) + \
+                     (REPLICAS > 5 && is_member(5)))
 #define may_change(move) \
   (((MOVES) & move) && may_append && changes < CHANGES && !is_joint(in_force[mine.end]) && \
    mine.committed == mine.end)

@@ -5,6 +5,7 @@
 #define may_answer(n) \
   (n < REPLICAS && n != _pid - 1 && !is_proven(replica[n]) && \
    !has(me.answered, replica[n].nonce) && (me.whole || !keeps(proof_whole)) && \
+   is_of_use_to_proof(replica[n]) && \
    !is_plenty(replicas_with(answered, replica[n].nonce), answers_needed(MEMBERS)))
 
 inline report_to(to_nonce) {
@@ -55,18 +56,22 @@ inline prove_if_answered() {
   each (set, 0, CHANGES) {
     size = 0;
     found = 0;
+    spares = 0;
     each (i, 0, REPLICAS - 1) {
+      spares = spares + (is_spare_of(replica[i], set) && i != _pid - 1 &&
+                         has(replica[i].answered, me.nonce));
       size = size + has(replica[i].sets, set);
       found = found + (has(replica[i].sets, set) && i != _pid - 1 &&
                        has(replica[i].answered, me.nonce))
     }
-    enough = enough && (!has(proving_sets, set) || found >= answers_needed(size))
+    enough = enough && (!has(proving_sets, set) ||
+                        (has_spares(set) -> is_proof_with_spares : found >= answers_needed(size)))
   }
   if
   :: enough ->
      printf("%d is proven\n", _pid - 1);
-     spare = (keeps(proof_promise) -> answers[me.nonce].promise : 0);
-     raise_promise(spare);
+     chosen = (keeps(proof_promise) -> answers[me.nonce].promise : 0);
+     raise_promise(chosen);
      forget_answers();
      me.whole = true;
      me.old = false;

@@ -13,11 +13,11 @@ inline clear_quorum(b) {
 #define replica_has(n, field, number) (n < REPLICAS && has(replica[n % REPLICAS].field, number))
 #define replicas_with(field, number) \
   (replica_has(0, field, number) + replica_has(1, field, number) + replica_has(2, field, number) + \
-   replica_has(3, field, number) + replica_has(4, field, number))
+   replica_has(3, field, number) + replica_has(4, field, number) + replica_has(5, field, number))
 /* More reports than are needed could only rule things out. */
-#define is_plenty(reports, needed) (CHANGES == 0 && (reports) >= (needed))
+#define is_plenty(reports, needed) (CHANGES == 0 && SPARES == 0 && (reports) >= (needed))
 
-#define may_count(b) (is_proven(me) && !has(me.counted | me.barred, b))
+#define may_count(b) (is_proven(me) && !has(me.counted | me.barred, b) && is_of_use_to_quorum(b))
 
 inline count(b) {
   me.counted = me.counted | bit_of(b);
@@ -31,10 +31,12 @@ inline check_quorum(b, needs_both, last) {
   each (set, 0, CHANGES) {
     size = 0;
     found = 0;
+    spares = 0;
     each (i, 0, REPLICAS - 1) {
+      spares = spares + (is_spare_of(replica[i], set) && has(replica[i].counted, b));
       size = size + has(replica[i].sets, set);
       found = found + (has(replica[i].sets, set) && has(replica[i].counted, b))
     }
-    enough = enough && (!has(wanted, set) || found >= quorum_of(size))
+    enough = enough && (!has(wanted, set) || found >= quorum_of(size) || is_quorum_with_spares)
   }
 }
