@@ -102,8 +102,6 @@ class Queue {
     const auto start = std::chrono::steady_clock::now();
     for (Nanoseconds waited{};;) {
       if (const Expected<Reply> found = await_message(*timeout - waited); !found) {
-        // From a server of release 0.1.0.
-        if (found.error().code == EOPNOTSUPP) return start_dequeue().wait_or_cancel(timeout);
         return std::unexpected(found.error());
       }
       const Expected<Queue> spare = free_of_waits();

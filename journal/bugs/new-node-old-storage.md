@@ -21,8 +21,4 @@ Another compared 16 more cases under a server of 0.1.0 and a new one: renamed an
 None reached a wrong file. One differed: reopening a replaced file through `/proc/self/fd` gave `ENOENT`, and left its successor alone.
 A shell's loop of `mv` and appends in a working folder lost no line through two kills of the node, one of the old server, and that server's upgrade.
 
-**Still open.** `tests/known_issues/old-storage-refuses-fallocate.sh` shows that `EOPNOTSUPP`, with a real server of 0.1.0 or with a stand-in. That release looked at the size and then wrote the last byte.
-Its server has no operation that extends a file only if it is shorter, so each way round could overwrite, cut off or pad another program's bytes. None was built.
-
-**A second reader of that script.** The stand-in and the real server of 0.1.0 gave the same `EOPNOTSUPP`. The script passed with this release's server, and on a site that was wholly of 0.1.0.
-So the stand-in shows a real fault. It shows only the missing operation: the rest of it is this release.
+**Since 0.3.0** a node refuses a server of an earlier release, so this cannot arise: [no-mixed-releases](../no-mixed-releases.md).

@@ -124,13 +124,7 @@ class Queue(_Client):
         # Only its server can say what came of a dequeue, so the wait is a read.
         deadline = time.monotonic() + timeout
         while True:
-            try:
-                self._await_message(deadline - time.monotonic())
-            except CallError as error:
-                # From a server of release 0.1.0.
-                if error.errno == errno.EOPNOTSUPP:
-                    return self.start_dequeue().wait_or_cancel(timeout)
-                raise
+            self._await_message(deadline - time.monotonic())
             try:
                 return self._free_of_waits().try_dequeue()
             except CallError as error:

@@ -98,8 +98,7 @@ void PositionSaver::on_reply(std::size_t node, std::string_view bytes) {
 
 void PositionSaver::on_close(std::size_t node, const Error& error) {
   if (error.code == ECONNREFUSED) refused_.insert(node);
-  // A node that has yet to be upgraded keeps no positions, and may own every shard.
-  error.code == EPROTONOSUPPORT ? finish(node, 0) : on_declined(node);
+  on_declined(node);
   links_.erase(node);
 }
 

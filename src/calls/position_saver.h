@@ -13,7 +13,7 @@
 
 namespace perdure::calls {
 
-inline constexpr std::string_view save_service = "calls.save/1";
+inline constexpr std::string_view save_service = "calls.save/2";
 
 /// Has some node commit a server's position to the log of a shard, for a caller with no log. It
 /// asks one node, and more in turn for as long as none has done it.

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "cli/output.h"
-#include "site/twin.h"
 
 namespace perdure::cli {
 namespace {
@@ -56,7 +55,7 @@ void add_site_options(CLI::App& command, site::Location& location) {
 
 Result<site::Context> open_site(const site::Location& location) {
   site::Site site = TRY(site::find_site(location));
-  TRY(site::check_no_twin_runs(site, site::Purpose::command));
+  TRY(site::check_takes_commands(site));
   return site::Context::open(std::move(site));
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/version.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/databases.h"
@@ -18,6 +19,7 @@
 #include "site/start.h"
 #include "site/status.h"
 #include "site/stop.h"
+#include "site/twin.h"
 
 namespace perdure::cli {
 namespace {
@@ -253,7 +255,25 @@ void print_status(const site::Status& status, const health::Problems& problems) 
         "the site's key "
         "was rotated needs a copy of another's key file.\n");
   }
+  if (std::ranges::count(status.parts, "other-release", &site::PartStatus::state) > 0) {
+    fmt::print(
+        "Some parts run a release that this one, {}, cannot talk to. Stop the site with `perdure "
+        "down`, on every machine, and then start it with `perdure up`.\n",
+        version());
+  }
   fmt::print("{}", problems.empty() ? "The site is healthy.\n" : health::text_of(problems));
+}
+
+Result<int> show_status(const site::Location& location, bool json) {
+  // Unlike other commands, it also takes a site that runs another release.
+  site::Site site = TRY(site::find_site(location));
+  TRY(site::check_no_twin_runs(site, site::Purpose::command));
+  const site::Context context = TRY(site::Context::open(std::move(site)));
+  site::Status status = site::read_status(context);
+  site::ask_distant_parts(context, status);
+  const health::Problems problems = health::examine(context);
+  json ? print_json(to_json(status, problems)) : print_status(status, problems);
+  return 0;
 }
 
 void add_up(CLI::App& app, std::span<char*> typed) {
@@ -304,18 +324,11 @@ void add_status(CLI::App& app) {
     bool json = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command = add_command(app,
-                                  {"status", "List a site's parts, and what is wrong with it",
-                                   "perdure status --dir demo --json"},
-                                  [options]() -> Result<int> {
-                                    const site::Context context = TRY(open_site(options->location));
-                                    site::Status status = site::read_status(context);
-                                    site::ask_distant_parts(context, status);
-                                    const health::Problems problems = health::examine(context);
-                                    options->json ? print_json(to_json(status, problems))
-                                                  : print_status(status, problems);
-                                    return 0;
-                                  });
+  CLI::App& command =
+      add_command(app,
+                  {"status", "List a site's parts, and what is wrong with it",
+                   "perdure status --dir demo --json"},
+                  [options] { return show_status(options->location, options->json); });
   add_site_options(command, options->location);
   command.add_flag("--json", options->json, "Print one JSON object");
 }

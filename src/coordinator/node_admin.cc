@@ -32,7 +32,7 @@ void NodeAdmin::ask_again(const Requests& requests, Duration patience, Done done
 }
 
 void NodeAdmin::dial(NodeId node) {
-  auto& link = links_[node] = network_.dial(nodes_.at(node), "store.admin/1");
+  auto& link = links_[node] = network_.dial(nodes_.at(node), "store.admin/2");
   link->start({.on_message = [this, node](std::string_view bytes) { on_reply(node, bytes); },
                .on_close =
                    [this, node](const Error& error) {

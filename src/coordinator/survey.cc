@@ -68,7 +68,6 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
                            std::set<NodeId>(reply->drained().begin(), reply->drained().end()),
                            std::set<NodeId>(reply->retired().begin(), reply->retired().end())};
     if (exclusions_of[node].version > exclusions.version) exclusions = exclusions_of[node];
-    if (!reply->has_exclusions_version()) without_version.insert(node);
     if (reply->is_saving_exclusions()) ++saving_exclusions;
     recovering = recovering || reply->recovering();
     sizes[node] = reply->size();
@@ -108,8 +107,7 @@ void Survey::announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) 
 void Survey::announce_exclusions(const store::Exclusions& wanted,
                                  NodeAdmin::Requests& requests) const {
   for (const auto& [witness, known] : exclusions_of) {
-    if (without_version.contains(witness) ? known.drained == wanted.drained : known == wanted)
-      continue;
+    if (known == wanted) continue;
     store::AdminRequest& request = requests[witness];
     store::NodeList& list = *request.mutable_drained();
     for (const NodeId node : wanted.drained) list.add_nodes(node.value());

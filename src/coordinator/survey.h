@@ -61,8 +61,6 @@ struct Survey {
   /// Each node's that answered, and the latest of those.
   std::map<NodeId, store::Exclusions> exclusions_of;
   store::Exclusions exclusions;
-  /// Nodes of release 0.1.0, which keep only who is drained.
-  std::set<NodeId> without_version;
   std::size_t saving_exclusions = 0;
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count;

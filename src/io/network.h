@@ -67,7 +67,7 @@ class Link {
 };
 
 /// A listening address, shared by a part's services. A service's name ends in its protocol's
-/// version, as in "store.log/1"; a dial to any other name is refused with a clear error.
+/// version, as in "store.log/2"; a dial to any other name is refused with a clear error.
 class Port {
  public:
   virtual ~Port() = default;

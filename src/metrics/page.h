@@ -9,7 +9,7 @@
 
 namespace perdure::metrics {
 
-inline constexpr std::string_view service = "metrics/1";
+inline constexpr std::string_view service = "metrics/2";
 
 /// What a part says of itself at one moment. It is filled in when somebody asks, so a part keeps
 /// only plain counters meanwhile. Names, help and labels are our own words, or parts' names, and

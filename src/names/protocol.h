@@ -6,15 +6,15 @@
 
 namespace perdure::names {
 
-inline constexpr std::string_view register_service = "names.register/1";
-inline constexpr std::string_view table_service = "names.table/1";
+inline constexpr std::string_view register_service = "names.register/2";
+inline constexpr std::string_view table_service = "names.table/2";
 /// Dialling it makes a replica read the control store. It closes the link once it has.
-inline constexpr std::string_view reread_service = "names.reread/1";
-inline constexpr std::string_view peer_service = "names.peer/1";
+inline constexpr std::string_view reread_service = "names.reread/2";
+inline constexpr std::string_view peer_service = "names.peer/2";
 /// Served by nodes: the table that each keeps.
-inline constexpr std::string_view recall_service = "names.recall/1";
+inline constexpr std::string_view recall_service = "names.recall/2";
 /// Served by nodes: witness.proto.
-inline constexpr std::string_view witness_service = "names.witness/1";
+inline constexpr std::string_view witness_service = "names.witness/2";
 
 /// Each client keeps this many replicas, so that losing one costs no time.
 inline constexpr std::size_t replicas_per_client = 2;

@@ -24,8 +24,6 @@ class Uplinks {
     std::function<void(std::size_t slot, std::string_view message)> on_message;
     /// Optional. Called for each dial that fails, too.
     std::function<void(std::size_t slot)> on_lost;
-    /// Optional, and in place of a warning: the other end does not offer the service.
-    std::function<void()> on_unserved;
   };
 
   /// A live replica speaks at once, and then at least every `heartbeat`.

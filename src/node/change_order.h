@@ -26,9 +26,7 @@ class ChangeOrder {
   [[nodiscard]] bool admit(remote::Request& request) {
     const auto latest = latest_.find(request.name());
     const std::uint64_t changed_at = latest == latest_.end() ? forgotten_at_ : latest->second;
-    // The commands of release 0.1.0 give no view.
-    if (request.has_view() &&
-        (request.view().ballot() != view_.ballot() || request.view().changes() < changed_at)) {
+    if (request.view().ballot() != view_.ballot() || request.view().changes() < changed_at) {
       return false;
     }
     // Its nonce shows a repeat, and a stream of signals must not starve a slower command.
@@ -39,7 +37,7 @@ class ChangeOrder {
     }
     view_.set_changes(view_.changes() + 1);
     latest_[request.name()] = view_.changes();
-    if (request.has_view()) *request.mutable_view() = view_;
+    *request.mutable_view() = view_;
     return true;
   }
 

@@ -53,15 +53,14 @@ void Reception::on_request(const ConnectionPtr& connection, remote::Request requ
   ++connection->outstanding;
   const std::weak_ptr weak(connection);
   Responder responder({.send =
-                           [weak, id = request.id(), takes_parts = request.takes_parts(),
-                            node = self_.value()](remote::Reply reply) {
+                           [weak, id = request.id(), node = self_.value()](remote::Reply reply) {
                              const ConnectionPtr still = weak.lock();
                              if (!still) return;
                              --still->outstanding;
                              reply.set_id(id);
                              reply.set_node(node);
                              if (reply.has_process()) reply.mutable_process()->set_node(node);
-                             remote::send_reply(*still->link, reply, takes_parts);
+                             remote::send_reply(*still->link, reply);
                            },
                        .is_there = [weak] { return !weak.expired(); }});
   if (request.has_upload()) return upload(connection, std::move(request), std::move(responder));

@@ -11,7 +11,7 @@
 
 namespace perdure::node {
 
-/// The connections of the service "node/1". It takes in uploads itself, and passes on the rest.
+/// The connections of the service "node/2". It takes in uploads itself, and passes on the rest.
 class Reception {
  public:
   using Serve = std::function<void(remote::Request, Responder)>;

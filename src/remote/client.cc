@@ -23,18 +23,6 @@ bool is_readable(const Request& request) {
   return Request().ParseFromString(request.SerializeAsString());
 }
 
-/// What release 0.1.0 would leave out of the request, and not say so. Empty if nothing.
-std::string_view lost_on_first_release(const Request& request) {
-  if (request.has_upgrade()) return "upgrade a program";
-  if (request.spawn().replace()) return "replace a process";
-  const outside::Spec& spec = request.spawn().spec();
-  if (spec.has_stored_input()) return "store standard input";
-  if (std::ranges::any_of(spec.mounts(), &outside::Mount::has_private_temporaries)) {
-    return "mount /tmp";
-  }
-  return "";
-}
-
 }  // namespace
 
 void Census::sort_by_name() {
@@ -47,7 +35,6 @@ struct Client::Round {
   struct Claim {
     NodeId node;
     Reply::OwnedShard shard;
-    bool is_first_release = false;
   };
 
   std::function<void(Census)> done;
@@ -56,6 +43,7 @@ struct Client::Round {
   std::size_t heard = 0;
   std::size_t refused = 0;
   std::size_t denied = 0;
+  std::size_t unserved = 0;
   std::optional<std::string> excess;
   std::string trouble = "its nodes do not answer";
   Hold timer;
@@ -65,6 +53,9 @@ struct Client::Round {
     if (!reply) {
       if (reply.error().code == ECONNREFUSED) ++refused;
       if (reply.error().code == EACCES) ++denied;
+      if (reply.error().code == EPROTONOSUPPORT) ++unserved;
+      // That a node is stopped says less than why another refuses.
+      if (reply.error().code == ECONNREFUSED && unserved + denied > 0) return;
       trouble = fmt::format("node-{}: {}", node.value(), reply.error().message);
       return;
     }
@@ -75,7 +66,7 @@ struct Client::Round {
     for (Reply::OwnedShard& shard : *reply->mutable_shards()) {
       Claim& claim = claims[ShardId{shard.shard()}];
       if (shard.ballot() < claim.shard.ballot()) continue;
-      claim = {node, std::move(shard), reply->members().empty()};
+      claim = {node, std::move(shard)};
     }
   }
 };
@@ -115,15 +106,6 @@ void Client::route(Pending pending) {
 }
 
 void Client::send(Pending pending, const Owner& owner) {
-  if (const auto lost = lost_on_first_release(pending.request);
-      owner.is_first_release && !lost.empty()) {
-    return loop_.post([done = std::move(pending.done), lost, node = owner.node] {
-      done(fail(ENOTSUP,
-                "node-{} still runs release 0.1.0, which cannot {} as this one does; finish "
-                "upgrading the site first",
-                node.value(), lost));
-    });
-  }
   if (changes_a_process(pending.request)) *pending.request.mutable_view() = owner.view;
   if (pending.request.has_spawn()) {
     Request::Spawn& spawn = *pending.request.mutable_spawn();
@@ -259,15 +241,16 @@ void Client::finish(Round& round) {
     round.trouble = fmt::format("this machine's site.toml is out of date, as it lacks node-{}; {}",
                                 unlisted->value(), round.trouble);
   }
-  Census census{.shards_missing = shard_count_ - round.claims.size(),
-                .is_stopped = round.refused == peers_.size(),
-                .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),
-                .is_too_long = round.excess.has_value(),
-                .trouble = round.excess.value_or(round.trouble)};
+  Census census{
+      .shards_missing = shard_count_ - round.claims.size(),
+      .is_stopped = round.refused == peers_.size(),
+      .has_wrong_key = round.denied > 0 && round.denied + round.refused == peers_.size(),
+      .has_other_release = round.unserved > 0 && round.unserved + round.refused == peers_.size(),
+      .is_too_long = round.excess.has_value(),
+      .trouble = round.excess.value_or(round.trouble)};
   for (auto& [shard, claim] : round.claims) {
     Owner& owner = owners_[shard];
     owner.node = claim.node;
-    owner.is_first_release = claim.is_first_release;
     owner.view.set_ballot(claim.shard.ballot());
     owner.view.set_changes(claim.shard.changes());
     owner.view.set_next_record(claim.shard.next_record());

@@ -24,6 +24,8 @@ struct Census {
   bool is_stopped = false;
   /// Every node that listens has another key, so waiting would not help.
   bool has_wrong_key = false;
+  /// Every node that listens has other protocols.
+  bool has_other_release = false;
   /// A node has more to list than one reply may hold.
   bool is_too_long = false;
   /// If shards are missing: why, in words.
@@ -67,7 +69,6 @@ class Client {
   struct Owner {
     NodeId node;
     View view;
-    bool is_first_release = false;
   };
   struct Round;
 

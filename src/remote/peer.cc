@@ -17,7 +17,6 @@ void Peer::ask(Request request, Done done) {
   }
   if (waiting_.empty()) expect_word();
   request.set_id(++last_id_);
-  request.set_takes_parts(true);
   waiting_.emplace(last_id_, std::move(done));
   link_->send(request.SerializeAsString());
 }

@@ -20,9 +20,7 @@ std::string register_layout() {
 Result<> check_cpus_match(const std::string& name, const std::string& layout,
                           std::span<const Attendee> nodes) {
   for (const Attendee& node : nodes) {
-    if (layout.empty() || !node.reply || node.reply->register_layout().empty() ||
-        node.reply->register_layout() == layout)
-      continue;
+    if (layout.empty() || !node.reply || node.reply->register_layout() == layout) continue;
     return fail(ENOTSUP,
                 "the CPUs of {} and {} lay out their vector registers differently, so a process "
                 "that moved between them would be parked",

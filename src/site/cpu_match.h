@@ -14,7 +14,6 @@ namespace perdure::site {
 std::string register_layout();
 
 /// Fails if a node that has answered has another layout than `layout`, which is that of `name`.
-/// Release 0.1.0 tells none, and passes.
 Result<> check_cpus_match(const std::string& name, const std::string& layout,
                           std::span<const Attendee> nodes);
 

@@ -4,6 +4,7 @@
 
 #include "host/dots.h"
 #include "site/layout.h"
+#include "site/part_folder.h"
 #include "site/site_disk.h"
 #include "site/site_file.h"
 #include "site/start.h"
@@ -58,8 +59,16 @@ Result<Site> ensure_site(const Location& location) {
   Site site = TRY(may_make ? read_or_make_site(TRY(location.site_file()), personal_shape)
                            : find_site(location));
   if (site.personal) TRY(start_parts(site, site.parts, {}));
-  TRY(check_no_twin_runs(site, Purpose::command));
+  TRY(check_takes_commands(site));
   return site;
+}
+
+Result<> check_takes_commands(const Site& site) {
+  // Every command talks to one of these first, and a site may have thousands of servers.
+  for (const Kind kind : {Kind::node, Kind::names}) {
+    TRY(check_no_other_release_runs(site.parts_of(kind)));
+  }
+  return check_no_twin_runs(site, Purpose::command);
 }
 
 }  // namespace perdure::site

@@ -24,4 +24,7 @@ Result<Site> find_site(const Location& location);
 /// operator.
 Result<Site> ensure_site(const Location& location);
 
+/// Fails if what runs on this machine is another release, or a copy's original.
+Result<> check_takes_commands(const Site& site);
+
 }  // namespace perdure::site

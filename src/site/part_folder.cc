@@ -13,6 +13,7 @@
 #include "base/formats.h"
 #include "base/ownership.h"
 #include "base/version.h"
+#include "site/part_service.h"
 
 namespace perdure::site {
 namespace {
@@ -189,7 +190,8 @@ Result<> publish(const Part& part, const std::string& address) {
   const nlohmann::json record = {{"version", record_format},
                                  {"pid", ::getpid()},
                                  {"address", address},
-                                 {"perdure", version()}};
+                                 {"perdure", version()},
+                                 {"service", part_service}};
   // Not synced: it means nothing after a power cut, and a restart should not wait for it.
   // It is written in place, which takes no space on a full disk. A reader that meets it half done
   // finds no record of this process, as it would have a moment before.
@@ -207,6 +209,22 @@ std::optional<std::string> published_address(const Part& part, pid_t pid) {
 
 std::optional<std::string> published_version(const Part& part, pid_t pid) {
   return published(part, pid, "perdure");
+}
+
+bool has_other_protocols(const Part& part, pid_t pid) {
+  return published_version(part, pid) && published(part, pid, "service") != part_service;
+}
+
+Result<> check_no_other_release_runs(std::span<const Part> parts) {
+  for (const Part& part : parts) {
+    const std::optional<pid_t> pid = holder_of(part);
+    if (!pid || !has_other_protocols(part, *pid)) continue;
+    return fail(EPROTONOSUPPORT,
+                "{} runs Perdure {}, which this release, {}, cannot talk to. Stop the site with "
+                "`perdure down`, on every machine, and then start it with `perdure up`",
+                part.name, published_version(part, *pid).value_or(""), version());
+  }
+  return {};
 }
 
 }  // namespace perdure::site

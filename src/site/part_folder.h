@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "site/site.h"
@@ -44,6 +45,11 @@ Result<> publish(const Part& part, const std::string& address);
 /// These two are from part.json, if that process wrote it.
 std::optional<std::string> published_address(const Part& part, pid_t pid);
 std::optional<std::string> published_version(const Part& part, pid_t pid);
+
+/// Whether that process is of a release that this one cannot talk to, by its part.json.
+bool has_other_protocols(const Part& part, pid_t pid);
+/// Fails, and says what to do, if one of these parts runs such a release on this machine.
+Result<> check_no_other_release_runs(std::span<const Part> parts);
 
 inline Path lock_file(const Part& part) { return part.dir() / "lock"; }
 /// Where a part that `up` started writes its messages.

@@ -10,7 +10,8 @@
 
 namespace perdure::site {
 
-inline constexpr std::string_view part_service = "site.part/1";
+/// A release that drops a version of any service raises this one too.
+inline constexpr std::string_view part_service = "site.part/2";
 
 /// A part's side of part.proto: it tells its version and its keys, and takes new ones.
 class PartService {

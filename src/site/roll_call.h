@@ -17,6 +17,8 @@ struct Attendee {
   Result<PartReply> reply;
 
   [[nodiscard]] bool is_stopped() const { return !reply && reply.error().code == ECONNREFUSED; }
+  /// Something of this site answers at its address, if only to refuse this release.
+  [[nodiscard]] bool is_there() const { return reply || reply.error().code == EPROTONOSUPPORT; }
   /// Whether it would refuse one who holds `own`, or be refused by them.
   [[nodiscard]] bool is_at_odds_with(const net::KeyIds& own) const;
   /// Needs a reply.

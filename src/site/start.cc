@@ -297,6 +297,7 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
   for (const Part& part : parts) {
     if (!holder_of(part)) TRY(check_user(site, part));
   }
+  TRY(check_no_other_release_runs(site.parts));
   TRY(check_no_twin_runs(site, Purpose::start));
   note_disk(site.file);
   Starter starter(site, std::move(parts));

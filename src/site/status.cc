@@ -25,6 +25,7 @@ PartStatus inspect(const Part& part, bool is_here) {
   status.address = address.value_or(status.address);
   status.version = published_version(part, *status.pid).value_or("");
   status.state = is_frozen(*status.pid) ? "frozen" : address ? "running" : "starting";
+  if (has_other_protocols(part, *status.pid)) status.state = "other-release";
   return status;
 }
 
@@ -46,7 +47,9 @@ bool may_answer(const PartStatus& status) {
 }
 
 std::string_view state_by(const auto& reply) {
-  return reply ? "running" : reply.error().code == EACCES ? "locked-out" : "unreachable";
+  if (reply) return "running";
+  if (reply.error().code == EPROTONOSUPPORT) return "other-release";
+  return reply.error().code == EACCES ? "locked-out" : "unreachable";
 }
 
 void ask_nodes(const Context& context, Status& status) {

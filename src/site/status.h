@@ -17,8 +17,8 @@ struct PartStatus {
   /// Empty if it has none.
   std::string address;
   /// "running", "starting", "frozen" (by a signal), "unreachable", "stopped", "locked-out" if it
-  /// holds none of this machine's keys, or "unknown" for a part on another machine that nothing
-  /// reports on.
+  /// holds none of this machine's keys, "other-release" if it has other protocols, or "unknown" for
+  /// a part on another machine that nothing reports on.
   std::string_view state;
   /// The release of Perdure that it runs, or empty if that is not known.
   std::string version;

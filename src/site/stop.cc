@@ -97,7 +97,7 @@ void ask_absent(const Context& context, Search& search, Scope scope) {
   });
   call_roll(context, attendees, {}, hold_patience);
   for (const Attendee& one : attendees) {
-    if (!one.reply) continue;
+    if (!one.is_there()) continue;
     search.obstacles.push_back(fmt::format("{}: it runs at {}, but not from {} on this machine",
                                            one.part.name, one.address.text(),
                                            one.part.dir().string()));
@@ -112,6 +112,11 @@ void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_e
     coordinator::NodeAdmin::Requests requests;
     for (const auto& [node, reply] : held) {
       if (reply) requests[node].set_quiesce(true);
+      if (reply || reply.error().code != EPROTONOSUPPORT) continue;
+      spdlog::warn(
+          "node-{} runs another release, so it took no last checkpoints; its processes will catch "
+          "up from the log",
+          node.value());
     }
     nodes.ask_again(requests, quiesce_patience, [&](const auto& quiesced) {
       for (const auto& [node, reply] : quiesced) {

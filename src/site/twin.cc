@@ -40,8 +40,9 @@ Result<> check_no_twin_runs(const Site& site, Purpose purpose) {
   }
   if (idle.empty()) return {};
   call_roll(TRY(Context::open(site)), idle, {}, answer_patience);
-  const auto twin = std::ranges::find_if(
-      idle, [](const Attendee& one) { return one.reply && !may_run_from_its_folder(one.part); });
+  const auto twin = std::ranges::find_if(idle, [](const Attendee& one) {
+    return one.is_there() && !may_run_from_its_folder(one.part);
+  });
   if (twin == idle.end()) return {};
   return fail(EADDRINUSE,
               "{} runs at {}, but not from {}, so this is a copy of a running site. Name the "

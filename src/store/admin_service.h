@@ -9,7 +9,7 @@
 
 namespace perdure::store {
 
-/// Serves "store.admin/1": hands over each link's requests one at a time, and sends the replies.
+/// Serves "store.admin/2": hands over each link's requests one at a time, and sends the replies.
 class AdminService {
  public:
   using Respond = std::function<void(const AdminReply&)>;

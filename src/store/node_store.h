@@ -69,9 +69,6 @@ class NodeStore final : public Store {
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;
-  [[nodiscard]] bool has_peer_of_first_release() const override {
-    return mesh_.has_peer_of_first_release();
-  }
   [[nodiscard]] Fences* fences() override { return &fences_; }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
   [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }

@@ -1,4 +1,4 @@
-// What a NodeStore does for "store.admin/1".
+// What a NodeStore does for "store.admin/2".
 
 #include <set>
 

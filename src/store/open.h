@@ -28,7 +28,7 @@ struct Options {
 /// It blocks while it reads. The arguments must outlive the store, and `owner` is first called
 /// after this returns.
 ///
-/// Shards are made through the service "store.admin/1" (admin.proto). A disk that holds another
+/// Shards are made through the service "store.admin/2" (admin.proto). A disk that holds another
 /// node's replicas, or a newer format, is refused.
 [[nodiscard]] Result<std::unique_ptr<Store>> open(io::Loop& loop, io::Network& network,
                                                   io::Port& port, io::Disk& disk, Options options,

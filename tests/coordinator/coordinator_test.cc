@@ -18,7 +18,7 @@ struct NodeProgram {
   NodeProgram(sim::Machine& machine, int id)
       : number(id),
         port(machine.network().listen({machine.host(), 1}).value()),
-        serving(port->serve("store.admin/1", [this](std::unique_ptr<io::Link> link) {
+        serving(port->serve("store.admin/2", [this](std::unique_ptr<io::Link> link) {
           link->start({.on_message = std::bind_front(&NodeProgram::answer, this, link.get()),
                        .on_close = [](const Error&) {}});
           links.push_back(std::move(link));

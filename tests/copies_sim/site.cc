@@ -188,7 +188,7 @@ struct LedgerProgram {
 
 struct Proposer {
   Proposer(sim::Machine& machine, const io::Address& node, const store::AdminRequest& request)
-      : link(machine.network().dial(node, "store.admin/1")) {
+      : link(machine.network().dial(node, "store.admin/2")) {
     link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
     link->send(request.SerializeAsString());
   }
@@ -254,7 +254,7 @@ struct Creator {
           if (i % node_count != outsider) config.add_members(i % node_count);
         }
       }
-      links.push_back(machine.network().dial(address, "store.admin/1"));
+      links.push_back(machine.network().dial(address, "store.admin/2"));
       links.back()->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
       links.back()->send(request.SerializeAsString());
     }

@@ -1,5 +1,6 @@
 """Perdure itself is replaced under running and saved processes."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -85,3 +86,20 @@ def test_a_site_is_upgraded_rack_by_rack_and_taken_back_after_a_crash(empty_site
     for name in ("busy", "paused"):
         expect_lines(site, name)
     assert_nothing_lost(site)
+
+
+def test_a_running_site_of_an_older_release_is_refused_by_name_and_can_be_stopped(lone):
+    record = lone.dir / "node-0/part.json"
+    as_written = json.loads(record.read_text())
+    del as_written["service"]
+    record.write_text(json.dumps(as_written | {"perdure": "0.2.0"}))
+
+    for command in (["ps"], ["up"], ["run", "--", "true"], ["ledger", "balance", "a"]):
+        said = lone.refusal(*command)
+        assert "node-0 runs Perdure 0.2.0" in said and "`perdure down`" in said
+    assert lone.parts()["node-0"]["state"] == "other-release"
+    assert "`perdure down`" in lone.run("status").stdout
+
+    lone.run("down")
+    lone.run("up")
+    assert lone.run("run", "--", "echo", "upgraded").stdout == "upgraded\n"

@@ -79,7 +79,9 @@ def resumed(site, name="running"):
 
 def test_this_release_has_stored_a_site(empty_site):
     version = empty_site.run("--version").stdout.split()[1]
-    assert f"{version}.tar.xz" in [archive.name for archive in ARCHIVES]
+    # Its formats may change until it is released.
+    is_released = f"## {version}, not yet released" not in (ROOT / "CHANGELOG.md").read_text()
+    assert (f"{version}.tar.xz" in [archive.name for archive in ARCHIVES]) == is_released
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)

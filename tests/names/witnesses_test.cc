@@ -339,24 +339,10 @@ TEST_F(Inquiries, AnotherSitesDiskCountsAsANodeThatIsAway) {
   EXPECT_EQ(told[0], 9);
 }
 
-TEST_F(Inquiries, ASiteThatIsHalfUpgradedIsNotStuckAndUsesWhatItCan) {
+TEST_F(Inquiries, ANodeOfAnotherReleaseCountsAsAway) {
   plan.commits[0] = 9;
   begin();
-  for (const int node : {0, 1, 2, 3}) start(node, node == 0);
-
-  ask();
-
-  ASSERT_TRUE(await_all());
-  EXPECT_EQ(told[0], 9);
-}
-
-TEST_F(Inquiries, ANodeThatIsDownIsNotTakenForOneThatIsNotUpgraded) {
-  begin();
-  start(0, false);
-  ask();
-  ASSERT_TRUE(await_all());
-  nodes[0].kill();
-  world.clock.run_for(100ms);
+  for (const int node : {0, 1, 2, 3}) start(node, false);
 
   ask();
 

@@ -185,7 +185,9 @@ TEST_F(Links, AnUnknownServiceIsRefusedByName) {
   const Error error = echo({key_of('a')}, {"hello"}, "echo/2").error();
 
   EXPECT_EQ(error.code, EPROTONOSUPPORT);
-  EXPECT_THAT(error.message, HasSubstr("echo/2"));
+  EXPECT_THAT(error.message, HasSubstr("does not serve echo/2"));
+  EXPECT_THAT(error.message, HasSubstr("which serves echo/1"));
+  EXPECT_THAT(echo({key_of('a')}, {"hello"}, "ech/1").error().message, HasSubstr("another kind"));
 }
 
 TEST_F(Links, ADialToAClosedPortNamesTheAddress) {

@@ -26,7 +26,7 @@ struct Pair {
     Request request;
     ASSERT_TRUE(request.ParseFromString(std::string(message)));
     answer.set_id(request.id());
-    send_reply(*link, answer, takes_parts && request.takes_parts());
+    send_reply(*link, answer);
   }
 
   std::unique_ptr<io::Port> port;
@@ -34,7 +34,6 @@ struct Pair {
   Hold serving;
   std::unique_ptr<io::Link> link;
   Reply answer;
-  bool takes_parts = true;
 };
 
 class LongReply : public ::testing::Test {
@@ -63,35 +62,19 @@ TEST_F(LongReply, ArrivesWholeAndSoDoesTheNext) {
   EXPECT_EQ(ask().value().shards_size(), 9000);
 }
 
-TEST_F(LongReply, IsAnErrorForACallerThatTakesNoParts) {
-  pair.takes_parts = false;
-  EXPECT_EQ(ask().value().error(), EMSGSIZE);
-}
-
-TEST(FirstRelease, IsNotAskedWhatItWouldOnlySeemToDo) {
+TEST(OtherRelease, ACommandLearnsThatWaitingWillNotHelp) {
   sim::World world{1};
   sim::Machine machine{world, "a"};
   Pair& pair = machine.start<Pair>();
-  pair.answer.add_shards()->set_ballot(1);
-  const auto error_of = [&](const Request& request) {
-    Client client(machine.loop(), machine.network(), {{NodeId{0}, pair.port->address()}}, 1,
-                  [](const Census&, Duration) -> Result<> { return fail(EIO); });
-    int error = -1;
-    client.ask(request, [&](const Result<Reply>& got) { error = got ? 0 : got.error().code; });
-    world.clock.run_for(1s);
-    return error;
-  };
-  Request plain;
-  plain.mutable_spawn();
-  std::vector<Request> newer(3);
-  newer[0].mutable_upgrade();
-  newer[1].mutable_spawn()->set_replace(true);
-  newer[2].mutable_spawn()->mutable_spec()->mutable_stored_input()->set_size(1);
+  pair.serving = {};
+  Client client(machine.loop(), machine.network(), {{NodeId{0}, pair.port->address()}}, 1, {});
 
-  EXPECT_EQ(error_of(plain), 0);
-  for (const Request& request : newer) EXPECT_EQ(error_of(request), ENOTSUP);
-  pair.answer.add_members(0);
-  for (const Request& request : newer) EXPECT_EQ(error_of(request), 0);
+  Census census;
+  client.survey({}, [&](Census taken) { census = std::move(taken); });
+  world.clock.run_for(1s);
+
+  EXPECT_TRUE(census.has_other_release);
+  EXPECT_TRUE(census.trouble.contains(service)) << census.trouble;
 }
 
 }  // namespace

@@ -5,8 +5,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "store/log/entry_columns.h"
-
 namespace perdure::store {
 namespace {
 
@@ -53,23 +51,6 @@ TEST(Messages, ASliceIsWrittenAsItsSchemaSays) {
   for (const Entry& entry : read.entries) entry.append_to(rewritten);
   read.append_to(rewritten);
   EXPECT_EQ(rewritten, bytes);
-}
-
-TEST(Messages, ASliceOfTheFirstReleaseKeepsItsEntries) {
-  // As release 0.1.0 writes a head at (1, 2), an empty entry, and one that holds "hi".
-  using namespace std::string_view_literals;
-  constexpr auto head = "\x2a\x04\x08\x01\x10\x02"sv;
-  constexpr auto entries = "\x3a\x10\x0a\x02\x01\x01\x12\x02\x00\x02\x1a\x02\x00\x00\x22\x02hi"sv;
-  const std::string bytes = std::string(head).append(entries);
-
-  Slice slice;
-  ASSERT_TRUE(slice.parse(bytes));
-  ASSERT_EQ(slice.entries.size(), 2);
-  EXPECT_EQ(slice.entries[1].payload(), "hi");
-
-  wire::Slice answer;
-  for (const Entry& entry : slice.entries) add_entry(entry, *answer.mutable_columns());
-  EXPECT_EQ(answer.SerializeAsString(), entries);
 }
 
 TEST(Messages, AnAdvanceIsWrittenAsItsSchemaSays) {

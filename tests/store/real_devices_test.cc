@@ -59,7 +59,7 @@ class RealDevices : public ::testing::Test {
     config->set_shard_count(1);
     for (const auto& [node, address] : addresses) config->add_members(node.value());
     for (const auto& [node, address] : addresses) {
-      auto& link = admin_links.emplace_back(network->dial(address, "store.admin/1"));
+      auto& link = admin_links.emplace_back(network->dial(address, "store.admin/2"));
       link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
       link->send(request.SerializeAsString());
     }

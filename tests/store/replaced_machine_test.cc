@@ -1,6 +1,5 @@
 // Node 1's machine hangs, another takes its place, and the first wakes.
 
-#include "store/wire.pb.h"
 #include "tests/store/scenario.h"
 
 namespace perdure::store::testing {
@@ -49,37 +48,6 @@ class ReplacedMachine : public Scenario {
   TestNode* successor = nullptr;
   Instant wakes_at;
 };
-
-/// Node 1, as far as its Hellos go.
-struct FirstRelease {
-  FirstRelease(sim::Machine& machine, const io::Address& address)
-      : port(machine.network().listen(address).value()),
-        serving(port->serve("store.log/3", [this](std::unique_ptr<io::Link> link) {
-          link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
-          wire::Hello hello;
-          hello.set_node(1);
-          hello.set_boot(7);
-          for (int each = 0; each < 2; ++each) link->send(hello.SerializeAsString());
-          links.push_back(std::move(link));
-        })) {}
-
-  std::unique_ptr<io::Port> port;
-  std::vector<std::unique_ptr<io::Link>> links;
-  Hold serving;
-};
-
-TEST_F(ReplacedMachine, IsKnownToRunTheFirstReleaseUntilItIsUpgraded) {
-  const auto has_one = [&] { return site.node(0).store().has_peer_of_first_release(); };
-  EXPECT_FALSE(has_one());
-  cut_power({1});
-
-  site.machine(1).start<FirstRelease>(site.options_of(0).nodes.at(NodeId{1}));
-  EXPECT_TRUE(site.run_until(has_one));
-
-  cut_power({1});
-  start({1});
-  EXPECT_TRUE(site.run_until([&] { return !has_one(); }));
-}
 
 TEST_F(ReplacedMachine, MakesNoQuorumWithALaggard) {
   ASSERT_TRUE(replace_node_1());

@@ -220,7 +220,7 @@ void SimulatedSite::start_stopped_nodes() {
 
 const std::optional<AdminReply>& SimulatedSite::ask(std::size_t node, const AdminRequest& request) {
   Exchange& exchange = exchanges_.emplace_back();
-  exchange.link = operator_network_.dial(address_of(node), "store.admin/1");
+  exchange.link = operator_network_.dial(address_of(node), "store.admin/2");
   exchange.link->start({.on_message =
                             [&exchange](std::string_view message) {
                               exchange.reply.emplace().ParseFromString(std::string(message));

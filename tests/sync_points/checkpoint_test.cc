@@ -254,7 +254,7 @@ class Site {
       options_.self = NodeId{node};
       if (!machines_[node].running())
         nodes_[node] = &machines_[node].start<Node>(options_, reported_);
-      auto& link = links_.emplace_back(network_.dial(address_of(node), "store.admin/1"));
+      auto& link = links_.emplace_back(network_.dial(address_of(node), "store.admin/2"));
       link->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
       link->send(create_);
     }

@@ -132,22 +132,12 @@ Result<> Connection::attach(const std::string& server, site::Kind kind) {
 Result<calls::Outcome> Connection::call(HandleId handle, std::uint32_t code, Numbers numbers,
                                         Strings strings) {
   const WaitNotice notice(context_, awaited_);
-  Result<calls::Outcome> outcome =
-      calls_.call(handle, calls::make_operation(code, numbers, strings));
-  if (is_unknown_there(outcome) && outcome.error().message.contains("has no operation")) {
-    return fail(EOPNOTSUPP, "{} runs an older release, which cannot do this; restart it first",
-                server_);
-  }
-  return outcome;
+  return calls_.call(handle, calls::make_operation(code, numbers, strings));
 }
 
 Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings strings) {
   const WaitNotice notice(context_, awaited_);
   return calls_.open(root_, calls::make_operation(code, numbers, strings));
-}
-
-bool is_unknown_there(const Result<calls::Outcome>& outcome) {
-  return !outcome && outcome.error().code == EOPNOTSUPP;
 }
 
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,

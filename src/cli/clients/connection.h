@@ -36,9 +36,6 @@ class Connection {
   std::vector<std::string> peers_;
 };
 
-/// The server has no such operation, as one of release 0.1.0 may not.
-[[nodiscard]] bool is_unknown_there(const Result<calls::Outcome>& outcome);
-
 /// Adds a command with the site options and --server, which runs `action` on that server. With no
 /// --server, `means_all` may ask for every server of the kind as the connection's peers.
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,

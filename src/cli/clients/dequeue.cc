@@ -35,10 +35,7 @@ Result<> unless_lost(const Result<calls::Outcome>& outcome, std::int64_t id) {
 
 Result<> dequeue(Connection& server, HandleId queue,
                  const std::function<std::string(const calls::Outcome&)>& format) {
-  Result<calls::Outcome> taken = server.call(queue, PERDURE_OP_TAKE_FOR, {term.count()});
-  const bool has_term = !is_unknown_there(taken);
-  if (!has_term) taken = server.call(queue, PERDURE_OP_TAKE);
-  const calls::Outcome message = TRY(std::move(taken));
+  const calls::Outcome message = TRY(server.call(queue, PERDURE_OP_TAKE_FOR, {term.count()}));
   const std::int64_t id = message.numbers(0);
   defer_interruption();
 
@@ -48,12 +45,11 @@ Result<> dequeue(Connection& server, HandleId queue,
   std::thread(std::move(task)).detach();
   for (Duration waited{}; written.wait_for(look_every) != std::future_status::ready;) {
     if (const Result<> goes_on = check_interruption(); !goes_on) {
-      // Release 0.1.0 refuses this, and returns the message when the handle closes.
       std::ignore = server.call(queue, PERDURE_OP_RELEASE, {id});
       return goes_on;
     }
     waited += look_every;
-    if (waited < renew_every || !has_term) continue;
+    if (waited < renew_every) continue;
     waited = {};
     TRY(unless_lost(server.call(queue, PERDURE_OP_KEEP_TAKEN, {term.count()}), id));
   }

@@ -101,13 +101,8 @@ struct Opening {
 Result<std::vector<Opening>> read_openings(Connection& ledger, const Options& options) {
   std::vector<Opening> openings;
   for (std::string last;;) {
-    const auto page = ledger.call(ledger.root(), PERDURE_OP_OPENINGS, {},
-                                  {last, options.account, whole_name(options)});
-    if (is_unknown_there(page)) {
-      complain("a ledger that still runs release 0.1.0 lists no opening balances");
-      break;
-    }
-    const calls::Outcome reply = TRY(page);
+    const calls::Outcome reply = TRY(ledger.call(ledger.root(), PERDURE_OP_OPENINGS, {},
+                                                 {last, options.account, whole_name(options)}));
     last = reply.strings(1);
     if (last.empty()) break;
     for (const Json& opening : Json::parse(reply.strings(0))) {

@@ -70,12 +70,7 @@ Result<> dequeue_one(Connection& server, HandleId queue, const Options& options)
 }
 
 Result<> length(Connection& server, HandleId queue, const Options& options) {
-  auto status = server.call(queue, PERDURE_OP_QUEUE_STATUS);
-  if (is_unknown_there(status)) {
-    status = TRY(server.call(queue, PERDURE_OP_QUEUE_LENGTH));
-    status->add_numbers(0);
-  }
-  const auto counts = TRY(status).numbers();
+  const auto counts = TRY(server.call(queue, PERDURE_OP_QUEUE_STATUS)).numbers();
   if (options.json) {
     Json shown{{"waiting", counts[0]}, {"taken", counts[1]}};
     if (counts[2] > 0) shown["set_aside"] = counts[2];

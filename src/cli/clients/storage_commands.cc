@@ -232,11 +232,7 @@ Result<> put(Connection& storage, const Options& options) {
       path, storage.open(PERDURE_OP_OPEN, {O_WRONLY | O_CREAT | O_EXCL, mode}, {draft.native()})));
   const auto finish = [&]() -> Result<> {
     TRY(upload(storage, source.get(), file));
-    // A server of release 0.1.0 has only its log to offer.
-    if (const auto synced = storage.call(file, PERDURE_OP_SYNC);
-        !synced && synced.error().code != EOPNOTSUPP) {
-      return std::unexpected(synced.error());
-    }
+    TRY(storage.call(file, PERDURE_OP_SYNC));
     // Ctrl-C ends what feeds a pipe too, which must not pass for the end of the file.
     TRY(check_interruption());
     TRY(storage.call(storage.root(), PERDURE_OP_RENAME, {0}, {draft.native(), path.native()}));

@@ -36,6 +36,7 @@ std::unexpected<Error> Fleet::not_running() const {
 
 Result<> Fleet::keep_waiting(const remote::Census& census, Duration waited) {
   if (census.has_wrong_key) return fail(EACCES, "{}", census.trouble);
+  if (census.has_other_release) return fail(EPROTONOSUPPORT, "{}", census.trouble);
   if (census.is_too_long) return fail(EMSGSIZE, "{}", census.trouble);
   if (census.is_stopped && waited > stopped_max && (site().personal || !is_patient_)) {
     return not_running();

@@ -53,23 +53,22 @@ void Census::add(NodeId node, const Inquiry& inquiry, const Testimony& testimony
 }
 
 std::vector<Census::Gap> Census::find_gaps(const Terms& terms) {
-  const auto is_unable = [&](NodeId node) { return terms.unable.contains(node); };
   std::vector<Gap> gaps;
   for (auto next = open_.begin(); next != open_.end();) {
     const auto& [shard, answers] = *next;
     std::optional<Gap> gap;
     if (!answers.empty()) {
       gap = judge(shard, answers, terms.needs_quorums);
-    } else if (!terms.all_heard && terms.unable.empty()) {
+    } else if (!terms.all_heard) {
       gap = {.shard = shard, .lacks_answers = true, .reason = "none of its nodes has answered"};
-    } else if (!has_any_replica_ && terms.unable.empty()) {
+    } else if (!has_any_replica_) {
       gap = {.shard = shard,
              .lacks_answers = true,
              .reason = "no node in the name service's site.toml holds any shard"};
     }
     // More of a shard that is excused may be heard, so it stays open.
     next = gap || (answers.empty() && !terms.all_heard) ? std::next(next) : open_.erase(next);
-    if (!gap || std::ranges::any_of(gap->nodes, is_unable)) continue;
+    if (!gap) continue;
     if (gap->lacks_answers) return {*std::move(gap)};
     gaps.push_back(*std::move(gap));
   }

@@ -30,8 +30,6 @@ class Census {
   struct Terms {
     /// Every node of the site has answered.
     bool all_heard = false;
-    /// Nodes of a release that keeps no positions. Their shards are not waited for.
-    std::set<NodeId> unable;
     /// An earlier incarnation may still run. Only the fences stop it, so like any record they must
     /// be on a quorum of each shard to outlast a disk that is lost.
     bool needs_quorums = false;

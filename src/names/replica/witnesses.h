@@ -80,8 +80,6 @@ class Witnesses {
   struct Node {
     io::Address address;
     std::unique_ptr<Uplinks> link;
-    /// It does not offer the service, on the link that is just closing.
-    bool has_refused = false;
     /// By its last answer.
     std::optional<store::SiteMark> site;
   };
@@ -113,8 +111,6 @@ class Witnesses {
   std::list<Round> rounds_;
   Instant last_round_at_;
   std::uint64_t inquiries_ = 0;
-  /// Nodes of a release that keeps no positions.
-  std::set<NodeId> unable_;
   /// Those whose site is not that of most nodes. They count as away.
   std::set<NodeId> foreign_;
   Hold next_round_;

@@ -20,8 +20,6 @@ class HistoryReader {
   [[nodiscard]] LogIndex last_index() const { return last_index_; }
   /// The latest reading of the shard's RetentionClock that it has met, if any.
   [[nodiscard]] std::optional<Duration> clock() const;
-  /// As if it had met that reading too.
-  void raise_clock(Duration reading) { clock_s_ = std::max<std::int64_t>(clock_s_, reading / 1s); }
   /// And then this, once. It also gives `log` its positions.
   [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
 

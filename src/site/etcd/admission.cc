@@ -18,7 +18,7 @@ using Json = nlohmann::json;
 
 /// Served on a member's client port for as long as it waits. The caller, which is empty too, sends
 /// its name, and gets this member's.
-constexpr const char* empty_service = "etcd.empty/1";
+constexpr const char* empty_service = "etcd.empty/2";
 constexpr Duration answer_patience = 1s;
 constexpr Duration pause_min = 5ms;
 constexpr Duration pause_max = 1s;

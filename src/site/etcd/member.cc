@@ -161,7 +161,7 @@ Result<> check_is_no_copy(const PartContext& context) {
   std::vector<Attendee> original{{self, address_of(*first, Door::keeper)}};
   // A dial may start a thread that lasts as long as its loop, and the caller is about to fork.
   call_roll(TRY(Context::open(context.site, net::KeyRing::Rereads::never)), original, {}, 2s);
-  if (!original.front().reply) return {};
+  if (!original.front().is_there()) return {};
   return fail(EADDRINUSE,
               "the data of {} is a copy of that of the member which runs at {}; stop that one, or "
               "give this site a key of its own and empty its etcd folders",

@@ -11,7 +11,7 @@
 namespace perdure::site {
 
 /// Serves a part's metrics on the port that it has anyway, so that they cost no thread, no socket
-/// and no time until somebody asks. Holders of the site's key ask for "metrics/1". Plain HTTP gets
+/// and no time until somebody asks. Holders of the site's key ask for "metrics/2". Plain HTTP gets
 /// /metrics, but only from this machine and from those that `metrics_from` lists.
 class Exporter {
  public:

@@ -8,7 +8,7 @@
 
 namespace perdure::store {
 
-inline constexpr std::string_view fetch_service_name = "store.fetch/1";
+inline constexpr std::string_view fetch_service_name = "store.fetch/2";
 /// How many requests one link may have unanswered.
 inline constexpr std::size_t blob_requests_max = 32;
 

@@ -9,7 +9,7 @@
 
 namespace perdure::store {
 
-inline constexpr std::string_view push_service_name = "store.push/1";
+inline constexpr std::string_view push_service_name = "store.push/2";
 /// No push begins while this much has yet to be sent to the peer.
 inline constexpr std::size_t pushed_bytes_max = 16 << 20;
 

@@ -9,10 +9,7 @@ void Canvass::on_report(const Report& report) {
 
 Nodes Canvass::unheard() const {
   Nodes nodes = mesh_.other_nodes();
-  // Release 0.1.0 does not say that it has no replica.
-  std::erase_if(nodes, [&](NodeId node) {
-    return answers_.contains(node) || mesh_.has_spoken_as_first_release(node);
-  });
+  std::erase_if(nodes, [&](NodeId node) { return answers_.contains(node); });
   return nodes;
 }
 

@@ -5,7 +5,7 @@
 
 namespace perdure::store {
 
-Result<std::vector<Entry>> entries_in(const wire::EntryColumns& columns) {
+Result<std::vector<Entry>> entries_in(const disk::EntryColumns& columns) {
   const auto sum = [](const auto& all) { return std::accumulate(all.begin(), all.end(), 0UZ); };
   const int count = columns.ballots_size();
   std::string_view payloads = columns.payloads();
@@ -27,16 +27,6 @@ Result<std::vector<Entry>> entries_in(const wire::EntryColumns& columns) {
                                              take(ids, columns.blob_counts(at) * sizeof(BlobId)))));
   }
   return entries;
-}
-
-void add_entry(const Entry& entry, wire::EntryColumns& columns) {
-  if (entry.is_config()) columns.add_configs(columns.ballots_size());
-  columns.add_ballots(entry.ballot().value());
-  columns.add_payload_sizes(entry.payload().size());
-  columns.mutable_payloads()->append(entry.payload());
-  const std::vector<BlobId> blobs = entry.blobs();
-  columns.add_blob_counts(blobs.size());
-  for (const BlobId id : blobs) columns.mutable_blob_ids()->append(id.bytes());
 }
 
 }  // namespace perdure::store

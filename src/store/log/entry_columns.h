@@ -1,13 +1,11 @@
 #pragma once
 
+#include "store/log/change.pb.h"
 #include "store/log/entry.h"
-#include "store/wire.pb.h"
 
-// Entries as release 0.1.0 stores and sends them.
+// Entries as release 0.1.0 stored them.
 namespace perdure::store {
 
-[[nodiscard]] Result<std::vector<Entry>> entries_in(const wire::EntryColumns& columns);
-
-void add_entry(const Entry& entry, wire::EntryColumns& columns);
+[[nodiscard]] Result<std::vector<Entry>> entries_in(const disk::EntryColumns& columns);
 
 }  // namespace perdure::store

@@ -3,7 +3,6 @@
 #include <protozero/pbf_writer.hpp>
 
 #include "base/fields.h"
-#include "store/log/entry_columns.h"
 
 namespace perdure::store {
 namespace {
@@ -58,14 +57,6 @@ Result<Entry> read_entry(pbf_reader reader) {
     }
   }
   return Entry::from_fields(ballot, is_config, payload, blob_ids);
-}
-
-Result<std::vector<Entry>> read_columns(std::string_view bytes) {
-  wire::EntryColumns columns;
-  if (!columns.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return fail(EPROTO, "some log entries make no sense");
-  }
-  return entries_in(columns);
 }
 
 }  // namespace
@@ -152,11 +143,6 @@ Result<> Slice::parse(std::string_view message) {
         break;
       case bytes_field(wire::Slice::kEntriesFieldNumber):
         entries.push_back(TRY(read_entry(reader.get_message())));
-        break;
-      case bytes_field(wire::Slice::kColumnsFieldNumber):
-        for (Entry& entry : TRY(read_columns(read_bytes(reader)))) {
-          entries.push_back(std::move(entry));
-        }
         break;
       default:
         reader.skip();

@@ -57,11 +57,6 @@ class Mesh {
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
   [[nodiscard]] bool connected(NodeId node) const;
-  /// As in its wire::Hello.
-  [[nodiscard]] bool takes_entries(NodeId node) const;
-  [[nodiscard]] bool has_peer_of_first_release() const;
-  /// A session's first packet has its reports, if its disk has been prompt.
-  [[nodiscard]] bool has_spoken_as_first_release(NodeId node) const;
   /// All the rest of the site.
   [[nodiscard]] std::vector<NodeId> other_nodes() const;
 
@@ -122,8 +117,6 @@ class Mesh {
     Ticks sent = 0;
 
     Presence presence = Presence::unheard;
-    /// It has sent a packet.
-    bool has_spoken = false;
     /// It is to get fast heartbeats.
     bool is_close = true;
     /// What each end has announced in this session.
@@ -138,7 +131,6 @@ class Mesh {
     std::string refusal;
     /// As in wire::Hello.
     std::uint64_t session = 0;
-    bool takes_entries = false;
     Moment link_opened = 0;
     Ticks next_dial = 0;
   };
@@ -160,7 +152,7 @@ class Mesh {
   void adopt(Moment opened, const wire::Hello& hello);
   void on_message(Moment opened, std::string_view message);
   Result<> on_packet(Peer& peer, std::string_view packet);
-  void on_close(Moment opened);
+  void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
   void transmit(Peer& peer);
   void watch(Peer& peer);

@@ -25,7 +25,7 @@ bool read_link(std::string_view input) {
   return rest.empty();
 }
 
-Seeds link_seeds() { return {link_frame("calls/1") + link_frame("") + link_frame("hello")}; }
+Seeds link_seeds() { return {link_frame("calls/2") + link_frame("") + link_frame("hello")}; }
 
 const Registration link_framing("link_framing", {read_link, link_seeds});
 

@@ -47,7 +47,7 @@ std::vector<disk::Batch> some_batches() {
     change.mutable_base()->set_index(number / 3);
     const std::string payload = fmt::format("entry {}", number);
     if (number++ == 2) {
-      store::wire::EntryColumns& columns = *change.mutable_columns();
+      store::disk::EntryColumns& columns = *change.mutable_columns();
       columns.add_ballots(7);
       columns.add_payload_sizes(payload.size());
       columns.add_blob_counts(1);

@@ -47,7 +47,7 @@ class Node final : public WholeLogOwner {
     std::filesystem::create_directories(folder);
     const auto disk = io::open_disk(folder).value();
     store_ = open(loop_, *network_, *port_, *disk, std::move(options), *this).value();
-    const auto admin = network_->dial(address(), "store.admin/1");
+    const auto admin = network_->dial(address(), "store.admin/2");
     admin->start({.on_message = [](std::string_view) {}, .on_close = [](const Error&) {}});
     admin->send(creation.SerializeAsString());
     offer_.set(loop_.now());
