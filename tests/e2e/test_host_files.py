@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import py_compile
 import socket
 import sqlite3
 import time
@@ -480,3 +481,28 @@ def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, 
 
     lone.run("wait", "reader")
     assert lone.run("logs", "reader").stdout.split()[1:] == ["ENOLCK", "locked", "locked"] * 2
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_modules_that_were_upgraded_in_an_outage_are_reported(lone, host_folder, crashes):
+    for name in "plain", "compiled", "same":
+        (host_folder / f"{name}.py").write_text("VERSION = 1\n")
+    py_compile.compile(host_folder / "compiled.py")
+    # After a crash only its log tells what it has loaded, and after `down` only its checkpoint.
+    lone.run("run", "--detach", "--name", "app", "--checkpoint-every", 3600,
+             "--env", f"PYTHONPATH={host_folder}", "--", "python3", "-uSc",
+             "import plain, compiled, same, signal; print('ready'); signal.pause()")
+    lone.wait_for_lines("app", 1)
+
+    if crashes:
+        lone.kill("node-0")
+    else:
+        lone.run("down")
+    for name, version in ("plain", 2), ("compiled", 22), ("same", 1):
+        (host_folder / f"{name}.py").write_text(f"VERSION = {version}\n")
+    lone.run("up")
+
+    lone.wait_for_state("app", "running")
+    (report,) = eventually(lambda: lone.json("inspect", "app")["reports"])
+    assert f": {host_folder}/compiled.py, {host_folder}/plain.py. " in report
+    assert report in lone.run("events", "app").stdout

@@ -234,6 +234,9 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   } else if (call.is_write() && call.code == PERDURE_OP_CLOSE) {
     closed_.push_back({call.server, call.handle, call.sequence});
   }
+  if (call.target == SavedCall::HOST) {
+    loaded_files_.on_answer(call.decode_request().operation(), answered);
+  }
   table_->answer(call, answered);
   const calls::Outcome& outcome = call.answer.outcome;
   if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();

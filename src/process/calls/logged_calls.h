@@ -10,6 +10,7 @@
 #include "process/calls/dispatcher.h"
 #include "process/claims/takes.h"
 #include "process/log/tape.h"
+#include "process/pins/loaded_files.h"
 #include "process/upgrade/upgrade_point.h"
 
 namespace perdure::process {
@@ -19,8 +20,13 @@ namespace perdure::process {
 /// and in a live run, but only a live run has a Dispatcher to carry them out.
 class LoggedCalls final : public outside::Calls {
  public:
-  LoggedCalls(const History& history, Tape& tape, Takes& takes, UpgradePoint& upgrade_point)
-      : history_(history), tape_(tape), takes_(takes), upgrade_point_(upgrade_point) {}
+  LoggedCalls(const History& history, Tape& tape, Takes& takes, UpgradePoint& upgrade_point,
+              LoadedFiles& loaded_files)
+      : history_(history),
+        tape_(tape),
+        takes_(takes),
+        upgrade_point_(upgrade_point),
+        loaded_files_(loaded_files) {}
 
   void restore(const Image& image);
   void save(Image& image, Checkpoint& checkpoint);
@@ -103,6 +109,7 @@ class LoggedCalls final : public outside::Calls {
   Tape& tape_;
   Takes& takes_;
   UpgradePoint& upgrade_point_;
+  LoadedFiles& loaded_files_;
 
   KnownServers servers_;
   std::optional<CallTable> table_;

@@ -12,6 +12,7 @@
 #include "process/calls/stall_watch.h"
 #include "process/checkpoint/checkpoint_queue.h"
 #include "process/life/meters.h"
+#include "process/pins/host_file_check.h"
 #include "process/pins/pins.h"
 
 namespace perdure::kernel {
@@ -45,6 +46,7 @@ struct Facilities {
   std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
   CheckpointQueue checkpoints{loop};
   StallWatch stalls{loop};
+  HostFileCheck host_files{loop, reader, hidden};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.
   std::function<void(std::string_view kind, std::string_view subject, std::string_view text)>

@@ -15,7 +15,7 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
       host_(history, tape_, lock_keeper_, {events_.resident_bytes, events_.on_lost}),
       clocks_(tape_, events_.host_cpu_time),
       streams_(history, tape_, recorder, takes_, upgrade_point_, events_.on_report),
-      calls_(history, tape_, takes_, upgrade_point_),
+      calls_(history, tape_, takes_, upgrade_point_, loaded_files_),
       control_(history, tape_, calls_, upgrade_point_, events_.on_report) {}
 
 void LoggedOutside::restore(const Image& image, PinnedFiles files) {
@@ -23,6 +23,7 @@ void LoggedOutside::restore(const Image& image, PinnedFiles files) {
   if (image.has_memory_bytes_max()) memory_bytes_max_ = image.memory_bytes_max();
   tape_.restore(image.position());
   upgrade_point_.restore(image);
+  loaded_files_.restore(image);
   clocks_.restore(image);
   streams_.restore(image);
   calls_.restore(image);
@@ -33,6 +34,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   *image.mutable_position() = tape_.position();
   image.set_memory_bytes_max(memory_bytes_max_);
   upgrade_point_.save(image);
+  loaded_files_.save(image);
   clocks_.save(image);
   streams_.save(image, draft.checkpoint);
   calls_.save(image, draft.checkpoint);
@@ -50,7 +52,18 @@ void LoggedOutside::go_live() {
       facilities_, uploads_,
       Dispatcher::View{history_, calls_.table(), calls_.servers(), streams_.all(), host_.files()},
       recorder_, events_.dispatcher));
+  check_loaded_files();
   events_.on_live();
+}
+
+void LoggedOutside::check_loaded_files() {
+  std::vector<LoadedFile> files = loaded_files_.all();
+  if (files.empty()) return;
+  facilities_.host_files.check({history_.spec().uid(), history_.spec().gid(), std::move(files)},
+                               lifetime_.guard([this](const std::vector<std::string>& changed) {
+                                 if (!changed.empty())
+                                   events_.on_report(warning_of_changed(changed));
+                               }));
 }
 
 void LoggedOutside::apply(const Entry& event) {

@@ -74,6 +74,8 @@ class LoggedOutside {
 
  private:
   void go_live();
+  /// Tells the operator of those that are no longer as the program read them.
+  void check_loaded_files();
 
   Facilities& facilities_;
   Uploads& uploads_;
@@ -87,6 +89,7 @@ class LoggedOutside {
   UpgradePoint upgrade_point_;
   Takes takes_{[this](CallId dequeue) { calls_.log_claims(dequeue); }};
   LockKeeper lock_keeper_{facilities_, history_};
+  LoadedFiles loaded_files_;
   LoggedHost host_;
   LoggedClocks clocks_;
   LoggedStreams streams_;
@@ -95,6 +98,7 @@ class LoggedOutside {
   LoggedMessages messages_{calls_, takes_};
   LoggedLoans loans_{clocks_, streams_, calls_, [this] { return has_change(); }};
   outside::Outside parts_{clocks_, loans_, host_, calls_, messages_, streams_, control_};
+  Lifetime lifetime_;
 };
 
 }  // namespace perdure::process

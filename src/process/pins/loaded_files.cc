@@ -1,0 +1,83 @@
+#include "process/pins/loaded_files.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "base/hash.h"
+#include "calls/protocol.h"
+#include "host/query.h"
+
+namespace perdure::process {
+namespace {
+
+/// The places of the numbers in a STAT of host/query.h.
+enum StatNumber : std::uint8_t { inode = 0, mode = 1, size = 3, modified = 5, changed = 6 };
+
+/// These differ between machines, or change with any package, and libc reads them afresh.
+bool describes_the_machine(std::string_view path) {
+  constexpr auto files = std::to_array<std::string_view>(
+      {"/etc/ld.so.cache", "/etc/hosts", "/etc/hostname", "/etc/machine-id", "/etc/resolv.conf",
+       "/etc/passwd", "/etc/group"});
+  return path.starts_with("/run/") || std::ranges::count(files, path) > 0;
+}
+
+/// Python only asks for a module's status, and then loads its cached bytecode.
+bool stands_for_a_cache(std::string_view path) { return path.ends_with(".py"); }
+
+}  // namespace
+
+std::optional<LoadedFile> describe_file(const calls::Outcome& outcome) {
+  if (outcome.error() != 0 || outcome.numbers_size() <= changed ||
+      !S_ISREG(outcome.numbers(mode))) {
+    return std::nullopt;
+  }
+  std::uint64_t version = 0;
+  for (const StatNumber number : {inode, size, modified, changed}) {
+    version = hash64(outcome.numbers(number), version);
+  }
+  LoadedFile file;
+  file.set_size(outcome.numbers(size));
+  file.set_version(version);
+  file.set_modified_ns(outcome.numbers(modified));
+  return file;
+}
+
+std::uint64_t content_hash(FileId id) { return hash64(id.bytes()); }
+
+void LoadedFiles::restore(const Image& image) {
+  for (LoadedFile file : image.loaded_files()) {
+    std::string path = std::exchange(*file.mutable_path(), {});
+    files_.emplace_hint(files_.end(), std::move(path), std::move(file));
+  }
+}
+
+void LoadedFiles::save(Image& image) const {
+  for (LoadedFile& file : all()) *image.add_loaded_files() = std::move(file);
+}
+
+void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered& answered) {
+  const std::string& path = query.strings(0);
+  const std::optional<FileId> pinned = FileId::parse(answered.pinned().id());
+  if (!pinned && (query.code() != host::query_stat || !stands_for_a_cache(path))) return;
+  calls::Outcome outcome;
+  calls::decode_outcome(answered.outcome(), outcome);
+  std::optional<LoadedFile> file = describe_file(outcome);
+  if (!file || describes_the_machine(path)) return;
+  const bool is_new = !files_.contains(path);
+  // A later look at a module's status, as for a traceback, does not load it again.
+  if (is_new ? files_.size() == loaded_files_max : !pinned) return;
+  if (pinned) file->set_content(content_hash(*pinned));
+  files_[path] = std::move(*file);
+}
+
+std::vector<LoadedFile> LoadedFiles::all() const {
+  std::vector<LoadedFile> files;
+  files.reserve(files_.size());
+  for (const auto& [path, file] : files_) files.emplace_back(file).set_path(path);
+  return files;
+}
+
+}  // namespace perdure::process
