@@ -110,4 +110,9 @@ inline constexpr Quirk uncancelled_writes{.until = 2};
 
 // Version 3 (release 0.2.0).
 
+/// A write on a mount returned before its answer, and no call waited its turn for a file.
+inline constexpr Quirk writes_behind{.until = 3};
+/// A cancelled take or dequeue that does not wait for a message waited for its server.
+inline constexpr Quirk removals_not_abandoned{.until = 3};
+
 }  // namespace perdure::quirk
