@@ -91,3 +91,42 @@ serve their tables to replicas, so it now takes those. A node whose table is mer
 
 `names-away` also had about 600 `ENOLCK`, since leases ran while their server waited to be admitted. Running time now starts
 at the admission, and the run had none.
+
+## A server that waits to be admitted
+
+Release 0.2.0 still had thousands when machines or names came late to a restart (`workloads/late.toml`), and the lab passed those runs.
+The causes were one: a node took a server for dead unless one of a few special cases said otherwise.
+
+1. A server signalled only while **no replica answered**. One that a replica kept waiting, for shards or for etcd, said nothing.
+2. It stayed **dark for 3 s**, and the grace that covered this counted from the call's start. But a timeout is false if the server was up for the
+   *last* 2 s. So no grace can work: the news itself must take less than the allowance.
+3. The node looked at a signal only at the moment of a timeout, and **forgot** it once it had ended.
+4. A replica that has restarted has only its saved table, with **no addresses**, and a node believed that over its own table and its peers'.
+5. The replicas could be lost **between an admission and its push**, so that no node ever got the address.
+6. A server that **opens its folder** runs no loop, and after a power cut that takes seconds on a busy disk.
+
+The first three came from the lab's runs and the code, the next two from reading and from the simulator, and the last from reading alone.
+
+| Option | Verdict |
+|---|---|
+| Replicas list the servers that wait, as "starting" | It mends only the first. The node may follow other replicas, or none. |
+| Today's beacon, lit at once and until the admission | 600,000 links in every restart of a full site. |
+| A node asks two nodes, chosen by the server's name, before a call times out | A dead rack makes every node dial every other. |
+| **Every start tells a few nodes, which flood the signal** | Chosen. It rests on nothing but the server's being alive. A dead server costs nothing. |
+
+Each node passes a signal on to those 1 to 7 times a power of 8 places after it. By arithmetic, a full site's restart gives a node 36 links to
+other nodes and about 30 from servers, beside its 1,470 to servers. It reads each of 2,000 signals 18 times a second, for 4 s or so. That was not measured.
+Signals with the whole entry would be 18 MB a node, so the entry goes on only through nodes that lacked it.
+
+A signal is ignored once the node has reached that start, so a server that dies just after it has started times calls out on time. It is also ignored while an earlier
+start still answers, or a stray copy would keep a `dequeue(timeout)` on its original from ever ending.
+
+`LateStart.OnlyCallsToADeadServerTimeOutUnderRandomFaults` judges each timeout by the lab's definition. Its first 8,000 seeds found two more holes, and 12,000 then passed:
+
+- Seeds 2356 and 3494: a node restarted, and its one replica had saved an *earlier* incarnation. Nodes now ask their peers about any entry that has no address.
+- Seed 4135: a machine came back while its neighbours' links to it were backing off, and heard no signal for 2 s. The grace now covers a node's first 4 s.
+
+About one seed in 300 has a true timeout over 5 s late. In those that were read, a replica woke or returned, perhaps with news of a start that had died since, which starts the count over. That was left.
+
+**What the lab fails.** A stalled host gives false timeouts too, and no record shows that. This machine once stood still for 25 s in a run. So a run fails by default
+only on those that must be the runtime's: the server was launched over 7 s before, and no call has got through to it. A scenario can forbid all.

@@ -48,12 +48,17 @@ class Channel {
   void expect(const std::string& volume, std::uint64_t incarnation);
   [[nodiscard]] std::uint64_t latest_incarnation(const std::string& volume) const;
 
+  [[nodiscard]] bool awaits_successor() const;
+
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
   [[nodiscard]] bool is_down() const;
   [[nodiscard]] Instant down_since() const { return down_since_; }
   [[nodiscard]] bool is_in_touch() const { return ready_ && !is_silent_; }
+  /// These two are of the latest reply.
+  [[nodiscard]] Instant heard_at() const { return heard_at_; }
+  [[nodiscard]] std::uint64_t reached_nonce() const { return seen_.nonce(); }
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
   [[nodiscard]] const names::Entry& entry() const { return entry_; }
   [[nodiscard]] const std::string& volume() const { return entry_.volume(); }
@@ -67,7 +72,6 @@ class Channel {
     int ticks_left = 0;
   };
 
-  [[nodiscard]] bool awaits_successor() const;
   void send_settles_by(Instant due);
   void on_settle_timer();
   void keep_ticking();
@@ -114,6 +118,7 @@ class Channel {
   std::uint64_t worked_ = 0;
   /// When the unsent settles must leave. The timer is left running when they have.
   Instant settles_due_ = Instant::max();
+  Instant heard_at_;
   /// Client::ServerState explains this, and the three like it below.
   Instant served_at_;
   /// The server was seen to run, so until then a wait for it is not its fault.

@@ -1,5 +1,6 @@
 #include "calls/make_client.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -9,6 +10,9 @@
 
 namespace perdure::calls {
 namespace {
+
+/// Nodes that have dialled this machine in vain take this long to pass signals on to it again.
+constexpr Duration deaf_after_start = 4s;
 
 class ChannelClient final : public Client {
  public:
@@ -37,16 +41,23 @@ class ChannelClient final : public Client {
     const auto found = channels_.find(server);
     if (found == channels_.end()) return {.known = known, .trouble = "not called yet"};
     const Channel& channel = found->second;
-    const bool is_stranded = !channel.is_in_touch() && table_->is_stranded(server);
+    const Instant now = loop_.now();
+    const Instant starting_until = std::min(now, awaited_start_until(server, channel));
+    const bool is_starting = starting_until == now;
+    std::string trouble = channel.trouble();
+    if (is_starting && !trouble.empty() && !channel.awaits_successor()) {
+      trouble = "starting, or waiting for the name service";
+    }
     return {.known = known,
-            .rebuilt_at = is_stranded ? loop_.now() : channel.rebuilt_at(),
+            .rebuilt_at = std::max(starting_until, channel.rebuilt_at()),
             .served_at = channel.served_at(),
             .refused_at = channel.refused_at(),
             .volume = channel.volume(),
-            .trouble = is_stranded ? "waiting for the name service" : channel.trouble(),
-            .is_down = !is_stranded && channel.is_down(),
-            .down_since = channel.down_since(),
-            .may_have_restarted = !channel.is_in_touch() && table_->may_be_behind(),
+            .trouble = std::move(trouble),
+            .is_down = !is_starting && channel.is_down(),
+            .down_since = std::max(starting_until, channel.down_since()),
+            .may_have_restarted =
+                !channel.is_in_touch() && (table_->may_be_behind() || now < deaf_until_),
             .lost_at = channel.lost_at(),
             .incarnation = channel.entry().position().incarnation(),
             .address = channel.entry().address()};
@@ -81,6 +92,15 @@ class ChannelClient final : public Client {
   }
 
  private:
+  /// Until when a start of that server is known to run that the channel has yet to reach. One that
+  /// only stands beside a server that still answers holds no call up.
+  [[nodiscard]] Instant awaited_start_until(const std::string& server,
+                                            const Channel& channel) const {
+    const auto start = table_->starting(server, channel.reached_nonce());
+    if (!start || (channel.is_in_touch() && channel.heard_at() > start->first_heard)) return {};
+    return start->until;
+  }
+
   void on_change(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       const auto found = channels_.find(name);
@@ -91,6 +111,7 @@ class ChannelClient final : public Client {
 
   io::Loop& loop_;
   io::Network& network_;
+  Instant deaf_until_ = loop_.now() + deaf_after_start;
   /// Never erased, since a channel's connection numbers must go on rising.
   std::map<std::string, Channel> channels_;
   std::unique_ptr<names::Subscriber> table_;

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
-#include "names/beacon.h"
+#include "names/beacon_watch.h"
 #include "names/feed.h"
 #include "names/protocol.h"
 #include "names/replica/recall.h"
@@ -32,16 +33,21 @@ bool supersedes(const Entry& entry, const Entry& earlier) {
          entry.position().incarnation() > earlier.position().incarnation();
 }
 
+/// A replica that has restarted has no address for a server until that has found it again.
+bool adds_address(const Entry& entry, const Entry& other) {
+  return other.address().empty() && !entry.address().empty() && entry.volume() == other.volume() &&
+         entry.binding() == other.binding() && same_incarnation(entry.position(), other.position());
+}
+
 class NodeTable final : public Subscriber {
  public:
   NodeTable(io::Loop& loop, io::Network& network, io::Port& port, std::vector<io::Address> replicas,
-            Cached cached, OnChange on_change, std::vector<io::Address> nodes)
+            Cached cached, OnChange on_change)
       : loop_(loop),
         network_(network),
-        nodes_(std::move(nodes)),
         on_change_(std::move(on_change)),
         recall_(loop, port, recall_service, kept_, 0),
-        beacons_(loop, port),
+        beacons_(loop, network, port, std::bind_front(&NodeTable::on_admitted, this)),
         saver_(loop, kept_, save_delay, std::move(cached.save)),
         live_(subscribe(loop, network, std::move(replicas),
                         std::bind_front(&NodeTable::on_live_change, this))),
@@ -55,13 +61,18 @@ class NodeTable final : public Subscriber {
     const Entry* live = live_->find(name);
     const Entry* kept = kept_.find(name);
     if (live == nullptr) return stands_in_ ? kept : nullptr;
-    return kept != nullptr && supersedes(*kept, *live) ? kept : live;
+    if (kept == nullptr) return live;
+    return supersedes(*kept, *live) || (has_waited_ && adds_address(*kept, *live)) ? kept : live;
   }
   [[nodiscard]] bool complete() const override { return live_->complete(); }
   [[nodiscard]] bool is_current() const override { return live_->is_current(); }
   [[nodiscard]] bool may_be_behind() const override { return live_->may_be_behind(); }
-  [[nodiscard]] bool is_stranded(const std::string& name) const override {
-    return beacons_.sees(name);
+  [[nodiscard]] std::optional<Starting> starting(const std::string& name,
+                                                 std::uint64_t other_than) const override {
+    return beacons_.starting(name, other_than);
+  }
+  void set_nodes(const std::vector<io::Address>& nodes) override {
+    if (std::exchange(nodes_, nodes) != nodes) beacons_.set_nodes(nodes);
   }
   [[nodiscard]] std::vector<const Entry*> with_open_databases() const override {
     std::vector<const Entry*> found;
@@ -75,17 +86,65 @@ class NodeTable final : public Subscriber {
   void on_live_change(const std::vector<std::string>& names) {
     has_heard_replica_ = true;
     if (live_->complete()) was_lost_ = false;
-    for (const std::string& name : names) kept_.merge(*live_->find(name), 0);
+    for (const std::string& name : names) {
+      const Entry& entry = *live_->find(name);
+      kept_.merge(entry, 0);
+      if (entry.address().empty() && entry.position().incarnation() > 0) {
+        in_doubt_.insert(name);
+      } else {
+        in_doubt_.erase(name);
+      }
+    }
     if (!names.empty()) saver_.save_soon();
     on_change_(names);
+  }
+
+  /// The server's word is as good as that of another node, which also has it from a replica.
+  bool on_admitted(const Signal& signal) {
+    const Entry* kept = kept_.find(signal.name());
+    if (kept == nullptr) return false;
+    if (kept->position().nonce() == signal.nonce() && !kept->address().empty()) return false;
+    if (signal.entry().name() != signal.name()) {
+      in_doubt_.insert(signal.name());
+      return false;
+    }
+    Entry entry = signal.entry();
+    entry.set_binding(kept->binding());
+    *entry.mutable_former_volumes() = kept->former_volumes();
+    if (!take(std::move(entry))) return false;
+    if (find(signal.name()) != nullptr) on_change_({signal.name()});
+    return true;
+  }
+
+  /// False if it is no news.
+  bool take(Entry entry) {
+    const Entry* kept = kept_.find(entry.name());
+    if (kept == nullptr ? !was_lost_ : !supersedes(entry, *kept) && !adds_address(entry, *kept)) {
+      return false;
+    }
+    // So it is dialled until a replica says otherwise.
+    entry.set_running(true);
+    kept_.merge(entry, 0);
+    saver_.save_soon();
+    return true;
   }
 
   void look_later() {
     timer_ = loop_.after(replica_patience + patience_per_server * kept_.rows().size(), [this] {
       look_later();
-      if (live_->is_current()) return borrowing_.reset();
+      if (!std::exchange(has_waited_, true)) offer_kept_addresses();
+      if (std::exchange(in_doubt_, {}).empty() && live_->is_current()) return borrowing_.reset();
       if (!borrowing_ || borrowing_->is_done() || ++rounds_ % rounds_per_choice == 0) borrow();
     });
+  }
+
+  void offer_kept_addresses() {
+    std::vector<std::string> names;
+    for (const auto& [name, row] : kept_.rows()) {
+      const Entry* live = live_->find(name);
+      if (live != nullptr && adds_address(row.entry, *live)) names.push_back(name);
+    }
+    if (!names.empty()) on_change_(names);
   }
 
   /// A server may have been replaced while this node was away, and its original may wake. With no
@@ -102,15 +161,9 @@ class NodeTable final : public Subscriber {
 
   void on_borrowed(const Batch& batch) {
     std::vector<std::string> news;
-    for (Entry entry : batch.entries()) {
-      const Entry* kept = kept_.find(entry.name());
-      if (kept == nullptr ? !was_lost_ : !supersedes(entry, *kept)) continue;
-      // So it is dialled until a replica says otherwise.
-      entry.set_running(true);
-      kept_.merge(entry, 0);
-      news.push_back(entry.name());
+    for (const Entry& entry : batch.entries()) {
+      if (take(entry)) news.push_back(entry.name());
     }
-    if (!news.empty()) saver_.save_soon();
     if (!stands_in_ && !has_heard_replica_ && borrowing_->is_done()) {
       stands_in_ = true;
       return on_change_(kept_.take_changes());
@@ -132,6 +185,11 @@ class NodeTable final : public Subscriber {
   bool has_heard_replica_ = false;
   /// It started with no table, and so takes any name from other nodes.
   bool was_lost_;
+  /// The replicas have had their first word.
+  bool has_waited_ = false;
+  /// Other nodes may know better of these than the replicas that answer: those have missed an
+  /// admission, or have only what they had saved before they restarted.
+  std::set<std::string> in_doubt_;
   Hold timer_;
   int rounds_ = 0;
   std::optional<Recall> borrowing_;
@@ -142,9 +200,11 @@ class NodeTable final : public Subscriber {
 std::unique_ptr<Subscriber> subscribe_node(io::Loop& loop, io::Network& network, io::Port& port,
                                            std::vector<io::Address> replicas, Cached cached,
                                            Subscriber::OnChange on_change,
-                                           std::vector<io::Address> nodes) {
-  return std::make_unique<NodeTable>(loop, network, port, std::move(replicas), std::move(cached),
-                                     std::move(on_change), std::move(nodes));
+                                           const std::vector<io::Address>& nodes) {
+  auto table = std::make_unique<NodeTable>(loop, network, port, std::move(replicas),
+                                           std::move(cached), std::move(on_change));
+  table->set_nodes(nodes);
+  return table;
 }
 
 }  // namespace perdure::names

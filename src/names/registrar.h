@@ -27,7 +27,7 @@ struct Registration {
   /// Nothing shows that the incarnation before it has ended, so its folder may be a copy.
   bool original_may_run = false;
   std::optional<OpenDatabase> open_database;
-  /// Who is told that it runs, for as long as no replica answers it.
+  /// Who is told that it is starting: beacon.h.
   std::vector<io::Address> nodes;
 };
 

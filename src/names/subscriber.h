@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,13 @@
 #include "names/names.pb.h"
 
 namespace perdure::names {
+
+/// What a node has heard from the beacon of one start of a server: beacon.h.
+struct Starting {
+  Instant first_heard;
+  /// It is taken to run until then.
+  Instant until;
+};
 
 /// A copy of the table, kept current by two replicas at once, so that losing one delays nothing.
 /// An entry never goes back to an earlier (binding, incarnation), and is never forgotten.
@@ -31,8 +39,13 @@ class Subscriber {
   /// No replica has spoken lately, or they have only just returned. So a server may have started
   /// that the table lacks.
   [[nodiscard]] virtual bool may_be_behind() const { return false; }
-  /// That server says that it runs, and that no replica answers it.
-  [[nodiscard]] virtual bool is_stranded(const std::string& /*name*/) const { return false; }
+  /// The start of that server that has signalled last, of those with another nonce than this.
+  [[nodiscard]] virtual std::optional<Starting> starting(const std::string& /*name*/,
+                                                         std::uint64_t /*other_than*/) const {
+    return std::nullopt;
+  }
+  /// For a node's table: all nodes in the order of their numbers, going round from this one.
+  virtual void set_nodes(const std::vector<io::Address>& /*nodes*/) {}
   /// Only a node's table lists these. It does from its start on, and whether or not they run.
   [[nodiscard]] virtual std::vector<const Entry*> with_open_databases() const { return {}; }
 };

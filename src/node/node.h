@@ -42,7 +42,7 @@ class Node final : public store::Owner {
   ~Node() override;
 
   /// Call it when site.toml has changed.
-  void set_addresses(const std::map<NodeId, io::Address>& nodes) { store_->set_addresses(nodes); }
+  void set_addresses(const std::map<NodeId, io::Address>& nodes);
 
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
@@ -86,6 +86,8 @@ class Node final : public store::Owner {
   }};
   std::unique_ptr<kernel::Factory> kernels_;
   std::unique_ptr<calls::Client> client_;
+  /// The client's.
+  names::Subscriber* table_ = nullptr;
   std::unique_ptr<io::Disk> disk_;
   std::unique_ptr<store::Store> store_;
   std::optional<ShardWatch> shard_watch_;

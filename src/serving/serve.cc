@@ -12,6 +12,7 @@
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/redo_log.h"
 #include "serving/last_run.h"
+#include "serving/opening_beacon.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
 
@@ -86,7 +87,7 @@ kit::Register register_from(const site::Context& context, const site::Part& part
 }
 
 Result<> serve_incarnation(const site::Context& context, io::Port& port, const site::Part& part,
-                           kit::Program program, Current& current) {
+                           kit::Program program, Current& current, OpeningBeacon& opening) {
   const std::string& name = part.name;
   Result<> ending;
   kit::FreezeWatch freezes;
@@ -123,6 +124,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                                  }};
   if (program.backend->reads_need_commit()) options.probe_period = probe_period;
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
+  opening.end();
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
   context.loop->run();
@@ -152,6 +154,9 @@ Result<site::Part> unlisted_part(const site::Site& site, const std::string& name
 Result<> serve(const site::Context& context, io::Port& port, const site::Part& part,
                const Open& open) {
   const std::string& name = part.name;
+  OpeningBeacon opening(context.site.key_file, context.site.addresses_of(site::Kind::node), name);
+  // What it may wait for then is its database, which is no delay of the runtime's.
+  if (!part.database.empty()) opening.end();
   Current current;
   const site::Exporter exporter(context, port, part,
                                 {.report = std::bind_front(&Current::report, &current)});
@@ -175,13 +180,15 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
     Result<kit::Program> program = open();
     was_let_in |= program.has_value();
     const Instant began = loop.now();
-    Result<> ending = program ? serve_incarnation(context, port, part, std::move(*program), current)
-                              : std::unexpected(std::move(program).error());
+    Result<> ending =
+        program ? serve_incarnation(context, port, part, std::move(*program), current, opening)
+                : std::unexpected(std::move(program).error());
     const int code = ending ? 0 : ending.error().code;
     if (code == ENOSPC && !current.has_begun && ++full_starts < full_starts_max) {
       context.run_for(50ms);
       continue;
     }
+    opening.end();
     if (code != kit::external::outage && (code != kit::external::refusal || !was_let_in))
       return ending;
 

@@ -3,69 +3,12 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "calls/make_client.h"
-#include "names/node_table.h"
-#include "process/calls/timeouts.h"
+#include "tests/call_sim/caller.h"
 #include "tests/call_sim/services.h"
 #include "tests/control/memory_store.h"
 
 namespace perdure::call_sim {
 namespace {
-
-constexpr Duration allowance = 2s;
-constexpr const char* server_name = "ledger-0";
-
-/// A node's name table, call client and timeouts, with calls that need no commit.
-class Caller final : private calls::Sender {
- public:
-  explicit Caller(sim::Machine& machine)
-      : loop_(machine.loop()),
-        port_(machine.network().listen({machine.host(), 1}).value()),
-        client_(calls::make_client(loop_, machine.network(), [&](auto on_change) {
-          return names::subscribe_node(loop_, machine.network(), *port_, replica_addresses(),
-                                       {.save = [](auto&&...) -> Result<> { return {}; }},
-                                       std::move(on_change), {{"node-0", 1}, {"node-1", 1}});
-        })) {
-    servers_[server_name].route.emplace(gate_.make_route(server_name));
-  }
-
-  void call() {
-    process::Call& call =
-        table_.add(table_.prepare(process::SavedCall::SERVER, server_name,
-                                  calls::make_operation(PERDURE_OP_ATTACH, {}, {""})));
-    call.allowance = allowance;
-    gate_.admit(call, *call.server->route, {});
-    timeouts_.start(call, {});
-  }
-
-  [[nodiscard]] std::size_t waiting() const { return table_.calls().size(); }
-
-  /// For each call that timed out: when it was made, and when that was.
-  std::vector<std::pair<Instant, Instant>> timed_out;
-
- private:
-  void on_answer(calls::Rpc& rpc, calls::Answer::Kind) override {
-    gate_.retire(rpc, {});
-    table_.answer(static_cast<process::Call&>(rpc), {});
-    table_.erase(rpc.id);
-  }
-
-  io::Loop& loop_;
-  std::unique_ptr<io::Port> port_;
-  std::unique_ptr<calls::Client> client_;
-  process::KnownServers servers_;
-  process::CallTable table_{ProcessId{1, 1}, servers_, {}};
-  calls::Gate gate_{
-      loop_, *client_, {.process = ProcessId{1, 1}, .shard = calls::no_shard}, *this, false};
-  process::StallWatch stalls_{loop_};
-  process::Timeouts timeouts_{loop_,
-                              stalls_,
-                              *client_,
-                              table_,
-                              gate_,
-                              [this](CallId id) {
-                                timed_out.emplace_back(table_.find(id)->released_at, loop_.now()); }};
-};
 
 enum class Absence : std::uint8_t { killed, unpowered, frozen };
 

@@ -55,9 +55,9 @@ class Hesitant final : public kit::Service {
 };
 
 struct ServerProgram {
-  ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder, Habits habits,
-                std::optional<Error>& failure, Record& record)
-      : port(machine.network().listen({machine.host(), 1}).value()) {
+  ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder,
+                const Habits& habits, std::optional<Error>& failure, Record& record)
+      : port(machine.network().listen({machine.host(), habits.port}).value()) {
     const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
     const auto enrol = [&](const names::Registration& registration,
                            names::Registrar::Events events) {
@@ -67,7 +67,7 @@ struct ServerProgram {
         tell();
       };
       return kit::register_with(machine.loop(), machine.network(), replica_addresses(),
-                                {{"node-0", 1}})(registration, std::move(events));
+                                habits.nodes)(registration, std::move(events));
     };
     const auto start = [&]() -> Result<> {
       kit::Program program = TRY(open(folder));
@@ -108,6 +108,7 @@ NamesHost::NamesHost(sim::World& world, std::size_t number, testing::ControlData
 
 void NamesHost::start() {
   names::Replica::Options options{.peers = replica_addresses(), .cached = {.entries = cache_}};
+  options.witnesses = witnesses;
   std::erase(options.peers, io::Address{machine.host(), 1});
   options.cached.save = [this](std::vector<names::Entry> entries) -> Result<> {
     cache_ = std::move(entries);

@@ -31,6 +31,8 @@ class NamesHost {
   [[nodiscard]] bool remembers_beyond(const std::vector<kit::AuditRow>& rows) const;
 
   sim::Machine machine;
+  /// Whom it asks before it admits a server that has restarted, from its next start on.
+  names::Witnesses::Options witnesses;
 
  private:
   testing::ControlData& control_;
@@ -42,9 +44,13 @@ struct Habits {
   bool hesitates = false;
   /// A batch there takes no simulated time, so a slow disk shows only without this.
   bool batches_on_loop = false;
+  /// The nodes that its beacon may signal to.
+  std::vector<io::Address> nodes{{"node-0", 1}};
+  /// 0 gives it another at each start.
+  std::uint16_t port = 1;
 };
 
-/// A machine for one server, which always listens on the same port.
+/// A machine for one server.
 class ServerHost {
  public:
   ServerHost(sim::World& world, std::size_t number, std::string name, Record& record);

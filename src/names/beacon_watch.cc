@@ -1,0 +1,93 @@
+#include "names/beacon_watch.h"
+
+#include <algorithm>
+
+namespace perdure::names {
+namespace {
+
+constexpr std::size_t radix = 8;
+/// A lone signal leaves at once. In a restart they gather for this long.
+constexpr Duration batch_gap = 100ms;
+/// They come each second.
+constexpr Duration signal_life = 2500ms;
+/// Far longer than a signal goes round, so that none is passed on for ever.
+constexpr Duration remember_for = 1min;
+constexpr std::size_t name_bytes_max = 64;
+
+}  // namespace
+
+BeaconWatch::BeaconWatch(io::Loop& loop, io::Network& network, io::Port& port,
+                         OnAdmitted on_admitted)
+    : loop_(loop),
+      network_(network),
+      on_admitted_(std::move(on_admitted)),
+      serving_(
+          port.serve(std::string(beacon_service), std::bind_front(&BeaconWatch::accept, this))) {}
+
+void BeaconWatch::set_nodes(const std::vector<io::Address>& nodes) {
+  neighbours_.clear();
+  for (std::size_t step = 1; step < nodes.size(); step *= radix) {
+    for (std::size_t place = step; place < std::min(step * radix, nodes.size()); place += step) {
+      neighbours_.emplace_back(loop_, network_, nodes[place]);
+    }
+  }
+}
+
+std::optional<Starting> BeaconWatch::starting(const std::string& name,
+                                              std::uint64_t other_than) const {
+  const auto found = starts_.find(name);
+  if (found == starts_.end()) return std::nullopt;
+  const Start* latest = nullptr;
+  for (const Start& start : found->second) {
+    if (start.nonce == other_than) continue;
+    if (latest == nullptr || start.last_heard > latest->last_heard) latest = &start;
+  }
+  if (latest == nullptr) return std::nullopt;
+  return Starting{latest->first_heard, latest->last_heard + signal_life};
+}
+
+void BeaconWatch::accept(std::unique_ptr<io::Link> link) {
+  const auto sender = senders_.insert(senders_.end(), std::move(link));
+  const auto on_message = [this, sender](std::string_view bytes) {
+    Signals message;
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+    (*sender)->send({});
+    for (Signal& signal : *message.mutable_signals()) on_signal(signal);
+  };
+  (*sender)->start({.on_message = on_message,
+                    .on_close = [this, sender](const Error&) { senders_.erase(sender); }});
+}
+
+void BeaconWatch::on_signal(Signal& signal) {
+  if (signal.name().size() > name_bytes_max || signal.serial() == 0) return;
+  const Instant now = loop_.turn_time();
+  std::vector<Start>& starts = starts_[signal.name()];
+  auto start = std::ranges::find(starts, signal.nonce(), &Start::nonce);
+  if (start == starts.end()) {
+    start = starts.insert(start, {.nonce = signal.nonce(), .first_heard = now});
+  }
+  if (signal.serial() <= start->serial) return;
+  start->serial = signal.serial();
+  start->last_heard = now;
+  if (!signal.is_admitted() || !on_admitted_(signal)) signal.clear_entry();
+  *unsent_.add_signals() = std::move(signal);
+  passing_.set_by(std::max(now, passed_on_at_ + batch_gap));
+  sweeping_.set_by(now + remember_for);
+}
+
+void BeaconWatch::pass_on() {
+  passed_on_at_ = loop_.now();
+  const std::string bytes = std::exchange(unsent_, {}).SerializeAsString();
+  for (SignalLink& neighbour : neighbours_) neighbour.send(bytes);
+}
+
+void BeaconWatch::sweep() {
+  const Instant now = loop_.now();
+  for (auto& [name, starts] : starts_) {
+    std::erase_if(starts, [&](const Start& each) { return now >= each.last_heard + remember_for; });
+  }
+  std::erase_if(starts_, [](const auto& named) { return named.second.empty(); });
+  if (!starts_.empty()) sweeping_.set_after(remember_for);
+}
+
+}  // namespace perdure::names

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "io/timer.h"
+#include "names/beacon.pb.h"
+#include "names/signal_link.h"
+#include "names/subscriber.h"
+
+namespace perdure::names {
+
+/// A node's end of the servers' beacons (beacon.h). It passes each signal on, once, to the nodes
+/// that are 1 to 7 times a power of 8 places after it. So 300 nodes have 18 links each, a signal
+/// takes three hops, and it has many ways round dark machines.
+class BeaconWatch {
+ public:
+  /// Gets each signal of an admitted server. True if the table lacked its entry, and now has it.
+  using OnAdmitted = std::function<bool(const Signal&)>;
+
+  BeaconWatch(io::Loop& loop, io::Network& network, io::Port& port, OnAdmitted on_admitted);
+
+  /// As in Subscriber.
+  void set_nodes(const std::vector<io::Address>& nodes);
+  [[nodiscard]] std::optional<Starting> starting(const std::string& name,
+                                                 std::uint64_t other_than) const;
+
+ private:
+  struct Start {
+    std::uint64_t nonce = 0;
+    std::uint64_t serial = 0;
+    Instant first_heard;
+    Instant last_heard;
+  };
+
+  void accept(std::unique_ptr<io::Link> link);
+  void on_signal(Signal& signal);
+  void pass_on();
+  void sweep();
+
+  io::Loop& loop_;
+  io::Network& network_;
+  OnAdmitted on_admitted_;
+  std::list<std::unique_ptr<io::Link>> senders_;
+  std::list<SignalLink> neighbours_;
+  /// By name. A copy may start beside its original.
+  std::unordered_map<std::string, std::vector<Start>> starts_;
+  Signals unsent_;
+  Instant passed_on_at_;
+  io::Timer passing_{loop_, [this] { pass_on(); }};
+  io::Timer sweeping_{loop_, [this] { sweep(); }};
+  Hold serving_;
+};
+
+}  // namespace perdure::names

@@ -1,0 +1,1 @@
+perdure_tests(serving DEPENDS perdure::serving)
