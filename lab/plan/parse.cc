@@ -182,6 +182,7 @@ void read_scenario(Section& section, Scenario& scenario) {
   section.number("warm_s", seconds, scenario.warm_s);
   section.number("measure_s", seconds, scenario.measure_s);
   section.number("noise_mib", {0, 4096}, scenario.noise_mib);
+  section.flag("forbids_false_timeouts", scenario.forbids_false_timeouts);
   if (section.has("steps")) scenario.steps.clear();
   section.tables("steps", [&](Section& step) { scenario.steps.push_back(read_step(step)); });
   std::ranges::stable_sort(scenario.steps, {}, &Step::at_s);

@@ -196,6 +196,8 @@ struct Scenario {
   double measure_s = 0;
   /// Unless it is 0, noisy neighbours with heaps and files of this size run in the steady span.
   int noise_mib = 0;
+  /// The run fails if it has any. It suits machines that are not overloaded.
+  bool forbids_false_timeouts = false;
   /// In order of time.
   std::vector<Step> steps;
   /// Follows the steps. In a Plan it has been drawn, and added to them.

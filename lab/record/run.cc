@@ -43,6 +43,8 @@ Result<> save_run(const Path& folder, const Run& run) {
   nlohmann::json json = run;
   json["version"] = run_version;
   json["names_replicas"] = run.names_replicas;
+  json["has_databases"] = run.has_databases;
+  json["forbids_false_timeouts"] = run.forbids_false_timeouts;
   if (!run.maintenance.empty()) json["maintenance"] = run.maintenance;
   if (!run.stalls_ms.empty()) json["stalls_ms"] = run.stalls_ms;
   if (run.resume_from) json["resume_from"] = *run.resume_from;
@@ -65,6 +67,8 @@ Result<Run> load_run(const Path& folder) {
     }
     auto run = json.get<Run>();
     run.names_replicas = json.value("names_replicas", 0U);
+    run.has_databases = json.value("has_databases", false);
+    run.forbids_false_timeouts = json.value("forbids_false_timeouts", false);
     if (json.contains("maintenance")) json["maintenance"].get_to(run.maintenance);
     if (json.contains("stalls_ms")) json["stalls_ms"].get_to(run.stalls_ms);
     if (json.contains("resume_from")) run.resume_from = json["resume_from"].get<Time>();

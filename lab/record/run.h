@@ -141,6 +141,9 @@ struct Run {
   std::uint64_t seed = 0;
   std::uint32_t processes = 0;
   std::size_t names_replicas = 0;
+  /// Ledgers and queues kept their data in database servers.
+  bool has_databases = false;
+  bool forbids_false_timeouts = false;
   double checkpoint_interval_s = 5;
   double timeout_s = 2;
   double lease_term_s = 12;

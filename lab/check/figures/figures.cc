@@ -153,7 +153,7 @@ std::optional<double> added_kib_per_process(const History& history) {
 Json cpu_cores(const Run& run) {
   const std::vector<UsageSample> usage = steady_usage(run);
   if (usage.size() < 2) return {};
-  const auto cores = [&](double UsageSample::* cpu_s) {
+  const auto cores = [&](double UsageSample::*cpu_s) {
     return rounded((usage.back().*cpu_s - usage.front().*cpu_s) /
                    to_seconds(usage.back().time - usage.front().time));
   };
@@ -237,15 +237,10 @@ void count(const History& history, const Process& process, Counts& counts) {
       ++counts.errors[error_name(call.outcome->error)];
     }
   }
-  for (const auto& [call, outcome, node] : process.timeouts) {
-    if (call->issue->op == trace::Op::dequeue_wait) continue;
+  for (const Report& timeout : process.timeouts) {
+    if (timeout.call->issue->op == trace::Op::dequeue_wait) continue;
     ++counts.timeouts;
-    const Time from = node->seen - from_seconds(history.run.timeout_s);
-    const std::uint32_t machine = process.lives[node->life].traced->machine;
-    const bool reachable = !history.faults.was_down(call->issue->server, from, node->seen) &&
-                           !history.faults.was_stalled(call->issue->server, from, node->seen) &&
-                           !history.faults.was_harmed(machine, from, node->seen);
-    if (reachable) ++counts.false_timeouts;
+    if (history.is_false_timeout(process, timeout)) ++counts.false_timeouts;
   }
   for (std::size_t i = 1; i < process.lives.size(); ++i) {
     ++counts.restores;

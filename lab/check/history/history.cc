@@ -66,6 +66,15 @@ History::History(const Evidence& from)
   for (Process& process : processes) mark_exposed_steps(process);
 }
 
+bool History::is_false_timeout(const Process& process, const Report& timeout) const {
+  const trace::Issue& issue = *timeout.call->issue;
+  const Time until = timeout.node->seen;
+  const Time from = until - from_seconds(run.timeout_s);
+  return issue.op != trace::Op::dequeue_wait && !faults.was_down(issue.server, from, until) &&
+         !faults.was_stalled(issue.server, from, until) &&
+         !faults.was_harmed(process.lives[timeout.node->life].traced->machine, from, until);
+}
+
 void History::join_effects(Volume& volume) {
   volume.effects.reserve(volume.disk->rows.size());
   for (const Row& row : volume.disk->rows) {

@@ -141,6 +141,9 @@ class History {
   History(const History&) = delete;
   History& operator=(const History&) = delete;
 
+  /// Its server was up and reachable for the whole allowance. A blocking dequeue's never is false.
+  [[nodiscard]] bool is_false_timeout(const Process& process, const Report& timeout) const;
+
   const Evidence& evidence;
   const Run& run;
   Faults faults;

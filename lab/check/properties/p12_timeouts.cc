@@ -1,6 +1,7 @@
 // P12. Timeouts.
 
 #include <algorithm>
+#include <map>
 #include <unordered_set>
 
 #include "lab/check/properties/properties.h"
@@ -48,7 +49,73 @@ Time longest_wait_for_server(const History& history, const Process& process, con
   return longest;
 }
 
+/// When calls were first answered after each of a server's crashes, by the end of that outage.
+using FirstAnswers = std::map<std::pair<trace::ServerId, Time>, Time>;
+
+/// The end of the server's last outage before `time`, if that was a crash.
+std::optional<Time> launched_before(const Faults& faults, trace::ServerId server, Time time) {
+  const Faults::Outage* last = nullptr;
+  for (const Faults::Outage& outage : faults.outages(server)) {
+    if (outage.span.until > time) continue;
+    if (last == nullptr || outage.span.until > last->span.until) last = &outage;
+  }
+  return last != nullptr && last->crash ? std::optional(last->span.until) : std::nullopt;
+}
+
+FirstAnswers first_answers(const History& history) {
+  FirstAnswers firsts;
+  for (const Process& process : history.processes) {
+    for (const Call& call : process.calls) {
+      if (!call.on_server() || !call.succeeded()) continue;
+      // An earlier call's answer may be the last incarnation's, taken from a log.
+      const auto launch = launched_before(history.faults, call.issue->server, call.answered());
+      if (!launch || call.issued() < *launch) continue;
+      Time& first = firsts.try_emplace({call.issue->server, *launch}, never).first->second;
+      first = std::min(first, call.answered());
+    }
+  }
+  return firsts;
+}
+
+/// Whether its server had long been launched, and nothing but the runtime can have kept all calls
+/// from it. Any other false timeout may be a stall of the host, which the record does not show.
+bool was_kept_from_server(const History& history, const FirstAnswers& firsts,
+                          const Report& timeout) {
+  const trace::ServerId server = timeout.call->issue->server;
+  const Time time = timeout.node->seen;
+  const auto launch = launched_before(history.faults, server, time);
+  if (!launch || !timeout.call->on_server() ||
+      time - *launch < from_seconds(history.run.timeout_s) + timer_slack) {
+    return false;
+  }
+  const auto first = firsts.find({server, *launch});
+  const auto overlaps = [&](const StallRecord& stall) {
+    return overlap(stall.span, *launch, time) > 0;
+  };
+  const bool may_lack_data =
+      !history.faults.disk_losses(server).empty() ||
+      (history.run.has_databases && server.kind != trace::ServerKind::storage);
+  return (first == firsts.end() || first->second > time) && !may_lack_data &&
+         !history.faults.slowed(*launch, time) &&
+         std::ranges::none_of(history.run.stalls, overlaps);
+}
+
 }  // namespace
+
+void check_false_timeouts(const History& history, Findings& findings) {
+  std::optional<FirstAnswers> firsts;
+  for (const Process& process : history.processes) {
+    for (const Report& timeout : process.timeouts) {
+      if (!history.is_false_timeout(process, timeout)) continue;
+      if (!firsts) firsts = first_answers(history);
+      if (was_kept_from_server(history, *firsts, timeout)) {
+        findings.add(p12, *timeout.call, "timed out while the runtime kept it from its server");
+      } else if (history.run.forbids_false_timeouts) {
+        findings.add(p12, *timeout.call, "timed out though its server was up and reachable");
+      }
+    }
+  }
+}
 
 void check_timeouts(const History& history, const Process& process, Findings& findings) {
   for (std::size_t i = 1; i < process.chain.size(); ++i) {

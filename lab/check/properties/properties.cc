@@ -14,6 +14,7 @@ void check_properties(const History& history, Findings& findings) {
       check(history, history.processes[i], findings);
     }
   });
+  check_false_timeouts(history, findings);
   const ReadsByOpen reads = gather_reads(history);
   in_parallel(history.volumes.size(), [&](std::size_t i) {
     for (const auto check : {check_effects, check_incarnations, check_leases}) {

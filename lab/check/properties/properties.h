@@ -28,6 +28,8 @@ void check_reconnection(const History& history, const Process& process, Findings
 void check_timeouts(const History& history, const Process& process, Findings& findings);
 void check_upgrades(const History& history, const Process& process, Findings& findings);
 
+void check_false_timeouts(const History& history, Findings& findings);
+
 void check_effects(const History& history, const Volume& volume, Findings& findings);
 void check_incarnations(const History& history, const Volume& volume, Findings& findings);
 void check_leases(const History& history, const Volume& volume, Findings& findings);
