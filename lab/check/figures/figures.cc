@@ -153,7 +153,7 @@ std::optional<double> added_kib_per_process(const History& history) {
 Json cpu_cores(const Run& run) {
   const std::vector<UsageSample> usage = steady_usage(run);
   if (usage.size() < 2) return {};
-  const auto cores = [&](double UsageSample::*cpu_s) {
+  const auto cores = [&](double UsageSample::* cpu_s) {
     return rounded((usage.back().*cpu_s - usage.front().*cpu_s) /
                    to_seconds(usage.back().time - usage.front().time));
   };
