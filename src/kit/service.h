@@ -181,6 +181,9 @@ class Service {
   /// with its handle's later ones, for work that the service does on another thread. It is asked
   /// again in each later batch: see `Context::waker`.
   [[nodiscard]] virtual bool must_wait(const Call& /*call*/) { return false; }
+  /// Whether `before_commit` has something to save that no reply of this batch may overtake. The
+  /// batch then commits, even if it has only reads.
+  [[nodiscard]] virtual bool needs_commit() const { return false; }
   /// Syncs what the transaction refers to. ENOSPC undoes the batch; any other failure stops the
   /// server.
   virtual Result<> before_commit() { return {}; }

@@ -121,73 +121,13 @@ TEST_F(HostsLocks, AHolderCannotReplaceWhatWasChangedWhileNoServerHeldItsLock) {
   EXPECT_EQ(get("counter"), "theirs");
 
   EXPECT_EQ(call(own, PERDURE_OP_WRITE, {0}, {"more"}).error(), 0);
+  token_ = 1;
   EXPECT_EQ(read(open("input")), "theirs");
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"input"}), 0) << "it has seen their change";
   ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
   ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"counter"}), 0)
       << "this lock is later than their change";
-}
-
-TEST_F(HostsLocks, NorWhatItHasOnlyReadOnToTheEndOf) {
-  put("counter", "5\n");
-  const Handle counter = open("counter");
-  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-  kill();
-  wait_for_file_clock();
-  put("counter", "16\n");
-  wait_for_file_clock();
-  restart();
-
-  ASSERT_EQ(call(counter, PERDURE_OP_READ, {2, 4096}, {}).error(), 0);
-
-  EXPECT_EQ(call(counter, PERDURE_OP_WRITE, {0}, {"6\n"}).error(), EIO);
-}
-
-TEST_F(HostsLocks, NorWhatWasPutThereWithAnOlderTime) {
-  const auto expect_refusal_after = [&](bool is_clean, std::string_view command) {
-    ASSERT_TRUE(
-        shell("cd server/files && echo 5 >count && echo 6 >next && touch -d 2020-01-01 next"));
-    ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-    is_clean ? stop() : kill();
-    wait_for_file_clock();
-    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
-    wait_for_file_clock();
-    restart();
-    EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO) << command;
-    ASSERT_EQ(lock_whole(1, F_UNLCK), 0);
-  };
-  for (const bool is_clean : {true, false}) {
-    expect_refusal_after(is_clean, "cp -p next draft && mv draft count");
-    expect_refusal_after(is_clean, "cp -p next count");
-    expect_refusal_after(is_clean, "mv next count");
-    expect_refusal_after(is_clean, "touch -r count next && cp -p next count");
-  }
-}
-
-TEST_F(HostsLocks, NorWhatHasBeenGivenANewTimeSince) {
-  for (const char* name : {"appended", "moved", "linked", "read"}) put(name, "5");
-  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-  stop();
-  wait_for_file_clock();
-  ASSERT_TRUE(
-      shell("cd server/files && echo 6 | tee appended moved linked read >/dev/null && "
-            "touch -d 2020-01-01 moved linked read"));
-  wait_for_file_clock();
-  restart();
-  ASSERT_EQ(read(open("read")), "6\n");
-  for (const char* name : {"appended", "read"}) ASSERT_EQ(append(open(name), "more"), 0);
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"moved", "old"}), 0);
-  ASSERT_EQ(ask(PERDURE_OP_LINK, {}, {"linked", "twin"}), 0);
-  stop();
-  restart();
-
-  for (const char* name : {"appended", "old", "linked"}) {
-    EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {name}), EIO) << name;
-  }
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"read"}), 0);
-  ASSERT_EQ(read(open("appended")), "6\nmore");
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"appended"}), 0);
 }
 
 TEST_F(HostsLocks, ButWhatTheServerItselfTouchedAsItDiedIsNoChange) {
@@ -204,154 +144,6 @@ TEST_F(HostsLocks, ButWhatTheServerItselfTouchedAsItDiedIsNoChange) {
 
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"list"}), 0);
   EXPECT_EQ(call(count, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
-}
-
-TEST_F(HostsLocks, AFileInAFolderThatWasSwappedInIsAChange) {
-  for (const char* name : {"state/deep/count", "next/deep/count", "next/read", "other/count"})
-    put(name, "5");
-  ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-  stop();
-  wait_for_file_clock();
-  ASSERT_TRUE(shell("cd server/files && mv state old && mv next state && chmod u+w other"));
-  wait_for_file_clock();
-  restart();
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/deep/count"}), EIO);
-  const Handle draft = open("state/draft");
-  ASSERT_EQ(append(draft, "6"), 0);
-  close(open("other/own"));
-  restart();
-  EXPECT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"other/own"}), 0);
-  stop();
-  restart();
-
-  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"state/draft", "state/deep/count"}), EIO);
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"other/count"}), 0);
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/draft"}), 0);
-  ASSERT_EQ(read(open("state/read")), "5");
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"state/read"}), 0);
-}
-
-/// The holder has read a file by that path, and the host then changes the way to it.
-class HoldersWay : public HostsLocks {
- protected:
-  void SetUp() override {
-    HostsLocks::SetUp();
-    for (const char* name : {"state/deep/count", "next/deep/count"}) put(name, "5");
-    ASSERT_TRUE(shell("ln -s state server/files/current"));
-  }
-  void take_lock() {
-    ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-    token_ = 1;
-  }
-  void while_down(std::string_view command) {
-    wait_for_file_clock();
-    close(open("mark"));
-    kill();
-    wait_for_file_clock();
-    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
-    wait_for_file_clock();
-    restart();
-    restart();
-  }
-  int overwrite(std::string_view path) { return ask(PERDURE_OP_TRUNCATE, {0}, {path}); }
-  void write(std::string_view path, std::string_view bytes) {
-    const Handle file = open(path);
-    ASSERT_EQ(append(file, bytes), 0);
-    close(file);
-  }
-
-  static constexpr auto swap = "mv state old && mv next state && touch state/done";
-  static constexpr auto move = "cd ../.. && mv server old && cp -a old server";
-};
-
-TEST_F(HoldersWay, ThroughAFolderThatWasSwappedAndAddedToIsAnother) {
-  take_lock();
-  close(open("state/deep/count"));
-  while_down(swap);
-
-  EXPECT_EQ(overwrite("state/deep/count"), EIO);
-  EXPECT_EQ(overwrite("state/deep/count"), EIO);
-  ASSERT_EQ(read(open("state/deep/count")), "5");
-  EXPECT_EQ(overwrite("state/deep/count"), 0);
-}
-
-TEST_F(HoldersWay, CountsFromBeforeItsLock) {
-  close(open("state/deep/count"));
-  restart();
-  take_lock();
-  while_down(swap);
-
-  EXPECT_EQ(overwrite("state/deep/count"), EIO);
-}
-
-TEST_F(HoldersWay, FollowsItsOwnRenames) {
-  take_lock();
-  for (const char* name : {"state/deep/count", "next/deep/count"}) close(open(name));
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {RENAME_EXCHANGE}, {"state", "next"}), 0);
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"next", "last"}), 0);
-  while_down("touch state/new state/deep/new && chmod g+w last last/deep");
-
-  EXPECT_EQ(overwrite("state/deep/count"), 0);
-  EXPECT_EQ(overwrite("last/deep/count"), 0);
-}
-
-TEST_F(HoldersWay, ThroughALinkThatWasTurnedIsAnother) {
-  take_lock();
-  ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"current/deep/count"}), ELOOP);
-  while_down("ln -sfn state current");
-  EXPECT_EQ(overwrite("state/deep/count"), 0);
-  while_down("ln -sfn next current");
-  EXPECT_EQ(overwrite("next/deep/count"), EIO);
-}
-
-TEST_F(HoldersWay, AndSoItIsInACopyOfTheServer) {
-  take_lock();
-  ASSERT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"current/deep/count"}), ELOOP);
-  while_down(fmt::format("ln -sfn next current && {}", move));
-  EXPECT_EQ(overwrite("next/deep/count"), EIO);
-}
-
-TEST_F(HoldersWay, ThroughASwappedFolderIsAnotherInACopyToo) {
-  for (const char* name : {"next/deep/count", "next/deep/written"}) put(name, "6");
-  take_lock();
-  close(open("state/deep/count"));
-  write("state/deep/written", "5");
-  stop();
-  restart();
-  while_down(fmt::format("{} && {}", swap, move));
-
-  EXPECT_EQ(overwrite("state/deep/count"), EIO);
-  EXPECT_EQ(overwrite("state/deep/written"), EIO);
-  ASSERT_EQ(read(open("state/deep/count")), "6");
-  EXPECT_EQ(overwrite("state/deep/count"), 0);
-}
-
-TEST_F(HoldersWay, IsTheSameInACopyAfterItsOwnChanges) {
-  const auto names = {"state/deep/count", "next/deep/count", "written", "cut", "replaced"};
-  for (const char* name : {"written", "cut", "replaced"}) put(name, "1");
-  put("next/deep/count", "2");
-  take_lock();
-  for (const char* name : names) close(open(name));
-  write("written", "3");
-  write("draft", "4");
-  ASSERT_EQ(overwrite("cut"), 0);
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"draft", "replaced"}), 0);
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {RENAME_EXCHANGE}, {"state", "next"}), 0);
-  stop();
-  restart();
-  while_down(move);
-
-  for (const char* name : names) EXPECT_EQ(overwrite(name), 0) << name;
-}
-
-TEST_F(HoldersWay, IsTheSameAfterACopyIntoItOrANewMode) {
-  take_lock();
-  close(open("state/deep/count"));
-  while_down(
-      "mkdir more && touch -d 2020-01-01 more/notes more && cp -a more/. state && "
-      "chmod g+w state/deep");
-
-  EXPECT_EQ(overwrite("state/deep/count"), 0);
 }
 
 TEST_F(HostsLocks, NorIsATimeThatACallerHasSet) {
@@ -396,10 +188,12 @@ TEST_F(HostsLocks, ButABackupOrANewModeIsNoChange) {
   EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), 0);
 }
 
-TEST_F(HostsLocks, NorWhatWasChangedBeforeTheMachineWasRebooted) {
+TEST_F(HostsLocks, AGapDoesNotDependOnTheTimesOfTheServersOwnFiles) {
   ASSERT_EQ(lock_whole(1, F_WRLCK), 0);
-  ASSERT_TRUE(shell("touch -d 2020-01-02 server/files/count"));
   kill();
+  wait_for_file_clock();
+  put("count", "6");
+  wait_for_file_clock();
   ASSERT_TRUE(shell("find server -maxdepth 1 -type f -exec touch -d 2020-01-01 {} +"));
   restart();
 
@@ -565,6 +359,8 @@ TEST_F(HostsLocks, AStartTakesThemAgain) {
   ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
   ASSERT_EQ(lock_whole(2, F_WRLCK), 0);
   call(file_, PERDURE_OP_WRITE, {0}, {"ours"});
+  restart();
+  stop();
   restart();
   wait_for_file_clock();
   put("db", "locks are advisory");

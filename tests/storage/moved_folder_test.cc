@@ -85,16 +85,19 @@ TEST_P(MovedFolder, AfterACleanStopAHoldersFilesAreKnownByTheirBytes) {
   restart();
   for (const char* name : {"count", "next", "ours"}) put(name, name);
   ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  token_ = 1;
+  EXPECT_EQ(read(open("count")), "count");
   stop();
   wait_for_file_clock();
-  move("cp -r from to && cp -p from/files/next to/files/count");
-  wait_for_file_clock();
+  move("cp -r from to");
   restart();
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"ours"}), 0);
   stop();
+  EXPECT_THAT(revoked_, ::testing::IsEmpty());
+  move("cp -r from to && cp -p from/files/next to/files/count");
   restart();
 
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), EIO);
-  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"ours"}), 0);
+  EXPECT_THAT(revoked_, ::testing::SizeIs(1));
 }
 
 TEST_P(MovedFolder, NoHandleReachesWhatHasTakenItsFilesOldName) {

@@ -300,6 +300,7 @@ Result<> Engine::prepare_commit() {
   if (executor_.halted()) return std::unexpected(*executor_.halted());
   has_changes_ =
       volume_.backend.has_changes() || volume_.records.is_worth_a_sync() ||
+      service_.needs_commit() ||
       (volume_.history.unsaved_time() >= lease_tick && volume_.leases.next_expiry().has_value());
   if (!has_changes_) return {};
   TRY(service_.before_commit());

@@ -233,6 +233,7 @@ void Objects::correct_paths(ObjectId id) {
       state.stamp = Stamp{size_if_gone};
     return update(id, state);
   }
+  if (keeps_paths_ && keeps_paths_(id)) return;
   for (const std::string& path : dead) {
     // A power cut could still put it back there.
     const Inode folder = tree_.nearest_folder(path);

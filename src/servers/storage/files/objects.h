@@ -94,7 +94,9 @@ class Objects {
   /// The same, and drops the paths that lead to it no more: in a copy, nothing shows that those are
   /// other files'. No change of names may be waiting.
   void correct_paths(ObjectId id);
-  /// Does that for the next few objects in turn.
+  /// Those objects keep their old paths. Another program may rename one back to any of them.
+  void keep_paths_of(std::function<bool(ObjectId)> test) { keeps_paths_ = std::move(test); }
+  /// Corrects the paths of the next few objects in turn.
   void correct_some_paths();
   /// The root is one, and cannot be renamed.
   [[nodiscard]] bool has_several() const { return table_.size() > 1; }
@@ -154,6 +156,7 @@ class Objects {
   KeptLinks links_;
   std::optional<Inode> kept_;
   std::function<bool(ObjectId)> has_intents_;
+  std::function<bool(ObjectId)> keeps_paths_;
   std::unordered_map<ObjectId, Open> open_;
   /// Past this many, the least recently used object gives up its descriptors.
   std::size_t open_max_ = within_descriptor_limit(512);

@@ -28,6 +28,10 @@ class IntentLog {
   [[nodiscard]] bool is_empty() const {
     return !database_.value<int>("SELECT 1 FROM intents LIMIT 1");
   }
+  /// False once that intent has been dropped.
+  [[nodiscard]] bool has(std::int64_t number) const {
+    return database_.value<int>("SELECT 1 FROM intents WHERE number = ?", number).has_value();
+  }
   /// In order. With no object, those of all.
   Result<std::vector<Edit>> load(std::optional<ObjectId> object = {});
 

@@ -32,6 +32,8 @@ class Recovery {
   /// What the parts that started earlier know.
   struct Known {
     std::set<ObjectId> locked;
+    /// The holders of locks that this start has revoked.
+    std::set<ProcessId> losers;
     /// After a rebind, nobody can say whether the log is as new as the files.
     bool may_be_old = false;
   };

@@ -119,7 +119,7 @@ Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset
 
   const std::int64_t end = start + std::ssize(bytes);
   TRY(may_have_size(request.inode, end));
-  if (offset) TRY(request.may_overwrite(request.inode, status));
+  if (offset) TRY(request.may_overwrite(request.inode));
   TRY(drop_set_ids(request.inode, status.stx_mode));
   Intent intent = make_intent(offset ? Intent::WRITE : Intent::APPEND);
   intent.set_offset(start);
@@ -140,23 +140,19 @@ Result<Outcome> open(Request& request) {
 
   const bool follows = (flags & O_NOFOLLOW) == 0 || request.call.string(0).ends_with('/');
   const Place place = TRY(request.place(0, last_link(follows && !must_create)));
-  if (request.call.operation.lease_token() != 0) request.lock_gaps.note_opened(place);
   if (!place.entry) return creates ? create(request, place, flags) : fail(ENOENT);
   if (must_create) return fail(EEXIST);
   TRY(may_open(request, place, flags));
   if (creates) TRY(may_trust(place));
 
   const Status status = TRY(place.entry->status());
-  if ((flags & O_TRUNC) != 0) TRY(request.may_overwrite(*place.entry, status));
+  if ((flags & O_TRUNC) != 0) TRY(request.may_overwrite(*place.entry));
   Outcome outcome = request.describe(*place.entry, status);
   const ObjectId id = request.objects.admit(*place.entry);
   const std::int64_t size = request.editor.size_of(id, Stamp::of(status).size);
   outcome.set_numbers(size_index, (flags & O_TRUNC) != 0 ? 0 : size);
   grant(request, id, flags, outcome);
-  if (request.call.operation.lease_token() != 0) {
-    request.lock_gaps.seen().note(request.call.holder.process, *place.entry,
-                                  !request.editor.edits(id));
-  }
+  request.sights.note_size(request.call, *place.entry);
   if ((flags & O_TRUNC) != 0) TRY(resize(request, id, *place.entry, status, 0));
   return outcome;
 }
@@ -164,6 +160,7 @@ Result<Outcome> open(Request& request) {
 Result<Outcome> stat(Request& request) {
   const Place place = TRY(request.existing(0, last_link(request.call.number(0) != 0)));
   const Inode& target = *place.entry;
+  request.sights.note_status(request.call, target);
   const Status status = TRY(target.status());
   Outcome outcome = request.describe(target, status);
   if (has_plain_rights(target, status)) return outcome;
@@ -187,6 +184,7 @@ Result<Outcome> read(Request& request) {
   const std::int64_t size = request.editor.size_of(request.id, end);
   const std::int64_t count =
       std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
+  request.sights.note_bytes(request.call, request.inode, offset, count);
   request.lock_gaps.note_read(request.call.holder.process, request.inode, offset, count);
   Outcome outcome = kit::success({size});
   outcome.add_strings(TRY(request.editor.read(request.id, request.inode, offset, count)));
@@ -213,8 +211,7 @@ Result<Outcome> truncate(Request& request) {
   }
   TRY(may_have_size(file, request.call.number(0)));
   const Status status = TRY(file.status());
-  TRY(request.may_overwrite(file, status));
-  request.lock_gaps.seen().note(request.call.holder.process, file, false);
+  TRY(request.may_overwrite(file));
   TRY(resize(request, request.objects.admit(file), file, status, request.call.number(0)));
   return kit::success();
 }
@@ -278,7 +275,7 @@ Result<Outcome> set_times(Request& request) {
   intent.set_atime_ns(now_ns.value_or(request.call.number(1)));
   intent.set_mtime_ns(modified_ns);
   TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
-  request.lock_gaps.note_time_set(target.identity(), modified_ns);
+  request.lock_gaps.note_time_set(target, modified_ns);
   return kit::success();
 }
 

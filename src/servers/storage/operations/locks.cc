@@ -30,6 +30,10 @@ std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); 
 
 Result<std::set<ObjectId>> Locks::start(kit::Context& context) {
   TRY(database_.declare("locks", format_version, schema));
+  TRY(sights_.start());
+  objects_.keep_paths_of([this](ObjectId id) {
+    return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
+  });
   std::set<ObjectId> locked;
   database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
   TRY(retake(context, nullptr));
@@ -73,16 +77,23 @@ Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritt
     }
     // Lending it rights would change the times that the redo goes by.
     if (rewritten == nullptr && !may_access(*inode, R_OK | W_OK)) continue;
+    // An earlier release kept no sight of the locked file, but only its size and time.
+    const bool is_unseen = rewritten != nullptr && !sights_.has_noted_lock(process, id);
     const bool is_written =
         rewritten != nullptr && inode->is_file() &&
-        (rewritten->contains(id) ? rewritten->at(id) : objects_.has_changed(id, *inode));
-    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) continue;
+        (rewritten->contains(id) ? rewritten->at(id)
+                                 : is_unseen && objects_.has_changed(id, *inode));
+    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) {
+      if (is_unseen) sights_.note_locked(process, id);
+      continue;
+    }
     if (!losers.insert(process).second) continue;
     spdlog::warn("process {} loses its locks: another program has {} {} while this server was down",
                  process.hex(), is_written ? "written to" : "locked",
                  inode->real_path().value_or("a file"));
   }
-  evict(context, {losers.begin(), losers.end()});
+  evict(context, losers);
+  if (rewritten == nullptr) losers_ = std::move(losers);
   return database_.status();
 }
 
@@ -135,7 +146,13 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   if (wish.range.type != F_WRLCK) before_release(key, weakens_exclusive(before, wish.range));
   evict(call.context, conflicts.lapsed);
   store(call, wish, ranges);
-  gaps_.forget_if_unlocked(call.holder.process);
+  if (wish.range.type != F_UNLCK) {
+    sights_.note_locked(call.holder.process, id);
+  } else if (!database_.value<int>("SELECT 1 FROM locks WHERE object = ? AND process = ? LIMIT 1",
+                                   id, call.holder.process)) {
+    sights_.note_unlocked(call.holder.process, id);
+    forget_if_unlocked(call.holder.process);
+  }
   if (wish.range.type != F_WRLCK) call.context.wake_all(call.object.id);
   return kit::success({static_cast<std::int64_t>(token)});
 }
@@ -215,8 +232,10 @@ void Locks::after_batch() {
 }
 
 void Locks::do_chores(kit::Context& context) {
-  // What others write while the locks are held, as they may, must not count at the next start.
+  // A copy of the root knows an open file by its size and time.
   for (const ObjectId id : host_.files()) writeback_.note_stamp(id);
+  evict(context, sights_.check_late_disks());
+  sights_.follow_host();
   // The host does not say when a lock comes free.
   for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);
 }
@@ -233,15 +252,15 @@ Locks::Conflicts Locks::find_conflicts(const kit::Call& call, const Wish& wish) 
         if (process == caller || call.context.is_standing(process)) {
           conflicts.standing = {process, range, pid};
         } else {
-          conflicts.lapsed.push_back(process);
+          conflicts.lapsed.insert(process);
         }
       },
       call.object.id, wish.whole_file, caller, wish.owner);
   return conflicts;
 }
 
-void Locks::evict(kit::Context& context, const std::vector<ProcessId>& lapsed) {
-  for (const ProcessId process : lapsed) {
+void Locks::evict(kit::Context& context, const std::set<ProcessId>& processes) {
+  for (const ProcessId process : processes) {
     context.revoke(process);
     release_process(context, process);
   }
@@ -307,13 +326,21 @@ void Locks::release_process(kit::Context& context, ProcessId process) {
     before_release({id, whole_file != 0}, type == F_WRLCK);
     context.wake_all(id.value());
   }
-  gaps_.forget_if_unlocked(process);
+  forget_if_unlocked(process);
+}
+
+void Locks::forget_if_unlocked(ProcessId process) {
+  if (database_.value<int>("SELECT 1 FROM locks WHERE process = ? LIMIT 1", process)) return;
+  sights_.forget(process);
+  gaps_.forget(process);
 }
 
 void Locks::release_all() {
-  database_.each<ObjectId, int>(
-      "DELETE FROM locks RETURNING object, whole_file",
-      [&](ObjectId id, int whole_file) { touched_.emplace(id, whole_file != 0); });
+  for (const auto& [id, whole_file, process] : database_.rows<ObjectId, int, ProcessId>(
+           "DELETE FROM locks RETURNING object, whole_file, process")) {
+    touched_.emplace(id, whole_file != 0);
+    forget_if_unlocked(process);
+  }
 }
 
 }  // namespace perdure::servers::storage

@@ -6,10 +6,10 @@
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
+#include "servers/storage/holders/lock_gaps.h"
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/lock_waits.h"
 #include "servers/storage/shared/host_locks.h"
-#include "servers/storage/shared/lock_gaps.h"
 #include "servers/storage/shared/mount_points.h"
 
 namespace perdure::servers::storage {
@@ -22,16 +22,24 @@ namespace perdure::servers::storage {
 /// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, LockGaps& gaps,
-        const MountPoints& disks)
-      : database_(database), objects_(objects), writeback_(writeback), gaps_(gaps), disks_(disks) {}
+  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, Sights& sights,
+        LockGaps& gaps, const MountPoints& disks)
+      : database_(database),
+        objects_(objects),
+        writeback_(writeback),
+        sights_(sights),
+        gaps_(gaps),
+        disks_(disks) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
-  /// another program has taken one, or has written to a file that one guards, or if such a
-  /// file cannot be found.
+  /// another program has taken one, or if the file of one cannot be found.
   /// The first is for before the redo, so that nobody gets in while that runs.
   /// It gives the files that were locked.
   Result<std::set<ObjectId>> start(kit::Context& context);
+  /// Revokes their leases, and releases their locks.
+  void evict(kit::Context& context, const std::set<ProcessId>& processes);
+  /// Those that have lost their locks before the redo.
+  [[nodiscard]] const std::set<ProcessId>& losers() const { return losers_; }
   Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
   /// The same for the files whose disks were not mounted until now.
   Result<> retake_postponed(kit::Context& context);
@@ -50,8 +58,7 @@ class Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
-  [[nodiscard]] bool holds_any() const { return !host_.is_empty() || !postponed_.empty(); }
-  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || holds_any(); }
+  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || sights_.has_holders(); }
   void do_chores(kit::Context& context);
 
  private:
@@ -69,7 +76,7 @@ class Locks {
   struct Conflicts {
     /// One whose holder's lease is in force.
     std::optional<Conflict> standing;
-    std::vector<ProcessId> lapsed;
+    std::set<ProcessId> lapsed;
   };
 
   /// With `only`, it leaves the other files' locks alone.
@@ -82,13 +89,15 @@ class Locks {
                                                            const LockWaits::Wait& wait);
   Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
   void before_release(HostLocks::Key key, bool was_exclusive);
-  void evict(kit::Context& context, const std::vector<ProcessId>& lapsed);
+  /// Call it after a release.
+  void forget_if_unlocked(ProcessId process);
   [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);
   void store(const kit::Call& call, const Wish& wish, const LockRanges& ranges);
 
   kit::sqlite::Database& database_;
   Objects& objects_;
   Writeback& writeback_;
+  Sights& sights_;
   LockGaps& gaps_;
   const MountPoints& disks_;
   HostLocks host_;
@@ -97,6 +106,7 @@ class Locks {
   std::set<HostLocks::Key> touched_;
   /// The locked files whose disks are not mounted yet.
   std::set<ObjectId> postponed_;
+  std::set<ProcessId> losers_;
   /// The files on which a call waits for a program of the host.
   std::set<std::uint64_t> awaited_;
 };

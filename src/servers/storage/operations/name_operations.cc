@@ -39,6 +39,7 @@ Result<Outcome> exchange(Request& request, Intent intent, const Place& from, con
 Result<Outcome> list(Request& request) {
   if (!request.inode.is_folder()) return fail(ENOTDIR);
   if (!request.has(right_to_read)) return fail(EBADF);
+  if (request.call.string(0).empty()) request.sights.note_listing(request.call, request.inode);
   return request.listings.next_page(request.call, request.inode, request.preparation().reading);
 }
 
@@ -63,7 +64,7 @@ Result<Outcome> make_folder(Request& request) {
 Result<Outcome> remove(Request& request) {
   const Place place = TRY(request.place(0, LastLink::keep));
   TRY(may_remove(place, request.call.number(0) != 0));
-  TRY(request.may_overwrite(*place.entry, place.entry->first_status()));
+  TRY(request.may_overwrite(*place.entry));
   Intent intent = TRY(intent_for(Intent::REMOVE, request, place));
   intent.set_identity(place.entry->identity());
   displace(request, *place.entry, intent);
@@ -85,9 +86,8 @@ Result<Outcome> rename(Request& request) {
 
   intent.set_identity(from.entry->identity());
   request.touch(*from.entry, intent);
-  request.lock_gaps.before_change(from.folder, TRY(from.folder.status()));
   if (intent.flags() == RENAME_EXCHANGE) return exchange(request, std::move(intent), from, to);
-  if (to.entry) TRY(request.may_overwrite(*to.entry, TRY(to.entry->status())));
+  if (to.entry) TRY(request.may_overwrite(*to.entry));
   if (!has_one_path(*from.entry)) request.change_any_path();
   if (to.entry) displace(request, *to.entry, intent);
   request.objects.move_paths(intent.source(), intent.path());

@@ -48,12 +48,10 @@ std::shared_ptr<Preparation> preparation_of(const kit::Call& call) {
 Result<Place> Request::place(int which, LastLink last) {
   std::string_view path = call.string(which);
   const Inode start = TRY(take_start(call, objects, inode, path));
-  Place found = TRY(tree.walk(start, path));
+  Result<Place> walked = tree.walk(start, path);
+  sights.note_walk(call, start, path, walked);
+  Place found = TRY(std::move(walked));
   if (found.entry) TRY(recovery.catch_up(*found.entry));
-  // What is opened now may be read under a later lock.
-  if (holds_lock(call) || call.code() == PERDURE_OP_OPEN) {
-    lock_gaps.ways().note(found, holds_lock(call));
-  }
   const bool at_link = found.length > 0 && found.entry && found.entry->is_link();
   if (!at_link || (last == LastLink::keep && !found.stopped_short)) return found;
   TRY(may_trust(found));
@@ -76,7 +74,6 @@ Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place
   intent.set_path(TRY(request.tree.path_of(place)));
   intent.set_folder(place.folder.identity());
   const Status folder = TRY(place.folder.status());
-  request.lock_gaps.before_change(place.folder, folder);
   intent.mutable_before()->set_folder_changed_ns(to_ns(folder.stx_ctime));
   intent.mutable_before()->set_folder_modified_ns(to_ns(folder.stx_mtime));
   if (makes_entry(intent)) {
@@ -95,7 +92,7 @@ Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place
 Result<> Request::edit(Intent intent, ObjectId object, const Inode& target, const Status& found) {
   if (intent.kind() != Intent::WRITE || holds_lock(call)) name_caller(call, intent);
   const bool is_held_back = editor.holds_back(intent.kind(), object);
-  lock_gaps.before_change(target, found);
+  sights.before_edit(call, intent, target);
   TRY(editor.add(std::move(intent), object, target, found));
   if (is_held_back) call.context.answer_later();
   if (is_held_back || editor.is_full()) call.context.end_batch();
@@ -104,14 +101,10 @@ Result<> Request::edit(Intent intent, ObjectId object, const Inode& target, cons
 
 void Request::touch(const Inode& file, Intent& intent) const {
   const Status status = file.status().value_or(Status{});
-  lock_gaps.before_change(file, status);
   const bool can_return =
       intent.kind() != Intent::REMOVE || (!file.is_folder() && status.stx_nlink > 1);
   if (can_return && file.identity() == intent.identity()) {
     intent.mutable_before()->set_file_changed_ns(to_ns(status.stx_ctime));
-  }
-  for (const std::string& path : {intent.path(), intent.source()}) {
-    if (!path.empty()) intent.add_versions(version_of(file.identity(), Stamp::of(status), path));
   }
 }
 
@@ -120,13 +113,7 @@ void Request::change_names(Intent intent, std::optional<Inode> draft) {
   call.context.answer_later();
   const bool is_common = intent.kind() == Intent::CREATE || intent.kind() == Intent::REMOVE ||
                          intent.kind() == Intent::RENAME;
-  if (intent.kind() == Intent::REMOVE) lock_gaps.ways().note_removal(intent.path());
-  if (intent.kind() == Intent::RENAME) {
-    lock_gaps.ways().note_rename(intent.source(), intent.path(), intent.flags() == RENAME_EXCHANGE);
-  }
-  for (const std::string& path : {intent.path(), intent.source()}) {
-    if (!path.empty()) lock_gaps.seen().forget(call.holder.process, path);
-  }
+  sights.before_name_change(intent);
   names.add(std::move(intent), std::move(draft));
   if (!is_common) change_any_path();
   if (names.is_full()) call.context.end_batch();

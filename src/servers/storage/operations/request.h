@@ -2,9 +2,9 @@
 
 #include "kit/service.h"
 #include "servers/storage/files/syncer.h"
+#include "servers/storage/holders/lock_gaps.h"
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/listings.h"
-#include "servers/storage/shared/lock_gaps.h"
 
 namespace perdure::servers::storage {
 
@@ -45,6 +45,7 @@ struct Request {
   NameChanges& names;
   Recovery& recovery;
   Listings& listings;
+  Sights& sights;
   LockGaps& lock_gaps;
   /// The handle's object.
   ObjectId id;
@@ -55,8 +56,8 @@ struct Request {
   [[nodiscard]] const Preparation& preparation() const { return *preparation_of(call); }
   [[nodiscard]] bool has(std::uint32_t right) const { return (call.object.rights & right) != 0; }
 
-  [[nodiscard]] Result<> may_overwrite(const Inode& file, const Status& status) const {
-    return lock_gaps.may_overwrite(call.holder.process, file, status);
+  [[nodiscard]] Result<> may_overwrite(const Inode& file) const {
+    return lock_gaps.may_overwrite(call.holder.process, file);
   }
 
   /// Walks the call's string number `which`.

@@ -118,18 +118,10 @@ Result<> Relocation::start(std::set<std::string> mount_points) {
 }
 
 // Any start writes to the database's files, and so does a reader. So the time of the last commit is
-// kept as data. The changes that followed it have left their times on `applied` and `traces`.
-std::int64_t Relocation::last_sign_of_life_ns() const {
-  const std::int64_t committed_ns = last_commit_ns();
-  if (committed_ns == 0) return found_.last_active_ns;
-  if (has_moved_ && !found_.have_old_times) return committed_ns;
-  const std::int64_t time_ns = std::max(committed_ns, found_.last_served_ns);
-  // The folder's clock may be behind the kernel's.
-  return has_moved_ ? time_ns : std::min(time_ns, found_.last_active_ns);
-}
-
+// kept as data.
 std::int64_t Relocation::last_commit_ns() const {
-  return database_.value<std::int64_t>("SELECT time FROM last_alive").value_or(0);
+  return database_.value<std::int64_t>("SELECT time FROM last_alive")
+      .value_or(found_.last_active_ns);
 }
 
 void Relocation::note_alive() {

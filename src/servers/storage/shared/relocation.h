@@ -41,12 +41,9 @@ class Relocation {
   Result<> start(std::set<std::string> mount_points);
   /// Call it in each transaction that changes anything while a lock is held.
   void note_alive();
-  /// When that was last committed, or 0.
+  /// When that was last committed. Release 0.1.0 left only the times of its files.
   [[nodiscard]] std::int64_t last_commit_ns() const;
-  /// Of the last server that held locks.
-  [[nodiscard]] std::int64_t last_sign_of_life_ns() const;
   [[nodiscard]] bool has_root_moved() const { return has_root_moved_; }
-  [[nodiscard]] bool was_stopped_cleanly() const { return was_stopped_cleanly_; }
   /// When a server last started or changed a file. In a copy without times, when that was made.
   [[nodiscard]] std::int64_t last_served_ns() const { return found_.last_served_ns; }
   /// Records every object as it is now. Only if nothing changes after this.

@@ -1,0 +1,147 @@
+#include "servers/storage/holders/sight.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/time.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+/// Says whether the fact has changed. `last_edit` is one of the unfinished edits that give it this
+/// value, or 0. What those replace was never seen, so until they finish a crash may leave anything.
+bool observe(Fact& fact, std::int64_t value, std::int64_t last_edit) {
+  if (is_changing(fact) || (last_edit == 0 && is_just(fact, value))) return false;
+  set_value(fact, last_edit == 0 ? value : any_value);
+  if (last_edit != 0) add_version(fact, value, last_edit);
+  return true;
+}
+
+bool fits_time(const Seen& seen, const Inode& file, const EditTest& may_be_made, bool is_copy) {
+  const Status status = file.status().value_or(Status{});
+  const std::int64_t modified_ns = to_ns(status.stx_mtime);
+  if (allows(seen.modified_ns(), modified_ns, may_be_made)) return true;
+  // A power cut can take back a time, where any program's change would have made a later one.
+  if (file.identity() == seen.identity()) return to_ns(status.stx_ctime) <= seen.changed_ns();
+  // `cp -r` keeps no time, and an archive may keep whole seconds.
+  return is_copy && (was_modified_since_birth(file) ||
+                     Duration(std::abs(modified_ns - seen.modified_ns().versions(0).value())) < 1s);
+}
+
+}  // namespace
+
+bool Sight::has_unfinished_edits() const { return is_changing(seen.size()); }
+
+void Sight::see_file(const FileView& view) {
+  if (seen.identity() == view.file().identity()) {
+    observe(*seen.mutable_size(), view.size(), view.last_edit());
+    return;
+  }
+  seen.set_identity(view.file().identity());
+  seen.clear_size();
+  if (is_seen(seen.modified_ns())) set_value(*seen.mutable_modified_ns(), any_value);
+  for (const std::int64_t index : std::exchange(changing_blocks, {}))
+    set_value(blocks[index], any_value);
+  see_again(view);
+}
+
+void Sight::see_time(const FileView& view) {
+  const std::int64_t edit = view.last_edit();
+  const std::int64_t modified_ns = edit == 0 ? to_ns(view.status().stx_mtime) : any_value;
+  if (observe(*seen.mutable_modified_ns(), modified_ns, edit))
+    seen.set_changed_ns(to_ns(view.status().stx_ctime));
+}
+
+void Sight::see_block(const FileView& view, std::int64_t index) {
+  Fact& block = blocks[index];
+  if (observe(block, hash_of_block(view.block(index)), view.last_edit_of(index)))
+    unsaved_blocks.insert(index);
+  if (is_changing(block)) changing_blocks.insert(index);
+}
+
+void Sight::see_again(const FileView& view) {
+  see_file(view);
+  if (is_seen(seen.modified_ns())) see_time(view);
+  for (const std::int64_t index : std::views::keys(blocks)) see_block(view, index);
+}
+
+void Sight::forget_file() {
+  seen.clear_size();
+  seen.clear_modified_ns();
+  seen.clear_identity();
+  for (const std::int64_t index : std::views::keys(blocks)) unsaved_blocks.insert(index);
+  blocks.clear();
+  changing_blocks.clear();
+}
+
+void Sight::take_over(const Sight& source) {
+  if (source.seen.has_listing()) seen.set_listing(source.seen.listing());
+  if (source.seen.is_whole_folder()) seen.set_is_whole_folder(true);
+  if (!source.has_file()) return;
+  if (seen.identity() != source.seen.identity()) forget_file();
+  seen.set_identity(source.seen.identity());
+  *seen.mutable_size() = source.seen.size();
+  if (is_seen(source.seen.modified_ns())) {
+    *seen.mutable_modified_ns() = source.seen.modified_ns();
+    seen.set_changed_ns(source.seen.changed_ns());
+  }
+  for (const auto& [index, block] : source.blocks) {
+    blocks[index] = block;
+    unsaved_blocks.insert(index);
+    if (is_changing(block)) changing_blocks.insert(index);
+  }
+}
+
+// The size gets a version for every edit, so it alone tells which are unfinished.
+void Sight::expect(const FileView& view, const Intent& edit, std::int64_t number) {
+  add_version(*seen.mutable_size(), size_after(edit, view.size()), number);
+  add_version(*seen.mutable_modified_ns(), any_value, number);
+  const Blocks changed = Blocks::of(edit);
+  for (auto& [index, block] :
+       std::ranges::subrange(blocks.lower_bound(changed.first), blocks.lower_bound(changed.end))) {
+    std::string bytes = view.block(index);
+    const std::size_t old_size = bytes.size();
+    edit_block(edit, index, bytes);
+    // A power cut may keep a write's bytes, and lose the size that it gave the file.
+    if (old_size > 0 && bytes.size() > old_size)
+      add_version(block, hash_of_block(std::string_view(bytes).substr(0, old_size)), number);
+    add_version(block, hash_of_block(bytes), number);
+    unsaved_blocks.insert(index);
+    changing_blocks.insert(index);
+  }
+}
+
+bool Sight::has_finished_edit(const EditTest& is_unfinished) const {
+  return has_unfinished_edits() && !is_unfinished(seen.size().versions(1).edit());
+}
+
+// An edit may have failed, or have landed elsewhere, so the file itself has the last word.
+void Sight::finish_edits(const FileView& view, const EditTest& is_unfinished) {
+  drop_replaced(*seen.mutable_size(), is_unfinished);
+  const bool has_new_time = drop_replaced(*seen.mutable_modified_ns(), is_unfinished);
+  std::vector<std::int64_t> finished;
+  for (const std::int64_t index : std::exchange(changing_blocks, {})) {
+    if (drop_replaced(blocks[index], is_unfinished)) unsaved_blocks.insert(index);
+    if (is_changing(blocks[index])) {
+      changing_blocks.insert(index);
+    } else if (index * block_bytes < view.size()) {
+      finished.push_back(index);
+    } else {
+      blocks.erase(index);
+    }
+  }
+  see_file(view);
+  if (has_new_time) see_time(view);
+  for (const std::int64_t index : finished) see_block(view, index);
+}
+
+bool Sight::fits(const Inode& file, const EditTest& may_be_made, bool is_copy) const {
+  const FileView view(file, {});
+  return spans(seen.size(), view.size(), may_be_made) &&
+         fits_time(seen, file, may_be_made, is_copy) &&
+         std::ranges::all_of(blocks, [&](const auto& block) {
+           return allows(block.second, hash_of_block(view.block(block.first)), may_be_made);
+         });
+}
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "servers/storage/holders/fact.h"
+#include "servers/storage/holders/file_view.h"
+
+namespace perdure::servers::storage {
+
+/// What one holder of locks has read or written at one path, as that stands now.
+///
+/// A fact that an unfinished edit changes has the old version and the new one. The `see_` methods
+/// leave such a fact alone, until `finish_edits` has dropped the old version.
+struct Sight {
+  Seen seen;
+  /// Hashes, by the block's index.
+  std::map<std::int64_t, Fact> blocks;
+
+  /// Those that have changed or gone since they were saved.
+  std::set<std::int64_t> unsaved_blocks;
+  /// Those with several versions.
+  std::set<std::int64_t> changing_blocks;
+  /// The time of change at which all of it was last seen afresh, or 0.
+  std::int64_t renewed_ns = 0;
+
+  [[nodiscard]] bool has_file() const { return is_seen(seen.size()); }
+  [[nodiscard]] bool has_unfinished_edits() const;
+
+  /// The size. If it is another file than before, also all else that was seen of that one.
+  void see_file(const FileView& view);
+  void see_time(const FileView& view);
+  void see_block(const FileView& view, std::int64_t index);
+  /// All that it has seen of the file.
+  void see_again(const FileView& view);
+  void forget_file();
+  /// The file has been renamed from there to here.
+  void take_over(const Sight& source);
+
+  /// `view` lacks that edit.
+  void expect(const FileView& view, const Intent& edit, std::int64_t number);
+  [[nodiscard]] bool has_finished_edit(const EditTest& is_unfinished) const;
+  void finish_edits(const FileView& view, const EditTest& is_unfinished);
+
+  /// Whether a crash alone can have left the file like this. In a copy, its times are rounded or
+  /// lost.
+  [[nodiscard]] bool fits(const Inode& file, const EditTest& may_be_made, bool is_copy) const;
+};
+
+}  // namespace perdure::servers::storage

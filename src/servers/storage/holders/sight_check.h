@@ -1,0 +1,24 @@
+#pragma once
+
+#include "servers/storage/holders/lookout.h"
+#include "servers/storage/holders/sight.h"
+
+namespace perdure::servers::storage {
+
+/// What a start knows of the last server's end, beyond what the files hold.
+struct Evidence {
+  /// False if the intent with this number is known never to have been tried.
+  EditTest may_be_made;
+  /// Whether another program is known to have written to a file after the server last could.
+  std::function<bool(const Inode& file)> is_written_since;
+  /// Whether anything in a folder, or its list of names, has a time in the gap.
+  std::function<bool(const Inode& folder)> has_time_in_gap;
+  /// The root is a copy.
+  bool is_copy = false;
+};
+
+/// Whether that path holds what was seen there, or what the unfinished changes can have made of it.
+[[nodiscard]] Result<bool> is_as_seen(const std::string& path, const Sight& sight,
+                                      const Lookout& lookout, const Evidence& evidence);
+
+}  // namespace perdure::servers::storage

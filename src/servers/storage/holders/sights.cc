@@ -1,0 +1,357 @@
+#include "servers/storage/holders/sights.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <ranges>
+
+#include "base/time.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+/// Another change may yet get the same time as one that is more recent than this.
+constexpr Duration tick_max = 2s;
+/// For one chore.
+constexpr std::size_t followed_blocks_max = 8192;
+
+std::string folder_of(const std::string& path) { return Path(path).parent_path(); }
+
+void set_entry(Sight& sight, const Found& found) {
+  if (sight.seen.entry() == found.entry) return;
+  sight.seen.set_entry(found.entry);
+  sight.seen.clear_listing();
+  sight.forget_file();
+}
+
+}  // namespace
+
+Result<> Sights::start() {
+  TRY(table_.start());
+  load();
+  std::set<ProcessId> ended;
+  for (const Key& key : std::views::keys(table_.sights())) {
+    if (!holders_.contains(key.process)) ended.insert(key.process);
+  }
+  for (const ProcessId process : ended) table_.erase_all(process);
+  return database_.status();
+}
+
+void Sights::load() {
+  holders_.clear();
+  database_.each<ProcessId>("SELECT DISTINCT process FROM locks",
+                            [&](ProcessId process) { holders_.insert(process); });
+  lookout_.name_changes.clear();
+  if (holders_.empty()) return;
+  lookout_.name_changes = log_.load().value_or(std::vector<Edit>{});
+  std::erase_if(lookout_.name_changes, [](const Edit& edit) { return is_edit(edit.intent); });
+}
+
+Result<std::set<ProcessId>> Sights::check(Evidence evidence) {
+  evidence_ = std::move(evidence);
+  for (const Key& key : std::views::keys(table_.sights())) unchecked_.insert(key);
+  std::set<ProcessId> losers = check_late_disks();
+  TRY(database_.status());
+  return losers;
+}
+
+std::set<ProcessId> Sights::check_late_disks() {
+  std::set<ProcessId> losers;
+  std::erase_if(unchecked_, [&](const Key& key) {
+    const Sight* sight = table_.find(key);
+    if (sight == nullptr || losers.contains(key.process)) return true;
+    const Result<bool> is_same = is_as_seen(key.path, *sight, lookout_, evidence_);
+    if (!is_same && is_same.error().code == ENOMEDIUM) return false;
+    if (is_same.value_or(false)) return true;
+    const std::optional<Inode> locked =
+        names_object(key.path) ? lookout_.find(key.path).value_or(Found{}).inode : std::nullopt;
+    spdlog::warn(
+        "process {} loses its locks: it has seen /{}, which another program has changed while this "
+        "server was down",
+        key.process.hex(), locked ? tree_.path_of(*locked).value_or("") : key.path);
+    losers.insert(key.process);
+    return true;
+  });
+  return losers;
+}
+
+void Sights::after_redo() {
+  is_following_ = true;
+  finish_changes();
+  // In a copy, every file has a new identity.
+  follow_host(SIZE_MAX);
+}
+
+bool Sights::holds_up(const kit::Call& call) const {
+  return !unchecked_.empty() && watches(call) &&
+         std::ranges::count(unchecked_, call.holder.process, &Key::process) > 0;
+}
+
+void Sights::note_locked(ProcessId process, ObjectId id) {
+  holders_.insert(process);
+  const Result<Inode> file = objects_.open(id);
+  if (file && file->is_file()) see_file({path_of_object(id), process}, *file, &Sight::see_time);
+}
+
+void Sights::note_unlocked(ProcessId process, ObjectId id) {
+  const Key key{path_of_object(id), process};
+  if (const Sight* sight = table_.find(key); sight != nullptr && sight->blocks.empty())
+    table_.erase(key);
+}
+
+bool Sights::has_noted_lock(ProcessId process, ObjectId id) const {
+  return table_.find({path_of_object(id), process}) != nullptr;
+}
+
+void Sights::forget(ProcessId process) {
+  holders_.erase(process);
+  table_.erase_all(process);
+  std::erase_if(unchecked_, [&](const Key& key) { return key.process == process; });
+}
+
+bool Sights::watches(const kit::Call& call) const {
+  return call.operation.lease_token() != 0 && holders_.contains(call.holder.process);
+}
+
+std::optional<std::string> Sights::path_of(const Inode& inode) const {
+  if (Result<std::string> path = tree_.path_of(inode)) return std::move(*path);
+  // It has lost the name by which it was opened, and may have others.
+  const std::optional<ObjectId> id = objects_.id_of(inode);
+  if (!id || inode.status().value_or(Status{}).stx_nlink <= (objects_.is_kept(*id) ? 1 : 0))
+    return std::nullopt;
+  return path_of_object(*id);
+}
+
+bool Sights::admit(const Key& key) {
+  const SightTable::Holder* holder = table_.holder(key.process);
+  if (holder == nullptr || holder->paths.size() < paths_max || names_object(key.path) ||
+      holder->paths.contains(key.path)) {
+    return true;
+  }
+  const Inode folder = tree_.nearest_folder(key.path);
+  table_.update({tree_.path_of(folder).value_or(""), key.process}, [&](Sight& sight) {
+    set_entry(sight, Found::of(folder));
+    sight.seen.set_is_whole_folder(true);
+  });
+  return false;
+}
+
+void Sights::see_entry(const Key& key, const Found& found) {
+  if (admit(key) && table_.update(key, [&](Sight& sight) { set_entry(sight, found); }))
+    syncs_.add(tree_.nearest_folder(key.path), true);
+}
+
+void Sights::note_walk(const kit::Call& call, const Inode& start, std::string_view path,
+                       const Result<Place>& place) {
+  if (!watches(call) || path.empty()) return;
+  if (place) {
+    if (const Result<std::string> whole = tree_.path_of(*place))
+      see_entry({*whole, call.holder.process}, Found::of(place->entry));
+    return;
+  }
+  const Result<std::string> above = tree_.path_of(start);
+  if (!above || (place.error().code != ENOENT && place.error().code != ENOTDIR)) return;
+  const Path whole = (Path(*above) / path / "").lexically_normal().parent_path();
+  if (whole.native().size() < PATH_MAX) see_entry({whole, call.holder.process}, {});
+}
+
+void Sights::see_file(const kit::Call& call, const Inode& file, const FileWork& more) {
+  if (!watches(call) || !file.is_file()) return;
+  if (const std::optional<std::string> path = path_of(file))
+    see_file({*path, call.holder.process}, file, more);
+}
+
+void Sights::see_file(const Key& key, const Inode& file, const FileWork& more) {
+  if (!admit(key)) return;
+  const FileView view = lookout_.view(file);
+  const bool is_news = table_.update(key, [&](Sight& sight) {
+    set_entry(sight, Found::of(file));
+    sight.see_file(view);
+    more(sight, view);
+  });
+  if (!is_news || view.last_edit() != 0) return;
+  syncs_.add(file, true);
+  if (!names_object(key.path)) syncs_.add(tree_.nearest_folder(key.path), true);
+}
+
+void Sights::note_size(const kit::Call& call, const Inode& file) {
+  see_file(call, file, [](Sight& /*sight*/, const FileView& /*view*/) {});
+}
+
+void Sights::note_status(const kit::Call& call, const Inode& file) {
+  see_file(call, file, &Sight::see_time);
+}
+
+void Sights::note_bytes(const kit::Call& call, const Inode& file, std::int64_t offset,
+                        std::int64_t count) {
+  see_file(call, file, [&](Sight& sight, const FileView& view) {
+    // The table does not count this sight's blocks until it has been updated.
+    const SightTable::Holder* holder = table_.holder(call.holder.process);
+    const std::size_t others = holder == nullptr ? 0 : holder->blocks;
+    const Blocks blocks = Blocks::holding(offset, count);
+    for (std::int64_t index = blocks.first; index < blocks.end; ++index) {
+      const std::size_t own = sight.blocks.size();
+      if (sight.blocks.contains(index) ||
+          (own < blocks_of_file_max && own + others < blocks_of_holder_max)) {
+        sight.see_block(view, index);
+      } else {
+        sight.see_time(view);
+      }
+    }
+  });
+}
+
+void Sights::note_listing(const kit::Call& call, const Inode& folder) {
+  const Result<std::string> path = watches(call) ? tree_.path_of(folder) : fail(ENOENT);
+  if (!path || !admit({*path, call.holder.process})) return;
+  const Key key{*path, call.holder.process};
+  table_.update(key, [&](Sight& sight) {
+    set_entry(sight, Found::of(folder));
+    if (sight.seen.has_listing()) return;
+    sight.seen.set_listing(0);
+    sight.renewed_ns = 0;
+  });
+  renew(key, true);
+}
+
+bool Sights::has_seen_bytes(ProcessId process, const Inode& file) const {
+  return std::ranges::any_of(table_.of_file(file.identity()), [&](const Key& key) {
+    return key.process == process && !table_.find(key)->blocks.empty();
+  });
+}
+
+void Sights::before_edit(const kit::Call& call, const Intent& edit, const Inode& file) {
+  if (holders_.empty() || !file.is_file() || edit.kind() == Intent::SET_MODE) return;
+  if (edit.kind() == Intent::SET_TIMES) note_status(call, file);
+  note_bytes(call, file, edit.offset(), std::ssize(edit.data()));
+  const std::vector<Key> keys = table_.of_file(file.identity());
+  if (keys.empty()) return;
+  const FileView view = lookout_.view(file);
+  for (const Key& key : keys) {
+    table_.update(key, [&](Sight& sight) { sight.expect(view, edit, log_.newest() + 1); });
+  }
+}
+
+void Sights::before_name_change(const Intent& change) {
+  if (holders_.empty()) return;
+  for (const std::string& path : changed_paths(change)) adjust_listings(path, -1);
+  lookout_.name_changes.push_back({log_.newest() + 1, change});
+}
+
+void Sights::adjust_listings(const std::string& path, int times) {
+  for (const Key& key : table_.at(folder_of(path))) {
+    table_.update(key, [&](Sight& sight) {
+      if (sight.seen.has_listing())
+        sight.seen.set_listing(sight.seen.listing() + times * lookout_.share_of(path));
+    });
+  }
+}
+
+void Sights::finish_changes() {
+  if (!is_following_) return;
+  const EditTest is_unfinished = [&](std::int64_t number) { return log_.has(number); };
+  std::vector<Edit> finished;
+  for (Edit& change : std::exchange(lookout_.name_changes, {}))
+    (is_unfinished(change.number) ? lookout_.name_changes : finished).push_back(std::move(change));
+  // A listing that is read again has them all.
+  for (const Edit& change : finished) {
+    for (const std::string& path : changed_paths(change.intent)) adjust_listings(path, 1);
+  }
+  for (const Edit& change : finished) finish_name_change(change.intent);
+
+  for (const Key& key : std::set(table_.with_unfinished_edits())) {
+    if (!table_.find(key)->has_finished_edit(is_unfinished) || unchecked_.contains(key)) continue;
+    // The file is wherever it is open, whether or not a rename has been made yet.
+    const std::vector<ObjectId> ids = objects_.ids_of(table_.find(key)->seen.identity());
+    std::optional<Inode> file = lookout_.find(key.path).value_or(Found{}).inode;
+    if (lookout_.is_moving(key.path) && !ids.empty()) {
+      if (const Result<Inode> open = objects_.open(ids.front())) file = *open;
+    }
+    if (!file || !file->is_file()) {
+      renew(key, false);
+      continue;
+    }
+    const FileView view = lookout_.view(*file);
+    table_.update(key, [&](Sight& sight) { sight.finish_edits(view, is_unfinished); });
+    if (view.last_edit() == 0) syncs_.note_synced(*file);
+  }
+}
+
+// If a rename has failed, this only leaves a holder with more sights than it needs.
+void Sights::finish_name_change(const Intent& change) {
+  std::vector<std::pair<Key, Sight>> moved;
+  const auto move = [&](const std::string& from, const std::string& to) {
+    for (const Key& key : table_.within(from))
+      moved.emplace_back(Key{*renamed(key.path, from, to), key.process}, *table_.find(key));
+  };
+  if (change.kind() == Intent::RENAME) move(change.source(), change.path());
+  if (change.kind() == Intent::RENAME && change.flags() == RENAME_EXCHANGE)
+    move(change.path(), change.source());
+  for (const auto& [key, source] : moved) {
+    if (!admit(key)) continue;
+    table_.update(key, [&](Sight& sight) {
+      set_entry(sight, {source.seen.entry()});
+      sight.take_over(source);
+    });
+  }
+  for (const std::string& path : changed_paths(change)) {
+    syncs_.note_synced(tree_.nearest_folder(path));
+    for (const Key& key : table_.within(path)) {
+      table_.update(key, [](Sight& sight) { sight.renewed_ns = 0; });
+      renew(key, false);
+    }
+  }
+}
+
+void Sights::renew(const Key& key, bool is_awaited) {
+  if (unchecked_.contains(key) || lookout_.is_moving(key.path)) return;
+  const Result<Found> found = lookout_.find(key.path);
+  if (!found) return;
+  if (names_object(key.path) && !found->inode) return table_.erase(key);
+  const std::int64_t changed_ns =
+      found->inode ? to_ns(found->inode->status().value_or(Status{}).stx_ctime) : 0;
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  bool is_being_edited = false;
+  const bool is_news = table_.update(key, [&](Sight& sight) {
+    set_entry(sight, *found);
+    const bool is_same_file =
+        !sight.has_file() || sight.seen.identity() == found->inode->identity();
+    if (is_same_file && sight.renewed_ns == changed_ns) return;
+    if (sight.has_file()) sight.see_again(lookout_.view(*found->inode));
+    if (sight.seen.has_listing())
+      sight.seen.set_listing(lookout_.listing_of(*found->inode, key.path));
+    is_being_edited = sight.has_unfinished_edits();
+    sight.renewed_ns = std::chrono::abs(now - Duration(changed_ns)) > tick_max ? changed_ns : 0;
+  });
+  if (!is_news || is_being_edited) return;
+  if (found->inode) syncs_.add(*found->inode, is_awaited);
+  if (!names_object(key.path)) syncs_.add(tree_.nearest_folder(key.path), is_awaited);
+}
+
+void Sights::follow_host(std::size_t count) {
+  const auto& sights = table_.sights();
+  const std::size_t blocks_max = count == SIZE_MAX ? SIZE_MAX : followed_blocks_max;
+  std::size_t blocks = 0;
+  for (count = std::min(count, sights.size()); count > 0 && blocks < blocks_max; --count) {
+    const auto next = sights.upper_bound(followed_);
+    followed_ = (next == sights.end() ? sights.begin() : next)->first;
+    const std::int64_t renewed_ns = sights.at(followed_).renewed_ns;
+    renew(followed_, false);
+    const Sight* sight = table_.find(followed_);
+    if (sight != nullptr && (renewed_ns == 0 || sight->renewed_ns != renewed_ns))
+      blocks += sight->blocks.size();
+  }
+}
+
+void Sights::before_commit() {
+  syncs_.run();
+  table_.save();
+}
+
+void Sights::after_rollback() {
+  table_.load();
+  load();
+}
+
+}  // namespace perdure::servers::storage
