@@ -62,7 +62,7 @@ install(FILES ${PROJECT_BINARY_DIR}/perdure.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 # The server kit: one archive of all the folders that a server is made of, and their headers.
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME kit)
-set(kit_folders base metrics io net web store control names coordinator calls kit conformance host site serving)
+set(kit_folders base metrics io net web store control names volumes coordinator calls kit conformance host site serving)
 add_library(perdure_server_kit STATIC)
 add_library(perdure::server_kit ALIAS perdure_server_kit)
 foreach(folder IN LISTS kit_folders)
@@ -74,7 +74,7 @@ install(TARGETS perdure_server_kit)
 
 set(kit_headers ${CMAKE_INSTALL_INCLUDEDIR}/perdure-kit)
 foreach(root ${PROJECT_SOURCE_DIR}/src ${PROJECT_BINARY_DIR}/generated)
-  install(DIRECTORY ${root}/calls ${root}/kit ${root}/names DESTINATION ${kit_headers}
+  install(DIRECTORY ${root}/calls ${root}/kit ${root}/names ${root}/volumes DESTINATION ${kit_headers}
           FILES_MATCHING PATTERN *.h)
 endforeach()
 install(DIRECTORY src/base src/io src/conformance DESTINATION ${kit_headers}

@@ -1,7 +1,7 @@
 /*
  * A server whose data stays in its own folder, and whose volume's shard logs only its positions.
  * A copy of the folder is taken at any moment, and may start beside the original.
- * This is a design that the code does not have yet: journal/volume-shards.md.
+ * The code is src/volumes.
  *
  * Bounds, given with -D:
  *   EVENTS   writes and starts; at most 7
@@ -24,10 +24,10 @@ mtype = {
   refuse_earlier_leases, /* ... and confirms only that one's lease */
   read_needs_lease,      /* a read is answered under a lease */
   lease_from_asking,     /* ... which runs from the question, not from the answer */
-  start_waits,           /* a new incarnation waits for the length of a lease */
-  wait_after_commit,     /* ... from when it hears that its start is committed */
-  retire_before_report,  /* a command reports a retirement only once that is committed */
-  retirement_waits,      /* ... and the length of a lease has passed */
+  start_waits,           /* the owner answers a start once the earlier leases have ended */
+  wait_per_owner,        /* ... and a new owner waits afresh, since the start may have been dropped */
+  retire_before_report,  /* the owner answers a retirement once that is committed */
+  retirement_waits,      /* ... and the leases have ended */
   trim_keeps_position,   /* a trim leaves the last position in the log */
   trim_keeps_retirement  /* ... and the retirement */
 };
@@ -42,9 +42,8 @@ hidden byte shown_write_is_served, sound_folder_is_admitted, retired_volume_is_s
 #define ABSENT 0
 #define STOPPED 1
 #define STARTING 2
-#define WAITING 3
-#define SERVING 4
-#define REFUSED 5
+#define SERVING 3
+#define REFUSED 4
 
 /* Each folder has one server at a time, by its lock file. */
 typedef Server {
@@ -53,6 +52,7 @@ typedef Server {
   byte synced;
   byte incarnation; /* the event of its start */
   byte heard;       /* the last position that it knows to be committed */
+  bool has_asked;   /* the present owner, to log its start */
   bool has_begun_wait
 };
 Server server[2];
@@ -67,7 +67,7 @@ Log tail, sent, committed;
 
 byte writes;  /* the events that are writes */
 byte shown;   /* the writes that some answer has shown */
-byte command; /* STARTING once it has asked, WAITING once it has heard, STOPPED once it has reported */
+byte command; /* STARTING once it has asked the present owner, and STOPPED once it has reported */
 byte reported_at; /* the committed position at that report */
 byte faults;
 
@@ -99,10 +99,8 @@ inline start(s) {
   (keeps(compare_histories) -> holds(server[s].head, logged_position) \
                              : depth[server[s].head] >= depth[logged_position])
 
-/* It asks again if a change of owner has dropped its record. The check and the append are one step. */
-#define may_log_start(s) \
-  (server[s].phase == STARTING && tail.incarnation != server[s].incarnation && !tail.is_retired && \
-   committed.incarnation != server[s].incarnation)
+/* It asks each new owner again. The check and the append are one step. */
+#define may_log_start(s) (server[s].phase == STARTING && !server[s].has_asked && !tail.is_retired)
 
 inline log_start(s) {
   if
@@ -110,8 +108,9 @@ inline log_start(s) {
      printf("the owner logs the start of %d\n", s);
      tail.incarnation = me.incarnation;
      tail.position = (keeps(start_logs_position) -> me.head : tail.position);
+     me.has_asked = true;
      if
-     :: !keeps(wait_after_commit) && !me.has_begun_wait -> me.has_begun_wait = true; begin_wait(s)
+     :: keeps(wait_per_owner) || !me.has_begun_wait -> me.has_begun_wait = true; begin_wait(s)
      :: else
      fi
   :: else ->
@@ -121,23 +120,14 @@ inline log_start(s) {
   fi
 }
 
-#define may_hear_of_start(s) \
-  (server[s].phase == STARTING && committed.incarnation == server[s].incarnation)
-
-inline hear_of_start(s) {
-  me.phase = WAITING;
-  me.heard = me.head;
-  if
-  :: !me.has_begun_wait -> begin_wait(s)
-  :: else -> me.has_begun_wait = false
-  fi
-}
-
-#define may_serve(s) (server[s].phase == WAITING)
+#define may_serve(s) (server[s].has_asked && committed.incarnation == server[s].incarnation)
 
 inline serve(s) {
   printf("%d serves\n", s);
   me.phase = SERVING;
+  me.heard = me.head;
+  me.has_asked = false;
+  me.has_begun_wait = false;
   if
   :: keeps(start_waits) -> end_wait(s)
   :: else
@@ -184,7 +174,7 @@ inline confirm(s) {
 }
 
 #define may_ask(s) \
-  (server[s].phase >= WAITING && server[s].phase <= SERVING && \
+  ((server[s].phase == SERVING || server[s].has_asked) && \
    (is_current(s) || !keeps(refuse_earlier_leases)))
 #define may_take(s) lease[s].is_asked
 #define may_read(s) \
@@ -203,7 +193,8 @@ inline read(s) {
 inline retire() {
   printf("the owner logs the retirement\n");
   tail.is_retired = true;
-  command = STARTING
+  command = STARTING;
+  begin_wait(COMMAND)
 }
 
 inline report() {
@@ -220,6 +211,9 @@ inline report() {
 inline change_owner() {
   printf("the owner changes\n");
   faults++;
+  server[0].has_asked = false;
+  server[1].has_asked = false;
+  command = (command == STARTING -> ABSENT : command);
   committed.position = (keeps(trim_keeps_position) -> committed.position : 0);
   committed.is_retired = committed.is_retired && keeps(trim_keeps_retirement);
   copy_log(tail, committed);
@@ -235,6 +229,7 @@ inline crash(s) {
   me.head = 0;
   me.heard = 0;
   me.incarnation = 0;
+  me.has_asked = false;
   me.has_begun_wait = false;
   drop_lease(s)
 }
@@ -251,7 +246,6 @@ end:
   do
   for_two(may_start, start)
   for_two(may_log_start, log_start)
-  for_two(may_hear_of_start, hear_of_start)
   for_two(may_serve, serve)
   for_two(may_write, write)
   for_two(may_sync, sync)
@@ -265,9 +259,7 @@ end:
   step(differ(committed, sent), copy_log(committed, sent))
   step(faults < FAULTS, change_owner())
   step(server[1].phase == ABSENT, take_copy())
-  step(RETIRES && !tail.is_retired && (command == ABSENT || command == STARTING), retire())
-  step(command == STARTING && (committed.is_retired || !keeps(retire_before_report)),
-       command = WAITING; begin_wait(COMMAND))
-  step(command == WAITING, report())
+  step(RETIRES && command == ABSENT, retire())
+  step(command == STARTING && (committed.is_retired || !keeps(retire_before_report)), report())
   od
 }

@@ -12,6 +12,7 @@
 #include "kit/backend.h"
 #include "kit/service.h"
 #include "names/registrar.h"
+#include "volumes/position_log.h"
 
 namespace perdure::metrics {
 class Page;
@@ -51,6 +52,10 @@ struct ServerOptions {
   /// the data has been through that start.
   names::Position last_admitted;
   Register register_server;
+  /// Optional, for a site with volume shards: where its positions are logged.
+  volumes::OpenPositionLog open_position_log;
+  /// Optional: a new folder draws volume IDs until this takes one.
+  std::function<bool(VolumeId)> suits_volume;
   /// Optional: the name service has accepted this incarnation.
   std::function<void()> on_ready;
   /// Optional: why it has not yet.

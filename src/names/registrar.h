@@ -26,6 +26,8 @@ struct Registration {
   bool has_served = false;
   /// Nothing shows that the incarnation before it has ended, so its folder may be a copy.
   bool original_may_run = false;
+  /// Its volume's shard has yet to log this start, so no replica hears of it before `announce`.
+  bool awaits_shard = false;
   std::optional<OpenDatabase> open_database;
   /// Who is told that it is starting: beacon.h.
   std::vector<io::Address> nodes;
@@ -49,6 +51,9 @@ class Registrar {
   };
 
   virtual ~Registrar() = default;
+
+  /// Call it once, and only for a registration that `awaits_shard`.
+  virtual void announce() {}
 };
 
 std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,

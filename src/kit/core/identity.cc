@@ -44,6 +44,10 @@ Lineage::Lineage(const std::vector<names::Position>& earlier, names::Position cu
   for (const names::Position& end : earlier) ends_.emplace(end.incarnation(), end);
 }
 
+names::Position Lineage::previous() const {
+  return ends_.empty() ? names::Position() : ends_.rbegin()->second;
+}
+
 bool Lineage::contains(const names::Position& position) const {
   if (position.incarnation() == 0) return true;
   const auto found = ends_.find(position.incarnation());
@@ -87,6 +91,19 @@ Error condemn_volume(Backend& backend, const std::string& evidence) {
     error.message += fmt::format(" (this could not be saved: {})", saved.error().message);
   }
   return error;
+}
+
+Result<> choose_volume(Backend& backend, const std::function<bool(VolumeId)>& suits) {
+  backend.begin();
+  Identity identity = backend.identity().value_or(Identity());
+  TRY(backend.status());
+  if (identity.volume().empty()) {
+    do {
+      make_volume(identity);
+    } while (!suits(*VolumeId::parse(identity.volume())));
+    backend.save(identity);
+  }
+  return backend.commit();
 }
 
 Result<VolumeId> renew_volume(Backend& backend) {

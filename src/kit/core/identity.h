@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -16,6 +17,8 @@ class Lineage {
   Lineage(const std::vector<names::Position>& earlier, names::Position current);
 
   [[nodiscard]] const names::Position& current() const { return current_; }
+  /// The end of the incarnation before that, if any.
+  [[nodiscard]] names::Position previous() const;
   /// Call it once the position is synced, and before anyone is told of it.
   void advance(std::uint64_t position) { current_.set_commit(position); }
   /// Incarnation 0, which stands for knowing nothing, is on every lineage.
@@ -42,6 +45,9 @@ Result<Incarnation> next_incarnation(Backend& backend, const std::string& name,
 
 /// Commits that the folder lacks confirmed writes, and returns what to tell the operator.
 Error condemn_volume(Backend& backend, const std::string& evidence);
+
+/// Gives a new folder a volume ID that suits, and commits it. It leaves any other folder alone.
+Result<> choose_volume(Backend& backend, const std::function<bool(VolumeId)>& suits);
 
 /// Commits a new volume ID and key.
 Result<VolumeId> renew_volume(Backend& backend);

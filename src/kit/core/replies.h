@@ -34,6 +34,7 @@ class Replies {
   }
 
   [[nodiscard]] const std::vector<Item>& items() const { return items_; }
+  [[nodiscard]] std::size_t size_bytes() const { return bytes_.size(); }
   /// As a field of calls::ToClient, or empty.
   [[nodiscard]] std::string_view answer_of(std::size_t item) const;
   void clear();

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+
+#include "kit/core/front.h"
+#include "volumes/position_log.h"
+
+namespace perdure::kit {
+
+/// Replies on their way to the Front. They leave in order, once the volume's shard has committed
+/// the position that they depend on and has confirmed this incarnation. Later batches run
+/// meanwhile.
+class Outlet {
+ public:
+  /// Without a `log`, nothing waits. It alone advances `lineage`, which every message shows.
+  Outlet(Front& front, Lineage& lineage, volumes::PositionLog* log)
+      : front_(front), lineage_(lineage), log_(log), synced_(lineage.current().commit()) {}
+
+  /// Empties `replies`, which depend on no more than the last position that was synced.
+  void add(Replies& replies);
+  void on_synced(std::uint64_t position) { synced_ = position; }
+  /// Sends all that may leave. Call it after `add`, and when the log has made progress.
+  void send(Front::Haste haste = Front::Haste::usual);
+  /// No batch should begin. Credit bounds the count of calls, but not the size of their replies.
+  [[nodiscard]] bool is_full() const;
+
+ private:
+  struct Held {
+    Replies replies;
+    std::uint64_t position = 0;
+    Instant made_at;
+  };
+
+  void pass(Replies& replies, std::uint64_t position);
+
+  Front& front_;
+  Lineage& lineage_;
+  volumes::PositionLog* log_;
+  std::uint64_t synced_;
+  std::deque<Held> held_;
+  std::size_t held_bytes_ = 0;
+};
+
+}  // namespace perdure::kit

@@ -1,0 +1,1 @@
+perdure_library(volumes DEPENDS perdure::names perdure::store)

@@ -1,0 +1,136 @@
+#include "volumes/shard_link.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/back_off.h"
+
+namespace perdure::volumes {
+namespace {
+
+constexpr Duration tick_period = 1s;
+constexpr int dead_after_ticks = 4;
+constexpr Duration search_pause_min = 20ms;
+constexpr Duration search_pause_max = 500ms;
+/// Longer than an election. The members that it knows may then all have been replaced.
+constexpr Duration members_patience = 3s;
+
+}  // namespace
+
+ShardLink::ShardLink(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
+                     VolumeId volume, Events events)
+    : loop_(loop),
+      network_(network),
+      layout_(std::move(layout)),
+      volume_(volume),
+      shard_(layout_->shard_of(volume)),
+      events_(std::move(events)),
+      ownerless_since_(loop.now()) {
+  search();
+  tick_.set_after(tick_period);
+}
+
+void ShardLink::send(Request request) {
+  if (owner_and_ballot_) send_to(nodes_.at(owner_and_ballot_->first), std::move(request));
+}
+
+void ShardLink::send_to(Node& node, Request request) const {
+  request.set_shard(shard_.value());
+  request.set_volume(volume_.bytes());
+  node.link->send(request.SerializeAsString());
+}
+
+std::string ShardLink::trouble() const {
+  std::string cause = owner_and_ballot_  ? "its owner has not answered"
+                      : members_.empty() ? "no node that holds it has answered"
+                                         : "it has no owner";
+  for (const auto& [id, node] : nodes_) {
+    if (node.standing.trouble().empty()) continue;
+    cause += fmt::format(" (node-{}: {})", id.value(), node.standing.trouble());
+    break;
+  }
+  return fmt::format("shard {} keeps the volume's position, and {}; see `perdure shard list`",
+                     shard_.value(), cause);
+}
+
+void ShardLink::search() {
+  for (const auto& [id, address] : members_) dial(id, address);
+  if (owner_and_ballot_) return;
+  const Duration waited = loop_.now() - ownerless_since_;
+  if (members_.empty() || waited >= members_patience) try_next_node();
+  search_.set_after(back_off(waited, search_pause_min, search_pause_max));
+}
+
+// A new site's shard has its partners next to its home.
+void ShardLink::try_next_node() {
+  const auto& homes = layout_->homes;
+  const auto& [id, address] =
+      homes[(layout_->first_home_of(shard_) + nodes_tried_++) % homes.size()];
+  dial(id, address);
+}
+
+void ShardLink::dial(NodeId id, const io::Address& address) {
+  Node& node = nodes_[id];
+  if (node.link) return;
+  node.link = network_.dial(address, service_name);
+  node.link->start({.on_message = std::bind_front(&ShardLink::on_message, this, id),
+                    .on_close = [this, id](const Error&) { hang_up(id); }});
+  send_to(node, {});
+}
+
+void ShardLink::tick() {
+  tick_.set_after(tick_period);
+  std::vector<NodeId> dead;
+  for (auto& [id, node] : nodes_) {
+    ++node.quiet_ticks >= dead_after_ticks ? dead.push_back(id) : send_to(node, {});
+  }
+  for (const NodeId id : dead) hang_up(id);
+  if (owner_and_ballot_) search();
+}
+
+void ShardLink::on_message(NodeId id, std::string_view bytes) {
+  Reply reply;
+  if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(id);
+  nodes_.at(id).quiet_ticks = 0;
+  reply.has_standing() ? on_standing(id, reply.standing()) : events_.on_reply(reply);
+}
+
+void ShardLink::on_standing(NodeId id, const Standing& standing) {
+  nodes_.at(id).standing = standing;
+  choose_owner();
+  const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == id;
+  if (is_owner) members_.clear();
+  if (is_owner || !owner_and_ballot_) {
+    for (const auto& [member, text] : standing.members()) {
+      const auto address = io::Address::parse(text);
+      if (!address) continue;
+      members_[NodeId{member}] = *address;
+      dial(NodeId{member}, *address);
+    }
+  }
+  if (is_owner || !standing.members().empty() || members_.contains(id)) return;
+  hang_up(id);
+  // Its first round goes as fast as the nodes answer.
+  if (members_.empty() && nodes_tried_ < layout_->homes.size()) try_next_node();
+}
+
+void ShardLink::hang_up(NodeId id) {
+  nodes_.erase(id);
+  choose_owner();
+}
+
+void ShardLink::choose_owner() {
+  const auto latest = std::ranges::max_element(
+      nodes_, {}, [](const auto& entry) { return entry.second.standing.ballot(); });
+  const auto before = std::exchange(owner_and_ballot_, std::nullopt);
+  if (latest != nodes_.end() && latest->second.standing.ballot() > 0) {
+    owner_and_ballot_.emplace(latest->first, latest->second.standing.ballot());
+  }
+  if (owner_and_ballot_ == before) return;
+  if (owner_and_ballot_) return events_.on_owner();
+  ownerless_since_ = loop_.now();
+  nodes_tried_ = 0;
+  search_.set_after(search_pause_min);
+}
+
+}  // namespace perdure::volumes

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/timer.h"
+#include "volumes/layout.h"
+#include "volumes/volumes.pb.h"
+
+namespace perdure::volumes {
+
+/// Follows the owner of one volume's shard, with no help from the name service or etcd.
+///
+/// It keeps a link to each member, so a new owner announces itself, and nobody has to notice that
+/// the old one is gone. While it knows no member it tries the site's nodes in turn.
+class ShardLink {
+ public:
+  struct Events {
+    /// Requests reach an owner from now on. Earlier ones may never be answered.
+    std::function<void()> on_owner;
+    std::function<void(const Reply&)> on_reply;
+  };
+
+  /// Neither event may destroy it.
+  ShardLink(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
+            VolumeId volume, Events events);
+
+  /// Fills in the shard and the volume. With no owner the request is dropped.
+  void send(Request request);
+  /// Why requests may be waiting, in words.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Node {
+    std::unique_ptr<io::Link> link;
+    /// Its latest.
+    Standing standing;
+    /// Counted in ticks and not in time, so that a server that was paused does not blame its nodes.
+    int quiet_ticks = 0;
+  };
+
+  void search();
+  void try_next_node();
+  void dial(NodeId id, const io::Address& address);
+  void send_to(Node& node, Request request) const;
+  void tick();
+  void on_message(NodeId id, std::string_view bytes);
+  void on_standing(NodeId id, const Standing& standing);
+  void hang_up(NodeId id);
+  void choose_owner();
+
+  io::Loop& loop_;
+  io::Network& network_;
+  std::shared_ptr<const Layout> layout_;
+  VolumeId volume_;
+  ShardId shard_;
+  Events events_;
+  std::map<NodeId, Node> nodes_;
+  /// According to the owner or, while there is none, to any member.
+  std::map<NodeId, io::Address> members_;
+  std::optional<std::pair<NodeId, std::uint64_t>> owner_and_ballot_;
+  Instant ownerless_since_;
+  /// How many it has tried since then.
+  std::size_t nodes_tried_ = 0;
+  io::Timer search_{loop_, [this] { search(); }};
+  io::Timer tick_{loop_, [this] { tick(); }};
+};
+
+}  // namespace perdure::volumes

@@ -1,0 +1,114 @@
+#include "volumes/shard_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/log/config.h"
+#include "volumes/layout.h"
+
+namespace perdure::volumes {
+
+class ShardService::Adoption final : public store::Adoption {
+ public:
+  Adoption(ShardService& service, ShardId shard, Ballot ballot)
+      : service_(service), shard_(shard), ballot_(ballot), elected_at_(service.loop_.now()) {}
+
+  void read(store::LogIndex index, std::string_view payload) override {
+    contents_.read(index, payload);
+  }
+  bool digest() override { return true; }
+
+  void on_owned() override {
+    Owned& owned = service_.owned_[shard_];
+    owned.ballot = ballot_;
+    if (contents_.soundness) {
+      owned.log = std::make_unique<VolumeLog>(service_.loop_, service_.store_, shard_, elected_at_,
+                                              std::move(contents_));
+    } else {
+      owned.log = std::unexpected(contents_.soundness.error());
+      spdlog::error("shard {}: {}", shard_.value(), owned.log.error().message);
+    }
+    service_.tell_watchers(shard_);
+  }
+
+ private:
+  ShardService& service_;
+  ShardId shard_;
+  Ballot ballot_;
+  Instant elected_at_;
+  Contents contents_;
+};
+
+ShardService::ShardService(io::Loop& loop, io::Port& port, store::Store& store)
+    : loop_(loop),
+      store_(store),
+      serving_(
+          port.serve(std::string(service_name), std::bind_front(&ShardService::accept, this))) {}
+
+std::unique_ptr<store::Adoption> ShardService::on_elected(ShardId shard, Ballot ballot) {
+  return std::make_unique<Adoption>(*this, shard, ballot);
+}
+
+void ShardService::on_committed(ShardId shard, store::LogIndex through) {
+  const auto owned = owned_.find(shard);
+  if (owned != owned_.end() && owned->second.log) (*owned->second.log)->on_committed(through);
+}
+
+void ShardService::on_lost(ShardId shard) {
+  if (owned_.erase(shard) > 0) tell_watchers(shard);
+}
+
+void ShardService::accept(std::unique_ptr<io::Link> link) {
+  const auto caller = callers_.emplace(callers_.end());
+  caller->link = std::move(link);
+  const auto on_message = [this, caller](std::string_view bytes) {
+    Request request;
+    const bool is_sound = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+                          VolumeId::parse(request.volume()).has_value();
+    is_sound ? serve(*caller, request) : void(callers_.erase(caller));
+  };
+  caller->link->start({.on_message = on_message,
+                       .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+}
+
+void ShardService::serve(Caller& caller, const Request& request) {
+  const ShardId shard{request.shard()};
+  if (request.kind() == Request::WATCH) {
+    caller.watches = shard;
+    return caller.link->send(standing_in(shard));
+  }
+  const auto owned = owned_.find(shard);
+  if (owned == owned_.end() || !owned->second.log) return;
+  (*owned->second.log)
+      ->serve(request, caller.lifetime.guard([&caller, number = request.number()](Reply reply) {
+        reply.set_number(number);
+        caller.link->send(reply.SerializeAsString());
+      }));
+}
+
+std::string ShardService::standing_in(ShardId shard) const {
+  Reply reply;
+  Standing& standing = *reply.mutable_standing();
+  for (const store::ShardStatus& status : store_.status()) {
+    if (status.config().shard() != shard.value() || status.removed()) continue;
+    standing.set_trouble(status.trouble());
+    const std::map<NodeId, std::string> addresses = store_.addresses();
+    for (const NodeId node : store::participants(status.config())) {
+      const auto address = addresses.find(node);
+      if (address != addresses.end()) (*standing.mutable_members())[node.value()] = address->second;
+    }
+  }
+  if (const auto owned = owned_.find(shard); owned != owned_.end()) {
+    const auto& [ballot, log] = owned->second;
+    log ? standing.set_ballot(ballot.value()) : standing.set_trouble(log.error().message);
+  }
+  return reply.SerializeAsString();
+}
+
+void ShardService::tell_watchers(ShardId shard) {
+  const std::string standing = standing_in(shard);
+  for (const Caller& caller : callers_) {
+    if (caller.watches == shard) caller.link->send(standing);
+  }
+}
+
+}  // namespace perdure::volumes

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "io/network.h"
+#include "volumes/volume_log.h"
+
+namespace perdure::volumes {
+
+/// A node's end of "volumes/1". It runs the volume shards that the node owns, and tells servers
+/// where the others are. The node passes on what its store says of these shards.
+class ShardService {
+ public:
+  ShardService(io::Loop& loop, io::Port& port, store::Store& store);
+
+  [[nodiscard]] std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot);
+  /// These two ignore any other shard.
+  void on_committed(ShardId shard, store::LogIndex through);
+  void on_lost(ShardId shard);
+
+ private:
+  class Adoption;
+  struct Owned {
+    Ballot ballot;
+    Result<std::unique_ptr<VolumeLog>> log;
+  };
+  struct Caller {
+    std::unique_ptr<io::Link> link;
+    std::optional<ShardId> watches;
+    Lifetime lifetime;
+  };
+
+  void accept(std::unique_ptr<io::Link> link);
+  void serve(Caller& caller, const Request& request);
+  /// An encoded Reply.
+  [[nodiscard]] std::string standing_in(ShardId shard) const;
+  void tell_watchers(ShardId shard);
+
+  io::Loop& loop_;
+  store::Store& store_;
+  std::map<ShardId, Owned> owned_;
+  std::list<Caller> callers_;
+  Hold serving_;
+};
+
+}  // namespace perdure::volumes
