@@ -105,8 +105,9 @@ int perdure_call(const struct perdure_request* request, struct perdure_result* r
 int perdure_collect(struct perdure_result* results, size_t capacity, void* buffer,
                     size_t buffer_size, int64_t deadline_ns, struct perdure_status* status);
 
-/* The call's result becomes ECANCELED, unless the server has already run it. That of a take which
- * waits does so after a second without an answer, and any message that it has got goes back. */
+/* The call's result becomes ECANCELED, unless the server has already run it. That of a take, or
+ * of a dequeue that does not wait, does so after a second without an answer, and any message that
+ * it has got goes back. */
 int perdure_cancel(int64_t call);
 
 /* Waits for the result of a take or a dequeue. If that is a message, it returns to its place in its

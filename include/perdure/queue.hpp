@@ -1,11 +1,10 @@
 // Queues of messages.
 #pragma once
 
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
-#include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -95,18 +94,22 @@ class Queue {
     return handle_.start<std::int64_t>({PERDURE_OP_ENQUEUE, {}, {body}}, detail::first_number);
   }
 
-  /// Waits for the oldest message, and removes it. ETIMEDOUT means that none was removed.
+  /// Waits for the oldest message, and removes it. ETIMEDOUT means that none is gone.
   Expected<Message> dequeue(Timeout timeout = {}) const {
     if (!timeout) return start_dequeue().wait();
-    // Only its server can say what came of a dequeue, so the wait is a call that changes nothing.
+    // The wait is a read, since a removal that is given up can hide a message for a while.
     const auto start = std::chrono::steady_clock::now();
     for (Nanoseconds waited{};;) {
       if (const Expected<Reply> found = await_message(*timeout - waited); !found) {
         return std::unexpected(found.error());
       }
-      const Expected<Queue> spare = free_of_waits();
-      if (!spare) return std::unexpected(spare.error());
-      Expected<Message> got = spare->try_dequeue();
+      waited = std::chrono::steady_clock::now() - start;
+      Expected<Message> got =
+          dequeue_by(PERDURE_OP_DEQUEUE).wait_or_cancel(std::max(*timeout - waited, last_look));
+      if (!got && got.error().code == ETIMEDOUT) {
+        return detail::failure(
+            ETIMEDOUT, "the removal was given up, and any message that it has got goes back");
+      }
       if (got || got.error().code != EAGAIN) return got;
       waited = std::chrono::steady_clock::now() - start;
       if (waited >= *timeout) return detail::failure(ETIMEDOUT);
@@ -165,30 +168,18 @@ class Queue {
   [[nodiscard]] const Handle& handle() const { return handle_; }
 
  private:
-  /// Once it is needed: another handle to the queue, on which no call waits for a message.
-  struct Spare {
-    std::mutex mutex;
-    std::optional<Handle> handle;
-  };
+  /// The least time that the server is given to answer.
+  static constexpr Nanoseconds last_look = std::chrono::seconds(1);
 
   Queue(Handle handle, std::string server, std::string name)
       : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
-  Expected<Queue> free_of_waits() const {
-    const std::scoped_lock lock(spare_->mutex);
-    if (!spare_->handle) {
-      const Expected<Queue> again = open(server_, name_);
-      if (!again) return again;
-      spare_->handle = again->handle_;
-    }
-    return Queue(spare_->handle->under(handle_.lease_token()), server_, name_);
-  }
   Expected<Reply> await_message(Nanoseconds timeout) const {
     Expected<Reply> found = handle_.start({PERDURE_OP_AWAIT_MESSAGE}).wait_or_cancel(timeout);
     if (found || found.error().code != ETIMEDOUT) return found;
     // A timeout may be too short for any answer, so the queue gets one more look.
-    Expected<Reply> last = handle_.start({PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT})
-                               .wait_or_cancel(std::chrono::seconds(1));
+    Expected<Reply> last =
+        handle_.start({PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT}).wait_or_cancel(last_look);
     return !last && last.error().code == EAGAIN ? found : last;
   }
   Call<Message> dequeue_by(std::uint32_t code) const {
@@ -214,7 +205,6 @@ class Queue {
   Handle handle_;
   std::string server_;
   std::string name_;
-  std::shared_ptr<Spare> spare_ = std::make_shared<Spare>();
 };
 
 }  // namespace v1

@@ -7,19 +7,19 @@
 **Cause.** The wait and the removal were one write, and only the server can say whether a write has run.
 
 **Fix.** Both libraries wait with a read, `PERDURE_OP_AWAIT_MESSAGE`, which can be given up at any time. They remove a message only once one is
-there, and wait on if another consumer has got it. At the timeout the queue gets a last look of a second at most, so that a timeout of 0 still finds a message.
+there, and wait on if another consumer has got it. At the timeout the queue gets a last look of a second at most, so that a timeout of 0 still finds a message. The removal gets the rest of the timeout, and a second at least. It is then cancelled and abandoned, [as a take is](take-outlasts-its-timeout.md).
 
-**Test.** `test_a_dequeue_ends_and_removes_nothing`, and `ADequeueWithATimeoutGetsWhatIsThere` in both libraries' cases.
+**Test.** `test_a_dequeue_whose_server_stops_at_the_removal_ends_and_loses_nothing`, `test_a_dequeue_ends_and_removes_nothing`, and `ADequeueWithATimeoutGetsWhatIsThere` in both libraries' cases.
 
 **Cost.** Such a dequeue is two calls, and one that times out has an extra read. A new message wakes all of them, and waiters with no timeout and takes get it first.
 A C++ program must be built again. `start_dequeue().wait_or_cancel()` is still one write, and waits for its server.
 
-**What no fix can do.** A dequeue still waits if its server fails during the removal itself. Say that the server has removed message 1 and the reply is lost.
-Another consumer then gets message 2. If the first call now timed out, message 1 would be lost, or would leave after message 2. To prevent both, each dequeue would have
-to wait until the one before was known to have arrived, and one consumer that was paused or cut off would stop all the others.
-`tests/known_issues/dequeue-waits-for-a-removal.py` shows the wait.
+**The price of ending is order.** Say that the server has removed message 1 and fails before its reply. Once it is back, another consumer may get
+message 2 before the node has returned message 1. To prevent that, each dequeue would have to wait until the one before was known to have arrived, and
+one consumer that was paused would stop all the others. Release 0.2.0 kept the order, and waited for the server. But a kill already has this effect, and the gate
+keeps the process's own order, so the timeout now wins. The wait stays a read, which confines the effect to a failure within the removal.
+A cancelled `start_dequeue()` still waits for its server, for programs that need the order.
 
-**Failed attempts.** None. Abandoning the call and returning its message, [as a take does](take-outlasts-its-timeout.md), was rejected for that reason of order.
-
-**Second reader.** A tester shared a queue among threads. The removal, now a later call, stood behind another thread's wait for good. It is now made on a
-second handle, which a queue opens at its first such removal (`test_a_dequeue_is_not_held_up_by_a_later_wait_on_its_queue`). A cancel would not have done, since a cancelled write keeps its place.
+**Failed attempts.** With a queue shared among threads, the removal stood behind another thread's wait for good. Release 0.2.0 made it on a second handle, but
+opening that is one more call that a failed server holds up. A removal that can be abandoned needs no second handle
+(`test_a_dequeue_is_not_held_up_by_a_later_wait_on_its_queue`).

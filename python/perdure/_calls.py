@@ -83,7 +83,6 @@ class _Descriptor(Unique):
 
     def __init__(self, number: int, key: bytes = b"") -> None:
         self.number = number
-        self.spare: Handle | None = None
         self._key = key or os.urandom(16)
         self._by_key[self._key] = self
 
@@ -96,7 +95,6 @@ class _Descriptor(Unique):
         return self.find, (self._key,)
 
     def close(self) -> None:
-        self.spare = None
         number, self.number = self.number, -1
         if number >= 0:
             os.close(number)
@@ -372,11 +370,6 @@ class Handle:
         guarded = object.__new__(type(self))
         vars(guarded).update(vars(self), _lease_token=lease_token)
         return guarded
-
-    def spare(self, reopen: Callable[[], "Handle"]) -> "Handle":
-        """A second handle under the same lease. It is opened once, and closes with this one."""
-        self._descriptor.spare = self._descriptor.spare or reopen()
-        return self._descriptor.spare.under(self._lease_token)
 
     def fileno(self) -> int:
         """Polls as readable while a result waits."""

@@ -13,6 +13,7 @@ from ._library import WAIT_BIT, Op
 
 # A timeout may be too short for any answer, so the queue gets one more look.
 _LAST_LOOK_S = 1
+_REMOVAL_GIVEN_UP = "the removal was given up, and any message that it has got goes back"
 
 
 @dataclass(frozen=True)
@@ -102,6 +103,8 @@ class Queue(_Client):
     """
 
     _server_and_name: tuple[str, str] | None = field(default=None, repr=False, compare=False)
+    # How long `try_dequeue` waits for the server before it gives its call up.
+    _patience_s: float | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def open(cls, server: str, name: str) -> Self:
@@ -118,16 +121,19 @@ class Queue(_Client):
         return self.handle.start(Op.ENQUEUE, [], [body], decode=first_number)
 
     def dequeue(self, timeout: float | None = None) -> Message:
-        """Waits for the oldest message, and removes it. ETIMEDOUT means that none was removed."""
+        """Waits for the oldest message, and removes it. ETIMEDOUT means that none is gone."""
         if timeout is None:
             return self.start_dequeue().wait_or_cancel(None)
-        # Only its server can say what came of a dequeue, so the wait is a read.
+        # The wait is a read, since a removal that is given up can hide a message for a while.
         deadline = time.monotonic() + timeout
         while True:
             self._await_message(deadline - time.monotonic())
             try:
-                return self._free_of_waits().try_dequeue()
+                patience_s = max(deadline - time.monotonic(), _LAST_LOOK_S)
+                return replace(self, _patience_s=patience_s).try_dequeue()
             except CallError as error:
+                if error.errno == errno.ETIMEDOUT:
+                    raise CallError(errno.ETIMEDOUT, _REMOVAL_GIVEN_UP) from None
                 if error.errno != errno.EAGAIN:
                     raise
             if time.monotonic() >= deadline:
@@ -135,7 +141,7 @@ class Queue(_Client):
 
     def try_dequeue(self) -> Message:
         """EAGAIN if the queue is empty."""
-        return self._start_dequeue(Op.DEQUEUE).wait_or_cancel(None)
+        return self._start_dequeue(Op.DEQUEUE).wait_or_cancel(self._patience_s)
 
     def start_dequeue(self) -> Call[Message]:
         return self._start_dequeue(Op.DEQUEUE_WAIT)
@@ -183,13 +189,6 @@ class Queue(_Client):
             if error.errno != errno.ENOENT:
                 raise
         return None
-
-    def _free_of_waits(self) -> Self:
-        """The same queue, by a handle on which no call waits for a message."""
-        if self._server_and_name is None:
-            return self
-        server, name = self._server_and_name
-        return replace(self, handle=self.handle.spare(lambda: Queue.open(server, name).handle))
 
     def _await_message(self, timeout: float) -> None:
         try:

@@ -41,12 +41,14 @@ void Requests::await(CallId call, Duration timeout) {
   reindex(call);
 }
 
-void Requests::cancel(CallId call) {
+void Requests::cancel(CallId call, outside::Emulation emulation) {
   Request& request = requests_.at(call);
   if (request.journal_end || outside_.calls.answer(call) != nullptr) return;
   outside_.calls.cancel(call);
-  if (!request.is_waiting_take || request.is_giving_up || !outside_.calls.has_room_to_abandon())
-    return;
+  const bool can_be_undone = request.is_waiting_take ||
+                             (!emulation.has(quirk::removals_not_abandoned) &&
+                              (request.is_take || outside_.messages.is_immediate_dequeue(call)));
+  if (!can_be_undone || request.is_giving_up || !outside_.calls.has_room_to_abandon()) return;
   request.is_giving_up = request.timing = true;
   outside_.calls.set_timeout(call, cancel_wait_max);
   reindex(call);

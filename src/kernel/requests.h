@@ -58,8 +58,9 @@ class Requests {
   /// Reserves the result for one waiter, whose `timeout` is as perdure_finish takes it.
   void await(CallId call, Duration timeout);
   void stop_awaiting(CallId call) { requests_.at(call).awaited = false; }
-  /// A take that its server does not then answer soon is abandoned, since it can be undone.
-  void cancel(CallId call);
+  /// A take that its server does not then answer soon is abandoned, since it can be undone. So is a
+  /// dequeue that does not wait. One that waits is not, so that its queue keeps its order.
+  void cancel(CallId call, outside::Emulation emulation);
   /// The program has been given the call's result. An outcome ends the request; a timeout does not.
   void on_reported(CallId call);
   /// As outside::Calls::give_back, and that ends the request.

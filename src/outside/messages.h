@@ -9,6 +9,8 @@ namespace perdure::outside {
 class Messages {
  public:
   [[nodiscard]] virtual bool is_take(CallId call) const = 0;
+  /// A dequeue that ends at once if its queue is empty.
+  [[nodiscard]] virtual bool is_immediate_dequeue(CallId call) const = 0;
   /// The call's own handle may have closed since.
   [[nodiscard]] virtual bool has_same_server(CallId call, HandleId handle) const = 0;
   /// The program has read the answer and keeps it. It may act on a message from now on.

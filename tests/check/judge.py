@@ -4,6 +4,7 @@ needs no site."""
 import bisect
 import gc
 import hashlib
+import itertools
 import json
 import math
 import multiprocessing
@@ -674,11 +675,28 @@ class Judge:
                 self.need("queues", removed == 1 or removed == 0 and perhaps, where, number,
                           "was removed", removed, "times")
             if note["q"] == "fifo":
-                latest_ask = 0
-                for number in sorted(number for number in takes if takes[number]):
-                    self.need("order", takes[number][0].end >= latest_ask, where, number,
-                              "overtook an older message")
-                    latest_ask = max(latest_ask, takes[number][0].t)
+                self.oldest_first(where, [takes[number][0] for number in sorted(takes)
+                                          if takes[number]])
+
+    def oldest_first(self, where, dequeues):
+        """`dequeues` are in the order of their messages. A removal that was given up may hide one
+        message from other consumers, until its own process next gets a message from that queue."""
+        hiders = []
+        for call in self.r.of("dequeue", err="ETIMEDOUT", **where):
+            if "removal was given up" in (getattr(call, "why", None) or ""):
+                ends = [own.end for own in dequeues if own.who == call.who and own.t > call.t]
+                hiders.append((min(ends, default=math.inf), call.t))
+        hiders.sort()
+        soonest = itertools.accumulate(reversed(dequeues),
+                                       lambda one, other: one if one.end < other.end else other)
+        for call, newer in zip(dequeues, reversed(list(soonest))):
+            is_in_order = newer.end >= call.t
+            for until, since in [] if is_in_order else hiders:
+                if since <= newer.end and newer.t <= until:
+                    hiders.remove((until, since))
+                    is_in_order = True
+                    break
+            self.need("order", is_in_order, where, newer.val[0], "overtook an older message")
 
     def leases(self):
         for note in self.r.notes["entries"]:

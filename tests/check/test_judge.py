@@ -3,6 +3,7 @@
 import json
 import runpy
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -34,3 +35,30 @@ def test_down_answers_for_each_resume_after_it_began(last_ran, resumed, heard, c
 
     assert not judge.failures
     assert (judge.checks["down-saves"], len(judge.broken["down-saves"])) == (checks, breaks)
+
+
+def dequeue(who, asked, ended, message=None, why=None):
+    return SimpleNamespace(op="dequeue", who=who, t=asked, end=ended, val=[message], why=why,
+                           err=None if message else "ETIMEDOUT")
+
+
+GIVEN_UP = "the removal was given up"
+
+
+@pytest.mark.parametrize("timeouts, breaks", [
+    pytest.param([], 2, id="no timeout"),
+    pytest.param([(4, 7, "timed out")], 2, id="a timeout with no removal"),
+    pytest.param([(4, 7, GIVEN_UP)], 1, id="one removal hides one message"),
+    pytest.param([(4, 6, GIVEN_UP), (6, 8, GIVEN_UP)], 0, id="two hide two"),
+    pytest.param([(12, 15, GIVEN_UP)], 2, id="it began too late"),
+    pytest.param([(0, 2, GIVEN_UP)], 2, id="its message was back by then"),
+])
+def test_only_a_removal_that_was_given_up_lets_a_message_be_overtaken(timeouts, breaks):
+    record = Record([dict(k="run", names=[])])
+    record.by_op["dequeue"] = [dequeue("a", asked, ended, why=why) for asked, ended, why in timeouts]
+    judge = Judge(record)
+
+    judge.oldest_first({}, [dequeue("a", 2, 3, 1), dequeue("a", 20, 21, 2),
+                            dequeue("a", 22, 23, 3), dequeue("b", 10, 11, 4)])
+
+    assert len(judge.broken["order"]) == breaks

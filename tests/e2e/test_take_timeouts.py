@@ -87,3 +87,26 @@ hold()
     lone.run("kill", "--signal", "USR1", "program")
 
     lone.wait_for_lines("program", 3)
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_dequeue_whose_server_stops_at_the_removal_ends_and_loses_nothing(lone, crashes):
+    # It holds between the dequeue's two calls, so that the freeze falls there.
+    start(lone, """
+import errno
+jobs.enqueue("first"), jobs.enqueue("second")
+remove = perdure.Queue.try_dequeue
+perdure.Queue.try_dequeue = lambda queue: hold() or remove(queue)
+try: jobs.dequeue(1)
+except OSError as error: print(errno.errorcode[error.errno], flush=True)
+print(jobs.dequeue().body, jobs.dequeue().body, jobs.length().waiting)
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 2)
+        if crashes:
+            lone.kill("node-0")
+    lone.run("up")
+
+    assert last_words(lone) == "b'first' b'second' 0"
+    assert lone.run("logs", "program").stdout.split()[1] == "ETIMEDOUT"

@@ -101,6 +101,7 @@ class FakeOutside : public outside::Time,
   void close(HandleId handle) override;
 
   [[nodiscard]] bool is_take(CallId) const override { return false; }
+  [[nodiscard]] bool is_immediate_dequeue(CallId) const override { return false; }
   [[nodiscard]] bool has_same_server(CallId, HandleId) const override { return true; }
   void note_peek(CallId) override {}
   void expect_work_on(CallId) override {}

@@ -195,7 +195,7 @@ Reply sys_cancel(Syscall& call, std::uint64_t number) {
   const CallId id{number};
   Requests& requests = call.system().requests();
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
-  requests.cancel(id);
+  requests.cancel(id, call.system().emulation());
   return 0;
 }
 

@@ -10,6 +10,12 @@ bool LoggedMessages::is_take(CallId id) const {
   return call != nullptr && call->server != nullptr && call->is_take();
 }
 
+bool LoggedMessages::is_immediate_dequeue(CallId id) const {
+  const io::OnLoop lock;
+  const Call* call = calls_.table().find(id);
+  return call != nullptr && call->is_dequeue() && !call->may_wait();
+}
+
 bool LoggedMessages::has_same_server(CallId id, HandleId handle) const {
   const io::OnLoop lock;
   const Call* call = calls_.table().find(id);

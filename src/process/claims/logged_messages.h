@@ -13,6 +13,7 @@ class LoggedMessages final : public outside::Messages {
   LoggedMessages(const LoggedCalls& calls, Takes& takes) : calls_(calls), takes_(takes) {}
 
   [[nodiscard]] bool is_take(CallId id) const override;
+  [[nodiscard]] bool is_immediate_dequeue(CallId id) const override;
   [[nodiscard]] bool has_same_server(CallId id, HandleId handle) const override;
   void note_peek(CallId id) override;
   void expect_work_on(CallId id) override;
