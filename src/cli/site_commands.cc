@@ -201,6 +201,10 @@ bool is_drained(const site::Part& part, const site::Status& status) {
   return part.kind == Kind::node && status.shards.drained.contains(NodeId{part.number});
 }
 
+bool is_quarantined(const site::Part& part, const site::Status& status) {
+  return part.kind == Kind::node && status.shards.quarantined.contains(NodeId{part.number});
+}
+
 bool is_retired(const site::Part& part, const site::Status& status) {
   return part.kind == Kind::node && status.shards.retired.contains(NodeId{part.number});
 }
@@ -219,6 +223,7 @@ nlohmann::ordered_json to_json(const site::Status& status, const health::Problem
                      {"state", state},
                      {"version", version.empty() ? Json() : Json(version)},
                      {"drained", is_drained(part, status)},
+                     {"quarantined", is_quarantined(part, status)},
                      {"retired", is_retired(part, status)}});
   }
   const site::ShardHealth& shards = status.shards;
@@ -236,7 +241,8 @@ void print_status(const site::Status& status, const health::Problems& problems) 
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
   for (const auto& [part, pid, address, state, version] : status.parts) {
     rows.push_back({part.name,
-                    fmt::format("{}{}", state, is_drained(part, status) ? ",drained" : ""),
+                    fmt::format("{}{}{}", state, is_drained(part, status) ? ",drained" : "",
+                                is_quarantined(part, status) ? ",quarantined" : ""),
                     part.machine->name, part.machine->rack, pid ? std::to_string(*pid) : "-",
                     address.empty() ? "-" : address, version.empty() ? "-" : version});
   }

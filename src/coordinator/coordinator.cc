@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* election_key = "coordinator";
 constexpr Duration election_term = 5s;
+constexpr Duration watch_gap_max = 3 * election_term;
 constexpr Duration node_patience = 1s;
 constexpr Duration creation_patience = 3s;
 constexpr Duration pause_min = 2ms;
@@ -27,6 +28,16 @@ Result<> check_all_answered(const Survey& survey) {
               survey.silent.begin()->value());
 }
 
+void log_changes(const store::Quarantine& before, const store::Quarantine& after) {
+  for (const auto& [node, ailment] : after) {
+    if (before.contains(node)) continue;
+    spdlog::warn("quarantining node-{}: {}", node.value(), describe(ailment));
+  }
+  for (const auto& [node, ailment] : before) {
+    if (!after.contains(node)) spdlog::info("ending the quarantine of node-{}", node.value());
+  }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(io::Loop& loop, io::Network& network, control::Store& control,
@@ -40,15 +51,23 @@ Coordinator::Coordinator(io::Loop& loop, io::Network& network, control::Store& c
 }
 
 void Coordinator::report(metrics::Page& page) const {
-  page.gauge("perdure_coordinator_elected", "1 for the one that places shards.", steward_ ? 1 : 0);
+  page.gauge("perdure_coordinator_elected", "1 for the one that places shards.",
+             is_elected_ ? 1 : 0);
   page.gauge("perdure_control_store_up", "1 if etcd answered its last request.",
              control_answers_ ? 1 : 0);
   page.gauge("perdure_coordinator_obstructed", "1 if its last round was held up. Its log says why.",
              last_trouble_.empty() ? 0 : 1);
   std::vector<std::pair<std::string, double>> retired;
-  for (const NodeId node : steward_ ? exclusions_.retired : std::set<NodeId>{}) {
+  std::vector<std::pair<std::string, double>> quarantined;
+  const store::Exclusions known = is_elected_ ? exclusions_ : store::Exclusions{};
+  for (const NodeId node : known.retired) {
     retired.emplace_back(fmt::format("node-{}", node.value()), 1);
   }
+  for (const auto& [node, ailment] : known.quarantined) {
+    quarantined.emplace_back(fmt::format("node-{}", node.value()), 1);
+  }
+  page.gauges("perdure_node_quarantined", "1 for each node that flaps or crawls, and is set aside.",
+              "node", quarantined);
   page.gauges("perdure_node_retired", "1 for each node that is to hold nothing.", "node", retired);
 }
 
@@ -60,12 +79,16 @@ void Coordinator::begin_round() {
   control_.lease(election_key, election_term, lifetime_.guard([this](const Result<bool>& held) {
     control_answers_ = held.has_value();
     const bool elected = held.value_or(false);
-    if (elected != steward_.has_value()) {
+    if (std::exchange(is_elected_, elected) != elected) {
       spdlog::info(elected ? "elected" : "no longer elected");
-      // How long a node has been away is known only to one who has kept watching.
-      steward_ = elected ? std::optional(Steward(options_.patience)) : std::nullopt;
     }
+    // How long a node has been away is known only to one who has kept watching. But a coordinator
+    // whose link flaps may keep its lease, and would get nothing done if it started afresh each
+    // time.
+    if (loop_.now() - elected_at_ > watch_gap_max) steward_.reset();
     if (!elected) return end_round(held ? Result<>{} : std::unexpected(held.error()));
+    elected_at_ = loop_.now();
+    if (!steward_) steward_.emplace(options_.patience);
     nodes_.ask_all({}, node_patience, [this](const Replies& replies) { on_replies(replies); });
   }));
 }
@@ -74,7 +97,7 @@ void Coordinator::end_round(const Result<>& outcome) {
   const std::string trouble = outcome ? "" : outcome.error().message;
   if (std::exchange(last_trouble_, trouble) != trouble && !outcome) spdlog::info("{}", trouble);
   // A new site waits for its first rounds, so they follow each other closely.
-  const bool is_idle = all_created_ || (outcome && !steward_);
+  const bool is_idle = all_created_ || (outcome && !is_elected_);
   const Duration pause = back_off(loop_.now() - started_at_, pause_min, options_.survey_every);
   timer_ = loop_.after(is_idle ? options_.survey_every : pause, [this] { begin_round(); });
 }
@@ -106,7 +129,7 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
   exclusions_ = stored.exclusions();
   all_created_ = stored.plan.uncreated().empty();
   if (!all_created_) return create(std::move(stored), survey);
-  tend(survey, replies, stored.plan.site_id());
+  tend(survey, replies, std::move(stored));
   return {};
 }
 
@@ -179,10 +202,10 @@ void Coordinator::write(StoredPlan stored) {
   }));
 }
 
-void Coordinator::tend(const Survey& survey, const Replies& replies, std::uint64_t site_id) {
+void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan stored) {
   const Coordinator::Roll& roll = options_.roll;
-  Steward::Advice advice =
-      steward_->advise(survey, Terrain(roll.places, exclusions_.retired), loop_.now());
+  Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, exclusions_.retired),
+                                            loop_.now(), exclusions_.quarantined);
   for (const NodeId node : survey.answered) {
     for (const std::uint64_t unknown : replies.at(node)->unknown_nodes()) {
       const auto address = roll.addresses.find(NodeId{unknown});
@@ -195,10 +218,15 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, std::uint64
         fmt::format("node-{} holds another site's store; give it its own folder, or an empty one",
                     survey.strangers.begin()->value());
   }
-  survey.announce_site(site_id, advice.requests);
+  survey.announce_site(stored.plan.site_id(), advice.requests);
   survey.announce_exclusions(exclusions_, advice.requests);
+  stored.set_quarantined(advice.quarantined);
   nodes_.ask_again(advice.requests, node_patience,
-                   [this, obstacle = std::move(advice.obstacle)](const Replies&) {
+                   [this, stored, obstacle = std::move(advice.obstacle)](const Replies&) {
+                     if (stored.exclusions() != exclusions_) {
+                       log_changes(exclusions_.quarantined, stored.quarantined());
+                       return write(stored);
+                     }
                      end_round(obstacle.empty() ? Result<>{} : fail(EAGAIN, "{}", obstacle));
                    });
 }

@@ -52,15 +52,17 @@ class Coordinator {
   Result<> create(StoredPlan stored, const Survey& survey);
   void record(StoredPlan stored, const std::set<std::uint64_t>& created);
   void write(StoredPlan stored);
-  void tend(const Survey& survey, const Replies& replies, std::uint64_t site_id);
+  void tend(const Survey& survey, const Replies& replies, StoredPlan stored);
 
   io::Loop& loop_;
   control::Store& control_;
   Options options_;
   std::optional<Roll> next_roll_;
   NodeAdmin nodes_;
-  /// Only while it is elected.
+  bool is_elected_ = false;
+  /// From its election until it has been out of office for a few terms.
   std::optional<Steward> steward_;
+  Instant elected_at_;
   /// What the plan said when it was last read.
   bool all_created_ = false;
   store::Exclusions exclusions_;

@@ -18,12 +18,18 @@ struct Patience {
   Duration repair = 60s;
   /// Shards move for the sake of balance only after this long without a failure.
   Duration calm = 20s;
+  /// A node that flaps or crawls for this long is quarantined.
+  Duration quarantine = 60s;
 };
+
+/// A quarantine ends after this many times Patience::quarantine without a relapse.
+inline constexpr int quarantine_spans = 10;
 
 struct NodePlace {
   NodeId id;
   std::string machine;
   std::string rack;
+  std::string host;
 
   friend bool operator==(const NodePlace&, const NodePlace&) = default;
 };

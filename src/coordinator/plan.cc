@@ -23,13 +23,14 @@ Result<StoredPlan> decode(Result<std::optional<control::Item>> read) {
 }  // namespace
 
 store::Exclusions StoredPlan::exclusions() const {
-  return {plan.exclusions_version(), drained(), retired()};
+  return {plan.exclusions_version(), drained(), retired(), quarantined()};
 }
 
 bool StoredPlan::catch_up(const store::Exclusions& seen) {
   if (seen.version > plan.exclusions_version()) {
     set_drained(seen.drained);
     set_retired(seen.retired);
+    set_quarantined(seen.quarantined);
     plan.set_exclusions_version(seen.version);
     return true;
   }
@@ -56,6 +57,15 @@ void StoredPlan::set_drained(const std::set<NodeId>& nodes) {
   if (nodes != drained()) plan.set_exclusions_version(plan.exclusions_version() + 1);
   plan.clear_drained();
   for (const NodeId node : nodes) plan.add_drained(node.value());
+}
+
+store::Quarantine StoredPlan::quarantined() const {
+  return store::quarantine_in(plan.quarantined());
+}
+
+void StoredPlan::set_quarantined(const store::Quarantine& nodes) {
+  if (nodes != quarantined()) plan.set_exclusions_version(plan.exclusions_version() + 1);
+  *plan.mutable_quarantined() = store::field_of(nodes);
 }
 
 void read_plan(control::Store& control, control::Done<StoredPlan> done) {

@@ -18,11 +18,13 @@ struct StoredPlan {
   /// Takes `seen` if it is later than the plan's, and gives lists from release 0.1.0 a version.
   /// Says if the plan changed.
   bool catch_up(const store::Exclusions& seen);
-  /// A change of either list raises the version of the exclusions.
+  /// A change of any list raises the version of the exclusions.
   [[nodiscard]] std::set<NodeId> retired() const;
   void set_retired(const std::set<NodeId>& nodes);
   [[nodiscard]] std::set<NodeId> drained() const;
   void set_drained(const std::set<NodeId>& nodes);
+  [[nodiscard]] store::Quarantine quarantined() const;
+  void set_quarantined(const store::Quarantine& nodes);
 };
 
 void read_plan(control::Store& control, control::Done<StoredPlan> done);

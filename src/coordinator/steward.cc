@@ -15,8 +15,15 @@ constexpr int moves_per_node = 1;
 /// it.
 constexpr std::size_t shards_per_pause = 200;
 
-bool is_ailing(const ShardView& shard, NodeId node) {
-  return std::ranges::count(shard.status.ailing(), node.value()) > 0;
+/// Hearing from only one rack of several says more of the coordinator's own link than of the nodes.
+/// If the rest were really down, their shards' new ballots will show it.
+bool is_cut_off(const Survey& survey, const Terrain& terrain) {
+  std::set<std::size_t> domains;
+  for (const NodeId node : survey.answered) {
+    if (terrain.may_hold(node)) domains.insert(terrain.domain_of(node));
+  }
+  return terrain.nodes_to_spare() > 0 && domains.size() < 2 &&
+         !std::ranges::all_of(survey.shards, [](const auto& s) { return s.owner.has_value(); });
 }
 
 /// Where the shard is to be, once any change that is under way is done.
@@ -95,9 +102,16 @@ class Steward::Round {
     return since != steward_.away_since_.end() && now_ - since->second >= duration;
   }
 
+  /// The absences of a node that keeps dropping out add up, whether or not the quarantine has room.
+  [[nodiscard]] bool is_sick(NodeId node) const {
+    const Sickness& sickness = steward_.sickness_;
+    return steward_.quarantined_.contains(node) ||
+           (sickness.is_unsteady(node) && sickness.absence_of(node) >= steward_.patience_.repair);
+  }
+
   [[nodiscard]] bool is_well(NodeId node) const {
     const auto unwell = steward_.unwell_at_.find(node);
-    return survey_.can_write(node) && !survey_.drained.contains(node) &&
+    return survey_.can_write(node) && !survey_.drained.contains(node) && !is_sick(node) &&
            (unwell == steward_.unwell_at_.end() ||
             now_ - unwell->second >= steward_.patience_.calm);
   }
@@ -116,7 +130,8 @@ class Steward::Round {
     }
   }
 
-  /// The running node that best joins `others`, if it is not too busy just now.
+  /// The running node that best joins `others`, if it is not too busy just now. A suspect is the
+  /// last resort.
   std::optional<NodeId> choose_newcomer(const ShardView& shard, const Nodes& others,
                                         int arriving_max) {
     Nodes spares = terrain_.spares(others);
@@ -124,8 +139,8 @@ class Steward::Round {
       return !survey_.can_write(node) || store::takes_part(shard.config(), node);
     });
     const auto best = std::ranges::min_element(spares, {}, [&](NodeId node) {
-      return std::tuple(terrain_.count_in_rack_of(node, others), survey_.drained.contains(node),
-                        loads_[node].count, loads_[node].arriving);
+      return std::tuple(steward_.is_suspect(node), terrain_.count_in_rack_of(node, others),
+                        survey_.drained.contains(node), loads_[node].count, loads_[node].arriving);
     });
     if (best == spares.end() || loads_[*best].arriving >= arriving_max) return std::nullopt;
     return *best;
@@ -140,21 +155,37 @@ class Steward::Round {
     }
   }
 
-  /// Replaces a member that is lost or retired, or adds one that is lacking. Says if it began to.
+  /// Replaces a member that is lost, retired or sick, or adds one that is lacking. Says if it began
+  /// to.
   bool mend(const ShardView& shard) {
     Nodes members = members_of(shard.config());
     for (const NodeId member : members) {
       const bool is_lost =
-          is_away_for(member, steward_.patience_.repair) && is_ailing(shard, member);
+          is_away_for(member, steward_.patience_.repair) && shard.is_ailing(member);
       if ((is_lost || terrain_.is_retired(member)) && replace(shard, member)) return true;
     }
     if (members.size() > terrain_.members_possible()) return drop_surplus(shard);
-    if (members.size() == terrain_.members_possible()) return false;
+    if (members.size() == terrain_.members_possible()) return replace_sick(shard);
     const auto newcomer = choose_newcomer(shard, members, repairs_per_node);
     if (!newcomer) return false;
     members.push_back(*newcomer);
     propose(shard, members);
     return true;
+  }
+
+  /// A sick member is better than none, so it leaves only for a sound newcomer. While it keeps up,
+  /// it also leaves the spare racks to any member that does not.
+  bool replace_sick(const ShardView& shard) {
+    const Nodes members = members_of(shard.config());
+    for (const NodeId member : members) {
+      if (!is_sick(member)) continue;
+      if (!shard.is_ailing(member) && !shard.status.ailing().empty()) continue;
+      const auto newcomer = choose_newcomer(shard, without(members, member), repairs_per_node);
+      if (!newcomer || steward_.is_suspect(*newcomer)) continue;
+      propose(shard, replacing(members, member, *newcomer));
+      return true;
+    }
+    return false;
   }
 
   /// A site that gains its third rack has shards with two members in one, whose loss would take
@@ -317,7 +348,8 @@ class Steward::Round {
     if (!least_load_) {
       least_load_ = INT32_MAX;
       for (const NodeId node : survey_.answered) {
-        if (terrain_.may_hold(node)) least_load_ = std::min(*least_load_, loads_[node].count);
+        if (terrain_.may_hold(node) && !is_sick(node))
+          least_load_ = std::min(*least_load_, loads_[node].count);
       }
     }
     return *least_load_;
@@ -351,15 +383,26 @@ class Steward::Round {
   Advice advice_;
 };
 
-Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, Instant now) {
-  observe(survey, now);
+Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, Instant now,
+                                const store::Quarantine& quarantined) {
+  quarantined_ = quarantined;
+  if (!is_cut_off(survey, terrain)) observe(survey, terrain, now);
   census_.observe(survey, now, patience_.calm);
   if (terrain.places().empty()) return {};
-  return Round(*this, survey, terrain, now).decide();
+  Advice advice = Round(*this, survey, terrain, now).decide();
+  // The lists that most nodes keep may be later than those of a control store that was rolled back.
+  const bool hears_most = survey.answered.size() > survey.silent.size();
+  advice.quarantined = hears_most ? sickness_.review(quarantined, terrain, now) : quarantined;
+  return advice;
 }
 
-void Steward::observe(const Survey& survey, Instant now) {
-  if (std::exchange(answered_, survey.answered) != survey.answered) disturbed_at_ = now;
+void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now) {
+  Nodes changed;
+  std::ranges::set_symmetric_difference(answered_, survey.answered, std::back_inserter(changed));
+  answered_ = survey.answered;
+  if (!std::ranges::all_of(changed, std::bind_front(&Steward::is_suspect, this))) {
+    disturbed_at_ = now;
+  }
   std::erase_if(away_since_, [&](const auto& entry) { return survey.can_write(entry.first); });
   for (const NodeId node : survey.drained) unwell_at_[node] = now;
   for (const ShardView& shard : survey.shards) {
@@ -368,14 +411,27 @@ void Steward::observe(const Survey& survey, Instant now) {
         away_since_.emplace(node, now);
         unwell_at_[node] = now;
       }
-      if (is_ailing(shard, node) && store::is_voter(shard.config(), node)) unwell_at_[node] = now;
+      if (shard.is_ailing(node) && store::is_voter(shard.config(), node)) unwell_at_[node] = now;
     }
-    const std::uint64_t number = shard.config().shard();
-    const std::uint64_t ballot = shard.status.ballot();
-    if (!shard.owner || std::exchange(ballots_[number], ballot) == ballot) continue;
-    const auto heir = heirs_.extract(number);
-    if (heir.empty() || heir.mapped() != shard.owner) disturbed_at_ = now;
   }
+  sickness_.observe(survey, terrain, observe_owners(survey, now), now);
+}
+
+std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
+  std::set<NodeId> deposed;
+  for (const ShardView& shard : survey.shards) {
+    if (!shard.owner) continue;
+    const store::ShardStatus& status = shard.status;
+    const std::uint64_t last = std::exchange(ballots_[shard.config().shard()], status.ballot());
+    if (last == status.ballot()) continue;
+    const auto heir = heirs_.extract(shard.config().shard());
+    if (!heir.empty() && heir.mapped() == shard.owner) continue;
+    const NodeId former{status.former_owner()};
+    const bool has_changed = last != 0 && status.has_former_owner();
+    if (has_changed && !status.inherited()) deposed.insert(former);
+    if (!has_changed || !is_suspect(former)) disturbed_at_ = now;
+  }
+  return deposed;
 }
 
 }  // namespace perdure::coordinator

@@ -47,6 +47,10 @@ store::SiteMark commonest_site(const NodeAdmin::Replies& replies) {
 
 }  // namespace
 
+bool ShardView::is_ailing(NodeId node) const {
+  return std::ranges::count(status.ailing(), node.value()) > 0;
+}
+
 std::vector<NodeId> ShardView::lacking_tombstones() const {
   std::vector<NodeId> nodes(config().former().begin(), config().former().end());
   std::erase_if(nodes, [&](NodeId node) {
@@ -66,11 +70,13 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     if (has_mark) marks[node] = reply->site();
     exclusions_of[node] = {reply->exclusions_version(),
                            std::set<NodeId>(reply->drained().begin(), reply->drained().end()),
-                           std::set<NodeId>(reply->retired().begin(), reply->retired().end())};
+                           std::set<NodeId>(reply->retired().begin(), reply->retired().end()),
+                           store::quarantine_in(reply->quarantined())};
     if (exclusions_of[node].version > exclusions.version) exclusions = exclusions_of[node];
     if (reply->is_saving_exclusions()) ++saving_exclusions;
     recovering = recovering || reply->recovering();
     sizes[node] = reply->size();
+    delays[node] = reply->delays();
     for (const store::ShardStatus& status : reply->shards()) {
       if (status.disk_fails() && reply->disk().state() != store::DiskStatus::FULL) {
         failing.insert(node);
@@ -112,6 +118,7 @@ void Survey::announce_exclusions(const store::Exclusions& wanted,
     store::NodeList& list = *request.mutable_drained();
     for (const NodeId node : wanted.drained) list.add_nodes(node.value());
     for (const NodeId node : wanted.retired) request.add_retired(node.value());
+    *request.mutable_quarantined() = store::field_of(wanted.quarantined);
     request.set_exclusions_version(wanted.version);
   }
 }

@@ -23,6 +23,8 @@ struct ShardView {
   bool used = false;
 
   [[nodiscard]] const store::ShardConfig& config() const { return status.config(); }
+  /// By the owner's word.
+  [[nodiscard]] bool is_ailing(NodeId node) const;
   /// The former members that showed no current tombstone. Each may have lost its disk, and would
   /// then help an old disk to revive the set that it was in.
   [[nodiscard]] std::vector<NodeId> lacking_tombstones() const;
@@ -56,6 +58,7 @@ struct Survey {
   /// Those that answered, but cannot write to a disk that is not full.
   std::set<NodeId> failing;
   std::map<NodeId, store::Resources> sizes;
+  std::map<NodeId, store::Delays> delays;
   /// By their own word or, if they are silent, by any other node's.
   std::set<NodeId> drained;
   /// Each node's that answered, and the latest of those.

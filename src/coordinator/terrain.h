@@ -23,6 +23,14 @@ class Terrain {
   /// "rack", or "machine" where there are too few racks.
   [[nodiscard]] std::string_view domain_name() const { return by_rack_ ? "rack" : "machine"; }
 
+  /// Numbers those racks or machines. These two need nodes that may hold replicas.
+  [[nodiscard]] std::size_t domain_of(NodeId node) const;
+  [[nodiscard]] bool share_a_host(NodeId one, NodeId other) const {
+    return spots_.at(one).host == spots_.at(other).host;
+  }
+  /// How many nodes the site is built to do without: a rack's or a machine's worth, or none.
+  [[nodiscard]] std::size_t nodes_to_spare() const { return nodes_to_spare_; }
+
   /// Whether `node` may hold a replica beside `others`.
   [[nodiscard]] bool fits(NodeId node, const Nodes& others) const;
   /// Every node that does, running or not.
@@ -33,16 +41,18 @@ class Terrain {
   struct Spot {
     std::size_t rack;
     std::size_t machine;
+    std::size_t host;
   };
 
   [[nodiscard]] std::size_t count_sharing(NodeId node, const Nodes& others,
-                                          std::size_t Spot::* place) const;
+                                          std::size_t Spot::*place) const;
 
   std::vector<NodePlace> places_;
   std::set<NodeId> retired_;
   std::map<NodeId, Spot> spots_;
   bool by_rack_;
   std::size_t members_possible_;
+  std::size_t nodes_to_spare_;
 };
 
 [[nodiscard]] Nodes members_of(const store::ShardConfig& config);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "coordinator/symptoms.h"
 #include "site/shard_health.h"
 
 namespace perdure::health {
@@ -101,6 +102,7 @@ class Judge {
       return std::move(problems_);
     }
     judge_shards();
+    judge_quarantine();
     judge_silent_parts();
     if (!knew_names) judge_missing_table();
     for (const Symptom& symptom : symptoms) judge(symptom);
@@ -163,6 +165,19 @@ class Judge {
     const std::string headline = counted(behind.size(), "node") + " catching up";
     add("replicas-behind", false, headline, std::move(behind),
         "Stop no other node until that is done.");
+  }
+
+  void judge_quarantine() {
+    const Duration length = coordinator::quarantine_spans * site_.patience.quarantine;
+    Causes causes;
+    for (const auto& [node, ailment] : stores_.exclusions.quarantined) {
+      causes.push_back({fmt::format("node-{}", node.value()),
+                        fmt::format("{}; this ends after {} s without a relapse",
+                                    coordinator::describe(ailment), length / 1s)});
+    }
+    const std::string headline = counted(causes.size(), "node") + " in quarantine";
+    add("node-quarantined", false, headline, std::move(causes),
+        "Other nodes do its work. Mend its machine, and `perdure undrain` ends this at once.");
   }
 
   void judge_silent_parts() {

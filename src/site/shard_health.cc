@@ -108,7 +108,8 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
   ShardHealth health{.count = site.shard_count,
                      .recorded_count = survey.recorded_count,
                      .drained = survey.drained,
-                     .retired = survey.exclusions.retired};
+                     .retired = survey.exclusions.retired,
+                     .quarantined = survey.exclusions.quarantined};
   if (health.recorded_count != health.count) {
     health.trouble = coordinator::wrong_shard_count(health.recorded_count, health.count).message;
   }

@@ -26,6 +26,7 @@ struct ShardHealth {
   std::map<NodeId, std::size_t> behind;
   std::set<NodeId> drained;
   std::set<NodeId> retired;
+  store::Quarantine quarantined;
 };
 
 ShardHealth judge_shards(const coordinator::Survey& survey, const Site& site);

@@ -58,7 +58,8 @@ std::map<NodeId, io::Address> Site::node_addresses() const {
 std::vector<coordinator::NodePlace> Site::node_places() const {
   std::vector<coordinator::NodePlace> places;
   for (const Part& node : parts_of(Kind::node)) {
-    places.push_back({NodeId{node.number}, node.machine->name, node.machine->rack});
+    places.push_back(
+        {NodeId{node.number}, node.machine->name, node.machine->rack, node.address.host});
   }
   return places;
 }

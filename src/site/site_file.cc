@@ -70,7 +70,7 @@ class Reader {
     }
     TRY(allow_only(
         top, {"version", "key", "audit", "personal", "shards", "repair_after_s", "balance_after_s",
-              "metrics_from", "machine", "roots", "postgres", "redis"}));
+              "quarantine_after_s", "metrics_from", "machine", "roots", "postgres", "redis"}));
     site_.key_file = resolve_path(folder_, TRY(field<std::string>(top, "key", "key")));
     site_.audit = TRY(field<bool>(top, "audit", false));
     site_.personal = TRY(field<bool>(top, "personal", false));
@@ -95,9 +95,10 @@ class Reader {
     TRY(check_roles());
     const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
     site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
-    auto& [repair, calm] = site_.patience;
+    auto& [repair, calm, quarantine] = site_.patience;
     repair = 1s * TRY(number(top, "repair_after_s", patience_s_max, repair / 1s));
     calm = 1s * TRY(number(top, "balance_after_s", patience_s_max, calm / 1s));
+    quarantine = 1s * TRY(number(top, "quarantine_after_s", patience_s_max, quarantine / 1s));
     return std::move(site_);
   }
 

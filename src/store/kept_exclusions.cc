@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* drained_prefix = "drained-node-";
 constexpr const char* retired_prefix = "retired-node-";
+/// Then NUMBER=AILMENT.
+constexpr const char* quarantined_prefix = "quarantined-node-";
 constexpr const char* version_prefix = "exclusions-";
 
 Exclusions exclusions_among(std::span<const std::string> files) {
@@ -17,6 +19,14 @@ Exclusions exclusions_among(std::span<const std::string> files) {
                                       std::pair(retired_prefix, &exclusions.retired)}) {
     for (const std::string& name : names_after(prefix, files)) {
       if (const auto number = number_in(name)) nodes->emplace(*number);
+    }
+  }
+  for (const std::string& name : names_after(quarantined_prefix, files)) {
+    const std::size_t equals = name.find('=');
+    const auto number = number_in(name.substr(0, equals));
+    Ailment ailment{};
+    if (number && Ailment_Parse(name.substr(equals + 1), &ailment)) {
+      exclusions.quarantined[NodeId{*number}] = ailment;
     }
   }
   for (const std::string& name : names_after(version_prefix, files)) {
@@ -32,8 +42,19 @@ Result<> save(io::Disk& disk, const Exclusions& exclusions) {
     for (const NodeId node : *nodes) names.insert(std::to_string(node.value()));
     TRY(keep_names(disk, prefix, names));
   }
+  std::set<std::string> sick;
+  for (const auto& [node, ailment] : exclusions.quarantined) {
+    sick.insert(fmt::format("{}={}", node.value(), Ailment_Name(ailment)));
+  }
+  TRY(keep_names(disk, quarantined_prefix, sick));
   // Last, so that it never vouches for older lists.
   return keep_names(disk, version_prefix, {std::to_string(exclusions.version)});
+}
+
+std::set<NodeId> drained_by(const Exclusions& exclusions) {
+  std::set<NodeId> nodes = exclusions.drained;
+  for (const auto& [node, ailment] : exclusions.quarantined) nodes.insert(node);
+  return nodes;
 }
 
 }  // namespace
@@ -42,6 +63,7 @@ KeptExclusions::KeptExclusions(io::Loop& loop, io::Disk& disk, std::span<const s
     : loop_(loop),
       disk_(disk),
       exclusions_(exclusions_among(files)),
+      drained_(drained_by(exclusions_)),
       saved_version_(exclusions_.version) {}
 
 bool KeptExclusions::take(const AdminRequest& request) {
@@ -49,9 +71,11 @@ bool KeptExclusions::take(const AdminRequest& request) {
   const auto& drained = request.drained().nodes();
   Exclusions exclusions{request.exclusions_version(),
                         std::set<NodeId>(drained.begin(), drained.end()),
-                        std::set<NodeId>(request.retired().begin(), request.retired().end())};
+                        std::set<NodeId>(request.retired().begin(), request.retired().end()),
+                        quarantine_in(request.quarantined())};
   if (exclusions == exclusions_) return false;
   exclusions_ = std::move(exclusions);
+  drained_ = drained_by(exclusions_);
   if (!worker_) worker_ = loop_.make_worker("exclusions", 1);
   worker_->compute([&disk = disk_, exclusions = exclusions_] { return save(disk, exclusions); },
                    [this, version = exclusions_.version](const Result<>& saved) {
@@ -67,6 +91,7 @@ bool KeptExclusions::take(const AdminRequest& request) {
 void KeptExclusions::describe(AdminReply& reply) const {
   for (const NodeId node : exclusions_.drained) reply.add_drained(node.value());
   for (const NodeId node : exclusions_.retired) reply.add_retired(node.value());
+  *reply.mutable_quarantined() = field_of(exclusions_.quarantined);
   reply.set_exclusions_version(exclusions_.version);
   reply.set_is_saving_exclusions(saved_version_ != exclusions_.version);
 }

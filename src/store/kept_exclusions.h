@@ -14,7 +14,8 @@ class KeptExclusions {
   /// `files` are those on `disk`.
   KeptExclusions(io::Loop& loop, io::Disk& disk, std::span<const std::string> files);
 
-  [[nodiscard]] const std::set<NodeId>& drained() const { return exclusions_.drained; }
+  /// With those in quarantine, which the store treats alike.
+  [[nodiscard]] const std::set<NodeId>& drained() const { return drained_; }
   /// Takes the request's, unless that is older, and says if it did. It takes effect at once, and
   /// reaches the disk soon after.
   bool take(const AdminRequest& request);
@@ -24,6 +25,7 @@ class KeptExclusions {
   io::Loop& loop_;
   io::Disk& disk_;
   Exclusions exclusions_;
+  std::set<NodeId> drained_;
   std::uint64_t saved_version_;
   /// Made at the first change.
   std::unique_ptr<io::Worker> worker_;

@@ -6,6 +6,7 @@
 #include "store/admin_service.h"
 #include "store/blobs/blob_service.h"
 #include "store/blobs/turns.h"
+#include "store/delay_meter.h"
 #include "store/eraser.h"
 #include "store/fences.h"
 #include "store/identity.h"
@@ -150,6 +151,7 @@ class NodeStore final : public Store {
   Ticks erased_everywhere_at_ = 0;
   std::vector<PendingReply> replies_;
   AdminService admin_;
+  DelayMeter delay_meter_{loop_.now()};
   io::Timer ticker_{loop_, [this] { tick(); }};
   /// Since the start.
   Ticks ticks_ = 0;

@@ -154,6 +154,7 @@ void NodeStore::describe_node(AdminReply& reply) const {
   reply.set_node(options_.self.value());
   if (identity_.mark()) *reply.mutable_site() = *identity_.mark();
   *reply.mutable_disk() = room_.status();
+  *reply.mutable_delays() = delay_meter_.delays();
   reply.set_recovering(context_.owner.is_recovering());
   exclusions_.describe(reply);
   std::set<std::uint64_t> unknown;

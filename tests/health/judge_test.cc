@@ -61,6 +61,16 @@ TEST_F(HealthTest, AShardThatLacksAMemberIsAProblemUnlessANodeIsRetired) {
   EXPECT_THAT(headlines(), IsEmpty());
 }
 
+TEST_F(HealthTest, AQuarantineIsListedWithItsReasonAndItsEnd) {
+  (*stores[NodeId{0}]->mutable_quarantined())[2] = store::SLOW_DISK;
+  stores[NodeId{0}]->set_exclusions_version(1);
+
+  ASSERT_THAT(headlines(), ElementsAre("1 node in quarantine"));
+  EXPECT_THAT(problems().front().details(),
+              ElementsAre("node-2: its disk was far slower than other nodes'; this ends after 600 "
+                          "s without a relapse"));
+}
+
 TEST_F(HealthTest, AShardWithoutAnOwnerIsRecoveringOnlyWhileItHasAQuorum) {
   replica(0).set_owned(false);
   EXPECT_THAT(headlines(), ElementsAre("Recovering 1 shard"));

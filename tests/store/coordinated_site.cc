@@ -31,7 +31,7 @@ void CoordinatedSite::set_racks(std::size_t racks) {
   options_.roll.places.clear();
   for (std::size_t node = 0; node < shape().nodes; ++node) {
     options_.roll.places.push_back(
-        {NodeId{node}, machine(node).host(), std::to_string(node % racks)});
+        {NodeId{node}, machine(node).host(), std::to_string(node % racks), machine(node).host()});
   }
   for (sim::Machine& host : hosts_) host.kill();
   start_stopped_coordinators();
@@ -62,6 +62,16 @@ void CoordinatedSite::set_retired(const std::set<NodeId>& nodes) {
 void CoordinatedSite::set_drained(const std::set<NodeId>& nodes) {
   coordinator::StoredPlan stored{plan()};
   stored.set_drained(nodes);
+  save(stored);
+}
+
+store::Quarantine CoordinatedSite::quarantined() {
+  return coordinator::StoredPlan{plan()}.quarantined();
+}
+
+void CoordinatedSite::end_quarantine() {
+  coordinator::StoredPlan stored{plan()};
+  stored.set_quarantined({});
   save(stored);
 }
 

@@ -24,6 +24,9 @@ class CoordinatedSite : public SimulatedSite {
   /// Does nothing while the control store has no plan.
   void set_retired(const std::set<NodeId>& nodes);
   void set_drained(const std::set<NodeId>& nodes);
+  [[nodiscard]] Quarantine quarantined();
+  /// As `perdure undrain` does.
+  void end_quarantine();
   /// Whether it is settled, and each shard is at home with all the members that it can have.
   [[nodiscard]] bool is_in_order();
 

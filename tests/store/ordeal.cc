@@ -15,9 +15,11 @@ CoordinatedSite draw_site(std::uint64_t seed, sim::Chance& chance) {
                                    .log_file_bytes = 4096U << chance.below(4),
                                    .log_scrub_every = chance.between(100ms, 2s)};
   const std::size_t racks = chance.percent(60) ? shape.nodes : 1 + chance.below(shape.nodes);
-  const coordinator::Patience patience{.repair = chance.between(200ms, 4s),
-                                       .calm = chance.between(100ms, 1500ms)};
-  return {seed, shape, racks, patience, chance.between(100ms, 500ms)};
+  coordinator::Patience patience{.repair = chance.between(200ms, 4s),
+                                 .calm = chance.between(100ms, 1500ms)};
+  const Duration survey_every = chance.between(100ms, 500ms);
+  patience.quarantine = chance.between(300ms, 1500ms);
+  return {seed, shape, racks, patience, survey_every};
 }
 
 }  // namespace

@@ -110,11 +110,13 @@ class Drainer {
     const store::Exclusions found = stored.exclusions();
     stored.catch_up(survey.exclusions);
     Drain drain{.added = nodes_, .all = stored.drained(), .may_leave_two = is_forced_};
+    store::Quarantine quarantined = stored.quarantined();
     for (const NodeId node : nodes_) {
       if (are_drained) {
         drain.all.insert(node);
       } else {
         drain.all.erase(node);
+        quarantined.erase(node);
       }
     }
     // A repeat is checked too, since the machines are stopped next.
@@ -124,6 +126,7 @@ class Drainer {
       if (!is_forced_) TRY(check_heirs_match(nodes_, context_));
     }
     stored.set_drained(drain.all);
+    stored.set_quarantined(quarantined);
     exclusions_ = stored.exclusions();
     if (exclusions_ == found) return {};
     const auto write = [&](auto done) { write_plan(*control_, stored, std::move(done)); };
@@ -235,7 +238,9 @@ void add_drain_commands(CLI::App& app) {
   drainer.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->check(CLI::PositiveNumber)
       ->type_name("SECONDS");
-  add(app, {"undrain", "Let a drained node or rack run processes again", "perdure undrain rack-2"},
+  add(app,
+      {"undrain", "Let a drained or quarantined node or rack run processes again",
+       "perdure undrain rack-2"},
       options, undrain);
 }
 
