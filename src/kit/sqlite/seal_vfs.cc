@@ -13,6 +13,7 @@
 
 #include "base/hash.h"
 #include "kit/sqlite/log_vfs.h"
+#include "kit/sqlite/reset_guard.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -107,6 +108,8 @@ class alignas(8) File : public sqlite3_file {
   static File& of(sqlite3_file* file) { return *static_cast<File*>(file); }
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
+
+  int lock(int first, int count, int flags) { return resets_.lock(inner(), first, count, flags); }
 
   int read(void* bytes, int size, Offset offset) {
     const int code = get(bytes, size, offset);
@@ -208,6 +211,7 @@ class alignas(8) File : public sqlite3_file {
   /// The page number in the last write, if that was a frame's header.
   std::optional<std::uint32_t> announced_;
   Offset end_of_write_ = 0;
+  ResetGuard resets_;
 };
 
 template <auto method, typename... Args>
@@ -234,7 +238,8 @@ constexpr Methods methods{
     .xSectorSize = pass<&Methods::xSectorSize>,
     .xDeviceCharacteristics = pass<&Methods::xDeviceCharacteristics>,
     .xShmMap = pass<&Methods::xShmMap>,
-    .xShmLock = pass<&Methods::xShmLock>,
+    .xShmLock = [](sqlite3_file* file, int first, int count,
+                   int flags) { return File::of(file).lock(first, count, flags); },
     .xShmBarrier = pass<&Methods::xShmBarrier>,
     .xShmUnmap = pass<&Methods::xShmUnmap>,
 };

@@ -16,6 +16,8 @@ inline constexpr int seal_bytes = 16;
 /// Pages are sealed on their way into the write-ahead log, so any SQLite may read, recover,
 /// checkpoint or back up the database. A change that it makes is taken for damage. A database whose
 /// first page has no seal, as after another SQLite's VACUUM, is neither sealed nor checked.
+///
+/// Each of its connections has a ResetGuard.
 [[nodiscard]] const char* seal_vfs();
 
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
