@@ -1,10 +1,11 @@
-"""Checkpoints and journals that were damaged on the disk."""
+"""Checkpoints, journals and servers' logs that were damaged on the disk."""
 
 import json
 import os
 import re
 import struct
 
+import pytest
 from conftest import eventually
 
 # Each pause lets a checkpoint take the latest pages, so the image ends up in many blobs.
@@ -154,3 +155,23 @@ def test_data_with_no_sound_copy_on_any_node_is_a_problem_until_it_is_removed(si
     eventually(is_reported, "the problem")
     site.run("rm", "--purge", "job")
     eventually(lambda: not is_reported(), "the end of the problem")
+
+
+@pytest.mark.parametrize("server", ["ledger-0", "queue-0"])
+def test_a_server_whose_last_write_has_rotted_does_not_serve_without_it(lone, server):
+    mark = "the last write"
+    if server == "ledger-0":
+        lone.run("ledger", "open", "a", 1)
+        lone.run("ledger", "open", "b")
+        lone.run("ledger", "transfer", "a", "b", 1, "--memo", mark)
+    else:
+        lone.run("queue", "enqueue", "jobs", mark)
+    lone.kill()
+    # It is in the redo log, and in SQLite's own too if a flush has come since.
+    logs = [log for log in (lone.dir / server).glob("server.db-*")
+            if mark.encode() in log.read_bytes()]
+    assert logs
+    for log in logs:
+        log.write_bytes(log.read_bytes().replace(mark.encode(), mark.upper().encode()))
+
+    assert f"{server} is an old copy" in lone.refusal("up")

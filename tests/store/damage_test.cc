@@ -1,6 +1,7 @@
 // Damage that looks like a write that never happened, and errors that look like damage.
 
 #include "store/wal/frame.h"
+#include "store/wal/recovery.h"
 #include "tests/store/blobs_on_disk.h"
 #include "tests/store/scenario.h"
 
@@ -123,6 +124,12 @@ class Damage : public Scenario {
 class LoneDamage : public Damage {
  protected:
   LoneDamage() : Damage(1) {}
+
+  void start_and_expect_refusal() {
+    start({0});
+    EXPECT_TRUE(site.node(0).refusal());
+    cut_power({0});
+  }
 };
 
 TEST_F(LoneDamage, ToTheNewestFileIsRefused) {
@@ -134,11 +141,35 @@ TEST_F(LoneDamage, ToTheNewestFileIsRefused) {
     for (const auto& [what, harm] : harms()) {
       SCOPED_TRACE(what);
       strike(0, harm);
-      start({0});
-      EXPECT_TRUE(site.node(0).refusal());
-      cut_power({0});
+      start_and_expect_refusal();
       disk(0).restore(sound);
     }
+  }
+}
+
+TEST_F(LoneDamage, AnywhereInTheLastFrameIsRefused) {
+  for (const std::size_t record_bytes : {100, 3000, 70'000}) {
+    restart();
+    commit_three_records(record_bytes);
+    cut_power({0});
+    const sim::Disk::Image sound = disk(0).image();
+    const std::string& record = site.history(shard).committed().rbegin()->second;
+    const auto file =
+        std::ranges::find_if(sound, [&](auto& each) { return each.second.contains(record); });
+    ASSERT_NE(file, sound.end());
+    const std::size_t start = file->second.find(record);
+
+    for (const std::size_t at : {start, start + record_bytes / 2, start + record_bytes - 1}) {
+      for (const std::size_t zeros : {0UZ, sector_bytes}) {
+        SCOPED_TRACE(fmt::format("byte {} of {}, {} zeros", at - start, record_bytes, zeros));
+        sim::Disk::Image image = sound;
+        image[file->first][at] ^= 1;
+        overwrite(image[file->first], at - at % sector_bytes, zeros, 0);
+        disk(0).restore(image);
+        start_and_expect_refusal();
+      }
+    }
+    disk(0).restore(sound);
   }
 }
 
@@ -154,6 +185,29 @@ TEST_F(LoneDamage, IsNotFoundInFramesOfAnySizeThatAPowerCutHasTorn) {
     ASSERT_FALSE(site.node(0).refusal()) << site.node(0).refusal()->message;
     ASSERT_TRUE(settles());
   }
+}
+
+TEST_F(LoneDamage, IsNotFoundInALargeFrameThatWasTornUnderAnEarlierFormat) {
+  commit_three_records(70'000);
+  cut_power({0});
+  sim::Disk::Image image = disk(0).image();
+  const std::string& record = site.history(shard).committed().rbegin()->second;
+  for (auto& [name, bytes] : image) {
+    const auto frame = series_of(name) ? read_frame(bytes, 0, 0) : std::nullopt;
+    disk::FileHeader header;
+    if (!frame || !header.ParseFromString(std::string(*frame))) continue;
+    header.set_format(3);
+    bytes.replace(0, sector_bytes, make_frame(header.SerializeAsString(), 0, 0));
+    // That format wrote such a frame over whatever the file had.
+    if (const std::size_t at = bytes.find(record); at != std::string::npos) {
+      overwrite(bytes, io::round_up(at + 50'000, sector_bytes), sector_bytes, 0);
+    }
+  }
+  disk(0).restore(image);
+
+  std::vector<std::string> names;
+  for (const auto& [name, bytes] : image) names.push_back(name);
+  EXPECT_TRUE(recover(disk(0), names, site.options_of(0)));
 }
 
 TEST(FirstStart, IsNotTakenForDamageWhereverItsPowerIsCut) {

@@ -12,7 +12,7 @@
 
 namespace perdure::store {
 
-inline constexpr std::uint32_t wal_format = 3;
+inline constexpr std::uint32_t wal_format = 4;
 
 /// "log-SERIES-NUMBER". Only the highest series is in use; earlier ones were found damaged.
 struct WalFileName {
@@ -99,7 +99,6 @@ class WalWriter {
   Result<WalFile> make_file(std::size_t first_payload_bytes);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
   Result<> fill(WalFile& file, std::string_view payload);
-  Result<> append(std::string_view payload);
   Result<> record_last_file();
   void remove(const WalFile& file);
   void retire_files(std::size_t count);

@@ -1,5 +1,6 @@
 #include "store/wal/frame.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/hash.h"
@@ -84,6 +85,17 @@ bool is_end_of_frames(std::string_view file, std::uint64_t salt, std::uint64_t o
     prefix = read_prefix(file, salt, offset + frame_bytes(prefix->length));
   }
   return prefix && prefix->length == 0;
+}
+
+bool is_unfinished(std::string_view file, std::uint64_t salt, std::uint64_t offset) {
+  const std::optional<Prefix> prefix = read_prefix(file, salt, offset);
+  if (!prefix) return false;
+  const std::uint64_t end = std::min(offset + frame_bytes(prefix->length), file.size());
+  for (std::uint64_t at = offset; at < end; at += sector_bytes) {
+    const std::optional<Prefix> sector = read_prefix(file, salt, at);
+    if (sector && sector->length == 0) return true;
+  }
+  return false;
 }
 
 }  // namespace perdure::store

@@ -11,9 +11,11 @@
 // Both checksums cover a salt and the frame's offset, so neither a stale frame nor a payload that
 // imitates one is taken for a frame.
 //
-// A *blank* is a sector that says, under the same salt, that no frame has been written there. The
-// sector after a frame is a durable blank before the frame is written. So a log ends with a blank,
-// or with a torn frame and a blank, and any other end is damage.
+// A *blank* is a sector that says, under the same salt, that no frame has been written there. When
+// a frame's first sector is written, each of its other sectors is durable already or is a durable
+// blank, and so is the sector after it. A disk writes a sector whole or not at all. So a log ends
+// with a blank, or with a frame that still has a blank in it, which is *torn*. Any other end is
+// damage.
 namespace perdure::store {
 
 inline constexpr std::size_t sector_bytes = 512;
@@ -40,5 +42,7 @@ void write_blanks(std::span<char> out, std::uint64_t salt, std::uint64_t offset)
 /// followed.
 [[nodiscard]] bool is_end_of_frames(std::string_view file, std::uint64_t salt,
                                     std::uint64_t offset);
+/// Whether some sector of that write is still a blank, so that it was never completed.
+[[nodiscard]] bool is_unfinished(std::string_view file, std::uint64_t salt, std::uint64_t offset);
 
 }  // namespace perdure::store

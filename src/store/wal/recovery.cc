@@ -14,8 +14,10 @@
 namespace perdure::store {
 namespace {
 
-/// That of release 0.1.0, which is still read.
-constexpr std::uint32_t old_wal_format = 2;
+/// Those of releases 0.1.0 and 0.2.0, which are still read. The first has no blanks and no record
+/// of its newest file. The second may tear a large frame and leave no blank in it.
+constexpr std::uint32_t unrecorded_wal_format = 2;
+constexpr std::uint32_t old_wal_format = 3;
 
 auto damage(const WalFile& file, std::string_view what) {
   return fail(EIO, "the store's file {} {}", file.name.text(), what);
@@ -46,7 +48,7 @@ Result<> read_header(io::Disk& disk, WalFile& file, NodeId self) {
   if (!payload || !file.header.ParseFromArray(payload->data(), std::ssize(*payload))) {
     return damage(file, "has a damaged header");
   }
-  if (file.header.format() != old_wal_format) {
+  if (file.header.format() != unrecorded_wal_format && file.header.format() != old_wal_format) {
     TRY(check_format("the store's file " + file.name.text(), file.header.format(), wal_format));
   }
   if (file.header.node() != self.value()) {
@@ -54,6 +56,13 @@ Result<> read_header(io::Disk& disk, WalFile& file, NodeId self) {
                 file.header.node(), self.value());
   }
   return {};
+}
+
+/// Whether a crash explains that there is no sound frame at `offset`.
+bool may_end_at(const WalFile& file, std::string_view bytes, std::uint64_t offset) {
+  const std::uint64_t salt = file.header.salt();
+  return is_end_of_frames(bytes, salt, offset) &&
+         (file.header.format() == old_wal_format || is_unfinished(bytes, salt, offset));
 }
 
 using Frames = std::vector<std::string_view>;
@@ -72,8 +81,7 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
   }
-  if (!end && file.is_recorded &&
-      (frames.empty() || !is_end_of_frames(bytes, file.header.salt(), offset))) {
+  if (!end && file.is_recorded && (frames.empty() || !may_end_at(file, bytes, offset))) {
     return damage(file, "is damaged");
   }
   for (; !end && offset < bytes.size(); offset += sector_bytes) {
@@ -253,15 +261,15 @@ Result<> find_recorded_file(io::Disk& disk, std::span<WalFile> files, std::uint6
 }
 
 /// Without a sound record, nothing shows how far the series went. That is in order only before its
-/// first record, which follows the first batch in this format and precedes the second. A sector is
-/// written whole or not at all, so no later crash spoils it.
+/// first record, which follows the first batch in a format with one, and precedes the second. A
+/// sector is written whole or not at all, so no later crash spoils it.
 Result<> check_was_never_recorded(std::span<const WalFile> files, std::uint64_t last_batch,
                                   const std::string& record, bool record_exists) {
   std::optional<std::uint64_t> first_batch;
   bool has_old_files = false;
   for (const WalFile& file : files) {
-    has_old_files |= file.header.format() == old_wal_format;
-    if (file.header.format() != wal_format) continue;
+    has_old_files |= file.header.format() == unrecorded_wal_format;
+    if (file.header.format() <= unrecorded_wal_format) continue;
     first_batch = std::min(first_batch.value_or(UINT64_MAX), file.header.first_batch());
   }
   if (first_batch ? last_batch <= (has_old_files ? *first_batch : 1) : !record_exists) return {};

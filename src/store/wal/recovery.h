@@ -21,8 +21,8 @@ struct Recovered {
 /// Reads the write-ahead log, given the disk's `files`. It changes nothing.
 ///
 /// Only the last batch can be torn, as each is synced before the next is written. So an unsound
-/// frame with a sound one after it, a missing batch, or an end with no blank, is damage. That is an
-/// error where no other node can repair it. Elsewhere the series is set aside, as is one that
+/// frame with a sound one after it, a missing batch, or an end that is not torn, is damage. That is
+/// an error where no other node can repair it. Elsewhere the series is set aside, as is one that
 /// cannot be read, and later starts try it again.
 [[nodiscard]] Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                                         const Options& options);
