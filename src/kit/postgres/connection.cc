@@ -90,7 +90,20 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::string& url,
     }
   };
   pq.PQsetNoticeReceiver(connection, on_notice, self.get());
+  // A pooler makes up the process ID that it greets with, since it takes the requests to cancel.
+  const auto session = TRY(self->run({"SELECT pg_backend_pid()::bigint"}));
+  self->is_pooled_ = session.at(0).number(0) != pq.PQbackendPID(connection);
   return self;
+}
+
+Result<> Connection::apply_settings(Statement settings) {
+  settings.arguments.push_back(Value::number(is_pooled_ ? 1 : 0));
+  if (is_pooled_) {
+    prologue_.push_back(std::move(settings));
+  } else {
+    TRY(run(settings));
+  }
+  return {};
 }
 
 Connection::~Connection() { pq_.PQfinish(connection_); }
@@ -104,7 +117,11 @@ std::unexpected<Error> Connection::failure(const PGresult* result) const {
 }
 
 Result<std::vector<Row>> Connection::run(std::span<const Statement> statements, Patience patience) {
+  if (is_pooled_) {
+    for (const Statement& statement : prologue_) TRY(send(statement));
+  }
   for (const Statement& statement : statements) TRY(send(statement));
+  if (is_pooled_) TRY(send({"COMMIT"}));
   if (pq_.PQpipelineSync(connection_) != 1) return failure();
   auto rows = TRY(receive(patience));
   TRY(notices_);
@@ -121,6 +138,14 @@ Result<> Connection::send(const Statement& statement) {
     values.push_back(argument.bytes.data());
     sizes.push_back(static_cast<int>(argument.bytes.size()));
   }
+  const std::vector<int> formats(count, binary_format);
+  if (is_pooled_) {
+    if (pq_.PQsendQueryParams(connection_, statement.sql.c_str(), count, types.data(),
+                              values.data(), sizes.data(), formats.data(), binary_format) != 1) {
+      return failure();
+    }
+    return {};
+  }
   const auto [entry, is_new] =
       prepared_.try_emplace(statement.sql, "s" + std::to_string(prepared_.size()));
   const char* name = entry->second.c_str();
@@ -128,7 +153,6 @@ Result<> Connection::send(const Statement& statement) {
       pq_.PQsendPrepare(connection_, name, statement.sql.c_str(), count, types.data()) != 1) {
     return failure();
   }
-  const std::vector<int> formats(count, binary_format);
   if (pq_.PQsendQueryPrepared(connection_, name, count, values.data(), sizes.data(), formats.data(),
                               binary_format) != 1) {
     return failure();

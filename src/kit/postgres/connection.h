@@ -32,8 +32,11 @@ struct Row {
   std::vector<std::string> columns;
 };
 
-/// A connection to a primary, for one thread at a time. It prepares each statement once. No error's
-/// message holds the password, and most are an external::outage.
+/// A connection to a primary, for one thread at a time. No error's message holds the password, and
+/// most are an external::outage.
+///
+/// It prepares each statement once, unless it is pooled. A pooler may give each transaction another
+/// session, which other applications use too. So a pooled connection leaves nothing in its session.
 class Connection {
  public:
   /// Whether external::silence_max applies. TCP gives up on a peer that has died in any case.
@@ -52,6 +55,12 @@ class Connection {
                                Patience patience = Patience::usual);
   Result<std::vector<Row>> run(const Statement& statement) { return run({&statement, 1}); }
 
+  /// Something stands between this and PostgreSQL. Nothing tells whether that shares sessions.
+  [[nodiscard]] bool is_pooled() const { return is_pooled_; }
+  /// Has `settings`, which gives no rows, hold for every later statement. It is run once, or first
+  /// in each transaction if pooled. A last argument is added: 1 if it is to hold only in that one.
+  Result<> apply_settings(Statement settings);
+
   /// Its numeric address, if it lets in a client that shows no password and no certificate.
   [[nodiscard]] const std::optional<io::Address>& open_at() const { return open_at_; }
 
@@ -66,6 +75,10 @@ class Connection {
 
   const Library& pq_;
   pg_conn* connection_;
+  /// Until it is known not to be.
+  bool is_pooled_ = true;
+  /// What a pooled transaction begins with.
+  std::vector<Statement> prologue_{{"BEGIN ISOLATION LEVEL READ COMMITTED"}};
   /// The name of each prepared statement.
   std::map<std::string, std::string> prepared_;
   /// The first warning that the server has sent.

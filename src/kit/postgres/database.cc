@@ -27,20 +27,29 @@ constexpr const char* kit_schema = R"(
 // once, perhaps while its tables are empty, so the planner is held to their indexes. The session
 // of a machine that has lost power would take up a place for hours, unless it is probed.
 constexpr const char* session_settings = R"(
-  SELECT set_config(name, value, false) FROM (VALUES
+  SELECT FROM (VALUES
     ('search_path', quote_ident($1)), ('synchronous_commit', current_setting('synchronous_commit')),
     ('default_transaction_isolation', 'read committed'), ('client_min_messages', 'warning'),
     ('statement_timeout', '0'), ('lock_timeout', '0'), ('plan_cache_mode', 'force_generic_plan'),
     ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
     ('jit', 'off'), ('tcp_keepalives_idle', '10'), ('tcp_keepalives_interval', '5'),
     ('tcp_keepalives_count', '4'), ('tcp_user_timeout', '30000'),
-    ('row_security', 'off')) AS settings (name, value))";
+    ('row_security', 'off')) AS settings (name, value)
+  HAVING count(set_config(name, value, $2 = 1)) < 0)";
 
 // A server that has vanished holds its place, and any locks, until TCP gives up on it.
 constexpr const char* end_earlier_sessions = R"(
   SELECT pg_terminate_backend(pid) FROM pg_stat_activity
   WHERE application_name = current_setting('application_name') AND datname = current_database()
     AND usename = session_user AND pid <> pg_backend_pid())";
+
+// A pooler lends its sessions to others, so only one that has long held the fence's lock is ended.
+constexpr const char* end_stuck_transactions = R"(
+  SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+  WHERE datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()
+    AND xact_start < now() - interval '5 s'
+    AND pid IN (SELECT pid FROM pg_locks
+                WHERE relation = to_regclass('kit_owner') AND mode = 'RowExclusiveLock'))";
 
 // A table that is published can be updated only if it has a key, or this instead.
 constexpr const char* allow_publication = R"(
@@ -107,7 +116,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
   std::string schema = server;
   std::ranges::replace(schema, '-', '_');
   auto connection = TRY(Connection::open(url, "perdure " + server));
-  TRY(connection->run({session_settings, {Value::text(schema)}}));
+  TRY(connection->apply_settings({session_settings, {Value::text(schema)}}));
   TRY(run_safely(*connection, {}));
   return std::unique_ptr<Database>(new Database(std::move(connection), std::move(schema)));
 }
@@ -170,7 +179,8 @@ Result<> Database::take_over(const Owner& from, const Owner& to) {
   if (from.epoch == 0) {
     statements = creation_of("kit", external::format, fmt::format(kit_schema, schema_));
   }
-  statements.insert(statements.begin(), {end_earlier_sessions});
+  statements.insert(statements.begin(),
+                    {connection_->is_pooled() ? end_stuck_transactions : end_earlier_sessions});
   statements.push_back({allow_publication});
   std::vector<Value> arguments = values_of(to);
   arguments.push_back(Value::number(from.epoch));

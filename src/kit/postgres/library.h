@@ -18,6 +18,7 @@ class Library {
 
 #define PERDURE_FROM_LIBPQ(name) \
   decltype(&::name) name { reinterpret_cast<decltype(&::name)>(find(#name)) }  // NOLINT
+  PERDURE_FROM_LIBPQ(PQbackendPID);
   PERDURE_FROM_LIBPQ(PQclear);
   PERDURE_FROM_LIBPQ(PQconndefaults);
   PERDURE_FROM_LIBPQ(PQconnectdbParams);
@@ -43,6 +44,7 @@ class Library {
   PERDURE_FROM_LIBPQ(PQresultErrorField);
   PERDURE_FROM_LIBPQ(PQresultStatus);
   PERDURE_FROM_LIBPQ(PQsendPrepare);
+  PERDURE_FROM_LIBPQ(PQsendQueryParams);
   PERDURE_FROM_LIBPQ(PQsendQueryPrepared);
   PERDURE_FROM_LIBPQ(PQsetNoticeReceiver);
   PERDURE_FROM_LIBPQ(PQsetnonblocking);
