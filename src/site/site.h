@@ -71,6 +71,8 @@ struct Site {
   /// `run` made it, and starts it when it is needed.
   bool personal = false;
   std::size_t shard_count = 0;
+  /// How many of the etcd parts wait to replace a member that is lost.
+  std::size_t etcd_reserve = 0;
   coordinator::Patience patience;
   /// Who may read /metrics, besides each part's own machine.
   std::vector<web::Subnet> metrics_from;

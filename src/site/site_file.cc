@@ -68,9 +68,9 @@ class Reader {
           fmt::format("this Perdure reads version {}, not {}; run the release that the file is for",
                       format_version, version));
     }
-    TRY(allow_only(
-        top, {"version", "key", "audit", "personal", "shards", "repair_after_s", "balance_after_s",
-              "quarantine_after_s", "metrics_from", "machine", "roots", "postgres", "redis"}));
+    TRY(allow_only(top, {"version", "key", "audit", "personal", "shards", "repair_after_s",
+                         "balance_after_s", "quarantine_after_s", "etcd_reserve", "metrics_from",
+                         "machine", "roots", "postgres", "redis"}));
     site_.key_file = resolve_path(folder_, TRY(field<std::string>(top, "key", "key")));
     site_.audit = TRY(field<bool>(top, "audit", false));
     site_.personal = TRY(field<bool>(top, "personal", false));
@@ -93,6 +93,7 @@ class Reader {
       }
     }
     TRY(check_roles());
+    TRY(read_etcd_reserve(top));
     const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
     site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
     auto& [repair, calm, quarantine] = site_.patience;
@@ -141,6 +142,19 @@ class Reader {
     if (value >= 1 && value <= max) return value;
     return wrong((table.contains(key) ? *table.get(key) : table).source(),
                  fmt::format("'{}' must be from 1 to {}", key, max));
+  }
+
+  /// Fewer than three voters could not agree to replace one of them.
+  Result<> read_etcd_reserve(const toml::table& top) {
+    if (TRY(field<std::int64_t>(top, "etcd_reserve", 0)) == 0) return {};
+    const std::size_t reserve = TRY(number(top, "etcd_reserve", parts_max));
+    if (reserve + 3 > counts_[Kind::etcd]) {
+      return wrong(top.get("etcd_reserve")->source(),
+                   fmt::format("'etcd_reserve' is {}, so the site needs {} etcd parts at least",
+                               reserve, reserve + 3));
+    }
+    site_.etcd_reserve = reserve;
+    return {};
   }
 
   Result<> read_metrics_from(const toml::node& list) {
@@ -338,6 +352,10 @@ std::string format_site(const Site& site) {
                                  path(site.key_file), site.audit);
   if (site.personal) text += "personal = true  # `perdure run` starts this site when needed.\n";
   text += fmt::format("shards = {}  # Fixed for the life of the site.\n", site.shard_count);
+  if (site.etcd_reserve > 0) {
+    text += fmt::format("etcd_reserve = {}  # So many etcd parts wait to replace a lost one.\n",
+                        site.etcd_reserve);
+  }
 
   std::map<std::string, std::vector<std::string>> parts;
   std::map<std::string_view, std::string> tables;
