@@ -69,9 +69,8 @@ bool is_voter(const ShardConfig& config, NodeId node) {
 }
 
 Result<> check_shape(const ShardConfig& config) {
-  if (config.shard() >= config.shard_count()) {
-    return fail(EINVAL, "shard {} is not among the site's {}", config.shard(),
-                config.shard_count());
+  if (const auto count = config.shard_count() + config.volume_shards(); config.shard() >= count) {
+    return fail(EINVAL, "shard {} is not among the site's {}", config.shard(), count);
   }
   TRY(check_set(config.members(), config.shard()));
   if (config.next().empty() && !config.joint()) return {};

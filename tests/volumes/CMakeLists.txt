@@ -1,0 +1,1 @@
+perdure_tests(volumes DEPENDS perdure::volumes perdure::sim)
