@@ -1,5 +1,5 @@
-"""Checks the records of a run against tests/check/promises.md, one promise at a time: judge.py OUT. It
-needs no site."""
+"""Checks the records of a run against promises.md, one promise at a time: judge.py OUT. It needs no
+site."""
 
 import bisect
 import gc
