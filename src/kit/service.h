@@ -96,6 +96,8 @@ struct Call {
   Object object;
   const calls::Operation& operation;
   const calls::Parting& parting = calls::Parting::default_instance();
+  /// It comes from an operator's command, and not from a durable process.
+  bool is_command = false;
 
   /// Without PERDURE_OP_WAIT_BIT: waiting is the kit's business.
   [[nodiscard]] std::uint32_t code() const { return operation.code() & ~PERDURE_OP_WAIT_BIT; }

@@ -114,5 +114,8 @@ inline constexpr Quirk uncancelled_writes{.until = 2};
 inline constexpr Quirk writes_behind{.until = 3};
 /// A cancelled take or dequeue that does not wait for a message waited for its server.
 inline constexpr Quirk removals_not_abandoned{.until = 3};
+/// What a lock's holder saw on other servers or on the host was not checked after a gap, and a
+/// change elsewhere did not ask the lock's server while the lease was fresh.
+inline constexpr Quirk unchecked_sights{.until = 3};
 
 }  // namespace perdure::quirk

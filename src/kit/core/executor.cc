@@ -106,7 +106,8 @@ Call Executor::call_of(Arrival& arrival) {
           .process_name = arrival.process_name,
           .sequence = arrival.header.sequence,
           .operation = arrival.operation,
-          .parting = arrival.parting};
+          .parting = arrival.parting,
+          .is_command = arrival.header.shard == calls::no_shard};
 }
 
 Executor::Fate Executor::answer_with(const Outcome& outcome) {
@@ -207,6 +208,7 @@ Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancel
 
 bool Executor::is_independent(const Call& read) {
   if (volume_.backend.reads_need_commit() || read.operation.lease_token() != 0 ||
+      read.operation.has_locks() || service_.needs_commit() ||
       std::ranges::count(awaiting_sync_, read.holder) > 0) {
     return false;
   }
