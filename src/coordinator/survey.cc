@@ -97,11 +97,13 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
   }
 }
 
-void Survey::announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) const {
+void Survey::announce_site(std::uint64_t planned_id, NodeAdmin::Requests& requests) const {
   // A node that is away may have an ID, or lack it.
   if (site.id() == 0 && !silent.empty()) return;
+  // The few that have answered may be another site's, which an empty node would join.
+  if (site.id() != 0 && site.id() != planned_id && marks.size() <= silent.size()) return;
   store::SiteMark wanted = site;
-  if (site.id() == 0) wanted.set_id(new_id);
+  if (site.id() == 0) wanted.set_id(planned_id);
   const auto has_id = [&](NodeId node) { return marks.contains(node) && marks.at(node).id() != 0; };
   if (silent.empty() && std::ranges::all_of(answered, has_id)) wanted.set_is_sealed(true);
   for (const NodeId node : answered) {

@@ -43,9 +43,9 @@ struct Survey {
   /// Whether every node that answered goes by it, and most have it on their disks.
   [[nodiscard]] bool has_taken(const store::Exclusions& wanted) const;
 
-  /// Adds to `requests` the next step towards a sealed mark on every node. `new_id` is for a site
-  /// that has none.
-  void announce_site(std::uint64_t new_id, NodeAdmin::Requests& requests) const;
+  /// Adds to `requests` the next step towards a sealed mark on every node. A site that has no
+  /// ID gets `planned_id`.
+  void announce_site(std::uint64_t planned_id, NodeAdmin::Requests& requests) const;
 
   /// The furthest mark of the site that most nodes belong to, and each node's that has one.
   store::SiteMark site;

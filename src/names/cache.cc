@@ -18,22 +18,23 @@ std::string checksum_of(std::string_view body) {
   return {reinterpret_cast<const char*>(&sum), sizeof sum};
 }
 
-Result<std::vector<Entry>> load_cache(const Path& file) {
+Result<Cache> load_cache(const Path& file) {
   const auto bytes = read_file(file);
-  if (!bytes) return {};
+  if (!bytes) return Cache();
   const std::string body = bytes->substr(std::min(bytes->size(), sizeof(std::uint64_t)));
   Cache cache;
   if (!bytes->starts_with(checksum_of(body)) || !cache.ParseFromString(body)) {
     spdlog::warn("{} is damaged; rebuilding it", file.string());
-    return {};
+    return Cache();
   }
   TRY(check_format(file.string(), cache.version(), cache_version));
-  return std::vector<Entry>(cache.entries().begin(), cache.entries().end());
+  return cache;
 }
 
-Result<> save_cache(const Path& file, std::vector<Entry> entries) {
+Result<> save_cache(const Path& file, const SiteIdSource& site, std::vector<Entry> entries) {
   Cache cache;
   cache.set_version(cache_version);
+  cache.set_site(site().value());
   for (Entry& entry : entries) *cache.add_entries() = std::move(entry);
   const std::string body = cache.SerializeAsString();
   return replace_file(file, checksum_of(body) + body);
@@ -41,8 +42,27 @@ Result<> save_cache(const Path& file, std::vector<Entry> entries) {
 
 }  // namespace
 
-Result<Cached> open_cache(const Path& file) {
-  return Cached{.entries = TRY(load_cache(file)), .save = std::bind_front(save_cache, file)};
+Result<Cached> open_cache(const Path& file, SiteIdSource site) {
+  Cache cache = TRY(load_cache(file));
+  const SiteId saved{cache.site()};
+  if (!site) site = [saved] { return saved; };
+  if (saved != SiteId{} && saved != site() && !cache.entries().empty()) {
+    TRY(set_cache_aside(file, saved));
+    cache.Clear();
+  }
+  return Cached{.entries = {cache.entries().begin(), cache.entries().end()},
+                .save = std::bind_front(save_cache, file, site),
+                .site = site,
+                .lacked_site = saved == SiteId{}};
+}
+
+Result<> set_cache_aside(const Path& file, SiteId site) {
+  const Path aside = Path(file) += "." + hex_of(site);
+  spdlog::error("{} is another site's table of names, and is now {}; learning this site's",
+                file.string(), aside.filename().string());
+  if (::rename(file.c_str(), aside.c_str()) != 0)
+    return fail_errno("cannot move {}", file.string());
+  return sync_folder(file.parent_path());
 }
 
 Saver::Saver(io::Loop& loop, const Table& table, Duration delay, Cached::Save save)

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/site_id.h"
 #include "io/loop.h"
 #include "names/table.h"
 
@@ -24,11 +25,20 @@ struct Cached {
   std::vector<Entry> entries;
   /// Called off the loop, so it may block.
   Save save;
+  /// Whose table it is. It is saved and sent with that ID, and takes nothing that has another.
+  SiteIdSource site = no_site_id;
+  /// The file had no ID, as releases 0.1.0 and 0.2.0 left it.
+  bool lacked_site = false;
 };
 
 /// The file holds a checksum, then a Cache message. There are no entries if it is missing or
 /// damaged, since all of it can be learnt again. Another format is refused.
-Result<Cached> open_cache(const Path& file);
+///
+/// With `site`, a file that has another ID is set aside. Without, it keeps the ID that it has.
+Result<Cached> open_cache(const Path& file, SiteIdSource site = nullptr);
+
+/// Renames another site's table to FILE.ID, in case it is that site's last record of its bindings.
+Result<> set_cache_aside(const Path& file, SiteId site);
 
 /// Saves a table a while after it has changed, off the loop.
 class Saver {

@@ -11,11 +11,19 @@ constexpr Duration snapshot_life = 50ms;
 
 }  // namespace
 
+std::optional<Batch> read_batch(std::string_view message, SiteId own) {
+  Batch batch;
+  if (!batch.ParseFromArray(message.data(), static_cast<int>(message.size()))) return std::nullopt;
+  if (are_different_sites(SiteId{batch.site()}, own)) return std::nullopt;
+  return batch;
+}
+
 Feed::Feed(io::Loop& loop, io::Port& port, std::string_view service, const Table& table,
-           std::uint32_t witnesses)
+           std::uint32_t witnesses, SiteIdSource site)
     : loop_(loop),
       table_(table),
       witnesses_(witnesses),
+      site_(std::move(site)),
       serving_(port.serve(std::string(service), std::bind_front(&Feed::accept, this))) {}
 
 void Feed::accept(std::unique_ptr<io::Link> link) {
@@ -47,10 +55,11 @@ void Feed::publish(const std::vector<std::string>& names) {
 std::vector<std::string> Feed::encode(const std::vector<std::string>& names) const {
   std::vector<std::string> batches;
   Batch batch;
+  batch.set_site(site_().value());
   for (const std::string& name : names) {
     if (batch.entries_size() == entries_per_batch_max) {
       batches.push_back(batch.SerializeAsString());
-      batch.Clear();
+      batch.clear_entries();
     }
     const Table::Row& row = table_.rows().at(name);
     Entry& entry = *batch.add_entries() = row.entry;

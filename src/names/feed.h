@@ -3,21 +3,26 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/site_id.h"
 #include "io/loop.h"
 #include "io/network.h"
 #include "names/table.h"
 
 namespace perdure::names {
 
+/// Nothing if it cannot be read, or is from another site's table than `own`.
+[[nodiscard]] std::optional<Batch> read_batch(std::string_view message, SiteId own);
+
 /// Sends a table, and then its changes, to every caller of one service.
 class Feed {
  public:
   /// An entry is sent as running if one of the sources in the mask `witnesses` says so.
   Feed(io::Loop& loop, io::Port& port, std::string_view service, const Table& table,
-       std::uint32_t witnesses);
+       std::uint32_t witnesses, SiteIdSource site = no_site_id);
 
   [[nodiscard]] int size() const { return static_cast<int>(links_.size()); }
 
@@ -33,6 +38,7 @@ class Feed {
   io::Loop& loop_;
   const Table& table_;
   std::uint32_t witnesses_;
+  SiteIdSource site_;
   bool complete_ = false;
   /// The whole table as it was a moment ago, and no earlier than the last `publish`, or nothing.
   std::vector<std::string> snapshot_;

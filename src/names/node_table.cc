@@ -46,11 +46,12 @@ class NodeTable final : public Subscriber {
       : loop_(loop),
         network_(network),
         on_change_(std::move(on_change)),
-        recall_(loop, port, recall_service, kept_, 0),
+        site_(std::move(cached.site)),
+        recall_(loop, port, recall_service, kept_, 0, site_),
         beacons_(loop, network, port, std::bind_front(&NodeTable::on_admitted, this)),
         saver_(loop, kept_, save_delay, std::move(cached.save)),
         live_(subscribe(loop, network, std::move(replicas),
-                        std::bind_front(&NodeTable::on_live_change, this))),
+                        std::bind_front(&NodeTable::on_live_change, this), site_)),
         was_lost_(cached.entries.empty()) {
     for (const Entry& entry : cached.entries) kept_.merge(entry, 0);
     recall_.set_complete();
@@ -155,7 +156,8 @@ class NodeTable final : public Subscriber {
     for (std::size_t index = 0; index < lenders.size(); ++index) {
       lenders[index] = nodes_[(first + index) % nodes_.size()];
     }
-    borrowing_.emplace(loop_, network_, lenders, std::bind_front(&NodeTable::on_borrowed, this));
+    borrowing_.emplace(loop_, network_, lenders, std::bind_front(&NodeTable::on_borrowed, this),
+                       site_);
     on_borrowed({});
   }
 
@@ -176,6 +178,7 @@ class NodeTable final : public Subscriber {
   io::Network& network_;
   std::vector<io::Address> nodes_;
   OnChange on_change_;
+  SiteIdSource site_;
   Table kept_;
   bool stands_in_ = false;
   Feed recall_;

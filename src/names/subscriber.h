@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/site_id.h"
 #include "io/loop.h"
 #include "io/network.h"
 #include "names/names.pb.h"
@@ -50,8 +51,10 @@ class Subscriber {
   [[nodiscard]] virtual std::vector<const Entry*> with_open_databases() const { return {}; }
 };
 
+/// It ignores the replicas of another site than `site`.
 std::unique_ptr<Subscriber> subscribe(io::Loop& loop, io::Network& network,
                                       std::vector<io::Address> replicas,
-                                      Subscriber::OnChange on_change);
+                                      Subscriber::OnChange on_change,
+                                      SiteIdSource site = no_site_id);
 
 }  // namespace perdure::names

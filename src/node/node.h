@@ -13,6 +13,7 @@
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
 #include "node/witness.h"
+#include "store/identity.h"
 
 namespace perdure::node {
 
@@ -22,8 +23,11 @@ struct Options {
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
   Path folder;
-  /// As in store::Options.
+  /// These two are as in store::Options.
   bool is_old_copy = false;
+  store::MayJoin may_join;
+  /// For its table of names, as in names::open_cache.
+  SiteIdSource site;
   /// What no process may see of the host: the site's folders and key.
   std::vector<Path> hidden;
   Path trace_socket;

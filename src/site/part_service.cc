@@ -67,6 +67,8 @@ void PartService::reply(io::Link& link, const std::string& error) const {
   reply.set_version(std::string(version()));
   reply.set_register_layout(register_layout());
   reply.set_error(error);
+  reply.set_site_id(site_.value());
+  reply.set_is_empty(is_empty_);
   reply.set_key_in_use(ids.in_use);
   reply.set_next_key(ids.next);
   reply.set_previous_key(ids.previous);

@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 
+#include "base/site_id.h"
 #include "io/loop.h"
 #include "io/network.h"
 #include "net/key_ring.h"
@@ -28,6 +29,12 @@ class PartService {
 
   PartService(io::Loop& loop, io::Port& port, Options options);
 
+  /// What a names replica says of its folder.
+  void tell_site(SiteId site, bool is_empty) {
+    site_ = site;
+    is_empty_ = is_empty;
+  }
+
  private:
   void accept(std::unique_ptr<io::Link> link);
   void on_request(const std::shared_ptr<io::Link>& link, std::string_view bytes);
@@ -35,6 +42,8 @@ class PartService {
 
   io::Loop& loop_;
   Options options_;
+  SiteId site_;
+  bool is_empty_ = false;
   std::list<std::shared_ptr<io::Link>> callers_;
   /// Made when it is first needed, so that a part has no thread for this until then.
   std::unique_ptr<io::Worker> saver_;

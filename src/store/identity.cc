@@ -43,14 +43,20 @@ bool are_of_one_site(const SiteMark& one, const SiteMark& other) {
   return one.id() == other.id() || stage_of(one) + stage_of(other) == 1;
 }
 
+SiteId sealed_id_among(std::span<const std::string> files) {
+  const SiteMark mark = mark_among(files);
+  return SiteId{mark.is_sealed() ? mark.id() : 0};
+}
+
 Identity::Identity(io::Loop& loop, io::Disk& disk, std::span<const std::string> files,
-                   bool has_held_data)
-    : loop_(loop), disk_(disk), mark_(mark_among(files)) {
+                   bool has_held_data, MayJoin may_join)
+    : loop_(loop), disk_(disk), may_join_(std::move(may_join)), mark_(mark_among(files)) {
   if (mark_->id() == 0 && !has_held_data) mark_.reset();
 }
 
-Result<> Identity::join(const SiteMark& site) {
+Result<> Identity::join(const SiteMark& site, Sponsor sponsor) {
   if (!mark_) {
+    if (may_join_) TRY(may_join_(site, sponsor));
     if (site.id() != 0) TRY(save(disk_, site));
     mark_ = site;
   }
@@ -58,8 +64,8 @@ Result<> Identity::join(const SiteMark& site) {
   return fail(EINVAL, "this node's store is of site {:016x}, not {:016x}", mark_->id(), site.id());
 }
 
-Result<> Identity::take(const SiteMark& site) {
-  TRY(join(site));
+Result<> Identity::take(const SiteMark& site, Sponsor sponsor) {
+  TRY(join(site, sponsor));
   if (stage_of(site) <= stage_of(*mark_) || std::exchange(is_saving_, true)) return {};
   if (!worker_) worker_ = loop_.make_worker("identity", 1);
   worker_->compute([&disk = disk_, site] { return save(disk, site); },

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
+#include "base/site_id.h"
 #include "io/disk.h"
 #include "io/loop.h"
 #include "store/admin.pb.h"
@@ -12,27 +14,36 @@ namespace perdure::store {
 /// Whether two stores may deal with each other.
 [[nodiscard]] bool are_of_one_site(const SiteMark& one, const SiteMark& other);
 
+/// The ID of a store that has these files, or 0 until that is sealed.
+[[nodiscard]] SiteId sealed_id_among(std::span<const std::string> files);
+
+/// Who offers a blank store a site. A founder creates the shards, or accepts the loss of all.
+enum class Sponsor : std::uint8_t { peer, coordinator, founder };
+/// With EAGAIN, the offer is only put off.
+using MayJoin = std::function<Result<>(const SiteMark& site, Sponsor sponsor)>;
+
 /// Which site this node's store belongs to. It is kept as the name of an empty file, which cannot
 /// tear or rot.
 ///
-/// A *blank* store has never had a replica. It takes the mark of whoever first gives it one: the
-/// coordinator that creates the shards, or a peer.
+/// A *blank* store has never had a replica. It takes the first mark that `may_join` allows.
 class Identity {
  public:
   /// `files` are those on `disk`.
-  Identity(io::Loop& loop, io::Disk& disk, std::span<const std::string> files, bool has_held_data);
+  Identity(io::Loop& loop, io::Disk& disk, std::span<const std::string> files, bool has_held_data,
+           MayJoin may_join = nullptr);
 
   /// Empty while it is blank.
   [[nodiscard]] const std::optional<SiteMark>& mark() const { return mark_; }
 
   /// Fails if that is another site. A blank store blocks until it durably belongs to it.
-  [[nodiscard]] Result<> join(const SiteMark& site);
+  [[nodiscard]] Result<> join(const SiteMark& site, Sponsor sponsor);
   /// The same, and a store that lacks the ID or its seal has them once they are durable.
-  [[nodiscard]] Result<> take(const SiteMark& site);
+  [[nodiscard]] Result<> take(const SiteMark& site, Sponsor sponsor);
 
  private:
   io::Loop& loop_;
   io::Disk& disk_;
+  MayJoin may_join_;
   std::optional<SiteMark> mark_;
   bool is_saving_ = false;
   /// Made when it is first needed.

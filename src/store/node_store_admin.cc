@@ -32,7 +32,10 @@ void NodeStore::on_admin(const AdminRequest& request, AdminService::Respond resp
 }
 
 Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending) {
-  if (request.has_site()) TRY(identity_.take(request.site()));
+  const bool founds = !request.create().empty() || !request.accept_loss().empty();
+  if (request.has_site()) {
+    TRY(identity_.take(request.site(), founds ? Sponsor::founder : Sponsor::coordinator));
+  }
   TRY(learn_addresses(request));
   if (exclusions_.take(request)) replicas_.stir_all();
   for (const ShardConfig& config : request.create()) {
@@ -98,7 +101,7 @@ Result<> NodeStore::create(const ShardConfig& config) {
     return fail(EEXIST, "node-{} holds a damaged log, so the site is not new",
                 options_.self.value());
   }
-  TRY(identity_.join(identity_.mark().value_or(SiteMark{})));
+  TRY(identity_.join(identity_.mark().value_or(SiteMark{}), Sponsor::founder));
   Replica* replica = replicas_.stir(ShardId{config.shard()});
   Log& log = (replica != nullptr ? *replica : replicas_.add({.config = config})).log();
   if (!same_config(config, log.config())) {
@@ -112,7 +115,7 @@ Result<> NodeStore::create(const ShardConfig& config) {
 
 Result<> NodeStore::accept_loss(const ShardConfig& config) {
   TRY(check_shape(config));
-  TRY(identity_.join(identity_.mark().value_or(SiteMark{})));
+  TRY(identity_.join(identity_.mark().value_or(SiteMark{}), Sponsor::founder));
   Replica* replica = replicas_.stir(ShardId{config.shard()});
   if (replica == nullptr) replica = &replicas_.add({.config = config, .removed = true});
   return replica->accept_loss(loop_.wall_time());

@@ -6,6 +6,7 @@
 #include "io/disk.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "store/identity.h"
 #include "store/store.h"
 
 namespace perdure::store {
@@ -22,6 +23,8 @@ struct Options {
   Duration log_scrub_every = 10s;
   /// The disk is known to have missed a start, so it is believed for no shard's only member.
   bool is_old_copy = false;
+  /// Asked before a blank store takes a site's ID. Without it, the store takes the first offered.
+  MayJoin may_join;
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.

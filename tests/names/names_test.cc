@@ -565,6 +565,83 @@ TEST(NamesCache, KeepsEntriesAndIsDroppedIfDamaged) {
   EXPECT_TRUE(open_cache(file)->entries.empty());
 }
 
+TEST(NamesCache, AnotherSitesIsSetAside) {
+  const testing::ScratchFolder scratch;
+  const Path file = scratch.path() / "cache";
+  const auto first = [] { return SiteId{1}; };
+  ASSERT_TRUE(open_cache(file, first)->save({Entry()}));
+  ASSERT_TRUE(open_cache(file)->save({Entry()}));
+  EXPECT_EQ(open_cache(file, first)->entries.size(), 1);
+
+  EXPECT_TRUE(open_cache(file, [] { return SiteId{2}; })->entries.empty());
+
+  EXPECT_EQ(open_cache(scratch.path() / "cache.0000000000000001", first)->entries.size(), 1);
+}
+
+/// One replica and one node, each with a table of its own. They give their sites' IDs in this
+/// order.
+class TwoTables : public ::testing::TestWithParam<std::pair<SiteId, SiteId>> {
+ protected:
+  struct Program {
+    Program(sim::Machine& machine, SiteId site, const std::vector<Entry>& entries)
+        : port(machine.network().listen({machine.host(), 1}).value()),
+          control(machine.loop(), data),
+          cached{.entries = entries,
+                 .save = [](const auto&) { return Result<>{}; },
+                 .site = [site] { return site; }} {
+      if (machine.host() == "node") {
+        table = subscribe_node(machine.loop(), machine.network(), *port, {{"names", 1}}, cached,
+                               [](const auto&) {});
+      } else {
+        replica.emplace(machine.loop(), machine.network(), *port, control,
+                        Replica::Options{.nodes = {{"node", 1}}, .cached = cached});
+      }
+    }
+
+    std::unique_ptr<io::Port> port;
+    testing::ControlData data;
+    testing::MemoryStore control;
+    Cached cached;
+    std::unique_ptr<Subscriber> table;
+    std::optional<Replica> replica;
+  };
+
+  static std::vector<Entry> one_name() {
+    Entry entry;
+    entry.set_name("ledger-0");
+    entry.set_binding(1);
+    return {entry};
+  }
+
+  const bool are_one_site = GetParam().second != SiteId{2};
+  sim::World world{1};
+  sim::Machine names{world, "names"};
+  sim::Machine node{world, "node"};
+};
+
+TEST_P(TwoTables, ANodeTakesOnlyItsOwnSitesNames) {
+  names.start<Program>(GetParam().first, one_name());
+  const Program& program = node.start<Program>(GetParam().second, std::vector<Entry>());
+
+  world.clock.run_for(3s);
+
+  EXPECT_EQ(program.table->find("ledger-0") != nullptr, are_one_site);
+}
+
+TEST_P(TwoTables, AReplicaRecallsOnlyItsOwnSitesNames) {
+  const Program& program = names.start<Program>(GetParam().first, std::vector<Entry>());
+  node.start<Program>(GetParam().second, one_name());
+
+  world.clock.run_for(3s);
+
+  EXPECT_EQ(!program.replica->entries().empty(), are_one_site);
+}
+
+INSTANTIATE_TEST_SUITE_P(SameOtherOrNone, TwoTables,
+                         ::testing::Values(std::pair(SiteId{1}, SiteId{1}),
+                                           std::pair(SiteId{1}, SiteId{2}),
+                                           std::pair(SiteId{1}, SiteId{})));
+
 TEST(NamesCache, ANewerFormatIsRefusedAndNotRebuilt) {
   const testing::ScratchFolder scratch;
   const Path file = scratch.path() / "cache";

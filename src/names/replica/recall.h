@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "base/site_id.h"
 #include "names/names.pb.h"
 #include "names/uplinks.h"
 
@@ -14,9 +15,9 @@ namespace perdure::names {
 /// tell a new site from one that has lost its control store and every replica's cache.
 class Recall {
  public:
-  /// `on_batch` gets each piece of a node's table.
+  /// `on_batch` gets each piece of a node's table. A node of another site counts as away.
   Recall(io::Loop& loop, io::Network& network, const std::vector<io::Address>& nodes,
-         std::function<void(const Batch&)> on_batch);
+         std::function<void(const Batch&)> on_batch, SiteIdSource site = no_site_id);
 
   [[nodiscard]] bool is_done() const { return heard_.size() >= needed_; }
 
@@ -25,6 +26,7 @@ class Recall {
 
   io::Loop& loop_;
   std::function<void(const Batch&)> on_batch_;
+  SiteIdSource site_;
   std::size_t needed_;
   std::set<std::size_t> heard_;
   std::vector<std::unique_ptr<Uplinks>> links_;

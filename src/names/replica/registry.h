@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/site_id.h"
 #include "control/store.h"
 #include "io/loop.h"
 #include "io/network.h"
@@ -24,7 +25,7 @@ class Registry {
 
   /// `on_change` is told the name of each entry that it touches. A server waits while
   /// `may_judge` says no for what it has announced.
-  Registry(io::Loop& loop, io::Port& port, control::Store& control, Table& table,
+  Registry(io::Loop& loop, io::Port& port, control::Store& control, SiteId site, Table& table,
            Witnesses& witnesses, std::function<bool(const Entry&)> may_judge,
            std::function<void(const std::string&)> on_change);
 
@@ -79,6 +80,7 @@ class Registry {
 
   io::Loop& loop_;
   control::Store& control_;
+  SiteId site_;
   Table& table_;
   Witnesses& witnesses_;
   std::function<bool(const Entry&)> may_judge_;

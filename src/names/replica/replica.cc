@@ -27,17 +27,19 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
     : loop_(loop),
       network_(network),
       control_(control),
+      site_(options.cached.site()),
       witnesses_(loop, network, options.witnesses),
-      registry_(loop, port, control, table_, witnesses_, std::bind_front(&Replica::may_judge, this),
+      registry_(loop, port, control, site_, table_, witnesses_,
+                std::bind_front(&Replica::may_judge, this),
                 std::bind_front(&Replica::on_local_change, this)),
-      subscribers_(loop, port, table_service, table_, ~0U),
-      peers_(loop, port, peer_service, table_, 1U << Registry::source),
+      subscribers_(loop, port, table_service, table_, ~0U, options.cached.site),
+      peers_(loop, port, peer_service, table_, 1U << Registry::source, options.cached.site),
       started_at_(loop.now()),
       had_cache_(!options.cached.entries.empty()),
       reread_serving_(
           port.serve(std::string(reread_service), std::bind_front(&Replica::reread_for, this))),
       recall_(loop, network, had_cache_ ? std::vector<io::Address>() : options.nodes,
-              std::bind_front(&Replica::on_recalled, this)),
+              std::bind_front(&Replica::on_recalled, this), options.cached.site),
       saver_(loop, table_, save_delay, std::move(options.cached.save)) {
   for (const Entry& entry : options.cached.entries) remember(entry);
   std::ignore = table_.take_changes();
@@ -99,11 +101,11 @@ void Replica::follow(const io::Address& peer) {
 }
 
 void Replica::on_peer_batch(Table::Source source, std::string_view message) {
-  Batch batch;
-  if (!batch.ParseFromArray(message.data(), message.size())) return;
-  for (const Entry& entry : batch.entries()) table_.merge(entry, source);
+  const std::optional<Batch> batch = read_batch(message, site_);
+  if (!batch) return;
+  for (const Entry& entry : batch->entries()) table_.merge(entry, source);
   peers_heard_.insert(source);
-  if (batch.complete()) set_complete();
+  if (batch->complete()) set_complete();
   publish_soon();
   if (complete_ && table_.has_progress()) saver_.save_soon();
 }

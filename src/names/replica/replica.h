@@ -63,6 +63,7 @@ class Replica {
   io::Loop& loop_;
   io::Network& network_;
   control::Store& control_;
+  SiteId site_;
   Table table_;
   Witnesses witnesses_;
   Registry registry_;
