@@ -10,7 +10,7 @@ copy. A shell said "saved" after `echo > file` while the server was down, and a 
 Only `close` waited for answers: `dup2`, `close_range`, `exec` and a child's exit did not.
 
 **Fix.** `LostWrites` keeps each failure with the file and the thread that wrote, as
-[the design](../../docs/design/files.md#failed-writes) lists. Every kind of close waits for its process's writes, and a
+the design then listed. Every kind of close waits for its process's writes, and a
 parent hears of an exit only after them, with status 74 for one that was lost.
 
 An error that stays for as long as the file is open was considered and dropped: SQLite could never use a connection

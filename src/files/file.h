@@ -58,7 +58,7 @@ struct RecordLock : LockRange {
 
 struct Caller;
 
-/// Who makes a system call. Both are 0 under the old emulation, which kept no track.
+/// Who makes a system call. Both are 0 under quirk::authorless_writes.
 struct Author {
   /// For `thread`, once the process has gone on to another program.
   static constexpr int replaced = -1;
@@ -69,10 +69,7 @@ struct Author {
   bool operator==(const Author&) const = default;
 };
 
-/// Whether a write looks like a full buffer, and so like a part of something longer.
-[[nodiscard]] constexpr bool is_bulk(std::uint64_t size) { return size % 4096 == 0; }
-
-/// How a process gives up a descriptor.
+/// How a process gives up a descriptor. Only a WriteBehindFile needs all three.
 enum class Closing {
   last,     ///< By close(2), and it has no other of this open file.
   copy,     ///< By close(2), and it has.
@@ -95,8 +92,9 @@ struct Mapping {
 
 /// An open file description, shared by descriptors and closed when the last owner lets go.
 ///
-/// Operations block as memo.h describes, and one that blocks has had no effect. Callers check
-/// `readable` and `writable`. A destructor must not call Outside: see Vfs::release.
+/// Operations block as memo.h describes, and one that blocks has had no effect, but for
+/// `unfinished_write`. Callers check `readable` and `writable`. A destructor must not call Outside:
+/// see Vfs::release.
 class File {
  public:
   /// `flags` as for open(2). The access mode and status flags are kept.
@@ -118,8 +116,11 @@ class File {
   virtual Result<std::string> read(Memo& memo, std::size_t size, Offset at);
   /// Takes some of the bytes, and says how many. The system call comes back with the rest.
   virtual Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at);
-  /// After the `write`s of one system call, which took `size` bytes: waits until they are made.
-  virtual Result<> await_write(Memo&, std::size_t /*size*/, Offset /*at*/) { return {}; }
+  /// A `write` that has made a call cannot be taken back, though it blocks. This gives the size of
+  /// such a one, or 0. The system call must then go on by `finish_write`, with no other effect
+  /// first.
+  [[nodiscard]] virtual std::size_t unfinished_write(const Memo&) const { return 0; }
+  virtual Result<std::size_t> finish_write(Memo&) { return fail(EINVAL); }
   virtual Result<std::uint64_t> seek(Memo& memo, std::int64_t offset, int whence);
 
   /// By default, an anonymous inode.

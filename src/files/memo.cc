@@ -32,6 +32,17 @@ void Memo::forget_calls() {
   calls_.clear();
 }
 
+std::map<CallId, std::uint64_t> Memo::take_unanswered_changes() {
+  std::map<CallId, std::uint64_t> taken;
+  std::erase_if(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    if (call.changed_device == 0 || outside_->calls.answer(call.id) != nullptr) return false;
+    taken.emplace(call.id, call.changed_device);
+    return true;
+  });
+  return taken;
+}
+
 Result<> Memo::yield() {
   const Key last("last yield");
   const std::string stretch = std::to_string(progress_ / yield_bytes);
@@ -87,6 +98,7 @@ SavedMemo Memo::save(Saver& saver) const {
     entry.set_key(key);
     entry.set_id(call.id.value());
     entry.set_handle_taken(call.handle_taken);
+    entry.set_changed_device(call.changed_device);
     const outside::Answer* answer = outside_->calls.answer(call.id);
     if (answer != nullptr && answer->pinned) saver.snapshot().keep_file(*answer->pinned);
   }
@@ -106,7 +118,7 @@ SavedMemo Memo::save(Saver& saver) const {
 
 Result<> Memo::restore(const SavedMemo& saved, Restorer& restorer) {
   for (const auto& call : saved.calls()) {
-    calls_[call.key()] = Call{CallId{call.id()}, call.handle_taken()};
+    calls_[call.key()] = Call{CallId{call.id()}, call.handle_taken(), call.changed_device()};
   }
   for (const auto& note : saved.notes()) notes_[note.key()] = note.text();
   for (const auto& held : saved.files()) files_[held.key()] = TRY(restorer.file(held.file()));

@@ -59,14 +59,15 @@ class Memo {
   explicit Memo(outside::Outside& outside) : outside_(&outside) {}
 
   /// Runs `start`, which returns Result<CallId>, unless this key has been started. Gives the call's
-  /// answer, valid until `forget_calls`, or `blocked()`.
+  /// answer, valid until `forget_calls`, or `blocked()`. If the call changes files on a mount, give
+  /// that mount's device.
   template <typename Start>
-  Result<const outside::Answer*> ask(Key key, Start&& start) {
+  Result<const outside::Answer*> ask(Key key, Start&& start, std::uint64_t changed_device = 0) {
     if (!started(key)) {
       const Result<CallId> call = start();
       // Too many calls are in flight, and each answer wakes us.
       if (!call && call.error().code == EAGAIN) return blocked();
-      calls_.emplace(key.value(), Call{TRY(call)});
+      calls_.emplace(key.value(), Call{.id = TRY(call), .changed_device = changed_device});
     }
     return answer(key);
   }
@@ -76,6 +77,8 @@ class Memo {
   [[nodiscard]] HandleId take_handle(Key key);
   /// Drops every answer, once a long transfer is done with a piece.
   void forget_calls();
+  /// Hands over the calls that change a mount and have no answer yet, each with its device.
+  [[nodiscard]] std::map<CallId, std::uint64_t> take_unanswered_changes();
 
   /// Null if there is no such note.
   [[nodiscard]] const std::string* note(Key key) const;
@@ -107,6 +110,7 @@ class Memo {
   struct Call {
     CallId id;
     bool handle_taken = false;
+    std::uint64_t changed_device = 0;
   };
 
   [[nodiscard]] Result<const outside::Answer*> answer(Key key) const;

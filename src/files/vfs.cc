@@ -26,15 +26,19 @@ constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 }  // namespace
 
 Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
-    : services{outside, spec}, writes(outside), private_files(services, std::move(memory_bytes)) {
+    : services{outside, spec}, private_files(services, std::move(memory_bytes)) {
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
-    auto& shared = locks.try_emplace(spec.mounts(index).server(), services, writes, locks, device)
+    auto& shared = locks.try_emplace(spec.mounts(index).server(), services, changes, locks, device)
                        .first->second;
-    mounts.push_back(std::make_unique<Mount>(services, writes, shared, index));
+    mounts.push_back(std::make_unique<Mount>(services, changes, shared, index));
   }
   lay_out_tree();
   prepare_private_folders();
+}
+
+void Vfs::Parts::keep_write_behind() {
+  if (!write_behind) services.write_behind = &write_behind.emplace(services.outside);
 }
 
 /// Where two are at the very same path, the later one wins.
@@ -82,8 +86,12 @@ Vfs::~Vfs() = default;
 outside::Outside& Vfs::outside() const { return parts_->services.outside; }
 const outside::Spec& Vfs::spec() const { return parts_->services.spec; }
 outside::Emulation Vfs::emulation() const { return parts_->services.emulation; }
-void Vfs::set_emulation(outside::Emulation emulation) { parts_->services.emulation = emulation; }
 std::uint64_t Vfs::private_bytes() const { return parts_->private_files.held_bytes(); }
+
+void Vfs::set_emulation(outside::Emulation emulation) {
+  parts_->services.emulation = emulation;
+  if (has(quirk::writes_behind)) parts_->keep_write_behind();
+}
 
 void Vfs::show(KernelTree& tree) { parts_->services.kernel_tree = &tree; }
 
@@ -118,7 +126,8 @@ void Vfs::release(CallId call) { parts_->services.released_calls.push_back(call)
 
 void Vfs::tidy() {
   Services& services = parts_->services;
-  parts_->writes.reap();
+  if (WriteBehind* old = write_behind()) old->reap();
+  parts_->changes.reap();
   for (auto& [server, locks] : parts_->locks) locks.tidy();
   parts_->host.locks().tidy();
   for (const CallId call : std::exchange(services.released_calls, {})) outside().calls.forget(call);
@@ -128,7 +137,7 @@ void Vfs::tidy() {
       release(handle);
       continue;
     }
-    parts_->writes.on_closed(handle);
+    if (WriteBehind* old = write_behind()) old->on_closed(handle);
     outside().calls.close(handle);
   }
 }
@@ -162,7 +171,7 @@ std::vector<std::string> Vfs::servers_with_locks() const {
 }
 
 Result<> Vfs::sync(Memo& memo) {
-  TRY(parts_->writes.wait_for_all(memo));
+  if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
   for (const auto& mount : parts_->mounts) {
     // sync(2) reports no error.
     Result<> synced = mount->sync(memo, std::nullopt, Mount::Extent::server);
@@ -172,32 +181,48 @@ Result<> Vfs::sync(Memo& memo) {
 }
 
 Result<> Vfs::sync(Memo& memo, const File& file) {
-  TRY(parts_->writes.wait_for_all(memo));
+  if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
   TRY(sync_streams(outside(), memo));
   const auto* mounted = dynamic_cast<const MountedFile*>(&file);
   if (mounted == nullptr || has(quirk::no_sync_calls)) return {};
   TRY(mounted->mount().sync(memo, mounted->handle(), Mount::Extent::server));
-  WriteBehind& writes = parts_->writes;
-  return writes.lost().confirm_server(MountedInode::of(mounted->first_status()), writes.author());
+  WriteBehind* old = write_behind();
+  if (old == nullptr) return {};
+  return old->lost().confirm_server(MountedInode::of(mounted->first_status()), old->author());
 }
 
 void Vfs::set_author(Author author) {
-  parts_->writes.set_author(has(quirk::authorless_writes) ? Author{} : author);
+  parts_->services.author = has(quirk::authorless_writes) ? Author{} : author;
+  if (WriteBehind* old = write_behind()) old->set_author(parts_->services.author);
   parts_->host.locks().set_author(author);
 }
 
-void Vfs::on_heard(int process) { parts_->writes.on_heard(process); }
-Result<> Vfs::wait_for_unheard(Memo& memo) { return parts_->writes.wait_for_unheard(memo); }
-void Vfs::on_thread_ended(int thread) {
-  parts_->writes.on_thread_ended(thread);
-  parts_->host.locks().on_thread_ended(thread);
+void Vfs::on_thread_ended(Author author, Memo& memo) {
+  WriteBehind* old = write_behind();
+  if (old != nullptr && memo.is_last_holder()) old->on_heard(author.process);
+  parts_->changes.adopt(memo);
+  memo.clear();
+  if (old != nullptr) old->on_thread_ended(author.thread);
+  parts_->host.locks().on_thread_ended(author.thread);
 }
-void Vfs::on_exec(int process) { parts_->writes.on_exec(process); }
-bool Vfs::has_writes_in_flight(int process) const { return parts_->writes.has_writes_by(process); }
-bool Vfs::on_process_ended(int process) { return parts_->writes.lost().on_process_ended(process); }
+
+bool Vfs::has_writes_in_flight(int process) const {
+  return parts_->changes.has_writes_by(process) ||
+         (write_behind() != nullptr && write_behind()->has_writes_by(process));
+}
+
+Result<> Vfs::wait_for_writes(Memo& memo, int process) {
+  if (WriteBehind* old = write_behind()) TRY(old->wait_for_unheard(memo));
+  if (parts_->changes.has_writes_by(process)) return blocked();
+  return {};
+}
+
+WriteBehind* Vfs::write_behind() const { return parts_->services.write_behind; }
 
 bool Vfs::is_releasing_locks() const {
-  return std::ranges::any_of(parts_->locks,
+  // An abandoned write keeps its file open, and so locked.
+  return parts_->changes.has_abandoned() ||
+         std::ranges::any_of(parts_->locks,
                              [](const auto& entry) { return entry.second.is_releasing(); });
 }
 
@@ -215,11 +240,12 @@ Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
 
 Result<> Vfs::drain(Memo& memo) {
   set_author({});
-  TRY(parts_->writes.wait_for_all(memo));
+  if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
+  if (parts_->changes.has_writes()) return blocked();
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
   for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
-  return parts_->writes.check_none_lost();
+  return write_behind() != nullptr ? write_behind()->check_none_lost() : Result<>{};
 }
 
 Result<> Vfs::keep_leftovers(Memo& memo) {
@@ -228,7 +254,9 @@ Result<> Vfs::keep_leftovers(Memo& memo) {
 
 std::string Vfs::name_leftovers() { return files::name_leftovers(parts_->private_files.inodes()); }
 
-bool Vfs::has_untold_failure() const { return parts_->writes.has_untold_failure(); }
+bool Vfs::has_untold_failure() const {
+  return write_behind() != nullptr && write_behind()->has_untold_failure();
+}
 
 image::SharedPages& Vfs::shared_pages() const { return parts_->private_files.shared_pages(); }
 
@@ -239,7 +267,8 @@ SavedFiles Vfs::save(Saver& saver) {
   for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();
   for (const auto& [server, locks] : parts_->locks) *state.add_locks() = locks.save();
   for (const auto& folder : parts_->shared_tmps) *state.add_misses() = folder->save();
-  *state.mutable_writes() = parts_->writes.save();
+  if (const WriteBehind* old = write_behind()) *state.mutable_writes() = old->save();
+  parts_->changes.save(state, saver);
   *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -268,7 +297,10 @@ Result<> Vfs::restore(Restorer& restorer) {
   for (int index = 0; const auto& folder : parts_->shared_tmps) {
     if (index < state.misses_size()) folder->restore(state.misses(index++));
   }
-  parts_->writes.restore(state.writes());
+  if (state.has_writes()) {
+    parts_->keep_write_behind();
+    write_behind()->restore(state.writes());
+  }
   parts_->host.locks().restore(state.host_locks());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});
@@ -283,7 +315,9 @@ Result<> Vfs::restore(Restorer& restorer) {
   parts_->host.add_kinds(restorer);
   parts_->bundles.add_kind(restorer);
   parts_->journals.add_kinds(restorer);
-  return parts_->private_files.restore(state.private_files(), restorer);
+  PendingWrite::add_kind(restorer);
+  TRY(parts_->private_files.restore(state.private_files(), restorer));
+  return parts_->changes.restore(state, restorer);
 }
 
 Result<Context> Vfs::restore_context(const SavedContext& saved, Restorer& restorer) {

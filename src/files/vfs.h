@@ -20,6 +20,8 @@
 
 namespace perdure::files {
 
+class WriteBehind;
+
 class KernelTree;
 
 inline constexpr std::array private_folders{"/tmp", "/var/tmp", "/dev/shm"};
@@ -79,34 +81,31 @@ class Vfs {
   void release(CallId call);
   /// sync(2): blocks until all that has been written to mounts and streams is durable.
   Result<> sync(Memo& memo);
-  /// syncfs(2): the same, and it fails if a write to that file's server has been lost.
+  /// syncfs(2): the same for that file's server, and it gives an error.
   Result<> sync(Memo& memo, const File& file);
 
-  /// Call before each attempt at a system call. A write's failure is owed to its author.
+  /// Call before each attempt at a system call.
   void set_author(Author author);
-  /// The process has done something from which others may learn that its writes have returned.
-  void on_heard(int process);
-  /// Blocks until the caller's writes that nobody may have heard of are answered.
-  Result<> wait_for_unheard(Memo& memo);
-  void on_thread_ended(int thread);
-  void on_exec(int process);
-  /// As of the last `tidy`.
+  /// The thread has given up any system call that it was in. This clears that call's memo.
+  void on_thread_ended(Author author, Memo& memo);
+  /// On mounts, as of the last `tidy`.
   [[nodiscard]] bool has_writes_in_flight(int process) const;
-  /// Call once it has none. True if one of them failed and it was not told.
-  [[nodiscard]] bool on_process_ended(int process);
+  /// Before an exit: blocks until the process's writes on mounts are answered.
+  Result<> wait_for_writes(Memo& memo, int process);
+  /// Null unless the image began under quirk::writes_behind.
+  [[nodiscard]] WriteBehind* write_behind() const;
   /// A `tidy` after an answer may bring a lock nearer to being free.
   [[nodiscard]] bool is_releasing_locks() const;
 
   /// For close(2). `is_last` if nothing else holds that open file.
   Result<> before_close(Memo& memo, File& file, bool is_last);
-  /// Call before an image ends. It blocks until the writes on mounts are answered, and fails
-  /// if one of them did and the program was never told. Temporary files that belong on a mount go
-  /// there.
+  /// Call before an image ends. It blocks until the writes on mounts are answered. Temporary files
+  /// that belong on a mount go there. It fails if one cannot, or as WriteBehind::check_none_lost.
   Result<> drain(Memo& memo);
   /// After `drain`, for the private files that are left (private/leftovers.h).
   Result<> keep_leftovers(Memo& memo);
   [[nodiscard]] std::string name_leftovers();
-  /// The failure of `drain` for a write, asked without waiting or changing anything.
+  /// As WriteBehind has it.
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;

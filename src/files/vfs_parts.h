@@ -12,6 +12,7 @@
 #include "files/systems/made_up_system.h"
 #include "files/systems/shared_tmp.h"
 #include "files/vfs.h"
+#include "files/write_behind/write_behind.h"
 
 namespace perdure::files {
 
@@ -19,8 +20,12 @@ namespace perdure::files {
 struct Vfs::Parts {
   Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes);
 
+  /// For an image that began under quirk::writes_behind, before it opens any file.
+  void keep_write_behind();
+
   Services services;
-  WriteBehind writes;
+  /// What Services::write_behind points at.
+  std::optional<WriteBehind> write_behind;
   /// By server.
   std::map<std::string, ServerLocks> locks;
   HostSystem host{services};
@@ -34,6 +39,8 @@ struct Vfs::Parts {
   std::vector<std::unique_ptr<Mount>> mounts;
   /// Over those of the mounts that have private temporaries.
   std::vector<std::unique_ptr<SharedTmp>> shared_tmps;
+  /// It holds open files, so it must end before the rest.
+  PendingChanges changes{services.outside.calls};
 
  private:
   void lay_out_tree();

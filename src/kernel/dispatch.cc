@@ -3,11 +3,11 @@
 #include "base/hash.h"
 #include "kernel/exec.h"
 #include "kernel/file_mappings.h"
-#include "kernel/hearing.h"
 #include "kernel/old_calls.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/waiting.h"
+#include "kernel/write_behind/hearing.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -48,6 +48,7 @@ void cut_short(Thread& thread, int signal, bool always_restart) {
 
 bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
+  const bool had_turn = thread.progress->turn.has_value();
   Syscall call(system, thread);
   system.calling_thread = &thread;
   const outside::Emulation emulation = system.emulation();
@@ -58,9 +59,7 @@ bool attempt_system_call(System& system, Thread& thread) {
   system.vfs().set_emulation(emulation);
   system.calling_thread = nullptr;
   if (thread.ended || system.lost()) return true;
-  if (system.vfs().has_writes_in_flight(thread.process.id) && may_have_been_heard(call, reply)) {
-    system.vfs().on_heard(thread.process.id);
-  }
+  write_behind::note_if_heard(call, reply);
 
   if (reply || reply.error().code > 0) {
     leave(thread, reply ? *reply : -reply.error().code);
@@ -72,9 +71,11 @@ bool attempt_system_call(System& system, Thread& thread) {
     return true;
   }
   thread.progress->call_in_flight = code == files::blocked_code;
+  // A wait for input may never end.
+  if (code != files::blocked_code) thread.progress->turn.reset();
   // A first attempt may have changed anything before it blocked, as vfork(2) does.
   const bool first = !std::exchange(thread.progress->repeated_attempt, true);
-  return first || thread.memo.progress() != moved_before;
+  return first || thread.memo.progress() != moved_before || (had_turn && !thread.progress->turn);
 }
 
 std::uint64_t fingerprint_system_call(System& system, Thread& thread) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "files/write_behind/write_behind.h"
 #include "guest/elf_file.h"
 #include "guest/loader.h"
 #include "kernel/bytes.h"
@@ -107,7 +108,7 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
   process.holds_parent = false;
   prepare_handles_for_exec(system, process);
   process.descriptors.on_exec();
-  system.vfs().on_exec(process.id);
+  if (files::WriteBehind* old = system.vfs().write_behind()) old->on_exec(process.id);
   std::erase_if(process.timers, [](const auto& entry) { return entry.first >= 0; });
   std::erase_if(process.actions,
                 [](const auto& entry) { return entry.second.handler != SignalAction::ignore; });

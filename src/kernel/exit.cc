@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include "files/write_behind/write_behind.h"
 #include "kernel/cpu_time.h"
 #include "kernel/futexes.h"
 #include "kernel/late_writes.h"
@@ -20,18 +21,28 @@ namespace {
 /// A shell's exit status for a death by signal 0.
 constexpr int signal_status_base = 128;
 
+/// Only the threads of another process could still be waiting for this one's.
+bool shares_memory(const Process& process) {
+  return process.space.use_count() > 1 || !process.space->notes.shared.empty();
+}
+
+/// Ends all of the process's threads but `spared`.
+void end_threads(System& system, Process& process, bool wakes_waiters,
+                 const Thread* spared = nullptr) {
+  if (wakes_waiters) halt_threads(system, *process.space);
+  for (Thread* thread : system.threads_of(process)) {
+    if (thread == spared) continue;
+    if (!wakes_waiters) thread->robust_list = thread->clear_id_at = 0;
+    end_thread(system, *thread);
+  }
+}
+
 void release(System& system, Process& process, int wait_status) {
   if (!system.has(quirk::rough_usage) && system.find_process(process.parent) != nullptr) {
     observe_residence(system, process);
   }
-  // Only the threads of another process could still be waiting for this one's.
-  const bool shares_memory = process.space.use_count() > 1 || !process.space->notes.shared.empty();
-  if (shares_memory) halt_threads(system, *process.space);
-  for (Thread* thread : system.threads_of(process)) {
-    if (!shares_memory) thread->robust_list = thread->clear_id_at = 0;
-    end_thread(system, *thread);
-  }
-  system.vfs().on_heard(process.id);
+  end_threads(system, process, shares_memory(process));
+  if (files::WriteBehind* old = system.vfs().write_behind()) old->on_heard(process.id);
   system.requests().abandon(process.id, !system.ending);
   prepare_handles_for_exit(system, process);
   process.descriptors = {};
@@ -71,11 +82,12 @@ void tell_parent(System& system, Process& child) {
   std::ignore = send_signal(system, *parent, info);
 }
 
-/// An exit closes files, and so confirms their writes.
+/// Whoever learns of an exit may take the process's files to be final.
 void announce_exit(System& system, Process& child) {
   child.awaits_writes = system.vfs().has_writes_in_flight(child.id);
   if (child.awaits_writes) return;
-  if (system.vfs().on_process_ended(child.id) && child.wait_status == 0) {
+  files::WriteBehind* old = system.vfs().write_behind();
+  if (old != nullptr && old->lost().on_process_ended(child.id) && child.wait_status == 0) {
     child.wait_status = W_EXITCODE(EX_IOERR, 0);
   }
   tell_parent(system, child);
@@ -95,9 +107,7 @@ bool may_wait_to_exit(System& system, const Process& process) {
 /// Gives up any system call that it is in.
 void drop_call(System& system, Thread& thread) {
   thread.progress.reset();
-  if (thread.memo.is_last_holder()) system.vfs().on_heard(thread.process.id);
-  thread.memo.clear();
-  system.vfs().on_thread_ended(thread.id);
+  system.vfs().on_thread_ended({thread.process.id, thread.id}, thread.memo);
 }
 
 void signal_all(System& system, int signal) {
@@ -192,17 +202,13 @@ void end_thread(System& system, Thread& thread) {
 Result<> prepare_to_exit(System& system, Thread& thread, int wait_status) {
   Process& process = thread.process;
   if (!may_wait_to_exit(system, process)) return {};
-  const Result<> answered = system.vfs().wait_for_unheard(thread.memo);
+  const Result<> answered = system.vfs().wait_for_writes(thread.memo, process.id);
   if (answered) return {};
   process.exiting_with = process.exiting_with.value_or(wait_status);
   process.timers.clear();
   discard_signals(system, process, ~signal_bit(SIGKILL));
-  for (Thread* other : system.threads_of(process)) {
-    if (other == &thread) continue;
-    // Its memory is not shared, or the writes would count as heard.
-    other->robust_list = other->clear_id_at = 0;
-    end_thread(system, *other);
-  }
+  end_threads(system, process, shares_memory(process) && !system.has(quirk::writes_behind),
+              &thread);
   return answered;
 }
 

@@ -14,8 +14,8 @@ void end_thread(System& system, Thread& thread);
 /// The image ends with its last process, and has the status of its first.
 void end_process(System& system, Process& process, int wait_status, std::string reason = {});
 
-/// Blocks an exit while the process has writes in flight that nobody knows of. The exit would tell
-/// of them, and so hold up the whole image. Its other threads end at once, and its status is fixed.
+/// Blocks an exit while the process has writes on a mount in flight, as when it ends in the midst
+/// of one. Its files stay open meanwhile. Its other threads end at once, and its status is fixed.
 /// The first process does not wait, since an operator's signals must pass to those that it leaves.
 Result<> prepare_to_exit(System& system, Thread& thread, int wait_status);
 
@@ -26,7 +26,7 @@ void die_of(System& system, Thread& thread, const siginfo_t& signal);
 void announce_exits(System& system);
 
 /// Once System::ending is set: true when the image's last writes to mounts have been answered.
-/// They returned before that, so a failure among them turns a clean exit into a failed one.
+/// What it could not store or send turns a clean exit into a failed one.
 [[nodiscard]] bool finish_ending(System& system);
 
 /// What SIGCHLD and waitid(2) tell of a child that has ended, stopped or continued.

@@ -134,6 +134,23 @@ struct FutexWait {
   std::uint64_t ticket = 0;
 };
 
+/// What a system call does with a file in the tree, as far as another must wait for it.
+struct FileUse {
+  /// It goes by the cursor, and moves it.
+  bool needs_cursor = false;
+  /// It leaves the cursor at the file's end, wherever that was.
+  bool moves_cursor_to_end = false;
+  bool writes = false;
+  /// It is too long for one call or step.
+  bool has_pieces = false;
+};
+
+/// A blocked system call's place in the line for a file (syscalls/files/turns.h).
+struct FileTurn {
+  std::uint64_t ticket = 0;
+  FileUse use;
+};
+
 /// How far a system call has got. Its number and arguments stay in the thread's registers.
 struct Progress {
   /// It has blocked before.
@@ -144,6 +161,7 @@ struct Progress {
   bool call_in_flight = false;
   std::optional<Deadline> deadline;
   std::optional<FutexWait> futex;
+  std::optional<FileTurn> turn;
   /// For its first attempt: the running time at which it was made, if the stub has dozed since.
   std::optional<Duration> began_at;
   /// If it began before the image was converted: the emulation of then. It must end under that, or

@@ -59,6 +59,14 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
     saved.mutable_futex()->set_bits(progress.futex->bits);
     saved.mutable_futex()->set_ticket(progress.futex->ticket);
   }
+  if (progress.turn) {
+    SavedProgress::Turn& turn = *saved.mutable_turn();
+    turn.set_ticket(progress.turn->ticket);
+    turn.set_needs_cursor(progress.turn->use.needs_cursor);
+    turn.set_moves_cursor_to_end(progress.turn->use.moves_cursor_to_end);
+    turn.set_writes(progress.turn->use.writes);
+    turn.set_has_pieces(progress.turn->use.has_pieces);
+  }
 }
 
 Progress restore_progress(const SavedProgress& saved) {
@@ -71,6 +79,11 @@ Progress restore_progress(const SavedProgress& saved) {
   }
   if (saved.has_futex()) {
     progress.futex = {saved.futex().key(), saved.futex().bits(), saved.futex().ticket()};
+  }
+  if (const SavedProgress::Turn& turn = saved.turn(); saved.has_turn()) {
+    progress.turn = {
+        turn.ticket(),
+        {turn.needs_cursor(), turn.moves_cursor_to_end(), turn.writes(), turn.has_pieces()}};
   }
   return progress;
 }

@@ -32,8 +32,8 @@ class Calls {
   virtual Result<CallId> attach(std::string_view server, std::string_view folder) = 0;
   /// Calls on a handle apply in this order. One that is stale is answered with ESTALE.
   virtual Result<CallId> call(HandleId handle, const calls::Operation& operation) = 0;
-  /// The same, for a write behind unanswered ones on its handle. It may be held back, so that it
-  /// can grow, until the handle's next call or answer, or `hasten`.
+  /// The same, for a write under quirk::writes_behind. It may be held back, so that it can grow,
+  /// until the handle's next call or answer, or `hasten`.
   virtual Result<CallId> call_soon(HandleId handle, const calls::Operation& operation) = 0;
   /// Adds to the last string of a call that is still held back. False if it is not.
   virtual bool extend(CallId call, std::string_view bytes) = 0;

@@ -68,18 +68,36 @@ def on_server(site, name):
     return site.dir / "storage-0" / "files" / name
 
 
-@pytest.mark.parametrize("ending, status", [
-    ("os._exit(0)", 74), ("os.dup2(1, fd); os.stat('.'); os._exit(0)", 74), ("os._exit(3)", 3)])
-def test_a_failed_write_that_the_program_never_heard_of_is_in_its_status(site, ending, status):
-    program = f"import os; fd = os.open('f', os.O_WRONLY | os.O_CREAT); " \
-              f"os.pwrite(fd, b'x', 2**31); {ending}"
-    resource.prlimit(site.parts()["storage-0"]["pid"], resource.RLIMIT_FSIZE, (2**30, 2**30))
+# Three threads and a child write records through one descriptor, until the file may grow no more.
+RECORDERS = """
+import os, threading
+fd = os.open("f", os.O_WRONLY | os.O_CREAT)
+os.lseek(fd, 2**30 - 1000, os.SEEK_SET)
+def record(name):
+    for number in range(40):
+        line = f"{name} {number:7}\\n".encode()
+        try: os.write(fd, line)
+        except OSError as error: os.write(2, f"{error.strerror}\\n".encode())
+        else: os.write(1, line)
+if os.fork() == 0: os._exit(record("d") or 0)
+threads = [threading.Thread(target=record, args=[name]) for name in "abc"]
+[thread.start() for thread in threads], [thread.join() for thread in threads], os.wait()
+os.close(fd)
+"""
 
-    done = site.run("run", "--name", "job", *ON_MOUNT, "--", "python3", "-Sc", program, check=False)
 
-    assert done.returncode == status
-    assert "a write to a mount failed: File too large" in done.stderr
-    assert "a write to a mount failed" in site.processes()["job"]["reason"]
+@pytest.mark.parametrize("options", [(), ("--grant", "queue-0"), ("--parallel",)], ids=str)
+def test_a_write_succeeds_if_and_only_if_its_bytes_are_there(lone, options):
+    resource.prlimit(lone.parts()["storage-0"]["pid"], resource.RLIMIT_FSIZE, (2**30, 2**30))
+
+    done = lone.run("run", *ON_MOUNT, *options, "--", "python3", "-Sc", RECORDERS)
+
+    with on_server(lone, "f").open() as file:
+        file.seek(2**30 - 1000)
+        stored = file.read().splitlines()
+    assert len(set(stored)) == 100
+    assert sorted(done.stdout.splitlines()) == sorted(stored)
+    assert done.stderr == "File too large\n" * 60
 
 
 BURSTS = """
@@ -88,9 +106,9 @@ at_cursor = os.open("plain", os.O_WRONLY | os.O_CREAT)
 at_end = os.open("appended", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 number = 0
 while not os.path.exists("stop"):
-    for number in range(number + 1, number + 2001):
+    for number in range(number + 1, number + 201):
         for file in (at_cursor, at_end): os.write(file, b"%08d\\n" % number)
-        if number % 700 == 0: os.pwrite(at_cursor, b"x", 9 * number - 1)
+        if number % 70 == 0: os.pwrite(at_cursor, b"x", 9 * number - 1)
     assert os.lseek(at_end, 0, os.SEEK_CUR) == 9 * number
 print(number)
 """
@@ -108,17 +126,7 @@ def test_bursts_of_small_writes_land_once_through_crashes(site, seed):
     numbers = range(1, int(site.run("logs", "job").stdout) + 1)
     assert on_server(site, "appended").read_text() == "".join(f"{n:08d}\n" for n in numbers)
     assert on_server(site, "plain").read_text() == "".join(
-        f"{n:08d}" + ("\n" if n % 700 else "x") for n in numbers)
-
-
-def test_the_end_of_a_burst_lands_while_the_program_computes(site):
-    program = ("import os; fd = os.open('f', os.O_WRONLY | os.O_CREAT)\n"
-               "for _ in range(3000): os.write(fd, b'x')\nwhile True: pass")
-
-    site.run("run", "--detach", *ON_MOUNT, "--", "python3", "-Sc", program)
-
-    file = on_server(site, "f")
-    eventually(lambda: file.exists() and file.stat().st_size == 3000)
+        f"{n:08d}" + ("\n" if n % 70 else "x") for n in numbers)
 
 
 def test_locks_hold_between_durable_processes(puppet):

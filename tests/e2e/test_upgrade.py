@@ -228,7 +228,7 @@ def test_a_python_program_is_upgraded_with_its_output_flushed(lone):
     assert lone.run("logs", "p").stdout == "v1\nv2\n"
 
 
-def test_an_upgrade_that_would_lose_input_or_hide_a_failed_write_is_refused(lone):
+def test_an_upgrade_that_would_lose_input_is_refused(lone):
     (lone.work / "input").write_text("unread")
     with (lone.work / "input").open() as text, lone.start(
             "run", "--name", "reader", "--", RELAY, "v1", "read-input", stdin=text):
@@ -236,10 +236,6 @@ def test_an_upgrade_that_would_lose_input_or_hide_a_failed_write_is_refused(lone
         refusal = lone.refusal("upgrade", "reader", "--", RELAY, "v2", "pay")
         lone.run("kill", "reader")
     assert "it has read standard input" in refusal
-
-    start(lone, "lose-a-write", options=("--mount", "/data=storage-0"))
-    assert "to a mount has failed" in upgrade(lone, "v2", check=False).stderr
-    assert lone.processes()["p-0"]["state"] == "running"
 
 
 def test_mistakes_are_named_before_any_process_is_asked(lone):

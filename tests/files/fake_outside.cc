@@ -70,8 +70,9 @@ Result<CallId> FakeOutside::attach(std::string_view, std::string_view folder) {
 Result<CallId> FakeOutside::call(HandleId handle, const calls::Operation& operation) {
   const CallId call =
       start(handle, [this, handle, operation] { return storage.run(handle, operation); });
-  queues_[handle].back().is_write =
-      operation.code() == PERDURE_OP_WRITE || operation.code() == PERDURE_OP_APPEND;
+  queues_[handle].back().is_write = operation.code() == PERDURE_OP_WRITE ||
+                                    operation.code() == PERDURE_OP_APPEND ||
+                                    operation.code() == PERDURE_OP_TRUNCATE;
   return call;
 }
 

@@ -48,7 +48,7 @@ class FakeOutside : public outside::Time,
   outside::Resumes resumes_so_far;
   std::size_t syncs = 0;
   std::size_t yields = 0;
-  /// While it is set, no write to a file is answered, nor any later call on its handle.
+  /// While it is set, no write or truncation is answered, nor any later call on its handle.
   bool stalls_writes = false;
   /// Answers `ask_network`, if it is set.
   std::function<calls::Outcome(const calls::Operation&)> network;

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "files/mounts/write_behind.h"
 #include "tests/files/process.h"
 
 namespace perdure::testing {
@@ -9,59 +8,29 @@ namespace {
 
 using ::testing::Contains;
 using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 
-TEST(Mount, AWriteReturnsBeforeItsAnswerAndCloseWaitsForIt) {
+TEST(Mount, AWriteReturnsOnceItsBytesAreThere) {
   Process process({"/data"});
   const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
 
   ASSERT_TRUE(process.write(file, "route"));
-  EXPECT_EQ(read_file(process.shared() / "f").value(), "");
-  ASSERT_TRUE(process.close(file));
 
   EXPECT_EQ(read_file(process.shared() / "f").value(), "route");
 }
 
-TEST(Mount, AFailedWriteIsGivenOnceByTheNextWriteSyncOrClose) {
+TEST(Mount, AFailedWriteGivesItsOwnErrorAndLeavesNoTrace) {
   Process process({"/data"});
   const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
   process.outside.storage.fail_writes_with(ENOSPC);
 
-  ASSERT_TRUE(process.write(file, "one"));
-  EXPECT_EQ(error_of(process.sync(file)), ENOSPC);
+  EXPECT_EQ(error_of(process.write(file, "lost")), ENOSPC);
+
+  process.outside.storage.fail_writes_with(0);
   EXPECT_EQ(error_of(process.sync(file)), 0);
-  ASSERT_TRUE(process.write(file, "two"));
-  process.answer_all();
-  EXPECT_EQ(error_of(process.write(file, "three")), ENOSPC);
-  ASSERT_TRUE(process.write(file, "four"));
-  EXPECT_EQ(error_of(process.close(file)), ENOSPC);
+  EXPECT_EQ(error_of(process.write(file, "kept")), 0);
+  EXPECT_EQ(error_of(process.close(file)), 0);
+  EXPECT_EQ(read_file(process.shared() / "f").value(), "kept");
   EXPECT_THAT(process.outside.reports, ElementsAre());
-}
-
-TEST(Mount, AFailedWriteThatTheProgramNeverAsksAboutIsReported) {
-  Process process({"/data"});
-  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
-  process.outside.storage.fail_writes_with(ENOSPC);
-  ASSERT_TRUE(process.write(file, "lost"));
-
-  const Result<> drained =
-      process.run([&](const auto& caller) { return process.vfs().drain(caller.memo); });
-
-  ASSERT_FALSE(drained);
-  EXPECT_EQ(drained.error().code, ENOSPC);
-  EXPECT_THAT(process.outside.reports, ElementsAre(HasSubstr("No space left")));
-}
-
-TEST(Mount, WritesInFlightAreBounded) {
-  Process process({"/data"});
-  process.crashes_at_each_step = false;
-  const int file = process.open("/data/f", O_WRONLY | O_CREAT).value();
-
-  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(process.write(file, "x"));
-  EXPECT_EQ(process.outside.calls_remembered(), files::writes_behind_max);
-
-  ASSERT_TRUE(process.write(file, std::string(20 << 20, 'y')));
-  EXPECT_GE(std::filesystem::file_size(process.shared() / "f") + files::bytes_behind_max, 20 << 20);
 }
 
 TEST(Mount, BigTransfersAreSplitAndJoined) {

@@ -73,6 +73,7 @@ std::size_t Process::stored_bytes() const {
 void Process::crash() {
   checkpoint();
   life_ = std::make_unique<Life>(*this);
+  vfs().set_emulation(emulation);
   files::Restorer restorer(last_.files, *this);
   vfs().restore(restorer).value();
   life_->context = vfs().restore_context(last_.context, restorer).value();

@@ -75,8 +75,9 @@ class Process final : private files::ProcessView, private image::Source {
 
   ScratchFolder scratch;
   FakeOutside outside;
-  /// Changes take effect at the next crash.
+  /// Changes to these two take effect at the next crash.
   outside::Spec spec;
+  perdure::outside::Emulation emulation;
   bool crashes_at_each_step = true;
 
  private:

@@ -1,11 +1,11 @@
-// A write on a mount returns before it is answered. Who waits for it, and who hears if it fails.
+// A write on a mount returns its own outcome, whoever else uses the file or ends meanwhile.
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <sysexits.h>
+
+#include <csignal>
 
 #include "base/file.h"
-#include "perdure/abi.h"
 #include "tests/kernel/run.h"
 
 namespace perdure::testing {
@@ -14,442 +14,254 @@ namespace {
 using State = kernel::Kernel::State;
 using Process = testing::Run;
 
-/// `$bulk` prints a full buffer, which does not wait for its answer as a line would.
-std::vector<std::string> shell(const std::string& script) {
-  return {"/bin/sh", "-c", "export bulk='printf %4096s'; " + script};
-}
-
-/// It has written to `fd`, and can tell whether `fails(action, arguments...)`.
-std::vector<std::string> after_a_write(const std::string& rest) {
+/// `fd` has the file "f" open. `in_thread` and `in_child` start a function.
+std::vector<std::string> python(const std::string& rest) {
   return {"/usr/bin/python3", "-Suc", R"(
-import ctypes, os, _thread, time
-def fails(action, *arguments):
-    try: return action(*arguments) == -1
-    except OSError: return True
-fd, other = os.open("f", os.O_WRONLY | os.O_CREAT), os.open("f", os.O_WRONLY)
-os.write(fd, b"lost")
+import os, time, _thread, _signal as signal
+def in_thread(action): _thread.start_new_thread(action, ())
+def in_child(action): return os.fork() or (action(), os._exit(0))
+def outcome(action):
+    try: return action()
+    except OSError as error: return error.strerror
+fd = os.open("f", os.O_RDWR | os.O_CREAT)
 )" + rest};
 }
 
-TEST(MountedWrites, NothingConfirmsOneThatWasLost) {
-  const std::vector<std::string> ways{
-      "if os.fork() == 0: os._exit(fails(os.close, fd))\nos.wait(); print(fails(os.fsync, fd))",
-      "fails(os.close, os.dup(fd)); print(fails(os.close, fd))",
-      R"(done = []; _thread.start_new_thread(lambda: done.append(fails(os.fsync, fd)), ())
-while not done: time.sleep(0.01)
-print(fails(os.fsync, fd)))",
-      "print(fails(os.fsync, other))",
-      "print(fails(os.close, other))",
-      "print(fails(ctypes.CDLL(None).syncfs, fd))",
-      "fails(os.fsync, fd); print(fails(os.fsync, fd))",
-      "os.stat('.'); assert fails(os.write, fd, b'more'); print(fails(os.fsync, fd))",
-      "print(fails(os.rename, 'f', 'g'))",
-      "print(fails(os.link, 'f', 'g'))"};
-  for (const auto& way : ways) {
-    SCOPED_TRACE(way);
-    Process run(after_a_write(way));
-    run.outside.storage.fail_writes_with(ENOSPC);
-    run.crash_every = 41;
-
-    EXPECT_EQ(run.finish().output, "True\n") << run.stream(outside::standard_error);
-  }
+std::string content(const Process& run, const char* name = "f") {
+  return read_file(run.folder.path() / name).value();
 }
 
-TEST(MountedWrites, AFileIsSoundAgainOnceItsAuthorHasBeenToldAndWritesOn) {
-  Process run(
-      after_a_write("print(fails(os.fsync, fd)); time.sleep(1)\n"
-                    "os.pwrite(fd, b'kept', 0); os.fsync(fd); os.rename('f', 'g')"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.lets_time_pass = false;
-  ASSERT_EQ(run.advance(), State::blocked);
-
-  run.outside.storage.fail_writes_with(0);
-  run.lets_time_pass = true;
-
-  EXPECT_EQ(run.finish(), (Outcome{0, "True\n"})) << run.stream(outside::standard_error);
-  EXPECT_EQ(read_file(run.folder.path() / "g").value(), "kept");
-}
-
-TEST(MountedWrites, NoFolderIsSpoiledByARemovedFileThatHadItsNumber) {
-  Process run(after_a_write(R"(
-os.unlink("f"), fails(os.fsync, fd), fails(os.close, other), fails(os.close, fd)
-for name in "abcdefgh": os.mkdir(name), os.rename(name, name * 2)
-)"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-
-  EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
-}
-
-TEST(MountedWrites, NorIsANewFileWhoeverRemovedTheOldOneOrMadeTheNew) {
-  for (const bool host_makes : {false, true}) {
-    SCOPED_TRACE(host_makes);
-    Process run(after_a_write(std::string(host_makes ? "os.unlink('f')" : "") + R"(
-fails(os.fsync, fd), fails(os.close, other), fails(os.close, fd), os.stat("."), time.sleep(1)
-for name in "abcdefgh": os.close(os.open(name, os.O_CREAT)), os.rename(name, name * 2)
-)"));
-    run.outside.storage.fail_writes_with(ENOSPC);
-    run.lets_time_pass = false;
-    ASSERT_EQ(run.advance(), State::blocked);
-
-    std::filesystem::remove(run.folder.path() / "f");
-    for (const char name : std::string_view(host_makes ? "abcdefgh" : "")) {
-      ASSERT_TRUE(open_file(run.folder.path() / std::string(1, name), O_WRONLY | O_CREAT));
-    }
-    run.lets_time_pass = true;
-
-    EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
-  }
-}
-
-TEST(MountedWrites, AChildThatWasNotToldOfALostWriteFails) {
-  Process run(shell("sh -c '$bulk' > new; echo $?"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.crash_every = 3;
-
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "74\n"}));
-}
-
-TEST(MountedWrites, TheOnlyCopyOutlastsAShellsLostWrite) {
-  const std::vector<std::string> ways{
-      "$bulk > new && mv new old",          "$bulk > new && rm old",
-      "$bulk > new && cp new old",          "$bulk > new && truncate -s 1 old",
-      "$bulk > new && { rm old; rm old; }", "$bulk > new && cat new && rm new old",
-      "exec 3> new; $bulk >&3 && rm old",   "{ $bulk && rm old; } > new",
-      "($bulk > new && exec rm old old)",   "(exec 3> new; $bulk >&3 && exec rm old old)"};
-  for (const auto& way : ways) {
-    SCOPED_TRACE(way);
-    Process run(shell(fmt::format("{} || echo refused; rm new; ls", way)));
-    ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-    run.outside.storage.fail_writes_with(ENOSPC);
-    run.crash_every = 29;
-
-    EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "refused\nold\n"}));
-    EXPECT_EQ(read_file(run.folder.path() / "old").value(), "plan");
-  }
-}
-
-TEST(MountedWrites, AShellsLineFailsAtOnceAndHoldsUpNothing) {
-  const std::vector<std::string> ways{"echo lost > new && rm old", "{ echo lost && rm old; } > new",
-                                      "exec 3>> new; echo lost >&3 && rm old",
-                                      "(echo lost > new && exec rm old old)"};
-  for (const auto& way : ways) {
-    SCOPED_TRACE(way);
-    Process run(shell(fmt::format("{} || echo failed; ls; rm old; mv new kept; ls", way)));
-    ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-    run.outside.storage.fail_writes_with(ENOSPC);
-    run.crash_every = 7;
-
-    EXPECT_EQ(run.finish(), (Outcome{0, "failed\nnew\nold\nkept\n"}));
-  }
-}
-
-TEST(MountedWrites, ALineThatFailedLeavesNoHole) {
-  Process run(shell("{ echo lost; sleep 1; echo kept; } > new"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.lets_time_pass = false;
-  ASSERT_EQ(run.advance(), State::blocked);
-
-  run.outside.storage.fail_writes_with(0);
-  run.lets_time_pass = true;
-
-  EXPECT_EQ(run.finish().status, 0);
-  EXPECT_EQ(read_file(run.folder.path() / "new").value(), "kept\n");
-}
-
-TEST(MountedWrites, SqliteConfirmsNoCommitThatWasLost) {
-  for (const auto& [mode, options] :
-       {std::pair("wal", ""), {"memory", ""}, {"wal", "vfs=unix-none"}, {"memory", "nolock=1"}}) {
-    SCOPED_TRACE(fmt::format("{} {}", mode, options));
-    Process run({"/usr/bin/python3", "-Suc",
-                 fmt::format(R"(
-import _sqlite3 as sqlite, time
-books = sqlite.connect("file:books?{}", uri=True, isolation_level=None)
-for setting in "locking_mode = exclusive", "synchronous = off", "journal_mode = {}":
-    books.execute("pragma " + setting).fetchall()
-books.execute("create table sales as select 0"); time.sleep(1)
-try: books.execute("insert into sales select 5"); print("sold")
-except sqlite.Error as error: print(error)
-)",
-                             options, mode)});
-    run.lets_time_pass = false;
-    ASSERT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
-
-    // The rest of the commit is under way before any write is refused.
-    run.outside.stalls_writes = true;
-    run.outside.storage.fail_writes_with(ENOSPC);
-    run.lets_time_pass = true;
-    ASSERT_EQ(run.advance(), State::blocked);
-    EXPECT_EQ(run.stream(outside::standard_output), "");
-    run.outside.stalls_writes = false;
-    run.crash();
-
-    EXPECT_EQ(run.finish(), (Outcome{0, "database or disk is full\n"}));
-  }
-}
-
-TEST(MountedWrites, TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen) {
-  Process run(after_a_write(R"(
-def child_removes():
-    if os.fork() == 0: os._exit(fails(os.unlink, "old"))
-    return os.wait()[1] == 0
-print(child_removes(), fails(os.write, fd, b"more"), child_removes()))"));
-  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "False True True\n"}));
-}
-
-TEST(MountedWrites, NorIsItOverwrittenInPlace) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import os
-old, copy = os.open("old", os.O_RDWR), os.open("copy", os.O_WRONLY | os.O_CREAT)
-os.write(copy, os.read(old, 100))
-try: os.pwrite(old, b"next", 0)
-except OSError as error: print(error.strerror)
-)"});
-  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.crash_every = 41;
-
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "No space left on device\n"}));
-}
-
-TEST(MountedWrites, NorByABufferedWriterThatTriesAgainAsItCloses) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import time
-def update(pause):
-    with open("old", "r+") as old, open("copy", "w") as copy:
-        try:
-            copy.write(old.read()), copy.flush()
-            old.seek(0), old.write("next"), old.flush()
-        finally: time.sleep(pause)
-try: update(1)
-except OSError: print(open("old").read())
-update(0)
-)"});
-  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.crash_every = 97;
-  run.lets_time_pass = false;
-  ASSERT_EQ(run.advance(), State::blocked);
-
-  run.outside.storage.fail_writes_with(0);
-  run.lets_time_pass = true;
-
-  EXPECT_EQ(run.finish(), (Outcome{0, "plan\n"})) << run.stream(outside::standard_error);
-  EXPECT_EQ(read_file(run.folder.path() / "old").value(), "next");
-}
-
-TEST(MountedWrites, ButALoopThatKeepsTryingGetsThrough) {
-  Process run(after_a_write(R"(
-old = os.open("old", os.O_WRONLY)
-print(sum(fails(os.pwrite, old, b"next", 0) for _ in range(9)), flush=True); time.sleep(1)
-os.pwrite(old, b"next", 0))"));
-  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.crash_every = 7;
-  run.lets_time_pass = false;
-  ASSERT_EQ(run.advance(), State::blocked);
-
-  run.outside.storage.fail_writes_with(0);
-  run.lets_time_pass = true;
-
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "9\n"}));
-  EXPECT_EQ(read_file(run.folder.path() / "old").value(), "next");
-}
-
-TEST(MountedWrites, AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt) {
-  Process run(shell("$bulk > new; echo more >> new || rm old; ls"));
-  ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
-  run.outside.storage.fail_writes_with(ENOSPC);
-  run.crash_every = 29;
-
-  EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "new\n"}));
-}
-
-TEST(MountedWrites, EveryKindOfCloseWaitsForThem) {
-  const std::vector<std::vector<std::string>> ways{
-      shell("$bulk > f; echo saved"), shell("exec 3> f; sh -c 'exec >&3; $bulk'; echo saved"),
-      shell("exec 3> f; sh -c 'exec >&3; $bulk; kill -9 $$'; echo saved"),
-      after_a_write("os.closerange(fd, fd + 2); print('saved')"),
-      after_a_write("os.execv('/bin/echo', ['echo', 'saved'])")};
-  for (const auto& way : ways) {
-    SCOPED_TRACE(way.back());
-    Process run(way);
-    run.outside.stalls_writes = true;
-    ASSERT_EQ(run.advance(), State::blocked);
-    EXPECT_EQ(run.stream(outside::standard_output), "");
-
-    run.crash();
-    run.outside.stalls_writes = false;
-
-    EXPECT_EQ(run.finish(), (Outcome{0, "saved\n"}));
-  }
-}
-
-/// Each puts "record" in the file that `fd` has open.
-const std::vector<std::string> ways_to_record{
-    "os.write(fd, b'record')", "os.pwritev(fd, [b'rec', b'ord'], 0)",
-    "os.sendfile(fd, source, None, 6)", "os.copy_file_range(source, fd, 6)",
-    "os.splice(pipe, fd, 6)"};
-
-std::vector<std::string> recorder(const std::string& way) {
-  return {"/usr/bin/python3", "-Suc",
-          fmt::format(R"(
-import os, time, _thread
-fd, source = os.open("f", os.O_WRONLY | os.O_CREAT), os.open("source", os.O_RDONLY)
-pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
-_thread.start_new_thread(lambda: (time.sleep(1), print("goes on")), ())
-try: print({})
-except OSError as error: print(error.strerror)
-time.sleep(2)
-)",
-                      way)};
-}
-
-TEST(MountedWrites, AProgramThatMayCallOtherServersCannotAnnounceOneBeforeItsAnswer) {
-  for (const auto& way : ways_to_record) {
-    SCOPED_TRACE(way);
-    Process run(recorder(way));
-    ASSERT_TRUE(replace_file(run.folder.path() / "source", "record, and more"));
-    run.spec.add_grants("queue-0");
-    run.outside.stalls_writes = true;
-    ASSERT_EQ(run.advance(), State::blocked);
-    EXPECT_EQ(run.stream(outside::standard_output), "goes on\n");
-
-    run.crash();
-    run.outside.stalls_writes = false;
-
-    EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n6\n"}));
-    EXPECT_EQ(read_file(run.folder.path() / "f").value(), "record");
-  }
-}
-
-TEST(MountedWrites, NorOneThatHasFailedWhileItHadAHandle) {
-  for (const auto& way : ways_to_record) {
-    SCOPED_TRACE(way);
-    Process run(
-        recorder(fmt::format("__import__('ctypes').CDLL(None).syscall({}, b'storage-1'), {}",
-                             static_cast<int>(PERDURE_SYS_ATTACH), way)));
-    ASSERT_TRUE(replace_file(run.folder.path() / "source", "record, and more"));
-    run.spec.add_grants("storage-1");
-    run.outside.storage.fail_writes_with(ENOSPC);
-
-    EXPECT_EQ(run.finish().output, "No space left on device\ngoes on\n");
-  }
-}
-
-/// A child writes to one server, which never answers. Its parent then makes a folder on another.
-std::string what_the_parent_does_after(const std::string& childs_next_step,
-                                       const std::string& childs_first_step = "pass") {
-  Process run({"/usr/bin/python3", "-Suc",
-               fmt::format(R"(
-import os, time, _thread
-log, (_, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
-if os.fork() == 0:
-    {}; os.write(log, b"beat"); {}; time.sleep(100)
-time.sleep(1); os.mkdir("/other/step"); print("goes on", end="")
-)",
-                           childs_first_step, childs_next_step)});
-  outside::Mount& mount = *run.spec.add_mounts();
-  mount.set_path("/other");
-  mount.set_server("storage-1");
+/// Runs it as far as it gets while no write is answered, and gives its output until then. It is
+/// then saved and restored, and its writes are let through.
+std::string output_while_stalled(Process& run) {
   run.outside.stalls_writes = true;
-  run.crash_every = 41;
-  run.advance();
+  EXPECT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
+  run.crash();
+  run.outside.stalls_writes = false;
   return run.stream(outside::standard_output);
 }
 
-TEST(MountedWrites, AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite) {
-  EXPECT_EQ(what_the_parent_does_after("pass"), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("os.stat('/tmp'); os.getuid(); os.uname()"), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("os.write(pipe, b'written')"), "");
+/// Each puts "record" in "f", from a source that has more.
+class EachWayToWrite : public ::testing::TestWithParam<const char*> {
+ protected:
+  static std::vector<std::string> recorder(const std::string& rest) {
+    return python(fmt::format(R"(
+source = os.open("/tmp/source", os.O_RDWR | os.O_CREAT); os.pwrite(source, b"record, and more", 0)
+os.unlink("/tmp/source")
+pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
+log = os.open("f", os.O_WRONLY | os.O_APPEND)
+record = lambda: {}
+{})",
+                              GetParam(), rest));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(MountedWrites, EachWayToWrite,
+                         ::testing::Values("os.write(fd, b'record')", "os.write(log, b'record')",
+                                           "os.writev(fd, [b'rec', b'ord'])",
+                                           "os.pwrite(fd, b'record', 0)",
+                                           "os.sendfile(fd, source, None, 6)",
+                                           "os.copy_file_range(source, fd, 6)",
+                                           "os.splice(pipe, fd, 6)"));
+
+TEST_P(EachWayToWrite, HoldsUpOnlyItsOwnThreadUntilItIsAnswered) {
+  Process run(recorder(R"(
+in_thread(lambda: (time.sleep(1), os.mkdir("other"), print("goes on")))
+print(record()))"));
+
+  EXPECT_EQ(output_while_stalled(run), "goes on\n");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n6\n"}));
+  EXPECT_EQ(content(run), "record");
 }
 
-TEST(MountedWrites, TheMemoryOfLeasesTellsOfNoWrite) {
-  const auto sharing = [](int flags) {
-    return fmt::format("import mmap; page = mmap.mmap(-1, 1, mmap.MAP_SHARED | {})", flags);
-  };
-  EXPECT_EQ(what_the_parent_does_after("pass", sharing(PERDURE_MAP_LEASES)), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("pass", sharing(0)), "");
+TEST_P(EachWayToWrite, FailsAtOnceAndCanBeTriedAgain) {
+  Process run(recorder("print(outcome(record)); time.sleep(1); print(record()); os.close(fd)"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+
+  run.outside.storage.fail_writes_with(0);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "No space left on device\n6\n"}));
+  EXPECT_EQ(content(run), "record");
 }
 
-TEST(MountedWrites, AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
-  const std::string start_thread = "_thread.start_new_thread(time.sleep, (100,)); time.sleep(0.1)";
-  EXPECT_EQ(what_the_parent_does_after("os._exit(0)"), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("os._exit(0)", start_thread), "goes on");
+TEST_P(EachWayToWrite, IsMadeOnceThoughItsSourceChangesMeanwhile) {
+  Process run(recorder(R"(
+in_thread(lambda: (time.sleep(1), os.ftruncate(source, 0), os.read(pipe, 99), os.close(inlet)))
+print(record()))"));
+
+  EXPECT_EQ(output_while_stalled(run), "");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "6\n"}));
+  EXPECT_EQ(content(run), "record");
 }
 
-TEST(MountedWrites, ADeathWithAWriteToAnAbsentServerHoldsUpNobodyElse) {
-  const std::string start_thread = "_thread.start_new_thread(time.sleep, (100,)); time.sleep(0.1)";
-  EXPECT_EQ(what_the_parent_does_after("os.abort()"), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("os.kill(os.getpid(), 9)", start_thread), "goes on");
-  EXPECT_EQ(what_the_parent_does_after("pass", "import _signal; _signal.setitimer(0, 0.5)"),
-            "goes on");
-  EXPECT_EQ(what_the_parent_does_after("os.kill(os.getpid(), 19)"), "");
+TEST_P(EachWayToWrite, IsNeitherCutShortNorRepeatedByASignal) {
+  Process run(recorder(R"(
+signal.signal(signal.SIGALRM, lambda *_: print("alarm")); signal.alarm(1)
+count = record(); time.sleep(1); print(count))"));
+
+  EXPECT_EQ(output_while_stalled(run), "");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "alarm\n6\n"}));
+  EXPECT_EQ(content(run), "record");
 }
 
-TEST(MountedWrites, AKilledChildClosesNoPipeBeforeItsWritesAreAnswered) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import os, time, _signal as signal
-log, (end, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
-if (child := os.fork()) == 0:
-    os.write(log, b"beat"); time.sleep(5); print("outlived the kill")
-for each in signal.SIGSTOP, signal.SIGKILL, signal.SIGCONT: time.sleep(1); os.kill(child, each)
-os.close(pipe); os.read(end, 1); print("closed"); print(os.wait()[1])
-)"});
-  run.outside.stalls_writes = true;
+TEST(MountedWrites, NoOtherReaderOfAPipeGetsWhatASpliceIsWriting) {
+  Process run(python(R"(
+pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
+in_thread(lambda: (time.sleep(1), print(os.read(pipe, 99))))
+os.splice(pipe, fd, 6))"));
+
+  EXPECT_EQ(output_while_stalled(run), "b', and more'\n");
+}
+
+TEST(MountedWrites, EachOfThoseWhoShareADescriptorIsToldOfItsOwnFailure) {
+  Process run(python(R"(
+write = lambda: os.write(1, f"{outcome(lambda: os.write(fd, b'lost'))}\n".encode())
+in_child(write), in_thread(write), write(), os.wait(), time.sleep(1)
+print(os.lseek(fd, 0, os.SEEK_CUR)))"));
+  run.outside.storage.fail_writes_with(EDQUOT);
   run.crash_every = 41;
-  ASSERT_EQ(run.advance(), State::blocked);
-  EXPECT_EQ(run.stream(outside::standard_output), "");
 
-  run.crash();
-  run.outside.stalls_writes = false;
-
-  EXPECT_EQ(run.finish(), (Outcome{0, "closed\n9\n"}));
+  EXPECT_EQ(run.finish(),
+            (Outcome{0, "Disk quota exceeded\nDisk quota exceeded\nDisk quota exceeded\n0\n"}));
 }
 
-TEST(MountedWrites, AnExitClosesNoPipeBeforeItsWritesAreAnswered) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import os, time, _thread
-log, (end, pipe) = os.open("log", os.O_WRONLY | os.O_CREAT), os.pipe()
-if os.fork() == 0:
-    _thread.start_new_thread(lambda: (time.sleep(0.1), os.write(log, b"beat"), os._exit(3)), ())
-    time.sleep(1); print("outlived the exit")
-os.close(pipe); os.read(end, 1); print("closed"); print(os.wait()[1] >> 8)
-)"});
+TEST(MountedWrites, AFailureInALaterPieceGivesTheCountSoFar) {
+  Process run(python("print(os.write(fd, bytes(3 << 20)), os.lseek(fd, 0, os.SEEK_CUR))"));
   run.outside.stalls_writes = true;
   ASSERT_EQ(run.advance(), State::blocked);
-  EXPECT_EQ(run.stream(outside::standard_output), "");
-
-  run.crash();
   run.outside.stalls_writes = false;
+  ASSERT_TRUE(run.outside.answer_one());
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "closed\n3\n"}));
+  run.outside.storage.fail_writes_with(ENOSPC);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "1048576 1048576\n"}));
 }
 
-TEST(MountedWrites, NoSignalReachesAChildWhoseExitWaitsForThem) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import os, time, _signal as signal
-log = os.open("log", os.O_WRONLY | os.O_CREAT)
-if (child := os.fork()) == 0:
-    signal.alarm(1); os.write(log, b"paid"); os._exit(3)
-time.sleep(2)
-for each in signal.SIGSTOP, signal.SIGTERM, signal.SIGKILL: os.kill(child, each); time.sleep(1)
-print(os.waitpid(child, os.WUNTRACED)[1] / 256)
-)"});
-  run.outside.stalls_writes = true;
-  run.crash_every = 41;
-  ASSERT_EQ(run.advance(), State::blocked);
+TEST(MountedWrites, ThoseWhoShareACursorUseItInOrderOfArrival) {
+  Process run(python(R"(
+for delay, action in [(4, lambda: os.write(fd, b"c")), (2, lambda: os.write(fd, b"b")),
+                      (3, lambda: print(os.lseek(fd, 0, os.SEEK_CUR))),
+                      (5, lambda: print(os.read(fd, 9)))]:
+    in_child(lambda: (time.sleep(delay), action()))
+os.write(fd, b"a"); [os.wait() for _ in range(4)])"));
+  ASSERT_TRUE(replace_file(run.folder.path() / "f", "...rest"));
 
-  run.crash();
-  run.outside.stalls_writes = false;
+  EXPECT_EQ(output_while_stalled(run), "");
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "3.0\n"}));
+  EXPECT_EQ(run.finish(), (Outcome{0, "2\nb'rest'\n"}));
+  EXPECT_EQ(content(run), "abcrest");
 }
 
-TEST(MountedWrites, AnOperatorCanKillAnImageWhileAChildsExitWaitsForThem) {
-  Process run(shell("exec 3> log; sh -c 'exec >&3; $bulk'; echo never"));
+TEST(MountedWrites, TwoBusyWritersDoNotStarveAThird) {
+  Process run(python(R"(
+def write(letter): [os.write(fd, letter) for _ in range(100)]
+in_child(lambda: write(b"a")), in_child(lambda: write(b"b")), write(b"c"), os.wait(), os.wait())"));
+
+  output_while_stalled(run);
+
+  ASSERT_EQ(run.finish().status, 0);
+  for (const char letter : {'a', 'b', 'c'}) {
+    EXPECT_EQ(std::ranges::count(content(run), letter), 100);
+    EXPECT_GE(std::ranges::count(content(run).substr(0, 30), letter), 9);
+  }
+}
+
+TEST(MountedWrites, AppendsAndWritesAtOffsetsAreInFlightTogether) {
+  for (const char* write : {"os.write(log, b'x')", "os.pwrite(fd, b'x', at)"}) {
+    SCOPED_TRACE(write);
+    Process run(python(fmt::format(R"(
+log = os.open("f", os.O_WRONLY | os.O_APPEND)
+for at in range(3): in_child(lambda: {})
+os.wait())",
+                                   write)));
+    output_while_stalled(run);
+
+    while (run.outside.answer_one()) {
+    }
+
+    EXPECT_EQ(content(run), "xxx");
+  }
+}
+
+TEST(MountedWrites, NothingComesBetweenThePiecesOfOneWrite) {
+  Process run(python(R"(
+size = 10 << 20
+for name, flags in ("cursor", 0), ("appended", os.O_APPEND), ("/tmp/private", 0):
+    fd = os.open(name, os.O_RDWR | os.O_CREAT | flags)
+    for letter in b"a", b"b": in_child(lambda: os.write(fd, letter * size))
+    in_child(lambda: [os.write(fd, b".") for _ in range(20)])
+    os.wait(), os.wait(), os.wait()
+    whole = os.pread(fd, 3 * size, 0)
+    print(b"a" * size in whole, b"b" * size in whole, len(whole) - 2 * size))"));
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "True True 20\nTrue True 20\nTrue True 20\n"}));
+}
+
+TEST(MountedWrites, AWriterThatIsStoppedHoldsUpOthersOnlyUntilItsAnswer) {
+  Process run(python(R"(
+child = in_child(lambda: print(os.write(fd, b"first")))
+time.sleep(1); os.kill(child, signal.SIGSTOP); time.sleep(1)
+os.write(fd, b" second"); print("goes on"); os.kill(child, signal.SIGCONT); os.wait())"));
+
+  EXPECT_EQ(output_while_stalled(run), "");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n5\n"}));
+  EXPECT_EQ(content(run), "first second");
+}
+
+TEST(MountedWrites, AProcessThatEndsAmidOneIsSeenToEndOnlyAfterIt) {
+  for (const char* end : {"os._exit(3)", "os.kill(os.getpid(), signal.SIGKILL)", "os.abort()"}) {
+    for (const char* notice : {"os.wait()", "os.read(pipe, 1)"}) {
+      SCOPED_TRACE(fmt::format("{} {}", end, notice));
+      Process run(python(fmt::format(R"(
+pipe, inlet = os.pipe()
+in_child(lambda: (in_thread(lambda: os.write(fd, b"first")), time.sleep(1), {}))
+os.close(inlet); {}; print("ended"); os.write(fd, b" second"))",
+                                     end, notice)));
+
+      EXPECT_EQ(output_while_stalled(run), "");
+
+      EXPECT_EQ(run.finish(), (Outcome{0, "ended\n"}));
+      EXPECT_EQ(content(run), "first second");
+    }
+  }
+}
+
+TEST(MountedWrites, WhatAKilledThreadWasChangingComesBeforeLaterCallsToThatServerAlone) {
+  for (const char* change : {"os.pwrite(fd, b'xy', 0)", "os.ftruncate(fd, 2)"}) {
+    SCOPED_TRACE(change);
+    Process run(python(fmt::format(R"(
+child = in_child(lambda: {})
+time.sleep(1); os.kill(child, signal.SIGKILL); time.sleep(1)
+os.mkdir("/other/step"); print("goes on"); print(os.stat("f").st_size))",
+                                   change)));
+    outside::Mount& mount = *run.spec.add_mounts();
+    mount.set_path("/other");
+    mount.set_server("storage-1");
+
+    EXPECT_EQ(output_while_stalled(run), "goes on\n");
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n2\n"}));
+  }
+}
+
+TEST(MountedWrites, AProgramSeesWhatAThreadOfTheOneBeforeItWasWriting) {
+  Process run(python(R"(
+in_thread(lambda: os.write(fd, b"record")); time.sleep(1); os.execv("/bin/cat", ["cat", "f"]))"));
+
+  EXPECT_EQ(output_while_stalled(run), "");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "record"}));
+}
+
+TEST(MountedWrites, AnOperatorCanKillAnImageWhoseWriteIsNeverAnswered) {
+  Process run({"/bin/sh", "-c", "sh -c 'echo line > log'; echo never"});
   run.outside.stalls_writes = true;
   ASSERT_EQ(run.advance(), State::blocked);
 
@@ -461,19 +273,37 @@ TEST(MountedWrites, AnOperatorCanKillAnImageWhileAChildsExitWaitsForThem) {
   EXPECT_EQ(run.finish(), (Outcome{128 + SIGKILL, ""}));
 }
 
-TEST(MountedWrites, NothingComesBetweenThePiecesOfOneWrite) {
-  Process run({"/usr/bin/python3", "-Suc", R"(
-import os
-size = 10 << 20
-for name, flags in ("cursor", 0), ("appended", os.O_APPEND), ("/tmp/private", 0):
-    fd = os.open(name, os.O_RDWR | os.O_CREAT | flags)
-    for letter in b"a", b"b":
-        if os.fork() == 0: os._exit(os.write(fd, letter * size) != size)
-    os.wait(), os.wait()
-    print(os.pread(fd, size, 0).count(b"a") % size)
-)"});
+TEST(MountedWrites, TheOnlyCopyOutlastsAShellsFailedWrite) {
+  for (const char* way :
+       {"printf %4096s > new && mv new old", "echo lost > new && rm old", "cp old new && rm old",
+        "exec 3> new; cat old >&3 && rm old", "(printf %4096s > new && exec rm old)"}) {
+    SCOPED_TRACE(way);
+    Process run({"/bin/sh", "-c", fmt::format("{} || echo failed; rm new; ls", way)});
+    ASSERT_TRUE(replace_file(run.folder.path() / "old", "plan"));
+    run.outside.storage.fail_writes_with(ENOSPC);
+    run.crash_every = 29;
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "0\n0\n0\n"}));
+    EXPECT_EQ(run.finish(), (Outcome{0, "failed\nold\n"}));
+    EXPECT_EQ(content(run, "old"), "plan");
+  }
+}
+
+TEST(MountedWrites, SqliteConfirmsNoCommitThatFailed) {
+  Process run(python(R"(
+import _sqlite3 as sqlite
+books = sqlite.connect("file:books?nolock=1", uri=True, isolation_level=None)
+for setting in "synchronous = off", "journal_mode = memory":
+    books.execute("pragma " + setting).fetchall()
+books.execute("create table sales as select 0"); time.sleep(1)
+try: books.execute("insert into sales select 5"); print("sold")
+except sqlite.Error as error: print(error))"));
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked) << run.stream(outside::standard_error);
+
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.lets_time_pass = true;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "database or disk is full\n"}));
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ struct Outcome {
 Outcome run_natively(const std::vector<std::string>& command);
 
 /// Plays the owner of one Kernel. Its working folder is a mount of `folder`.
-class Run final : private image::Source {
+class Run : private image::Source {
  public:
   explicit Run(const std::vector<std::string>& command);
 

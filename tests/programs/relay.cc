@@ -4,8 +4,6 @@
 // with its release in the journal "paid" and on standard output. A new release learns from that
 // journal where to go on. Only the first does not, so starting it afresh would pay twice.
 
-#include <fcntl.h>
-
 #include <fstream>
 #include <iostream>
 #include <perdure/perdure.hpp>
@@ -75,12 +73,6 @@ int main(int /*count*/, char** words) {
     while (!perdure::upgrade_wanted()) std::this_thread::sleep_for(10ms);
     perdure::journal("state").append("saved by " + release).value();
     idle();
-  }
-  if (mode == "lose-a-write") {
-    // No file system takes a write that far out.
-    if (::pwrite(::open("/data/file", O_WRONLY | O_CREAT, 0644), "x", 1, INT64_MAX - 1) == 1)
-      idle();
-    return 6;
   }
   if (mode == "time-points") {
     const int count = 200'000;

@@ -43,7 +43,7 @@ OPERATIONS = {
     "getrusage": ["usage", "500000"],
     "write 32 bytes to the output": ["output", "100000"],
     "write 32 bytes to /tmp": ["scratch", "30000"],
-    "write 32 bytes to a mount": ["mount", "30000"],
+    "write 32 bytes to a mount": ["mount", "2000"],
     "write 32 bytes to a pipe, and read them": ["pipe", "30000"],
     "stat on a mount": ["stat", "5000"],
 }

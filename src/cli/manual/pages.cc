@@ -29,7 +29,7 @@ std::vector<Topic> general_topics(const Outline& outline) {
         {"1", "Failure. Standard error names the cause"},
         {"2", "The command line was wrong"},
         {"any", "From `run`, `resume` and `wait`: the program's own status"},
-        {"74", "From those: the program gave 0, but a write to a mount had failed unseen"},
+        {"74", "From those: the program gave 0, but some of its files or sent bytes were lost"},
         {"125", "From those: the process is parked"},
         {"128+N", "From those: signal N ended the program"}}},
   };

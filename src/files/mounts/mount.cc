@@ -9,6 +9,7 @@
 
 #include "files/mounts/mounted_file.h"
 #include "files/tree/status.h"
+#include "files/write_behind/write_behind_file.h"
 #include "outside/quirks.h"
 #include "perdure/ops.h"
 
@@ -51,9 +52,9 @@ std::uint64_t Mount::device_of(const outside::Spec& spec, int index) {
   return first_server_device + (static_cast<std::uint64_t>(first - spec.mounts().begin()) << 20);
 }
 
-Mount::Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index)
+Mount::Mount(Services& services, PendingChanges& changes, ServerLocks& locks, int index)
     : services_(services),
-      writes_(writes),
+      changes_(changes),
       locks_(locks),
       index_(index),
       device_(device_of(services.spec, index)) {}
@@ -89,13 +90,17 @@ bool Mount::is_another(const calls::Capability& folder) const {
          spec().folder().find_first_not_of('/') != std::string::npos;
 }
 
+std::uint64_t Mount::device_changed_by(const calls::Operation& operation) const {
+  return changes_something(operation) && !services_.has(quirk::writes_behind) ? device_ : 0;
+}
+
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
   const Key key("ask handle", handle.value(), operation.SerializeAsString());
-  const outside::Answer* answer = TRY(memo.ask(key, [&]() -> Result<CallId> {
+  const auto start = [&]() -> Result<CallId> {
     if (changes_something(operation)) TRY(locks_.confirm_others(memo));
     return locks_.call(handle, std::move(operation));
-  }));
-  return Reply{key, &answer->outcome};
+  };
+  return Reply{key, &TRY(memo.ask(key, start, device_changed_by(operation)))->outcome};
 }
 
 /// A stale root is attached again, and the call is made once more if it surely had no effect. The
@@ -111,7 +116,8 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
       std::ignore = memo.first(key, root.value());
       return call;
     };
-    const calls::Outcome& outcome = TRY(memo.ask(key, start))->outcome;
+    const calls::Outcome& outcome =
+        TRY(memo.ask(key, start, device_changed_by(operation)))->outcome;
     if (outcome.error() != ESTALE) return Reply{key, &outcome};
 
     if (root_ == HandleId{memo.first(key, 0)}) {
@@ -181,14 +187,17 @@ Result<FileRef> Mount::file_from(Memo& memo, const Reply& reply, bool is_new, in
                                  std::string path) {
   const Status status = TRY(status_from(*reply.outcome));
   if (!reply.outcome->has_opened()) return fail(EIO);
-  // A new file may also have the number of one that somebody else has removed.
-  const bool starts_empty = (is_new || (flags & (O_TRUNC | O_EXCL)) != 0) && status.size == 0;
-  if (!S_ISREG(status.mode) || starts_empty) {
-    writes_.lost().on_emptied(MountedInode::of(status));
+  guards_.on_opened(status, flags, is_new);
+  return make_file({services_, flags, std::move(path), status}, memo.take_handle(reply.key),
+                   reply.outcome->opened().object());
+}
+
+std::shared_ptr<MountedFile> Mount::make_file(Opening opening, HandleId handle,
+                                              std::uint64_t object) {
+  if (services_.write_behind != nullptr) {
+    return std::make_shared<WriteBehindFile>(std::move(opening), *this, handle, object);
   }
-  return std::make_shared<MountedFile>(Opening{services_, flags, std::move(path), status}, *this,
-                                       memo.take_handle(reply.key),
-                                       reply.outcome->opened().object());
+  return std::make_shared<MountedFile>(std::move(opening), *this, handle, object);
 }
 
 Result<std::string> Mount::locate(Memo& memo, const MountedFile& file) {
@@ -203,7 +212,7 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
                                 const calls::Operation& operation) {
   const Route& first = *routes.begin();
   Memo& memo = first.place->caller.memo;
-  TRY(writes_.wait_for_preceding(memo, device_));
+  TRY(guards_.wait_for_preceding(memo));
   TRY(locks_.wait_for_releases(memo));
   const Reply reply =
       TRY(first.start ? ask_handle(memo, *first.start, operation) : ask_root(memo, operation));
@@ -231,44 +240,6 @@ Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
   if (at_end && !route.place->follow) return fail(ELOOP);
   return route.place->through_link(route.place->path.size() - (route.path.size() - size),
                                    outcome.strings(0));
-}
-
-Result<bool> Mount::is_any_write_lost(Memo& memo) {
-  if (services_.has(quirk::authorless_writes)) return false;
-  TRY(writes_.wait_for_preceding(memo, device_));
-  return memo.first(Key("any lost"), writes_.lost().empty() ? 0 : 1) != 0;
-}
-
-Result<std::optional<Status>> Mount::stat_if_any_lost(Place& place) {
-  if (!TRY(is_any_write_lost(place.caller.memo))) return std::nullopt;
-  const Result<Status> status = stat(place);
-  if (!status && status.error().code > 0) return std::nullopt;
-  return TRY(status);
-}
-
-// Each is passed for good, so that a later loss cannot fail a call that has been made.
-Result<> Mount::check_not_spoiled(Place& place) {
-  const std::optional<Status> status = TRY(stat_if_any_lost(place));
-  const Key passed("not spoiled");
-  // A folder or a link may have the number of a spoiled file that another has removed.
-  if (!status || !S_ISREG(status->mode) || place.caller.memo.note(passed) != nullptr) return {};
-  TRY(writes_.lost().check(MountedInode::of(*status)));
-  place.caller.memo.set_note(passed, {});
-  return {};
-}
-
-Result<> Mount::allow_shortening(Memo& memo, const Status& status, std::uint64_t size) {
-  const Key passed("may destroy");
-  if (status.size <= size || memo.note(passed) != nullptr) return {};
-  TRY(writes_.lost().allow_destroying(MountedInode::of(status), writes_.author()));
-  memo.set_note(passed, {});
-  return {};
-}
-
-Result<std::optional<Status>> Mount::allow_destroying(Place& place, std::uint64_t size) {
-  const std::optional<Status> status = TRY(stat_if_any_lost(place));
-  if (status) TRY(allow_shortening(place.caller.memo, *status, size));
-  return status;
 }
 
 Result<> Mount::ask_about_two(Place& from, Place& to, calls::Operation operation) {
@@ -352,17 +323,9 @@ Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
     if (!existing && existing.error().code == ENOENT) return fail(EPERM);
     TRY(existing);
   }
-  if ((flags & O_TRUNC) != 0) TRY(allow_destroying(place));
-  Memo& memo = place.caller.memo;
-  // No answer says that the file is new, and it may get the number of a spoiled one that is gone.
-  bool is_new = false;
-  if ((flags & (O_CREAT | O_EXCL | O_TRUNC)) == O_CREAT && TRY(is_any_write_lost(memo))) {
-    const Result<Status> existing = stat(place);
-    if (!existing && existing.error().code < 0) return std::unexpected(existing.error());
-    is_new = !existing && existing.error().code == ENOENT;
-  }
+  const bool is_new = TRY(guards_.before_opening(place, flags));
   const Reply reply = TRY(ask_to_open(place, flags, mode));
-  return file_from(memo, reply, is_new, flags, place.path);
+  return file_from(place.caller.memo, reply, is_new, flags, place.path);
 }
 
 Result<Space> Mount::space(Memo& memo) {
@@ -399,7 +362,7 @@ std::vector<calls::Operation> Mount::operations_for(const Change& change, std::s
 }
 
 Result<> Mount::change(Place& place, const Change& change) {
-  if (change.size) TRY(allow_destroying(place, *change.size));
+  if (change.size) TRY(guards_.allow_destroying(place, *change.size));
   const Route route = route_to(place);
   for (const calls::Operation& operation : operations_for(change, route.path, place.follow)) {
     TRY(ask({route}, operation));
@@ -423,25 +386,23 @@ Result<> Mount::make_symlink(Place& place, std::string_view target) {
 
 Result<> Mount::remove(Place& place, bool folder) {
   TRY(refuse_on_trial(place, ENOENT));
-  const std::optional<Status> victim = folder ? std::nullopt : TRY(allow_destroying(place));
+  const std::optional<Status> victim = folder ? std::nullopt : TRY(guards_.allow_destroying(place));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_REMOVE, {folder ? 1 : 0}, {route.path})));
-  if (victim && victim->links == 1) writes_.lost().on_removed(MountedInode::of(*victim));
+  guards_.on_removed(victim);
   return {};
 }
 
 Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
-  TRY(check_not_spoiled(from));
-  const std::optional<Status> victim = TRY(allow_destroying(to));
+  TRY(guards_.check_not_spoiled(from));
+  const std::optional<Status> victim = TRY(guards_.allow_destroying(to));
   TRY(ask_about_two(from, to, make_operation(PERDURE_OP_RENAME, {flags})));
-  if (victim && victim->links == 1 && (flags & RENAME_EXCHANGE) == 0) {
-    writes_.lost().on_removed(MountedInode::of(*victim));
-  }
+  if ((flags & RENAME_EXCHANGE) == 0) guards_.on_removed(victim);
   return {};
 }
 
 Result<> Mount::link(Place& from, Place& to) {
-  TRY(check_not_spoiled(from));
+  TRY(guards_.check_not_spoiled(from));
   return ask_about_two(from, to, make_operation(PERDURE_OP_LINK));
 }
 

@@ -4,30 +4,36 @@
 #include <optional>
 #include <string_view>
 
+#include "files/mounts/pending_changes.h"
 #include "files/mounts/server_locks.h"
-#include "files/mounts/write_behind.h"
 #include "files/tree/file_system.h"
 #include "files/tree/services.h"
+#include "files/write_behind/guards.h"
 
 namespace perdure::files {
 
 class MountedFile;
+struct Opening;
 
-/// A folder of a storage server. Nothing is cached: every operation is a call, made after the
-/// image's earlier writes have been answered.
+/// A folder of a storage server. Nothing is cached: every operation is a call.
 class Mount final : public FileSystem {
  public:
   /// `index` is its place in Spec.mounts. The mounts of one server share `locks`.
-  Mount(Services& services, WriteBehind& writes, ServerLocks& locks, int index);
+  Mount(Services& services, PendingChanges& changes, ServerLocks& locks, int index);
 
   /// Mounts of one server share a device, so that programs can tell when two paths are one file.
   [[nodiscard]] static std::uint64_t device_of(const outside::Spec& spec, int index);
 
   [[nodiscard]] int index() const { return index_; }
   [[nodiscard]] const outside::Mount& spec() const { return services_.spec.mounts(index_); }
-  [[nodiscard]] WriteBehind& writes() const { return writes_; }
+  [[nodiscard]] const Services& services() const { return services_; }
+  [[nodiscard]] PendingChanges& changes() const { return changes_; }
+  [[nodiscard]] LostWriteGuards& guards() { return guards_; }
   [[nodiscard]] ServerLocks& locks() const { return locks_; }
 
+  /// It takes over the handle. `object` is the server's number for the file.
+  [[nodiscard]] std::shared_ptr<MountedFile> make_file(Opening opening, HandleId handle,
+                                                       std::uint64_t object);
   /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
   Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
   enum class Extent : std::uint8_t { file, server };
@@ -62,11 +68,6 @@ class Mount final : public FileSystem {
   Result<> rename(Place& from, Place& to, unsigned flags) override;
   Result<> link(Place& from, Place& to) override;
 
-  /// Once the caller's earlier writes have been answered.
-  Result<bool> is_any_write_lost(Memo& memo);
-  /// Before a file is cut to `size`, as LostWrites::allow_destroying.
-  Result<> allow_shortening(Memo& memo, const Status& status, std::uint64_t size);
-
  private:
   /// A place as the server is told it.
   struct Route {
@@ -88,11 +89,6 @@ class Mount final : public FileSystem {
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
   Result<Reply> ask_status(Place& place);
-  /// What is there, if a write has been lost and that may be its file. Otherwise it asks nothing.
-  Result<std::optional<Status>> stat_if_any_lost(Place& place);
-  /// These two come before a call, as LostWrites::check and LostWrites::allow_destroying.
-  Result<> check_not_spoiled(Place& place);
-  Result<std::optional<Status>> allow_destroying(Place& place, std::uint64_t size = 0);
   /// To ask for a change ends an upgrade's trial, even if there turns out to be nothing to change.
   /// So a program on trial looks first.
   [[nodiscard]] bool is_on_trial(Memo& memo);
@@ -102,6 +98,8 @@ class Mount final : public FileSystem {
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
+  /// As Memo::ask takes it.
+  [[nodiscard]] std::uint64_t device_changed_by(const calls::Operation& operation) const;
   /// ESTALE while another folder has taken the place of the one that was attached before.
   Result<HandleId> attached_root();
   [[nodiscard]] bool is_another(const calls::Capability& folder) const;
@@ -109,10 +107,11 @@ class Mount final : public FileSystem {
                             std::string path);
 
   Services& services_;
-  WriteBehind& writes_;
+  PendingChanges& changes_;
   ServerLocks& locks_;
   int index_;
   std::uint64_t device_;
+  LostWriteGuards guards_{*this, services_, device_};
   std::optional<HandleId> root_;
   /// Of the folder that was last attached. The object is 0 if that is not known.
   std::string volume_;

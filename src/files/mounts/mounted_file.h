@@ -9,8 +9,8 @@
 namespace perdure::files {
 
 /// A file or folder of a storage server. The server knows the handle; the cursor is kept here.
-/// A write returns once it has started. LostWrites says who is told of its failure.
-class MountedFile final : public NamedFile {
+/// Each `write` is one call, and returns that call's outcome.
+class MountedFile : public NamedFile, public std::enable_shared_from_this<MountedFile> {
  public:
   /// Takes over the handle. `object` is the server's number for the file.
   MountedFile(Opening opening, Mount& mount, HandleId handle, std::uint64_t object);
@@ -25,13 +25,13 @@ class MountedFile final : public NamedFile {
   [[nodiscard]] HandleId handle() const { return handle_; }
   /// The path by which its server knows it, wherever it is.
   [[nodiscard]] std::string own_path() const { return fmt::format("/@{}", object_); }
-  /// Whether it may be a database of SQLite, or its log or journal.
-  [[nodiscard]] bool is_sqlites() const;
+  using NamedFile::set_cursor;
 
   [[nodiscard]] bool anchors_paths() const override { return true; }
   Result<> refresh_path(Memo& memo) override;
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
-  Result<> await_write(Memo& memo, std::size_t size, Offset at) override;
+  [[nodiscard]] std::size_t unfinished_write(const Memo& memo) const override;
+  Result<std::size_t> finish_write(Memo& memo) override;
   Result<Status> stat(Memo& memo) override;
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
@@ -45,38 +45,37 @@ class MountedFile final : public NamedFile {
   [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override;
 
+ protected:
+  void save_own(SavedNamedFile& saved, Saver& saver) const override;
+  virtual void restore_own(const SavedNamedFile::Mounted& saved);
+  Result<> settle_cursor(Memo& memo) override;
+  virtual Result<std::string> fetch(Memo& memo, std::uint64_t offset, std::size_t size);
+  /// For what the program did earlier through other handles, and this one's calls must follow.
+  virtual Result<> wait_for_turn(Memo& memo);
+
+  [[nodiscard]] bool appends() const { return (flags() & O_APPEND) != 0; }
+  /// An append pays no heed to `offset`.
+  [[nodiscard]] Result<calls::Operation> make_write(std::string_view bytes,
+                                                    std::uint64_t offset) const;
+  /// An I/O error may mean that the image's locks are lost, which a change elsewhere must then say.
+  template <typename T>
+  Result<T> noting_loss(Result<T> result) {
+    if (!result && result.error().code == EIO) locks().doubt();
+    return result;
+  }
+  [[nodiscard]] ServerLocks& locks() const { return mount_.locks(); }
+
  private:
   Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override;
   Result<Page> list(Memo& memo, const std::string& after) override;
-  void save_own(SavedNamedFile& saved, Saver& saver) const override;
-  Result<> settle_cursor(Memo& memo) override;
-  Result<std::string> fetch(Memo& memo, std::uint64_t offset, std::size_t size);
-  /// A buffered writer tries a refused write again as it closes, which must not pass either.
-  Result<> allow_overwriting(Memo& memo, std::uint64_t offset, std::string_view bytes);
-  /// For what the program did earlier through other handles, and this one's calls must follow.
-  Result<> wait_for_turn(Memo& memo);
-  Result<> note_removal_if_spoiled(Memo& memo);
-  /// Waits for the file's writes, and fails if it is spoiled. With no asker that tells nobody.
-  Result<> confirm_writes(Memo& memo, std::optional<Author> asker);
-  /// An I/O error may mean that the image's locks are lost, which the next write must then say.
-  template <typename T>
-  Result<T> noting_loss(Result<T> result);
-  [[nodiscard]] WriteBehind::Target target() const {
-    return {handle_, MountedInode::of(first_status())};
-  }
+  /// Under this a Memo holds its PendingWrite.
+  [[nodiscard]] Key write_key() const { return Key("write", handle_.value()); }
 
   Mount& mount_;
-  WriteBehind& writes_;
-  ServerLocks& locks_;
   HandleId handle_;
   std::uint64_t object_;
-  /// As far as it has seen the file to go. A write below that is taken to replace bytes.
-  std::uint64_t known_size_ = first_status().size;
-  /// Until the next read, another write, or too many repeats.
-  std::optional<SavedNamedFile::Mounted::Refused> refused_;
   /// From its first flock(2) on.
   std::optional<LockOwner> lock_owner_;
-  bool is_database_ = false;
 };
 
 }  // namespace perdure::files

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/saved_ranges.h"
+#include "files/write_behind/write_behind.h"
 #include "outside/lock_term.h"
 #include "outside/quirks.h"
 #include "perdure/ops.h"
@@ -33,7 +34,7 @@ LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
 void ServerLocks::drop_owner(LockOwner owner) {
   Owner& leaver = owners_.at(owner);
   leaver.has_left = true;
-  leaver.last_write = writes_.newest();
+  if (services_.write_behind != nullptr) leaver.last_write = services_.write_behind->newest();
 }
 
 bool ServerLocks::uses(HandleId handle) const {
@@ -43,7 +44,7 @@ bool ServerLocks::uses(HandleId handle) const {
 bool ServerLocks::holds_sqlites(HandleId handle) const {
   return std::ranges::any_of(owners_, [&](const auto& one) {
     const Owner& owner = one.second;
-    return (owner.handle == handle || owner.taker == writes_.author().thread) &&
+    return (owner.handle == handle || owner.taker == services_.author.thread) &&
            are_sqlites(owner.held);
   });
 }
@@ -63,7 +64,8 @@ std::uint64_t ServerLocks::token() const {
 }
 
 Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits) {
-  TRY(writes_.wait_for_preceding(memo, device_));
+  if (WriteBehind* old = services_.write_behind) TRY(old->wait_for_preceding(memo, device_));
+  if (changes_.has_abandoned(device_)) return blocked();
   TRY(wait_for_releases(memo));
   const Owner& owner = owners_.at(id);
   // The wait itself takes nothing, so a signal may end it, and the handle's calls pass it.
@@ -102,7 +104,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
     if (!holds_any()) confirmed_in_ = asked_in;
     if (owner.held.empty()) {
       owner.token = outcome.numbers(0);
-      owner.taker = writes_.author().thread;
+      owner.taker = services_.author.thread;
       owner.awaited_until = {};
     }
   }
@@ -134,6 +136,7 @@ Result<> ServerLocks::wait_for_releases(Memo& memo) {
 }
 
 Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
+  if (changes_.has_abandoned(device_)) return blocked();
   stamp(operation);
   return services_.outside.calls.call(handle, operation);
 }
@@ -188,7 +191,7 @@ Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
 Result<> ServerLocks::await_letting_go() {
   for (auto& [id, owner] : owners_) {
     if (owner.has_left || owner.held.empty()) continue;
-    if (owner.taker == writes_.author().thread) return fail(EIO);
+    if (owner.taker == services_.author.thread) return fail(EIO);
     if (owner.awaited_until != Duration{}) continue;
     owner.awaited_until = services_.outside.time.read_clocks().running + letting_go_patience;
   }
@@ -219,7 +222,9 @@ void ServerLocks::tidy() {
 bool ServerLocks::release(LockOwner id, Owner& owner) {
   outside::Outside& outside = services_.outside;
   if (!owner.unlocking) {
-    if (!writes_.are_answered_through(owner.last_write, device_)) return false;
+    const WriteBehind* old = services_.write_behind;
+    if (old != nullptr && !old->are_answered_through(owner.last_write, device_)) return false;
+    if (changes_.has_abandoned(device_)) return false;
     const Result<CallId> call =
         outside.calls.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
     if (!call) return false;

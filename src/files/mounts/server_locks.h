@@ -6,7 +6,7 @@
 #include <string>
 
 #include "files/file.h"
-#include "files/mounts/write_behind.h"
+#include "files/mounts/pending_changes.h"
 #include "files/tree/services.h"
 
 namespace perdure::files {
@@ -24,13 +24,13 @@ using LockOwner = Id<struct LockOwnerTag>;
 class ServerLocks {
  public:
   /// `device` is that of the server's mounts.
-  ServerLocks(Services& services, WriteBehind& writes, std::map<std::string, ServerLocks>& all,
-              std::uint64_t device)
-      : services_(services), writes_(writes), all_(all), device_(device) {}
+  ServerLocks(Services& services, const PendingChanges& changes,
+              std::map<std::string, ServerLocks>& all, std::uint64_t device)
+      : services_(services), changes_(changes), all_(all), device_(device) {}
 
   /// `handle` must stay open for as long as `uses` says.
   [[nodiscard]] LockOwner add_owner(HandleId handle, bool whole_file);
-  /// Its locks go once the writes made so far are answered. This calls nothing in Outside.
+  /// Its locks go once no abandoned change is left on the server. This calls nothing in Outside.
   void drop_owner(LockOwner owner);
   [[nodiscard]] const LockRanges& held_by(LockOwner owner) const { return owners_.at(owner).held; }
   [[nodiscard]] bool uses(HandleId handle) const;
@@ -41,7 +41,7 @@ class ServerLocks {
   /// The same for this handle alone.
   [[nodiscard]] bool has_sqlites(HandleId handle) const;
 
-  /// Locks or unlocks, after all earlier writes. EAGAIN on a conflict, unless it waits.
+  /// Locks or unlocks. EAGAIN on a conflict, unless it waits.
   Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);
   /// For fcntl(2). The owner is 0 if the process has never locked this file.
   Result<std::optional<RecordLock>> find_conflict(Memo& memo, HandleId handle, LockOwner id,
@@ -49,10 +49,11 @@ class ServerLocks {
   /// Blocks until the locks of the owners dropped so far are free.
   Result<> wait_for_releases(Memo& memo);
 
-  /// Starts a call under the locks, which the server checks in the same transaction.
+  /// Starts a call under the locks, which the server checks in the same transaction. It blocks
+  /// while a change there is abandoned.
   Result<CallId> call(HandleId handle, calls::Operation operation);
   void stamp(calls::Operation& operation) const { operation.set_lease_token(token()); }
-  /// Before a write, which returns ahead of its answer: fails with EIO if the locks are lost. It
+  /// Before a write under quirk::writes_behind: fails with EIO if the locks are lost. It
   /// asks the server only after a resume or a refusal.
   Result<> confirm(Memo& memo, HandleId handle);
   /// Before a change on another server, which cannot check the token: the same, for the locks that
@@ -84,7 +85,7 @@ class ServerLocks {
     LockRanges held;
 
     bool has_left = false;
-    /// The newest write that was in flight when it left.
+    /// The newest write of WriteBehind when it left.
     CallId last_write;
     std::optional<CallId> unlocking;
 
@@ -106,7 +107,7 @@ class ServerLocks {
   bool release(LockOwner id, Owner& owner);
 
   Services& services_;
-  WriteBehind& writes_;
+  const PendingChanges& changes_;
   /// Those of each of the image's servers, this one included.
   std::map<std::string, ServerLocks>& all_;
   std::uint64_t device_;

@@ -60,7 +60,10 @@ Result<> write_content(Memo& memo, Inodes& inodes, Inode& inode, File& copy) {
   std::uint64_t offset = memo.first(written_key(inode), 0);
   while ((offset = skip_hole(inode, offset)) < inode.status.size) {
     const std::size_t size = std::min<std::uint64_t>(inode.status.size - offset, piece_bytes_max);
-    offset += TRY(copy.write(memo, inodes.read(inode, offset, size), offset));
+    memo.set_note(written_key(inode), std::to_string(offset));
+    offset += TRY(copy.unfinished_write(memo) > 0
+                      ? copy.finish_write(memo)
+                      : copy.write(memo, inodes.read(inode, offset, size), offset));
     memo.set_note(written_key(inode), std::to_string(offset));
   }
   return copy.flush(memo, Closing::last);

@@ -141,7 +141,7 @@ Result<FileSystem*> SharedTmp::system_to_make(Place& place) const {
 }
 
 std::uint64_t SharedTmp::miss_of(const Place& place, std::string_view call) const {
-  return Key(call, mount_.writes().author().thread, rest_of(place)).value();
+  return Key(call, mount_.services().author.thread, rest_of(place)).value();
 }
 
 void SharedTmp::note_miss(const Place& place, std::string_view call) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "files/file.h"
 #include "files/tracked_path.h"
 #include "files/tree/mount_table.h"
 #include "outside/emulation.h"
@@ -13,6 +14,7 @@ namespace perdure::files {
 
 class KernelTree;
 class NamedFile;
+class WriteBehind;
 
 /// What all of one image's file systems and files share.
 struct Services {
@@ -27,9 +29,12 @@ struct Services {
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
-  /// The kernel sets these two, through the Vfs.
+  /// Null unless the image began under quirk::writes_behind.
+  WriteBehind* write_behind = nullptr;
+  /// The kernel sets these three, through the Vfs.
   KernelTree* kernel_tree = nullptr;
   outside::Emulation emulation;
+  Author author;
 
   [[nodiscard]] bool has(outside::Quirk quirk) const { return emulation.has(quirk); }
   /// To stamp a file with. It costs a log entry, since the last reading may be hours of computing

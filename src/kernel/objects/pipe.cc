@@ -45,7 +45,9 @@ class Pipe final : public files::File, public std::enable_shared_from_this<Pipe>
   }
 
   [[nodiscard]] const SavedPipe& state() const { return state_; }
-  [[nodiscard]] std::size_t room() const { return state_.capacity() - state_.bytes().size(); }
+  [[nodiscard]] std::size_t room() const {
+    return state_.capacity() - std::min<std::size_t>(state_.capacity(), state_.bytes().size());
+  }
   SavedPipe& change() {
     state_.set_changes(state_.changes() + 1);
     return state_;
@@ -171,6 +173,12 @@ Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset)
     edges.set_silent(edges.silent() + 1);
   }
   return bytes;
+}
+
+void PipeEnd::put_back(std::string_view bytes) {
+  SavedPipe& state = pipe_->change();
+  state.mutable_bytes()->insert(0, bytes);
+  state.mutable_edges()->set_input(state.edges().input() + 1);
 }
 
 Result<std::size_t> PipeEnd::write(files::Memo&, std::string_view bytes, files::Offset) {

@@ -52,6 +52,9 @@ class PipeEnd final : public files::File, public EdgeSource {
   /// What `read` would give, without taking it.
   [[nodiscard]] Result<std::string> peek(std::size_t size) const;
 
+  /// Undoes a `read`. The pipe may then hold more than its capacity.
+  void put_back(std::string_view bytes);
+
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
   Result<files::Status> stat(files::Memo& memo) override;

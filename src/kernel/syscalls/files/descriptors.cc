@@ -16,6 +16,7 @@
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
 #include "kernel/syscalls/files/locks.h"
+#include "kernel/syscalls/files/turns.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
 
@@ -107,7 +108,7 @@ Reply sys_lseek(Syscall& call, int descriptor, std::int64_t offset, int whence) 
   const FileRef file = TRY(opened_file(call, descriptor));
   if ((whence < SEEK_SET || whence > SEEK_HOLE) && !call.has(quirk::unchecked_arguments))
     return fail(EINVAL);
-  return file->seek(call.caller().memo, offset, whence);
+  return with_cursor(call, file, [&] { return file->seek(call.caller().memo, offset, whence); });
 }
 
 Reply sys_fsync(Syscall& call, int descriptor) {

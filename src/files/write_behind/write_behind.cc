@@ -1,4 +1,4 @@
-#include "files/mounts/write_behind.h"
+#include "files/write_behind/write_behind.h"
 
 #include <algorithm>
 
@@ -133,7 +133,7 @@ Result<> WriteBehind::wait_for_unheard(Memo& memo) {
 }
 
 Result<> WriteBehind::wait_for_others(Memo& memo, Target target) {
-  // The old emulation did not tell servers apart.
+  // Release 0.1.0 did not tell servers apart.
   const auto is_same = [&](const Write& write) {
     return write.author.process == 0 ? write.target.file.inode == target.file.inode
                                      : write.target.file == target.file;

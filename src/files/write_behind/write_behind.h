@@ -1,3 +1,7 @@
+// This folder is frozen. Up to release 0.2.0 a write on a mount returned before its answer
+// (quirk::writes_behind). The code here replays those releases' logs, and then sees to the writes
+// that a converted image still has in flight or has lost. An image that began later uses none of
+// it.
 #pragma once
 
 #include <cstdint>
@@ -6,8 +10,8 @@
 #include <vector>
 
 #include "files/memo.h"
-#include "files/mounts/lost_writes.h"
 #include "files/state.pb.h"
+#include "files/write_behind/lost_writes.h"
 #include "outside/outside.h"
 
 namespace perdure::files {
@@ -37,7 +41,7 @@ class WriteBehind {
   /// Whose system call is being served.
   void set_author(Author author) { author_ = author; }
   [[nodiscard]] Author author() const { return author_; }
-  /// The failures of writes that have an author. Those of the old emulation are only told once.
+  /// The failures of writes that have an author. Those with none are only told once.
   [[nodiscard]] LostWrites& lost() { return lost_; }
 
   /// Blocks until another write of this size may start.

@@ -1,4 +1,4 @@
-#include "files/mounts/lost_writes.h"
+#include "files/write_behind/lost_writes.h"
 
 #include <algorithm>
 #include <system_error>

@@ -1,4 +1,4 @@
-#include "kernel/hearing.h"
+#include "kernel/write_behind/hearing.h"
 
 #include <sys/syscall.h>
 
@@ -7,9 +7,10 @@
 
 #include "files/mounts/mounted_file.h"
 #include "files/systems/streams.h"
+#include "files/write_behind/write_behind.h"
 #include "kernel/records.h"
 
-namespace perdure::kernel {
+namespace perdure::kernel::write_behind {
 namespace {
 
 /// A futex is among them, since it reaches others only through shared memory.
@@ -43,8 +44,6 @@ bool signals_itself(const Syscall& call, std::uint64_t number) {
          (signal_bit(signal) & stopping_signals) == 0;
 }
 
-}  // namespace
-
 bool may_have_been_heard(const Syscall& call, const Reply& reply) {
   const std::shared_ptr<Space>& space = call.process().space;
   if (space.use_count() > 1 || space->notes.shares_more_than_leases()) return true;
@@ -59,4 +58,14 @@ bool may_have_been_heard(const Syscall& call, const Reply& reply) {
   return !awaits_server || number == SYS_clone || number == SYS_vfork;
 }
 
-}  // namespace perdure::kernel
+}  // namespace
+
+void note_if_heard(const Syscall& call, const Reply& reply) {
+  files::WriteBehind* writes = call.vfs().write_behind();
+  const int process = call.process().id;
+  if (writes != nullptr && writes->has_writes_by(process) && may_have_been_heard(call, reply)) {
+    writes->on_heard(process);
+  }
+}
+
+}  // namespace perdure::kernel::write_behind

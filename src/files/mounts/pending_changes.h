@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "files/file.h"
+#include "files/state.pb.h"
+#include "outside/outside.h"
+
+namespace perdure::files {
+
+class MountedFile;
+
+/// One write on a mount, from its call until its system call has the result. It is a File only so
+/// that the writer's Memo can hold it.
+///
+/// Its answer moves the cursor even if the writer has been stopped or killed meanwhile, since other
+/// processes may share that.
+class PendingWrite final : public File {
+ public:
+  /// `offset` is empty for an append.
+  PendingWrite(std::shared_ptr<MountedFile> file, std::size_t size, Offset offset,
+               bool moves_cursor);
+  static void add_kind(Restorer& restorer);
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  /// Its count, its error, or `blocked()`.
+  [[nodiscard]] Result<std::size_t> result() const;
+  [[nodiscard]] bool will_move_cursor_of(const MountedFile& file) const {
+    return moves_cursor_ && file_.get() == &file;
+  }
+  void finish(const calls::Outcome& outcome);
+
+  [[nodiscard]] std::string_view kind() const override;
+  [[nodiscard]] std::string save(Saver& saver) const override;
+
+ private:
+  /// Null once it is answered. Until then the file stays open, and keeps its flock(2).
+  std::shared_ptr<MountedFile> file_;
+  std::size_t size_;
+  Offset offset_;
+  bool moves_cursor_;
+  int error_ = 0;
+};
+
+/// An image's unanswered writes on mounts, and the other changes there that are *abandoned*: their
+/// thread has ended, but a call cannot be taken back.
+///
+/// On Linux a thread's change is over by the time that the thread is. So here the image's later
+/// calls to that server wait for an abandoned one, and the end of a process waits for its writes.
+class PendingChanges {
+ public:
+  explicit PendingChanges(outside::Calls& calls) : calls_(calls) {}
+
+  /// `device` is that of the server's mounts. It is abandoned once nobody else holds `write`.
+  void add(CallId call, std::uint64_t device, int process, std::shared_ptr<PendingWrite> write);
+  /// Takes over the unanswered changes of a system call that will not be run again.
+  void adopt(Memo& memo);
+  /// Acts on the answers that have come. The questions below are as of the last time.
+  void reap();
+
+  [[nodiscard]] bool has_abandoned() const;
+  [[nodiscard]] bool has_abandoned(std::uint64_t device) const;
+  [[nodiscard]] bool has_writes() const;
+  [[nodiscard]] bool has_writes_by(int process) const;
+  [[nodiscard]] bool will_move_cursor_of(const MountedFile& file) const;
+
+  void save(SavedVfs& saved, Saver& saver) const;
+  Result<> restore(const SavedVfs& saved, Restorer& restorer);
+
+ private:
+  struct Change {
+    CallId call;
+    std::uint64_t device = 0;
+    /// These two are set only for a write.
+    int process = 0;
+    std::shared_ptr<PendingWrite> write;
+
+    [[nodiscard]] bool is_abandoned() const { return write.use_count() <= 1; }
+  };
+
+  outside::Calls& calls_;
+  /// Oldest first.
+  std::vector<Change> changes_;
+};
+
+}  // namespace perdure::files

@@ -1,0 +1,64 @@
+#include "kernel/syscalls/files/turns.h"
+
+#include <algorithm>
+
+#include "kernel/system.h"
+#include "outside/quirks.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Under this a thread's memo holds the file that its ticket is for.
+const files::Key turns_file("file of a turn");
+
+bool conflict(const files::File& file, FileUse use, const files::File& other, FileUse its_use) {
+  const auto disturbs = [](FileUse one, FileUse two) {
+    return one.needs_cursor && (two.needs_cursor || two.moves_cursor_to_end);
+  };
+  const bool shares_cursor = &file == &other;
+  if (shares_cursor && (disturbs(use, its_use) || disturbs(its_use, use))) return true;
+  const std::uint64_t domain = file.lock_domain();
+  const bool shares_inode = shares_cursor || (domain != 0 && domain == other.lock_domain());
+  return shares_inode && use.writes && its_use.writes && (use.has_pieces || its_use.has_pieces);
+}
+
+}  // namespace
+
+Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
+  if (!file->seekable()) return {};
+  const std::optional<FileTurn>& own = call.thread().progress->turn;
+  for (auto& [id, thread] : call.system().threads()) {
+    if (!thread.progress || !thread.progress->turn) continue;
+    std::optional<FileTurn>& turn = thread.progress->turn;
+    if (own && own->ticket <= turn->ticket) continue;
+    if (!conflict(*file, use, *thread.memo.held(turns_file), turn->use)) continue;
+    // One that has been stopped might never go on, so it loses its place.
+    if (thread.process.stopped) {
+      turn.reset();
+      continue;
+    }
+    keep_turn(call, file, use);
+    return files::blocked();
+  }
+  return {};
+}
+
+void keep_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
+  if (!file->seekable() || call.has(quirk::writes_behind)) return;
+  std::optional<FileTurn>& own = call.thread().progress->turn;
+  if (!own) {
+    std::uint64_t last = 0;
+    for (const auto& [id, thread] : call.system().threads()) {
+      if (thread.progress && thread.progress->turn) {
+        last = std::max(last, thread.progress->turn->ticket);
+      }
+    }
+    own = FileTurn{last + 1};
+    call.thread().memo.hold(turns_file, file);
+  }
+  own->use = use;
+}
+
+void end_turn(const Syscall& call) { call.thread().progress->turn.reset(); }
+
+}  // namespace perdure::kernel
