@@ -6,6 +6,7 @@
 #include "io/timer.h"
 #include "node/allocator.h"
 #include "node/node.h"
+#include "site/identity/node_identity.h"
 #include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
 #include "site/node_size.h"
@@ -15,7 +16,8 @@
 namespace perdure::cli {
 namespace {
 
-node::Options options_of(const site::PartContext& context, site::Vintage vintage) {
+node::Options options_of(const site::PartContext& context, site::Vintage vintage,
+                         site::NodeIdentity& identity) {
   const site::Site& site = context.site;
   const site::Part& part = context.part;
   net::Loop& loop = *context.loop;
@@ -29,6 +31,8 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .shard_count = site.shard_count,
           .folder = part.dir(),
           .is_old_copy = vintage == site::Vintage::old,
+          .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),
+          .site = [&identity] { return identity.id(); },
           .hidden = site.private_paths(*part.machine),
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
@@ -50,9 +54,10 @@ Result<int> run_node(const site::PartContext& context) {
     spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
   const site::Vintage vintage = TRY(site::check_starts(context.site, context.part));
+  site::NodeIdentity identity(context);
   node::purge_in_background();
   const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                                         options_of(context, vintage)));
+                                         options_of(context, vintage, identity)));
   bool is_counted = vintage == site::Vintage::uncounted ||
                     (vintage == site::Vintage::current && node->has_replicas());
   if (is_counted) count_start(context);

@@ -8,7 +8,9 @@
 #include "names/protocol.h"
 #include "names/replica/replica.h"
 #include "site/etcd/member.h"
-#include "site/foreign_names.h"
+#include "site/identity/founding.h"
+#include "site/identity/manifest.h"
+#include "site/identity/names_identity.h"
 #include "site/monitoring/exporter.h"
 #include "site/monitoring/targets.h"
 #include "site/site_file.h"
@@ -39,9 +41,9 @@ class RollWatch {
   Hold timer_;
 };
 
-/// This may wait for etcd on machines that start later, so the part already counts as started. It
+/// This may wait for nodes on machines that start later, so the part already counts as started. It
 /// hangs up on callers meanwhile, who would take a missing service for another release.
-Result<Hold> check_own_table(const site::PartContext& context) {
+Result<names::Cached> await_own_table(const site::PartContext& context, SiteId recorded) {
   std::vector<Hold> serving;
   for (const std::string_view service : {names::register_service, names::table_service,
                                          names::peer_service, names::reread_service}) {
@@ -49,10 +51,12 @@ Result<Hold> check_own_table(const site::PartContext& context) {
   }
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [](metrics::Page&) {}});
-  return site::guard_names(context, context.part);
+  return site::open_own_table(context, recorded);
 }
 
-Result<int> run_names(const site::PartContext& context) {
+/// `recorded` is the ID in site.toml. If the file gets one that is not the table's, this stops and
+/// gives that.
+Result<std::optional<SiteId>> serve_names(const site::PartContext& context, SiteId recorded) {
   const auto peers_in = [&](const site::Site& site) {
     std::vector<io::Address> peers = site.addresses_of(Kind::names);
     std::erase(peers, context.part.address);
@@ -60,9 +64,8 @@ Result<int> run_names(const site::PartContext& context) {
     peers.resize(std::min(peers.size(), names::replicas_max - 1));
     return peers;
   };
-  const Hold key_watch = TRY(check_own_table(context));
-  const names::Cached cached =
-      TRY(names::open_cache(context.part.dir() / names::replica_cache_name));
+  const names::Cached cached = TRY(await_own_table(context, recorded));
+  std::optional<SiteId> other_id;
   const auto control = context.control_store();
   auto replica = std::make_unique<names::Replica>(
       *context.loop, *context.network, *context.port, *control,
@@ -74,6 +77,9 @@ Result<int> run_names(const site::PartContext& context) {
   const RollWatch roll_watch(context, [&](const site::Site& site) {
     replica->set_peers(peers_in(site));
     replica->set_nodes(site.node_addresses());
+    if (site.id == SiteId{} || site.id == recorded || site.id == cached.site()) return;
+    other_id = site.id;
+    context.loop->stop();
   });
   const auto list_targets = [&] {
     return site::list_targets(site::read_site(context.site.file).value_or(context.site),
@@ -82,20 +88,30 @@ Result<int> run_names(const site::PartContext& context) {
   const site::Exporter exporter(
       context, *context.port, context.part,
       {.report = [&](metrics::Page& page) { replica->report(page); }, .targets = list_targets});
-  context.run();
+  if (!other_id) context.run();
   // Its own saver must have stopped before the last save.
   std::vector<names::Entry> entries = std::exchange(replica, nullptr)->entries();
   TRY(cached.save(std::move(entries)));
+  return other_id;
+}
+
+Result<int> run_names(const site::PartContext& context) {
+  std::optional<SiteId> recorded = context.site.id;
+  while (recorded) recorded = TRY(serve_names(context, *recorded));
   return 0;
 }
 
 Result<int> run_coordinator(const site::PartContext& context) {
   const site::Site& site = context.site;
   const auto control = context.control_store();
-  coordinator::Coordinator coordinator(*context.loop, *context.network, *control,
-                                       {.roll = {site.node_places(), site.node_addresses()},
-                                        .shard_count = site.shard_count,
-                                        .patience = site.patience});
+  site::stamp_folder(context.part, site.id);
+  site::FoundingCheck founding(context, *control);
+  coordinator::Coordinator coordinator(
+      *context.loop, *context.network, *control,
+      {.roll = {site.node_places(), site.node_addresses()},
+       .shard_count = site.shard_count,
+       .patience = site.patience,
+       .may_found = std::bind_front(&site::FoundingCheck::check, &founding)});
   const RollWatch watch(context, [&](const site::Site& now) {
     coordinator.set_roll({now.node_places(), now.node_addresses()});
   });
@@ -109,6 +125,12 @@ Result<int> run_coordinator(const site::PartContext& context) {
 }
 
 Result<int> run_etcd(const site::PartContext& context) {
+  // A member with no data may be part of a founding, which changes the ID in site.toml.
+  if (!site::has_log(context.part)) {
+    site::stamp_folder(context.part, {});
+  } else if (site::site_of_folder(context.part) == SiteId{}) {
+    site::stamp_folder(context.part, context.site.id);
+  }
   return std::unexpected(site::become_etcd(context));
 }
 

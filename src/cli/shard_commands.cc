@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/shards.h"
 #include "coordinator/terrain.h"
+#include "site/identity/founding.h"
 #include "site/shard_health.h"
 
 namespace perdure::cli {
@@ -123,7 +124,17 @@ Result<std::vector<std::uint64_t>> choose_shards(const Options& options, const S
   return shards;
 }
 
-Result<> carry_on(Shards& nodes, const Survey& survey, const std::vector<std::uint64_t>& shards) {
+/// For a survivor that is empty. The site keeps its ID, which its servers' folders have.
+store::SiteMark site_to_join(const site::Context& context, const Survey& survey) {
+  if (!survey.marks.empty()) return survey.site;
+  store::SiteMark site;
+  site.set_id(site::remembered_id(context).value());
+  site.set_is_sealed(site.id() != 0);
+  return site;
+}
+
+Result<> carry_on(Shards& nodes, const Survey& survey, const store::SiteMark& site,
+                  const std::vector<std::uint64_t>& shards) {
   coordinator::NodeAdmin::Requests requests;
   for (const std::uint64_t number : shards) {
     const NodeId best = best_survivor(survey, number);
@@ -132,6 +143,7 @@ Result<> carry_on(Shards& nodes, const Survey& survey, const std::vector<std::ui
     config.set_shard_count(survey.shards.size());
     config.set_version(1);
     config.add_members(best.value());
+    if (!survey.marks.contains(best)) *requests[best].mutable_site() = site;
   }
   for (const auto& [node, reply] : nodes.ask(requests)) {
     if (reply && reply->refusals().empty()) continue;
@@ -160,7 +172,7 @@ Result<int> accept_loss(const Options& options) {
         shards.size());
   }
 
-  TRY(carry_on(nodes, survey, shards));
+  TRY(carry_on(nodes, survey, site_to_join(context, survey), shards));
   for (const Instant deadline = context.loop->now() + owner_patience;; context.run_for(50ms)) {
     const Survey now = TRY(nodes.survey());
     const auto waits = std::ranges::find_if(shards, [&](auto n) { return !now.shards[n].owner; });

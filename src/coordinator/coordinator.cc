@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/back_off.h"
+#include "base/site_id.h"
 
 namespace perdure::coordinator {
 namespace {
@@ -136,7 +137,7 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
 Result<> Coordinator::make_plan(const Survey& survey) {
   StoredPlan stored;
   stored.plan.set_shard_count(options_.shard_count);
-  stored.plan.set_site_id(loop_.random() | 1);
+  stored.plan.set_site_id(survey.site.id() != 0 ? survey.site.id() : loop_.random() | 1);
   stored.catch_up(exclusions_);
   stored.catch_up(survey.exclusions);
   if (stored.exclusions().version == 0) stored.set_drained(survey.drained);
@@ -149,22 +150,35 @@ Result<> Coordinator::make_plan(const Survey& survey) {
       *stored.plan.add_shards() = std::move(config);
     }
   }
-  write(std::move(stored));
+  if (stored.plan.uncreated().empty() || !options_.may_found) {
+    write(std::move(stored));
+    return {};
+  }
+  options_.may_found(lifetime_.guard([this, stored = std::move(stored)](const Result<>& is_new) {
+    is_new ? write(stored) : end_round(is_new);
+  }));
   return {};
 }
 
 Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
   std::set<std::uint64_t> created;
   std::vector<store::ShardConfig> sent;
+  // Its shards are not new, even if the disks that hold them have yet to return.
+  const bool is_earlier_site =
+      are_different_sites(SiteId{survey.site.id()}, SiteId{stored.plan.site_id()});
   for (const std::uint64_t shard : stored.plan.uncreated()) {
     // A member that still lacks a shard that is in use must learn it from the others.
     if (survey.shards.at(shard).used) {
       created.insert(shard);
-    } else if (survey.silent.empty()) {
+    } else if (survey.silent.empty() && !is_earlier_site) {
       sent.push_back(stored.plan.shards().at(shard));
     }
   }
   if (created.empty()) TRY(check_all_answered(survey));
+  if (created.empty() && is_earlier_site) {
+    return fail(EAGAIN, "node-{} holds another site's store, so no shard is created",
+                survey.marks.begin()->first.value());
+  }
 
   NodeAdmin::Requests requests;
   for (const store::ShardConfig& config : sent) {

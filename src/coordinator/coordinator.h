@@ -33,6 +33,9 @@ class Coordinator {
     Patience patience;
     /// The pause between surveys of a site that has been created.
     Duration survey_every = 1s;
+    /// Optional. Asked whether the site is new, if there is no plan and no node has used a shard.
+    /// It must not answer inside the call.
+    std::function<void(control::Done<void>)> may_found;
   };
 
   Coordinator(io::Loop& loop, io::Network& network, control::Store& control, Options options);

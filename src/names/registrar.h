@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/id.h"
+#include "base/site_id.h"
 #include "io/loop.h"
 #include "io/network.h"
 #include "names/names.pb.h"
@@ -48,6 +48,8 @@ class Registrar {
     /// The folder is empty, foreign, or restored from a backup, or another incarnation has taken
     /// over. The server must stop, and say why. Called once; it may destroy the Registrar.
     std::function<void(const Error&)> on_refused;
+    /// Optional: just before `on_accepted`, if that replica knows its site's ID.
+    std::function<void(SiteId)> on_site;
   };
 
   virtual ~Registrar() = default;

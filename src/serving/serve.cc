@@ -13,6 +13,8 @@
 #include "kit/sqlite/redo_log.h"
 #include "serving/last_run.h"
 #include "serving/opening_beacon.h"
+#include "site/identity/manifest.h"
+#include "site/identity/recorded_id.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
 
@@ -78,6 +80,13 @@ kit::Register register_from(const site::Context& context, const site::Part& part
                           then = std::move(events.on_accepted)] {
       note_run(part, volume, incarnation, nonce);
       then();
+    };
+    // Only an admission shows that the folder is this site's.
+    events.on_site = [&](SiteId id) {
+      if (id != context.site.id && site::can_record_id(context.site)) {
+        site::try_to_record_id(context.site, id);
+      }
+      site::stamp_folder(part, id);
     };
     const kit::Register enrol = kit::register_with(*context.loop, *context.network,
                                                    context.site.addresses_of(site::Kind::names),

@@ -11,7 +11,7 @@
 #include "io/priority.h"
 #include "net/network.h"
 #include "site/cpu_match.h"
-#include "site/foreign_names.h"
+#include "site/identity/manifest.h"
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
@@ -73,6 +73,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   if (const auto closed = guard_passwords(site); !closed)
     spdlog::warn("{}", closed.error().message);
   Fd lock = TRY(lock_folder(part));
+  TRY(check_folder(site, part));
   // A member of etcd forks its keeper, and then becomes etcd.
   if (part.kind != Kind::etcd) TRY(exit_if_folder_goes(part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
@@ -80,10 +81,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   context.lock = std::move(lock);
 
   const Part& self = context.part;
-  if (self.kind == Kind::node) {
-    TRY(check_cpu_may_join(context, self));
-    context.key_watch = TRY(guard_names(context, self));
-  }
+  if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {
     auto port = listen_patiently(context, self.address);

@@ -50,9 +50,8 @@ struct PartContext : Context {
   /// Already listening, and named in part.json. Null for etcd.
   std::unique_ptr<io::Port> port;
   std::unique_ptr<PartService> service;
-  Hold key_watch;
 
-  /// Makes the part's folder, and fails if another process runs on it.
+  /// Makes the part's folder, and fails if another process runs on it, or it is not the part's own.
   static Result<PartContext> open(Site site, Part part);
 
   /// Runs the loop until it is stopped, which SIGTERM and SIGINT also do.

@@ -3,28 +3,23 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <set>
 
-#include "base/hash.h"
-#include "base/random.h"
+#include "site/identity/manifest.h"
 
 namespace perdure::site {
 namespace {
 
 constexpr std::string_view starts_prefix = "starts-";
+/// Release 0.2.0 gave a folder and its witness the same random number, in place of the site's ID.
 constexpr std::string_view home_prefix = "home-";
-
-/// Each is 0 if the folder lacks it.
-struct Marks {
-  std::uint64_t home = 0;
-  std::uint64_t starts = 0;
-};
 
 bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
 
-Path mark_of(const Path& folder, std::string_view prefix, std::uint64_t number) {
-  return folder / fmt::format("{}{}", prefix, number);
+Path mark_of(const Path& folder, std::uint64_t starts) {
+  return folder / fmt::format("{}{}", starts_prefix, starts);
 }
 
 /// There are several if a copy was unpacked over the folder.
@@ -43,20 +38,16 @@ Result<std::set<std::uint64_t>> numbers_in(const Path& folder, std::string_view 
   return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
 }
 
-Result<Marks> marks_in(const Path& folder) {
-  const auto highest = [](const auto& numbers) { return numbers.empty() ? 0 : *numbers.rbegin(); };
-  return Marks{.home = highest(TRY(numbers_in(folder, home_prefix))),
-               .starts = highest(TRY(numbers_in(folder, starts_prefix)))};
+Result<std::uint64_t> starts_in(const Path& folder) {
+  const std::set<std::uint64_t> counts = TRY(numbers_in(folder, starts_prefix));
+  return counts.empty() ? 0 : *counts.rbegin();
 }
 
 Path witness_of(const Site& site, const Part& node) {
   Path usual = site.control_folder() / node.name;
   Path spare = spare_witness_of(node);
-  const auto starts_in = [](const Path& folder) {
-    return marks_in(folder).value_or(Marks{}).starts;
-  };
-  if (starts_in(spare) > starts_in(usual)) return spare;
-  if (starts_in(usual) > 0) return usual;
+  if (starts_in(spare).value_or(0) > starts_in(usual).value_or(0)) return spare;
+  if (starts_in(usual).value_or(0) > 0) return usual;
   for (const Path& folder : {usual, site.control_folder(), site.file.parent_path()}) {
     if (::access(folder.c_str(), W_OK) == 0) break;
     if (errno != ENOENT) return spare;
@@ -64,45 +55,45 @@ Path witness_of(const Site& site, const Part& node) {
   return usual;
 }
 
-Result<> set_mark(const Path& folder, std::string_view prefix, std::uint64_t number) {
-  const std::set<std::uint64_t> before = TRY(numbers_in(folder, prefix));
-  if (number == 0 || before == std::set{number}) return {};
+Result<> set_starts(const Path& folder, std::uint64_t starts) {
+  const std::set<std::uint64_t> before = TRY(numbers_in(folder, starts_prefix));
+  if (starts == 0 || before == std::set{starts}) return {};
   TRY(make_folders(folder));
-  const Path mark = mark_of(folder, prefix, number);
+  const Path mark = mark_of(folder, starts);
   if (before.empty()) TRY(open_file(mark, O_WRONLY | O_CREAT));
   for (const std::uint64_t other : before) {
-    if (::rename(mark_of(folder, prefix, other).c_str(), mark.c_str()) != 0) {
+    if (::rename(mark_of(folder, other).c_str(), mark.c_str()) != 0) {
       return fail_errno("cannot make {}", mark.string());
     }
   }
   return sync_folder(folder);
 }
 
-Result<> set_marks(const Path& folder, const Marks& marks) {
-  TRY(set_mark(folder, home_prefix, marks.home));
-  return set_mark(folder, starts_prefix, marks.starts);
+Result<bool> is_another_sites(const Part& node, const Path& control) {
+  const SiteId known = read_manifest(control).site;
+  if (known != SiteId{}) return are_different_sites(known, site_of_folder(node));
+  const std::set<std::uint64_t> homes = TRY(numbers_in(control, home_prefix));
+  return !homes.empty() && !std::ranges::includes(homes, TRY(numbers_in(node.dir(), home_prefix)));
 }
 
-Result<> compare_marks(const Part& node, const Path& control, const Marks& known) {
+Result<> compare_starts(const Part& node, const Path& control, std::uint64_t known) {
   if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
-    return set_marks(node.dir(), known);
+    return set_starts(node.dir(), known);
   }
-  const std::set<std::uint64_t> homes = TRY(numbers_in(node.dir(), home_prefix));
-  if (known.home != 0 && homes.size() > homes.count(known.home)) {
+  if (TRY(is_another_sites(node, control))) {
     return fail(ESTALE, "the folder of {} is another site's; give it its own, or an empty one",
                 node.name);
   }
   const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
   const std::uint64_t seen = counts.empty() ? 0 : *counts.begin();
-  if (seen >= known.starts) return {};
+  if (seen >= known) return {};
   return fail(ESTALE,
               "the folder of {} is an old copy: it has seen {} of the node's {} starts. "
               "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
               "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
               "a process that had yet to attach when the copy was made would repeat its calls, so "
               "start the node before any server, and `perdure kill` such processes",
-              node.name, seen, known.starts,
-              mark_of(control, starts_prefix, known.starts).string());
+              node.name, seen, known, mark_of(control, known).string());
 }
 
 }  // namespace
@@ -112,21 +103,25 @@ Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name 
 Result<Vintage> check_starts(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
   const auto judge = [&]() -> Result<Vintage> {
-    const Marks known = TRY(marks_in(control));
-    TRY(compare_marks(node, control, known));
-    return known.starts == 0 ? Vintage::uncounted : Vintage::current;
+    const std::uint64_t known = TRY(starts_in(control));
+    TRY(compare_starts(node, control, known));
+    return known == 0 ? Vintage::uncounted : Vintage::current;
   };
   return is_lone(site) ? judge() : judge().value_or(Vintage::old);
 }
 
 Result<> count_start(const Site& site, const Part& node) {
-  const Marks known = TRY(marks_in(witness_of(site, node)));
-  Marks marks = TRY(marks_in(node.dir()));
-  if (known.home != 0) marks.home = known.home;
-  if (marks.home == 0) marks.home = hash64(random_bytes(8)) | 1;
-  marks.starts = std::max(marks.starts, known.starts) + 1;
-  TRY(set_marks(node.dir(), marks));
-  return set_marks(witness_of(site, node), marks);
+  const Path control = witness_of(site, node);
+  const std::uint64_t starts = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control))) + 1;
+  TRY(set_starts(node.dir(), starts));
+  TRY(set_starts(control, starts));
+  const SiteId id = site_of_folder(node);
+  return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
+}
+
+void note_site_of_starts(const Site& site, const Part& node, SiteId id) {
+  // The next start that is counted tries again.
+  std::ignore = write_manifest(witness_of(site, node), {id, node.name});
 }
 
 }  // namespace perdure::site

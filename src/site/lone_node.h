@@ -4,7 +4,7 @@
 
 // A shard's only member has no other to tell it that its node's folder is old, and any node may
 // come to be one. So a node's starts are counted both there and in `control/NODE`, in the name of
-// an empty file, `starts-N`. A random `home-N` in both says that they belong together.
+// an empty file, `starts-N`. A manifest beside each count says whose it is.
 
 namespace perdure::site {
 
@@ -27,5 +27,8 @@ Result<Vintage> check_starts(const Site& site, const Part& node);
 /// Makes every earlier copy of the folder an old one. So for a folder that was old or empty, call
 /// it only once the store is refilled: until then the right disk can still return.
 Result<> count_start(const Site& site, const Part& node);
+
+/// The node's empty store has joined that site.
+void note_site_of_starts(const Site& site, const Part& node, SiteId id);
 
 }  // namespace perdure::site

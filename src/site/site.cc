@@ -5,7 +5,6 @@
 #include <set>
 
 #include "host/private_links.h"
-#include "site/foreign_names.h"
 #include "site/lone_node.h"
 
 namespace perdure::site {
@@ -71,7 +70,7 @@ std::optional<Path> Site::url_file_of(const Part& part) const {
 
 std::vector<Path> Site::private_paths(const Machine& machine) const {
   std::vector<Path> paths{file, key_file, control_folder()};
-  std::set<Path> others{used_keys_of(*this)};
+  std::set<Path> others;
   for (const Part& part : parts) {
     if (part.machine->host == machine.host) paths.push_back(part.dir());
     if (part.kind == Kind::node && part.machine->name == machine.name) {

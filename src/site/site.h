@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/id.h"
+#include "base/site_id.h"
 #include "coordinator/placement.h"
 #include "io/network.h"
 #include "web/subnet.h"
@@ -65,6 +66,10 @@ struct Part {
 /// What site.toml says, with every path made absolute.
 struct Site {
   Path file;
+  /// 0 if the file has none.
+  SiteId id;
+  /// Those that it had before the site was founded again, on empty folders.
+  std::vector<SiteId> former_ids;
   Path key_file;
   /// Servers keep an audit table of every effect.
   bool audit = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -68,10 +69,11 @@ class Reader {
           fmt::format("this Perdure reads version {}, not {}; run the release that the file is for",
                       format_version, version));
     }
-    TRY(allow_only(top, {"version", "key", "audit", "personal", "shards", "repair_after_s",
-                         "balance_after_s", "quarantine_after_s", "etcd_reserve", "metrics_from",
-                         "machine", "roots", "postgres", "redis"}));
-    site_.key_file = resolve_path(folder_, TRY(field<std::string>(top, "key", "key")));
+    TRY(allow_only(top, {"version", "id", "former_ids", "key", "audit", "personal", "shards",
+                         "repair_after_s", "balance_after_s", "quarantine_after_s", "etcd_reserve",
+                         "metrics_from", "machine", "roots", "postgres", "redis"}));
+    TRY(read_ids(top));
+    site_.key_file = TRY(path(top, "key", "key"));
     site_.audit = TRY(field<bool>(top, "audit", false));
     site_.personal = TRY(field<bool>(top, "personal", false));
     if (const toml::node* readers = top.get("metrics_from")) TRY(read_metrics_from(*readers));
@@ -157,6 +159,46 @@ class Reader {
     return {};
   }
 
+  [[nodiscard]] Result<Path> path(const toml::table& table, std::string_view key,
+                                  std::optional<std::string> fallback = {}) const {
+    const std::string text = TRY(field<std::string>(table, key, std::move(fallback)));
+    TRY(check_is_literal(table, key, text));
+    return resolve_path(folder_, text);
+  }
+
+  /// Parts and commands may run as different users, so nothing is expanded. A folder that really
+  /// has such a name is taken at its word.
+  [[nodiscard]] Result<> check_is_literal(const toml::table& table, std::string_view key,
+                                          const Path& given) const {
+    Path so_far;
+    for (const Path& name : given) {
+      const bool is_for_a_shell =
+          name.native().starts_with('$') || (so_far.empty() && name.native().starts_with('~'));
+      so_far /= name;
+      if (!is_for_a_shell || ::access((folder_ / so_far).c_str(), F_OK) == 0) continue;
+      return wrong(table.get(key)->source(),
+                   fmt::format("'{}' has {}, which only a shell expands; write the path in full",
+                               key, name.string()));
+    }
+    return {};
+  }
+
+  Result<> read_ids(const toml::table& top) {
+    const auto read_id = [&](const toml::node& node) -> Result<SiteId> {
+      const std::optional<SiteId> id = parse_site_id(node.value_or(std::string()));
+      if (id && *id != SiteId{}) return *id;
+      return wrong(node.source(),
+                   "a site's ID is 16 hexadecimal digits in quotes. A new site draws its own, so "
+                   "leave this out");
+    };
+    if (const toml::node* id = top.get("id")) site_.id = TRY(read_id(*id));
+    const toml::node* former = top.get("former_ids");
+    if (former == nullptr) return {};
+    if (!former->is_array()) return wrong(former->source(), "'former_ids' must be a list");
+    for (const toml::node& id : *former->as_array()) site_.former_ids.push_back(TRY(read_id(id)));
+    return {};
+  }
+
   Result<> read_metrics_from(const toml::node& list) {
     const char* cause = R"('metrics_from' must list IP addresses, as ["10.0.0.5", "10.0.1.0/24"])";
     if (!list.is_array()) return wrong(list.source(), cause);
@@ -181,9 +223,9 @@ class Reader {
       machine.memory_mib = TRY(number(table, "memory_mib", memory_mib_max));
     }
     if (table.contains("cores")) machine.cores = TRY(number(table, "cores", cores_max));
-    machine.dir = resolve_path(folder_, TRY(field<std::string>(table, "dir", ".")));
+    machine.dir = TRY(path(table, "dir", "."));
     if (table.contains("trace_socket")) {
-      machine.trace_socket = resolve_path(folder_, TRY(field<std::string>(table, "trace_socket")));
+      machine.trace_socket = TRY(path(table, "trace_socket"));
     }
     if (!is_host(machine.host)) {
       return wrong(table["host"].node()->source(),
@@ -267,7 +309,12 @@ class Reader {
         return wrong(key.source(),
                      fmt::format("'{}' is not a {} server here", key.str(), name_of(kind)));
       }
-      texts[&site_.parts[place->second]] = TRY(field<std::string>(*table, key));
+      const std::string& text = texts[&site_.parts[place->second]] =
+          TRY(field<std::string>(*table, key));
+      if (kind == Kind::storage) TRY(check_is_literal(*table, key, text));
+      if (kind != Kind::storage && text.starts_with(url_file_prefix)) {
+        TRY(check_is_literal(*table, key, text.substr(url_file_prefix.size())));
+      }
     }
     return texts;
   }
@@ -343,13 +390,26 @@ Result<Site> read_site(const Path& file) {
   return parse_site(TRY(read_file(file)), std::filesystem::absolute(file, error));
 }
 
+std::string format_ids(const Site& site) {
+  std::string text;
+  if (site.id != SiteId{}) {
+    text = fmt::format("id = \"{}\"  # Drawn when the site was founded.\n", hex_of(site.id));
+  }
+  if (site.former_ids.empty()) return text;
+  std::vector<std::string> former;
+  former.reserve(site.former_ids.size());
+  for (const SiteId id : site.former_ids) former.push_back(quote(hex_of(id)));
+  return text + fmt::format("former_ids = [{}]\n", fmt::join(former, ", "));
+}
+
 std::string format_site(const Site& site) {
   // Relative, so that the site's folder can be moved.
   const auto path = [&](const Path& to) {
-    return quote(to.lexically_proximate(site.file.parent_path()));
+    const Path relative = to.lexically_proximate(site.file.parent_path());
+    return quote(relative.native().starts_with('~') ? "." / relative : relative);
   };
-  std::string text = fmt::format("version = {}\nkey = {}\naudit = {}\n", format_version,
-                                 path(site.key_file), site.audit);
+  std::string text = fmt::format("version = {}\n{}key = {}\naudit = {}\n", format_version,
+                                 format_ids(site), path(site.key_file), site.audit);
   if (site.personal) text += "personal = true  # `perdure run` starts this site when needed.\n";
   text += fmt::format("shards = {}  # Fixed for the life of the site.\n", site.shard_count);
   if (site.etcd_reserve > 0) {

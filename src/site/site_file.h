@@ -21,5 +21,7 @@ Result<Site> parse_site(std::string_view text, const Path& file);
 
 /// Of each part it writes the name, machine and root; `parse_site` works out the rest.
 std::string format_site(const Site& site);
+/// Only the lines `id` and `former_ids`.
+std::string format_ids(const Site& site);
 
 }  // namespace perdure::site

@@ -175,11 +175,11 @@ def site_with_foreign_names(make_site, has_same_key=False):
     return second
 
 
-@pytest.mark.parametrize("kind", ["marked", "as-in-0.1.0", "same-key"])
+@pytest.mark.parametrize("kind", ["stamped", "no-manifest", "same-key"])
 def test_another_sites_table_of_names_is_not_believed(make_site, kind):
     site = site_with_foreign_names(make_site, has_same_key=kind == "same-key")
-    if kind == "as-in-0.1.0":
-        (site.dir / "names-0/last-key").unlink()
+    if kind == "no-manifest":
+        (site.dir / "names-0/manifest").unlink()
 
     site.run("up")
 
@@ -191,8 +191,8 @@ def test_nor_while_the_control_store_cannot_be_read(make_site):
     binding = site.dir / "control/bindings/queue-0.item"
     sound = binding.read_bytes()
     binding.write_text("junk")
-    site.run("up", "--only", "names-0")
-    eventually(lambda: "waits for the control store" in (site.dir / "names-0/log").read_text())
+    site.run("up", "--only", "names-0", "--only", "node-0", "--no-wait")
+    eventually(lambda: "is another site's table" in (site.dir / "names-0/log").read_text())
 
     binding.write_bytes(sound)
     site.run("up")
@@ -214,12 +214,12 @@ def test_nor_if_only_the_other_parts_know_better(make_site, part, loss):
         await_table(one, "node-0")
         one.run("down")
     table = "cache" if part == "names-0" else "names"
-    for file in (table, "last-key"):
+    for file in (table, "manifest"):
         shutil.copy(other.dir / part / file, site.dir / part)
     if loss == "empty":
         shutil.rmtree(site.dir / "control/bindings")
     else:
-        (site.dir / part / "last-key").unlink()
+        (site.dir / part / "manifest").unlink()
         (site.dir / "control/bindings/queue-0.item").write_text("junk")
 
     site.run("up", "--no-wait")
@@ -260,17 +260,7 @@ def test_a_node_that_has_moved_keeps_a_table_that_it_cannot_check(lone):
     assert read(lone, "ledger-0", "one") == "1"
 
 
-def test_a_part_that_takes_a_new_key_does_not_doubt_its_names_afterwards(lone):
-    marks = [lone.dir / part / "last-key" for part in ("node-0", "names-0")]
-    before = [mark.read_text() for mark in marks]
-
-    for step in ("add", "use"):
-        lone.run("key", step)
-
-    assert not {mark.read_text() for mark in marks} & set(before)
-
-
-def test_nor_does_one_that_was_stopped_during_the_rotation(empty_site):
+def test_a_part_that_was_stopped_during_a_rotation_does_not_doubt_its_names(empty_site):
     site = empty_site.up(nodes=3)
     write(site, "ledger-0", "one")
     site.run("down")
@@ -279,4 +269,5 @@ def test_nor_does_one_that_was_stopped_during_the_rotation(empty_site):
 
     site.run("up", "--except", "etcd-0", "--except", "etcd-1")
 
-    assert "cannot be checked" not in (site.dir / "names-0/log").read_text()
+    assert read(site, "ledger-0", "one") == "1"
+    assert "table" not in (site.dir / "names-0/log").read_text()

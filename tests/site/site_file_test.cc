@@ -8,6 +8,7 @@
 
 #include "site/layout.h"
 #include "site/ports.h"
+#include "tests/base/scratch_folder.h"
 
 namespace perdure::site {
 namespace {
@@ -64,6 +65,15 @@ TEST(SiteFile, AwkwardTextSurvivesWriting) {
   EXPECT_EQ(parse_site(format_site(site), file).value().machines[0].rack, site.machines[0].rack);
 }
 
+TEST(SiteFile, AFolderThatAnEarlierReleaseNamedWithATildeIsStillUsed) {
+  const testing::ScratchFolder scratch;
+  ASSERT_TRUE(make_folders(scratch.path() / "~/data"));
+
+  const Result<Site> site = parse_site(edited("data", "~/data"), scratch.path() / "site.toml");
+
+  EXPECT_EQ(site.value().machines[0].dir, scratch.path() / "~/data");
+}
+
 TEST(SiteFile, EachMistakeIsNamedWithItsLine) {
   const std::vector<std::array<std::string, 3>> cases{
       {"version = 1", "version = 2", "site.toml:1: this Perdure reads version 1, not 2"},
@@ -80,6 +90,13 @@ TEST(SiteFile, EachMistakeIsNamedWithItsLine) {
       {"10.0.0.1", "10.0.0.1:11000", "site.toml:7: 'host' must be"},
       {"10.0.0.1", "-", "site.toml:7: 'host' must be"},
       {"\\.\\./key", "", "site.toml:2: 'key' is empty"},
+      {"\\.\\./key", "~/key", "site.toml:2: 'key' has ~, which only a shell expands"},
+      {"\"data\"", "'~perdure/data'", "site.toml:9: 'dir' has ~perdure, which"},
+      {"\"data\"", "'/srv/$${USER}'", "site.toml:9: 'dir' has ${USER}, which"},
+      {"dir =", "trace_socket = '~/s'\ndir =", "site.toml:9: 'trace_socket' has ~"},
+      {"/exports", "$$HOME/exports", "site.toml:13: 'storage-3' has $HOME"},
+      {"\"node-7\"(.*)", "'queue-0'$1\n[redis]\nqueue-0 = 'file:~/url'", ":12: 'queue-0' has ~"},
+      {"version = 1", "version = 1\nid = 'production'", "site.toml:2: a site's ID is 16"},
       {"/exports", "", "site.toml:13: 'storage-3' is empty"},
       {"version = 1", "version = 1\npersonal = true", "a personal site is on one host"},
       {"\\[roots", "[[machine]]\nname='b'\nrack='s'\nhost='localhost'\nport=1\nparts=[]\n[roots",
