@@ -30,8 +30,9 @@ So a site that has moved and has an empty etcd starts 3 s later, once.
 The script that had shown this stopped its site within 0.5 s of its founding, before the node had saved a table. That site had no record of its bindings, and its ledger was refused with no foreign table too.
 With a pause of 1 s, it failed before the fix and passed after.
 
-**Still open.** `tests/known_issues/foreign-names-pass-unchecked.sh` shows two cases. A table that an earlier site left in the same place under the same key is never doubted. One of release 0.1.0 is believed
-if etcd is away at the first start after the upgrade, when no node has a table. Either needs a start that waits for etcd.
+**What those fixes missed.** A table that an earlier site left in the same place under the same key was never doubted. One of release 0.1.0 was believed
+if etcd was away at the first start after the upgrade, when no node has a table. A table now carries [the site's ID](../site-id.md), and `last-key` is gone.
+One with no ID waits until it can be checked. The tests are in `test_identity.py`.
 
 **Failed attempts.** None was built, but these were worked through:
 

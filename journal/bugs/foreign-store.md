@@ -20,7 +20,7 @@ second refuses data that has none. The plan in etcd makes coordinators agree on 
 **Tests.** `Identities.*`, with power cuts and a wiped etcd while an old site is marked.
 
 **Cost.** One sync of the folder in a disk's life, or two. A backup from before the seal is refused where it used to be refilled. An empty
-node that meets the foreign disk first joins the wrong site, and must be emptied again, as `status` says: `tests/known_issues/empty-node-joins-another-site.sh`.
+node that met the foreign disk first joined the wrong site, until [site.toml had the ID](../site-id.md).
 
 **Failed attempts.** In a site of over two nodes, an empty store took an ID only from a coordinator or from two peers. The script then passed, but eleven tests of the store failed, six of them `GrownShard`'s.
 A shard's only member must hear from every node at its start, and an empty node that has heard only from it refused the session. So a grown site would wait for etcd, which is far likelier than this fault.

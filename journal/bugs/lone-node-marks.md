@@ -8,7 +8,7 @@ ledger, and the right folder was then refused.
 
 **Cause.** The count in the control store's folder named no site, and no other node or emptied folder ever took it over.
 
-**Fix.** Both folders also hold a random mark, and a mismatch is refused. Each node has its own count in `control/NODE`, whether or not it has others.
+**Fix.** Both folders also hold a random mark, which is now [the site's ID](../site-id.md), and a mismatch is refused. Each node has its own count in `control/NODE`, whether or not it has others.
 A folder that has missed a start is refused in a site of one node. In any other its store starts, but is believed for no shard's only member.
 The start of an old or empty folder is counted only once it is refilled, so that the right disk can return.
 

@@ -7,6 +7,7 @@ Each new process that called a server was lost every 2 s, with "the shard has a 
 
 **Cause.** `Coordinator::make_plan` takes a site with no plan and no used shard for a new one, although the name service has bindings. The new ballots start at 1, below the servers' fences.
 
-**Fix.** None was attempted. No data that could be saved is lost. By reading, a `server rebind` of each server ends it.
+**Fix.** A coordinator founds a site only if no name is bound and every names replica says that its folder is new. Otherwise the shards wait for their
+disks or for `shard accept-loss`, whose ballots come from the clock. [The site's ID](../site-id.md) has the options.
 
-**Test.** `tests/known_issues/remade-shards-are-fenced.sh`, which is expected to fail.
+**Test.** `test_shards_are_not_founded_again_under_bound_names`.
