@@ -72,7 +72,7 @@ void Requests::on_read(CallId call, int thread) {
   const auto& numbers = outside_.calls.answer(call)->outcome.numbers();
   if (numbers.empty()) return;
   request.holds = numbers[0];
-  // Release 0.1.0 gives no count of deliveries.
+  // A stored answer of release 0.1.0 has no count of deliveries.
   held_.on_taken(numbers[0], {request.handle, thread, request.owner, numbers.size() > 1});
 }
 

@@ -307,8 +307,7 @@ Result<Outcome> Executor::list_holdings(const Call& call) {
     volume_.leases.list(*process, holdings);
   }
   service_.list_locks(*this, query, holdings);
-  // The number tells this answer from that of release 0.1.0, which ignores a query for takers.
-  return success({1}, {holdings.SerializeAsString()});
+  return success({}, {holdings.SerializeAsString()});
 }
 
 Result<Outcome> Executor::attach(const Call& call) {

@@ -47,7 +47,7 @@ void LockKeeper::renew(const std::vector<std::string>& servers) {
 void LockKeeper::on_renewed(CallId id, const calls::Outcome& outcome) {
   const Renewal renewal = std::move(renewing_.extract(id).mapped());
   const Duration term = outside::lock_term(history_.spec());
-  // A server of release 0.1.0 names no token.
+  // A failure names no token.
   leases_[renewal.server] = {
       outcome.numbers().empty() ? 0 : static_cast<std::uint64_t>(outcome.numbers(0)),
       renewal.sent_at + term - term / renewals_in_a_term};

@@ -353,7 +353,7 @@ void LoggedCalls::abandon(CallId id) {
   const Call* call = table_->find(id);
   if (call == nullptr || !call->has_message()) return forget(id);
   if (call->is_take() && takes_.was_given(*call)) return forget(id);
-  // A server of release 0.1.0 has nothing left to set aside.
+  // Of a message that release 0.1.0 gave out, nothing is left to set aside.
   if (takes_.is_acted_on(id) && !call->answer.outcome.is_kept()) return forget(id);
   undo(*call, false);
   table_->erase(id);

@@ -13,8 +13,7 @@ namespace {
 constexpr Duration patience = 5s;
 
 bool denies_holding(const calls::Outcome& outcome, ProcessId process) {
-  // Release 0.1.0 gives no number. It lists no takers, whatever it is asked.
-  if (outcome.error() != 0 || outcome.numbers().empty() || outcome.strings().empty()) return false;
+  if (outcome.error() != 0 || outcome.strings().empty()) return false;
   calls::Holdings holdings;
   if (!holdings.ParseFromString(outcome.strings(0)) || holdings.is_partial()) return false;
   return std::ranges::count(holdings.takers(), process.bytes(), &calls::Holdings::Taker::process) ==
@@ -27,16 +26,15 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
                            const std::set<std::string>& servers, std::function<void(bool)> done)
     : process_(history.id()),
       done_(std::move(done)),
-      servers_(servers.begin(), servers.end()),
-      silent_servers_(servers),
       patience_(loop, [this] { finish(unanswered_ > 0); }) {
   // The question is the node's own, and no call of the program.
   calls::Caller caller = history.caller();
   caller.shard = calls::no_shard;
-  session_ = client.open_session(std::move(caller),
-                                 {.on_outcome = std::bind_front(&HoldingCheck::on_outcome, this),
-                                  .on_mismatch = [](CallId) {},
-                                  .on_fenced = [] {}});
+  session_ = client.open_session(
+      std::move(caller),
+      {.on_outcome = [this](CallId, const calls::Outcome& outcome) { on_outcome(outcome); },
+       .on_mismatch = [](CallId) {},
+       .on_fenced = [] {}});
   calls::HoldingsQuery query;
   // A take under release 0.1.0 has no taker's name.
   query.set_takers("*");
@@ -50,10 +48,7 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
   patience_.set_after(unanswered_ > 0 ? patience : 0s);
 }
 
-void HoldingCheck::on_outcome(CallId call, const calls::Outcome& outcome) {
-  const std::string& server = servers_.at(call.value() - 1);
-  silent_servers_.erase(server);
-  if (outcome.error() == 0 && outcome.numbers().empty()) old_servers_.insert(server);
+void HoldingCheck::on_outcome(const calls::Outcome& outcome) {
   may_hold_ = may_hold_ || !denies_holding(outcome, process_);
   if (--unanswered_ == 0) finish(may_hold_);
 }

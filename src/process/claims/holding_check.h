@@ -4,7 +4,6 @@
 #include <memory>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "calls/client.h"
 #include "io/timer.h"
@@ -20,20 +19,12 @@ class HoldingCheck {
   HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
                const std::set<std::string>& servers, std::function<void(bool may_hold)> done);
 
-  /// Those that have answered as release 0.1.0 does.
-  [[nodiscard]] const std::set<std::string>& old_servers() const { return old_servers_; }
-  [[nodiscard]] const std::set<std::string>& silent_servers() const { return silent_servers_; }
-
  private:
-  void on_outcome(CallId call, const calls::Outcome& outcome);
+  void on_outcome(const calls::Outcome& outcome);
   void finish(bool may_hold);
 
   ProcessId process_;
   std::function<void(bool)> done_;
-  /// In the order of their calls.
-  std::vector<std::string> servers_;
-  std::set<std::string> old_servers_;
-  std::set<std::string> silent_servers_;
   std::uint64_t unanswered_ = 0;
   bool may_hold_ = false;
   std::unique_ptr<calls::Session> session_;

@@ -156,7 +156,6 @@ class Life {
   /// Why an upgrade from here would lose something, or null.
   [[nodiscard]] const char* upgrade_obstacle() const;
   /// One of these servers may have lent it a message whose taker is unknown.
-  [[nodiscard]] bool may_have_unknown_taker_on(const std::set<std::string>& servers) const;
   void on_parting_checkpoint();
   /// After a checkpoint at the point, for a program that has not counted its messages.
   void check_holdings();

@@ -28,21 +28,7 @@ const char* Life::upgrade_obstacle() const {
   if (kernel_->has_untold_failure()) {
     return "a write of its own to a mount has failed, and it has not been told";
   }
-  if (holding_check_ && may_have_unknown_taker_on(holding_check_->old_servers())) {
-    return "release 0.1.0 did not note which of its threads hold jobs, and its queue's server, "
-           "which must be upgraded first, would hand those out again";
-  }
   return nullptr;
-}
-
-// A ledger's handles are all roots.
-bool Life::may_have_unknown_taker_on(const std::set<std::string>& servers) const {
-  if (!outside_.control().has_unknown_takers()) return false;
-  return std::ranges::any_of(outside_.dispatcher()->table().handles(), [&](const auto& entry) {
-    const Handle& handle = entry.second;
-    return !handle.is_root && servers.contains(handle.server->name) &&
-           std::ranges::count(spec_->mounts(), handle.server->name, &outside::Mount::server) == 0;
-  });
 }
 
 // The saving stays open meanwhile, so any step of the program makes it begin again.
@@ -52,11 +38,6 @@ void Life::check_holdings() {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
       outside_.control().on_holdings_checked(outside_.takes());
-      // Only its answer shows that it is no server of release 0.1.0.
-      if (point_.is_saving(recorder_.mark()) && !is_held_ &&
-          may_have_unknown_taker_on(holding_check_->silent_servers())) {
-        return check_holdings();
-      }
       checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
     });
   };

@@ -9,7 +9,7 @@ namespace perdure::process {
 void LoggedHost::save(const CallTable& table, CheckpointWriter::Draft& draft) {
   std::set<FileId>& in_use = draft.snapshot.files;
   for (const auto& file : outside::uploaded_files(history_.spec())) {
-    // A node of an older release starts a process without its stored input.
+    // A node of release 0.1.0 may have started it without its stored input.
     if (files_.contains(file.id)) in_use.insert(file.id);
   }
   for (const Call& call : table.calls()) {

@@ -27,8 +27,6 @@ class LoggedControl final : public outside::Control {
   void on_holdings_checked(const Takes& takes) {
     has_unknown_takers_ = takes.is_uncounted() && !has_only_thread_;
   }
-  /// It may hold a message, by that check, for which the thread at the point cannot vouch.
-  [[nodiscard]] bool has_unknown_takers() const { return has_unknown_takers_; }
 
   bool pass_upgrade_point(outside::Takers takers) override;
   bool read_upgrade_wanted() override;
@@ -46,6 +44,7 @@ class LoggedControl final : public outside::Control {
   bool takers_have_ended_ = history_.checkpoint().takers_have_ended();
   /// As of its latest upgrade point in this life.
   bool has_only_thread_ = false;
+  /// By that check it may hold a message for which the thread at the point cannot vouch.
   bool has_unknown_takers_ = false;
 };
 
