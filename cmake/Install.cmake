@@ -30,6 +30,9 @@ ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
 # Its loop comes before the machine's other work.
 LimitNICE=-15
 CPUWeight=1000")
+  elseif(kind STREQUAL etcd)
+    set(stop "# A member that learns that it was replaced exits with 0, and is then to wait in reserve.
+RestartForceExitStatus=0")
   endif()
   configure_file(packaging/systemd/part.service.in systemd/perdure-${kind}@.service @ONLY)
   install(FILES ${PROJECT_BINARY_DIR}/systemd/perdure-${kind}@.service

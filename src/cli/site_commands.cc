@@ -209,7 +209,8 @@ bool is_retired(const site::Part& part, const site::Status& status) {
   return part.kind == Kind::node && status.shards.retired.contains(NodeId{part.number});
 }
 
-nlohmann::ordered_json to_json(const site::Status& status, const health::Problems& problems) {
+nlohmann::ordered_json to_json(const site::Status& status,
+                               const health::Examiner::Findings& found) {
   using Json = nlohmann::ordered_json;
   Json parts = Json::array();
   for (const auto& [part, pid, address, state, version] : status.parts) {
@@ -224,7 +225,8 @@ nlohmann::ordered_json to_json(const site::Status& status, const health::Problem
                      {"version", version.empty() ? Json() : Json(version)},
                      {"drained", is_drained(part, status)},
                      {"quarantined", is_quarantined(part, status)},
-                     {"retired", is_retired(part, status)}});
+                     {"retired", is_retired(part, status)},
+                     {"reserve", found.in_reserve.contains(part.name)}});
   }
   const site::ShardHealth& shards = status.shards;
   return {{"parts", parts},
@@ -234,15 +236,17 @@ nlohmann::ordered_json to_json(const site::Status& status, const health::Problem
             {"trouble", shards.trouble},
             {"degraded", shards.degraded},
             {"repair", shards.repair}}},
-          {"problems", health::json_of(problems)}};
+          {"problems", health::json_of(found.problems)}};
 }
 
-void print_status(const site::Status& status, const health::Problems& problems) {
+void print_status(const site::Status& status, const health::Examiner::Findings& found) {
+  const health::Problems& problems = found.problems;
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
   for (const auto& [part, pid, address, state, version] : status.parts) {
     rows.push_back({part.name,
-                    fmt::format("{}{}{}", state, is_drained(part, status) ? ",drained" : "",
-                                is_quarantined(part, status) ? ",quarantined" : ""),
+                    fmt::format("{}{}{}{}", state, is_drained(part, status) ? ",drained" : "",
+                                is_quarantined(part, status) ? ",quarantined" : "",
+                                found.in_reserve.contains(part.name) ? ",reserve" : ""),
                     part.machine->name, part.machine->rack, pid ? std::to_string(*pid) : "-",
                     address.empty() ? "-" : address, version.empty() ? "-" : version});
   }
@@ -277,8 +281,8 @@ Result<int> show_status(const site::Location& location, bool json) {
   const site::Context context = TRY(site::Context::open(std::move(site)));
   site::Status status = site::read_status(context);
   site::ask_distant_parts(context, status);
-  const health::Problems problems = health::examine(context);
-  json ? print_json(to_json(status, problems)) : print_status(status, problems);
+  const health::Examiner::Findings found = health::examine(context);
+  json ? print_json(to_json(status, found)) : print_status(status, found);
   return 0;
 }
 

@@ -62,6 +62,7 @@ void Examiner::begin_round() {
   etcd_deadline_ = context_.loop->after(Probe::patience, [this] {
     if (std::erase_if(awaited_, [&](auto at) { return readings_[at].kind == Kind::etcd; }) > 0) {
       members_.clear();
+      reserves_.clear();
     }
     advance();
   });
@@ -139,11 +140,21 @@ void Examiner::ask_etcd(const site::Part& member) {
   control::Gateway& gateway =
       members_.try_emplace(member.name, *context_.loop, context_.keys, std::vector{member.address})
           .first->second;
-  site::check_health(gateway, [this, at](const Result<std::string>& reply) {
+  site::check_health(gateway, [this, at, member](const Result<std::string>& reply) {
     readings_[at].page = reply ? Result<metrics::Page>{} : std::unexpected(reply.error());
+    if (!reply && site_.etcd_reserve > 0) return ask_if_in_reserve(member, at);
     awaited_.erase(at);
     advance();
   });
+}
+
+void Examiner::ask_if_in_reserve(const site::Part& member, std::size_t at) {
+  reserves_.try_emplace(member.name, *context_.loop, *context_.network, member.name, member.address)
+      .first->second.refresh([this, at](Result<metrics::Page> page) {
+        if (page) readings_[at].page = std::move(page);
+        awaited_.erase(at);
+        advance();
+      });
 }
 
 void Examiner::advance() {
@@ -156,17 +167,18 @@ void Examiner::advance() {
   }
   if (!awaited_.empty() || !stores_) return;
   etcd_deadline_ = {};
-  const Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
+  Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
+  for (const Reading& one : readings_) {
+    if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
+  }
   for (Done& done : std::exchange(waiting_, {})) {
     context_.loop->post(lifetime_.guard([done = std::move(done), findings] { done(findings); }));
   }
 }
 
-Problems examine(const site::Context& context) {
+Examiner::Findings examine(const site::Context& context) {
   Examiner examiner(context, context.site);
-  return *context.wait_for<Problems>([&](auto done) {
-    examiner.examine([done](const Examiner::Findings& found) { done(found.problems); });
-  });
+  return *context.wait_for<Examiner::Findings>([&](auto done) { examiner.examine(done); });
 }
 
 std::string ask_why_waiting(const site::Context& context, const site::Part& server,

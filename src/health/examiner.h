@@ -19,6 +19,8 @@ class Examiner {
   struct Findings {
     Problems problems;
     std::set<NodeId> drained;
+    /// The names of etcd's members in reserve.
+    std::set<std::string> in_reserve;
   };
   using Done = std::function<void(const Findings&)>;
 
@@ -37,6 +39,7 @@ class Examiner {
   void ask_servers();
   void ask(const std::string& name, site::Kind kind, Result<io::Address> address);
   void ask_etcd(const site::Part& member);
+  void ask_if_in_reserve(const site::Part& member, std::size_t at);
   /// Where the part is, as far as this machine's folders tell. Port 0 leaves it open.
   [[nodiscard]] Result<io::Address> locate(const site::Part& part) const;
   void advance();
@@ -51,6 +54,7 @@ class Examiner {
   std::map<NodeId, io::Address> asked_nodes_;
   std::map<std::string, Probe> probes_;
   std::map<std::string, control::Gateway> members_;
+  std::map<std::string, Probe> reserves_;
 
   // The rest are of the round under way.
 
@@ -69,7 +73,7 @@ class Examiner {
 };
 
 /// One round, for a command.
-Problems examine(const site::Context& context);
+Examiner::Findings examine(const site::Context& context);
 
 /// What a server says that it waits for. Empty if it is ready, or does not answer.
 std::string ask_why_waiting(const site::Context& context, const site::Part& server,

@@ -106,6 +106,7 @@ class Judge {
     judge_silent_parts();
     if (!knew_names) judge_missing_table();
     for (const Symptom& symptom : symptoms) judge(symptom);
+    judge_etcd();
     judge_coordinators();
     std::ranges::stable_partition(problems_, &Problem::is_urgent);
     return std::move(problems_);
@@ -234,6 +235,17 @@ class Judge {
     add(symptom.kind, symptom.is_urgent,
         fmt::format("{} {}", counted(total, symptom.noun), symptom.state), std::move(causes),
         symptom.advice);
+  }
+
+  /// A read needs a quorum, so one member that serves it is enough.
+  void judge_etcd() {
+    const auto serves = [](const Reading& one) {
+      return one.kind == Kind::etcd && one.page && !one.is_in_reserve();
+    };
+    if (silent(is_kind(Kind::etcd)).empty() || std::ranges::any_of(readings_, serves)) return;
+    add("etcd-no-quorum", false, "etcd has no quorum", {{"", "none of its members serves a read"}},
+        "Processes run on, but nothing is repaired, and no member is replaced. Start its members "
+        "or, if most are lost for good, see \"etcd has no quorum\" in the runbook.");
   }
 
   void judge_coordinators() {

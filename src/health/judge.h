@@ -6,12 +6,17 @@
 
 namespace perdure::health {
 
-/// What one part said of itself, or why it said nothing. A member of etcd has an empty page.
+/// What one part said of itself, or why it said nothing. A member of etcd has an empty page,
+/// unless it is in reserve.
 struct Reading {
   std::string part;
   /// A server of a kind that site.toml does not know counts as `storage`.
   site::Kind kind;
   Result<metrics::Page> page;
+
+  [[nodiscard]] bool is_in_reserve() const {
+    return kind == site::Kind::etcd && page && page->has("perdure_build_info");
+  }
 };
 
 /// The one judgement of health, which `status`, `ps --stuck`, the dashboard and the alerts share.

@@ -94,8 +94,9 @@ Result<Launched> Launched::start(const Site& site, const Part& part) {
 }
 
 std::optional<std::string> Launched::ending() const {
-  int status = 0;
-  if (::waitpid(pid_, &status, WNOHANG) == 0) return std::nullopt;
+  int status = status_.value_or(0);
+  if (!status_ && ::waitpid(pid_, &status, WNOHANG) == 0) return std::nullopt;
+  status_ = status;
   const std::string how = WIFSIGNALED(status)
                               ? fmt::format("was ended by signal {}", WTERMSIG(status))
                               : fmt::format("exited with status {}", WEXITSTATUS(status));

@@ -17,6 +17,8 @@ class Launched {
 
   /// Once it has ended: how, and the last that it said. Never waits.
   [[nodiscard]] std::optional<std::string> ending() const;
+  /// Whether `ending` has found that it exited with status 0.
+  [[nodiscard]] bool has_succeeded() const { return status_ == 0; }
 
  private:
   Launched(pid_t pid, Path log, std::uint64_t log_start)
@@ -27,6 +29,8 @@ class Launched {
   pid_t pid_;
   Path log_;
   std::uint64_t log_start_;
+  /// As `waitpid` gave it, which it does only once.
+  mutable std::optional<int> status_;
 };
 
 /// This executable. If an upgrade has replaced it, its successor is there.

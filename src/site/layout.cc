@@ -12,6 +12,9 @@ namespace perdure::site {
 namespace {
 
 constexpr const char* loopback = "127.0.0.1";
+/// Five outlive the loss of two racks, and two more can then take their places.
+constexpr int etcd_members_max = 5;
+constexpr int etcd_reserve_max = 2;
 
 }  // namespace
 
@@ -49,9 +52,14 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   deal(Kind::ledger, shape.ledger);
   // The first machines are in different racks. Two members of etcd would be no safer than one.
   const int copies = std::min(shape.nodes, 3);
+  const bool has_five = std::min(shape.racks, shape.nodes) >= etcd_members_max;
+  const int voters = has_five ? etcd_members_max : copies == 3 ? 3 : copies - 1;
+  const int reserve =
+      has_five ? std::min({shape.racks - voters, shape.nodes - voters, etcd_reserve_max}) : 0;
+  site.etcd_reserve = reserve;
   for (const auto& [kind, count] :
        {std::pair(Kind::names, copies), std::pair(Kind::coordinator, copies),
-        std::pair(Kind::etcd, copies == 3 ? 3 : copies - 1)}) {
+        std::pair(Kind::etcd, voters + reserve)}) {
     next_machine = 0;
     deal(kind, count);
   }

@@ -10,6 +10,7 @@
 #include "net/key_file.h"
 #include "site/context.h"
 #include "site/etcd/member.h"
+#include "site/etcd/membership.h"
 #include "site/launch.h"
 #include "site/part_folder.h"
 #include "site/roll_call.h"
@@ -63,7 +64,7 @@ class Starter {
   }
 
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
-  [[nodiscard]] std::size_t launches() const { return launches_; }
+  [[nodiscard]] std::size_t launches() const { return launched_.size(); }
 
   /// Whether the part runs, or is about to.
   [[nodiscard]] bool expects(const Part& part) const {
@@ -76,13 +77,15 @@ class Starter {
     const auto ending = member.launched ? member.launched->ending() : std::nullopt;
     const auto holder = holder_of(member.part);
     if (ending) {
+      // A member of etcd exits so when it learns that it was replaced, and then starts afresh.
+      const bool was_replaced = member.part.kind == Kind::etcd && member.launched->has_succeeded();
       member.launched.reset();
       // If another holds the folder, ours has only lost a race with another starter's.
-      if (!holder) return fail(ECHILD, "{} {}", member.part.name, *ending);
+      if (!holder && !was_replaced) return fail(ECHILD, "{} {}", member.part.name, *ending);
     }
     if (!holder && !member.launched) {
       member.launched = TRY(Launched::start(site_, member.part));
-      ++launches_;
+      launched_.insert(member.part.name);
     }
     member.address = holder ? published_address(member.part, *holder) : std::nullopt;
     return {};
@@ -90,7 +93,7 @@ class Starter {
 
   const Site& site_;
   std::vector<Member> members_;
-  std::size_t launches_ = 0;
+  std::set<std::string> launched_;
 };
 
 /// Watches a Starter's parts until they are as ready as the options ask.
@@ -225,7 +228,7 @@ class Vigil {
     const auto expects = std::bind_front(&Starter::expects, &starter_);
     if (!nodes_ || !std::ranges::all_of(context_.site.parts_of(Kind::etcd), expects)) return "";
     for (const auto& member : starter_.members()) {
-      if (member.is_new_etcd && !has_taken_its_space(member.part)) {
+      if (member.is_new_etcd && !has_taken_its_space(member.part) && !is_in_reserve(member.part)) {
         return fmt::format("{} is making its log", member.part.name);
       }
     }

@@ -119,7 +119,7 @@ Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context) {
       return std::ranges::count(parts, member.name, &site::Part::name) > 0;
     };
   };
-  std::vector<site::Part> members = context.site.parts_of(site::Kind::etcd);
+  std::vector<site::Part> members = site::find_voters(context);
   const std::size_t count = members.size();
   const std::size_t majority = count / 2 + 1;
   if (std::erase_if(members, is_beside(drain.added)) == 0 || members.size() < majority) return {};

@@ -95,7 +95,7 @@ Result<int> ps(const Options& options) {
   }
 
   const health::Problems problems =
-      options.stuck ? health::examine(fleet.context()) : health::Problems{};
+      options.stuck ? health::examine(fleet.context()).problems : health::Problems{};
 
   if (options.json) {
     Json answer{{"processes", Json::array()}, {"shards_missing", census.shards_missing}};

@@ -4,17 +4,19 @@
 
 #include <algorithm>
 #include <list>
-#include <nlohmann/json.hpp>
+#include <map>
 #include <set>
 
 #include "base/back_off.h"
 #include "control/etcd/gateway.h"
+#include "site/etcd/member.h"
+#include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
+#include "site/monitoring/exporter.h"
+#include "site/site_watch.h"
 
 namespace perdure::site {
 namespace {
-
-using Json = nlohmann::json;
 
 /// Served on a member's client port for as long as it waits. The caller, which is empty too, sends
 /// its name, and gets this member's.
@@ -22,47 +24,102 @@ constexpr const char* empty_service = "etcd.empty/2";
 constexpr Duration answer_patience = 1s;
 constexpr Duration pause_min = 5ms;
 constexpr Duration pause_max = 1s;
+constexpr Duration reserve_pause_max = 10s;
+/// A member is given up after this many times `repair_after_s`.
+constexpr int repair_spans = 10;
+/// A cluster of two could lose its quorum in the middle of a removal.
+constexpr std::size_t voters_min = 2;
 
-std::string url_of(const Json& member) {
-  return member.value(Json::json_pointer("/peerURLs/0"), "");
-}
+/// A member in reserve has no keeper, so it answers commands and takes new keys itself. And it has
+/// metrics as other parts do, which is how it is told from one that is down.
+struct ReserveFront {
+  ReserveFront(const Context& context, const Part& self, io::Port& port,
+               std::unique_ptr<io::Port> door)
+      : keepers_door(std::move(door)),
+        service(context.serve_as(self.name, *keepers_door)),
+        exporter(context, port, self, {.report = [](metrics::Page&) {}}) {}
+
+  std::unique_ptr<io::Port> keepers_door;
+  std::unique_ptr<PartService> service;
+  Exporter exporter;
+};
 
 class Applicant {
  public:
   Applicant(const Context& context, const Part& self, io::Port& port)
       : context_(context),
         self_(self),
-        members_(context.site.parts_of(Kind::etcd)),
+        port_(port),
+        site_(context.site),
+        watch_(context.site.file),
         empty_{self.name},
         serving_(port.serve(empty_service, std::bind_front(&Applicant::accept, this))) {}
 
   /// Nothing while it must still wait.
   std::optional<Admission> try_once() {
+    if (auto site = watch_.look(); site && site->find(self_.name)) site_ = std::move(*site);
     // All are asked first: a founder that is alone has no quorum, and its list counts only once the
     // others know of each other.
-    std::vector<Part> witnesses = members_;
+    std::vector<Part> witnesses = site_.parts_of(Kind::etcd);
     std::erase_if(witnesses,
                   [&](const Part& other) { return other.name == self_.name || is_waiting(other); });
-    for (const Part& other : witnesses) {
-      // The peers' door answers even without a quorum.
-      const auto reply = ask(other, Door::peers, "/members");
-      const Json list = Json::parse(reply.value_or(""), nullptr, false);
-      if (list.is_array()) return follow(other, list);
+    bool is_any_running = false;
+    for (const Part& witness : witnesses) {
+      std::optional<EtcdMembers> members = list_members(witness);
+      if (!members) continue;
+      is_any_running = true;
+      if (is_founding() && is_awaited_founder(*members)) return as_founder(site_);
+      // A witness that is still replaying its log gives an old list. A read waits until it is not.
+      if (is_healthy(context_, witness.address) && (members = list_members(witness))) {
+        empty_ = {self_.name};
+        return follow(witness, *members);
+      }
     }
+    // A member cannot be blamed for the time in which the cluster has no quorum.
+    away_since_.clear();
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (is_founding() && *empty_.begin() == self_.name) return as_founder(context_.site);
+    if (!is_any_running && is_founding() && leads_founders()) return as_founder(site_);
     return std::nullopt;
   }
 
+  void pause(Duration waited) {
+    Duration pause = back_off(waited, pause_min, pause_max);
+    if (std::exchange(is_all_well_, false)) {
+      pause = std::clamp(site_.patience.repair / 6, pause_max, reserve_pause_max);
+    }
+    if (!is_in_reserve(self_)) {
+      front_.reset();
+    } else if (!front_) {
+      // The last keeper may still have the port.
+      auto door = context_.network->listen(address_of(self_.address, Door::keeper));
+      if (door) front_.emplace(context_, self_, port_, std::move(*door));
+    }
+    context_.run_for(pause);
+  }
+
  private:
-  [[nodiscard]] bool is_founding() const { return empty_.size() > members_.size() / 2; }
+  [[nodiscard]] bool is_founding() const { return may_found_etcd(site_, empty_.size()); }
+
+  [[nodiscard]] bool leads_founders() const {
+    for (const Part& founder : etcd_founders(site_)) {
+      if (empty_.contains(founder.name)) return founder.name == self_.name;
+    }
+    return false;
+  }
+
+  [[nodiscard]] std::string own_url() const { return etcd_url(self_.address, Door::peers); }
+
+  [[nodiscard]] bool is_awaited_founder(const EtcdMembers& members) const {
+    const auto self = std::ranges::find(members, own_url(), &EtcdMember::peer_url);
+    return self != members.end() && !self->has_run && !self->name.empty();
+  }
 
   /// etcd wants the URLs as the others have them, which site.toml may spell otherwise.
-  [[nodiscard]] Admission as_newcomer(const Json& members, const Json& self) const {
-    Admission admission{.state = "existing"};
-    for (const Json& member : members) {
-      const std::string name = &member == &self ? self_.name : member.at("id").dump();
-      admission.cluster.push_back(name + "=" + url_of(member));
+  [[nodiscard]] Admission as_newcomer(const EtcdMembers& members, const EtcdMember& self) const {
+    Admission admission{.state = "existing", .learner_id = self.is_learner ? self.id : ""};
+    for (const EtcdMember& member : members) {
+      admission.cluster.push_back((member.id == self.id ? self_.name : member.id) + "=" +
+                                  member.peer_url);
     }
     return admission;
   }
@@ -94,71 +151,98 @@ class Applicant {
     return answered;
   }
 
-  /// Takes the next step, given the members that `witness` knows of.
-  std::optional<Admission> follow(const Part& witness, const Json& members) {
-    const Json urls = Json::array({etcd_url(self_.address, Door::peers)});
-    const auto self = std::find_if(members.begin(), members.end(), [&](const Json& member) {
-      return member.value("peerURLs", Json()) == urls;
-    });
-    // A witness that is still replaying its log gives an old list. A read waits until it is not.
-    if (!is_founding() && !caught_up_.contains(witness.name)) {
-      const Json any_key = {{"key", "AA=="}};
-      if (ask(witness, Door::clients, "/v3/kv/range", any_key.dump())) {
-        caught_up_.insert(witness.name);
-      }
-    } else if (const auto gone = std::find_if(members.begin(), members.end(),
-                                              std::bind_front(&Applicant::is_replaced, this));
-               gone != members.end()) {
-      change_members(witness, "remove", {{"ID", gone->at("id").dump()}});
-    } else if (self == members.end()) {
-      change_members(witness, "add", {{"peerURLs", urls}});
-    } else if (self->contains("clientURLs")) {  // A member gains these when it first takes part.
-      change_members(witness, "remove", {{"ID", self->at("id").dump()}});
+  /// Takes the next step, given the members that `witness` knows of. etcd adds none while a voter
+  /// is down, so the lost ones go first.
+  std::optional<Admission> follow(const Part& witness, const EtcdMembers& members) {
+    const auto self = std::ranges::find(members, own_url(), &EtcdMember::peer_url);
+    const bool has_place = count_voters(members) < etcd_founders(site_).size();
+    if (const auto gone =
+            std::ranges::find_if(members, std::bind_front(&Applicant::is_moved, this));
+        gone != members.end()) {
+      change(witness, remove_member(*gone), "remove the unlisted member at {}", gone->peer_url);
+    } else if (self != members.end() && self->has_run) {
+      change(witness, remove_member(*self), "forget what {} was", self_.name);
+    } else if (self != members.end()) {
+      return is_awaited_founder(members) ? as_founder(site_) : as_newcomer(members, *self);
+    } else if (const EtcdMember* lost = find_lost(members)) {
+      change(witness, remove_member(*lost), "remove the lost member at {}", lost->peer_url);
+    } else if (has_place) {
+      note_in_reserve(self_, false);
+      change(witness, add_member(members, own_url()), "add {}", self_.name);
     } else {
-      // Only founders start with a name.
-      return self->contains("name") ? as_founder(context_.site) : as_newcomer(members, *self);
+      if (!is_in_reserve(self_))
+        spdlog::info("etcd has all its members, so this one is in reserve");
+      note_in_reserve(self_, true);
+      is_all_well_ = true;
     }
     return std::nullopt;
   }
 
-  /// Whether site.toml has no member at this one's address, and nothing answers there. etcd admits
-  /// no other while it is listed.
-  [[nodiscard]] bool is_replaced(const Json& member) const {
-    const std::string url = url_of(member);
-    const auto is_listed = [&](const Part& one) {
-      return etcd_url(one.address, Door::peers) == url;
+  /// Whether site.toml has no member at this one's address, and nothing answers there.
+  [[nodiscard]] bool is_moved(const EtcdMember& member) const {
+    const auto is_listed = [&](const io::Address& one) {
+      return etcd_url(one, Door::peers) == member.peer_url;
     };
-    if (is_founding() || std::ranges::any_of(members_, is_listed)) return false;
-    const Result<io::Address> address = address_in(url);
-    return address && !ask(*address, "/members", "");
+    if (std::ranges::any_of(site_.addresses_of(Kind::etcd), is_listed)) return false;
+    const Result<io::Address> address = address_in(member.peer_url);
+    return address && !ask(*address, {members_path});
   }
 
-  void change_members(const Part& through, const std::string& verb, const Json& request) const {
-    if (ask(through, Door::clients, "/v3/cluster/member/" + verb, request.dump())) {
-      spdlog::info("this member has no data, so etcd was asked to {} {}", verb, request.dump());
+  /// Asks each member for a read, and gives one that has served none for a long time, or null.
+  const EtcdMember* find_lost(const EtcdMembers& members) {
+    const EtcdMember* lost = nullptr;
+    const std::map<std::string, Instant> before = std::exchange(away_since_, {});
+    for (const EtcdMember& member : members) {
+      Result<io::Address> address = address_in(member.peer_url);
+      if (!address) continue;
+      address->port -= static_cast<int>(Door::peers);
+      if (is_healthy(context_, *address)) continue;
+      const Instant now = context_.loop->now();
+      const Instant since = before.contains(member.id) ? before.at(member.id) : now;
+      away_since_[member.id] = since;
+      const bool may_go = member.is_learner || count_voters(members) > voters_min;
+      if (may_go && now - since >= repair_spans * site_.patience.repair) lost = &member;
+    }
+    return lost;
+  }
+
+  void change(const Part& through, const EtcdRequest& request,
+              fmt::format_string<const std::string&> what, const std::string& whom) {
+    const Result<std::string> done = ask(through.address, request);
+    const std::string text = fmt::format(what, whom);
+    if (done) {
+      spdlog::info("this member has no data, so etcd was asked to {}", text);
+    } else if (std::exchange(refused_, text) != text) {
+      spdlog::info("etcd has refused to {}: {}", text, done.error().message);
     }
   }
 
-  Result<std::string> ask(const Part& member, Door door, const std::string& path,
-                          const std::string& body = "") const {
-    return ask(address_of(member.address, door), path, body);
+  [[nodiscard]] std::optional<EtcdMembers> list_members(const Part& member) const {
+    return parse_members(ask(address_of(member.address, Door::peers), {members_path}).value_or(""));
   }
 
-  Result<std::string> ask(const io::Address& address, const std::string& path,
-                          const std::string& body) const {
+  Result<std::string> ask(const io::Address& address, const EtcdRequest& request) const {
     control::Gateway gateway(*context_.loop, context_.keys, {address});
     return context_.wait_for<std::string>(
-        [&](auto done) { gateway.request(path, body, std::move(done)); });
+        [&](auto done) { gateway.request(request.path, request.body, std::move(done)); });
   }
 
   const Context& context_;
   const Part& self_;
-  std::vector<Part> members_;
-  /// The members that have been empty at some time during this wait.
+  io::Port& port_;
+  Site site_;
+  SiteWatch watch_;
+  /// The members that have been empty at some time since a cluster was last seen to work.
   std::set<std::string> empty_;
-  std::set<std::string> caught_up_;
+  /// By ID, the members that served no read in the last round.
+  std::map<std::string, Instant> away_since_;
+  /// The last round found a working cluster with no place to fill.
+  bool is_all_well_ = false;
+  /// The last change that was logged as refused.
+  std::string refused_;
   std::list<std::unique_ptr<io::Link>> callers_;
   Hold serving_;
+  std::optional<ReserveFront> front_;
 };
 
 }  // namespace
@@ -175,7 +259,7 @@ std::string etcd_url(const io::Address& member, Door door) {
 
 Admission as_founder(const Site& site) {
   Admission admission{.state = "new"};
-  for (const Part& member : site.parts_of(Kind::etcd)) {
+  for (const Part& member : etcd_founders(site)) {
     admission.cluster.push_back(member.name + "=" + etcd_url(member.address, Door::peers));
   }
   return admission;
@@ -188,10 +272,11 @@ Result<Admission> await_admission(const Site& site, const Part& member) {
   Applicant applicant(context, member, *port);
   spdlog::info("this member has no data; waiting to hear from the others");
 
-  const Instant began = context.loop->now();
-  for (;;) {
-    if (const auto admission = applicant.try_once()) return *admission;
-    context.run_for(back_off(context.loop->now() - began, pause_min, pause_max));
+  for (const Instant began = context.loop->now();; applicant.pause(context.loop->now() - began)) {
+    if (const auto admission = applicant.try_once()) {
+      note_in_reserve(member, false);
+      return *admission;
+    }
   }
 }
 

@@ -17,6 +17,8 @@ std::string etcd_url(const io::Address& member, Door door);
 struct Admission {
   std::string_view state;
   std::vector<std::string> cluster;
+  /// Empty unless it joins as a learner.
+  std::string learner_id;
 };
 
 Admission as_founder(const Site& site);
@@ -24,8 +26,9 @@ Admission as_founder(const Site& site);
 /// Waits until a member of etcd whose folder is empty may start.
 ///
 /// An empty folder may be new or wiped, and a wiped member must not vote under its old identity. So
-/// it founds a cluster only once a majority have said that they are empty too. If a running member
-/// remembers it, it first has itself removed and added again.
+/// it founds a cluster only once so many have said that they are empty too that the rest cannot be
+/// a quorum. If a running member remembers it, it first has itself removed. It joins once the
+/// cluster has a place for it. Until then it is in reserve, and removes any member that is lost.
 Result<Admission> await_admission(const Site& site, const Part& member);
 
 }  // namespace perdure::site

@@ -12,13 +12,15 @@
 #include "site/context.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
+#include "site/etcd/promotion.h"
 #include "site/launch.h"
 #include "site/part_folder.h"
 
 namespace perdure::site {
 namespace {
 
-constexpr std::string_view rollback_panic = "\npanic: tocommit(";
+constexpr std::string_view rollback_panic = "panic: tocommit(";
+constexpr std::string_view removal_notice = "the member has been permanently removed";
 constexpr std::string_view no_space = "no space left on device";
 constexpr std::string_view no_quota = "disk quota exceeded";
 constexpr std::uint64_t full_below_bytes = 4 << 20;
@@ -32,15 +34,17 @@ class Keeper {
   Result<> run() {
     const Hold relaying = context_.loop->watch(STDIN_FILENO, [this] { relay(); });
     look();
+    std::optional<Promotion> promotion(std::in_place, context_, member_);
     context_.loop->run();
+    promotion.reset();
     service_.reset();
     port_.reset();
-    if (!saw_rollback_ && !has_killed_ && !has_died_of_full_disk()) return {};
+    if (condemned_for_.empty() && !has_killed_ && !has_died_of_full_disk()) return {};
 
     while (holder_of(member_) == etcd_) std::this_thread::sleep_for(2ms);
-    if (saw_rollback_) {
+    if (!condemned_for_.empty() && !is_condemnation_noted_) {
       const Fd lock = TRY(lock_folder(member_));
-      TRY(set_data_aside(member_, "this member's disk is old"));
+      TRY(set_data_aside(member_, condemned_for_));
     }
     TRY(Launched::start(context_.site, member_));
     return {};
@@ -59,13 +63,31 @@ class Keeper {
     std::array<char, 4096> buffer{};
     const ssize_t size = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer.data(), buffer.size()));
     if (size < 0 && errno == EAGAIN) return;
-    if (size <= 0) return context_.loop->stop();
-    const std::string_view text(buffer.data(), size);
-    std::ignore = write_all(STDERR_FILENO, text);
-    saw_rollback_ |= tail_.append(text).contains(rollback_panic);
-    saw_death_ |= tail_.contains("\npanic: ") || tail_.contains(R"("level":"fatal")");
-    saw_no_space_ |= tail_.contains(no_space) || tail_.contains(no_quota);
-    tail_.erase(0, tail_.size() - std::min(tail_.size(), no_space.size()));
+    if (size <= 0) {
+      on_line(unread_);
+      return context_.loop->stop();
+    }
+    unread_.append(buffer.data(), size);
+    for (std::size_t end = 0; (end = unread_.find('\n')) != std::string::npos;) {
+      on_line(std::string_view(unread_).substr(0, end + 1));
+      unread_.erase(0, end + 1);
+    }
+  }
+
+  void on_line(std::string_view line) {
+    if (line.contains(removal_notice)) condemn("this member was removed from the cluster");
+    if (line.starts_with(R"({"level":"warn")")) return;
+    std::ignore = write_all(STDERR_FILENO, line);
+    if (line.starts_with(rollback_panic)) condemn("this member's disk is old");
+    saw_death_ |= line.starts_with("panic: ") || line.contains(R"("level":"fatal")");
+    saw_no_space_ |= line.contains(no_space) || line.contains(no_quota);
+  }
+
+  /// At once, since systemd kills this process as soon as etcd has ended.
+  void condemn(std::string_view why) {
+    if (!condemned_for_.empty()) return;
+    condemned_for_ = why;
+    is_condemnation_noted_ = condemn_data(member_, why).has_value();
   }
 
   void look() {
@@ -100,8 +122,11 @@ class Keeper {
   const Part& member_;
   net::KeySet keys_;
   pid_t etcd_;
-  std::string tail_ = "\n";
-  bool saw_rollback_ = false;
+  /// The start of a line.
+  std::string unread_;
+  /// Why its data is of no more use, or empty. A full disk may not take a note of that.
+  std::string_view condemned_for_;
+  bool is_condemnation_noted_ = false;
   bool saw_death_ = false;
   bool saw_no_space_ = false;
   bool has_killed_ = false;

@@ -11,7 +11,9 @@
 #include "net/socket.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/keeper.h"
+#include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
+#include "site/etcd/promotion.h"
 #include "site/launch.h"
 #include "site/roll_call.h"
 
@@ -23,6 +25,8 @@ constexpr std::uint64_t log_file_bytes = 64'000'000;
 Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
 
 Path address_file(const Part& member) { return member.dir() / "address"; }
+
+Path condemnation_file(const Part& member) { return member.dir() / "data/condemned"; }
 
 /// What it holds for the next file of its log.
 std::uint64_t spare_bytes(const Part& member) {
@@ -78,7 +82,8 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--pre-vote",
       "--auto-compaction-retention=1h",
       "--logger=zap",
-      "--log-level=error",
+      // Only a warning tells a member that it was removed. The keeper drops the rest of them.
+      "--log-level=warn",
   };
   Admission admission = as_founder(context.site);
   if (!has_log(self)) {
@@ -88,6 +93,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
     if (error)
       return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
     admission = TRY(await_admission(context.site, self));
+    TRY(note_learner(self, admission.learner_id));
   }
   words.push_back(fmt::format("--initial-cluster={}", fmt::join(admission.cluster, ",")));
   words.push_back(fmt::format("--initial-cluster-state={}", admission.state));
@@ -179,6 +185,10 @@ Result<> leave_strangers(const PartContext& context) {
 
 }  // namespace
 
+Result<> condemn_data(const Part& member, std::string_view why) {
+  return replace_file(condemnation_file(member), why);
+}
+
 Result<> set_data_aside(const Part& member, std::string_view why) {
   const Path old = member.dir() / "data.old";
   std::error_code problem;
@@ -195,9 +205,27 @@ bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F
 
 bool has_taken_its_space(const Part& member) { return spare_bytes(member) >= log_file_bytes; }
 
-bool is_healthy(const Context& context, const Part& member) {
-  control::Gateway gateway(*context.loop, context.keys, {member.address});
+bool is_healthy(const Context& context, const io::Address& member) {
+  control::Gateway gateway(*context.loop, context.keys, {member});
   return context.wait_for<std::string>([&](auto done) { check_health(gateway, done); }).has_value();
+}
+
+std::vector<Part> find_voters(const Context& context) {
+  std::vector<Part> parts = context.site.parts_of(Kind::etcd);
+  if (context.site.etcd_reserve == 0) return parts;
+  std::vector<io::Address> doors;
+  doors.reserve(parts.size());
+  for (const Part& part : parts) doors.push_back(address_of(part.address, Door::peers));
+  control::Gateway gateway(*context.loop, context.keys, doors);
+  const auto reply = context.wait_for<std::string>(
+      [&](auto done) { gateway.request(members_path, "", std::move(done)); });
+  const std::optional<EtcdMembers> members = parse_members(reply.value_or(""));
+  if (!members) return etcd_founders(context.site);
+  std::erase_if(parts, [&](const Part& part) {
+    const auto member = std::ranges::find(*members, part.name, &EtcdMember::name);
+    return member == members->end() || member->is_learner;
+  });
+  return parts;
 }
 
 void check_health(control::Gateway& gateway, control::Done<std::string> done) {
@@ -205,6 +233,9 @@ void check_health(control::Gateway& gateway, control::Done<std::string> done) {
 }
 
 Error become_etcd(const PartContext& context) {
+  if (const Result<std::string> why = read_file(condemnation_file(context.part))) {
+    if (const Result<> moved = set_data_aside(context.part, *why); !moved) return moved.error();
+  }
   if (const Result<> own = check_is_no_copy(context); !own) return own.error();
   if (const Result<> left = leave_strangers(context); !left) return left.error();
   if (const Result<> room = await_room(context); !room) return room.error();

@@ -16,10 +16,18 @@ Error become_etcd(const PartContext& context);
 [[nodiscard]] bool has_taken_its_space(const Part& member);
 
 /// Whether that member answers a read, which needs a quorum.
-bool is_healthy(const Context& context, const Part& member);
+bool is_healthy(const Context& context, const io::Address& member);
+inline bool is_healthy(const Context& context, const Part& member) {
+  return is_healthy(context, member.address);
+}
 /// The same question, to the gateway's member, without waiting.
 void check_health(control::Gateway& gateway, control::Done<std::string> done);
 
+/// The etcd parts that vote, as far as a running member knows. If none answers, the founders.
+std::vector<Part> find_voters(const Context& context);
+
+/// Has the member's next start set its data aside, for that reason. It may still be running.
+Result<> condemn_data(const Part& member, std::string_view why);
 /// Moves its data to `data.old`, and says why. The caller holds the member's folder.
 Result<> set_data_aside(const Part& member, std::string_view why);
 

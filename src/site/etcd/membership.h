@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "site/site.h"
+
+namespace perdure::site {
+
+/// A member of etcd, as a running one lists it.
+struct EtcdMember {
+  /// In decimal. A member that is added again gets another.
+  std::string id;
+  /// Only founders have one before they have run.
+  std::string name;
+  std::string peer_url;
+  bool has_run = false;
+  /// It copies the log, and has no vote yet.
+  bool is_learner = false;
+};
+
+using EtcdMembers = std::vector<EtcdMember>;
+
+/// The peers' door gives the list at this path, even without a quorum. It may be out of date.
+inline constexpr const char* members_path = "/members";
+/// Nothing if that is not such a list.
+[[nodiscard]] std::optional<EtcdMembers> parse_members(std::string_view reply);
+[[nodiscard]] std::size_t count_voters(const EtcdMembers& members);
+
+/// A request to the clients' door.
+struct EtcdRequest {
+  std::string path;
+  std::string body;
+};
+
+/// As a learner, if one more voter would raise the quorum. Otherwise a voter that never starts does
+/// no harm, and one that does restores the margin sooner.
+[[nodiscard]] EtcdRequest add_member(const EtcdMembers& members, const std::string& peer_url);
+[[nodiscard]] EtcdRequest promote_learner(const EtcdMember& member);
+[[nodiscard]] EtcdRequest remove_member(const EtcdMember& member);
+
+/// The etcd parts that found a cluster: all but the last `etcd_reserve`, by number. There are as
+/// many as the cluster is to have voters, though later those may be others.
+[[nodiscard]] std::vector<Part> etcd_founders(const Site& site);
+
+/// Whether so many parts are empty that the rest cannot be a quorum, whichever were the voters.
+[[nodiscard]] bool may_found_etcd(const Site& site, std::size_t empty_count);
+
+/// Whether the part has found that the cluster has no place for it. Only its own machine can tell.
+[[nodiscard]] bool is_in_reserve(const Part& member);
+void note_in_reserve(const Part& member, bool is_so);
+
+}  // namespace perdure::site

@@ -1,0 +1,94 @@
+"""Members of etcd are added and replaced."""
+
+import json
+import re
+import ssl
+import urllib.request
+
+from conftest import PATIENCE_S, eventually
+
+NO_SERVERS = ("--storage", 0, "--queue", 0, "--ledger", 0)
+
+
+def voters(site, through):
+    """The names of those that have run and vote, as one member lists them. Empty if it cannot."""
+    folder = site.dir / through
+    host, port = site.parts()[through]["address"].rsplit(":", 1)
+    try:
+        tls = ssl.create_default_context(cafile=folder / "trusted-ca.pem")
+        tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=tls))
+        with opener.open(f"https://{host}:{int(port) + 1}/members", timeout=PATIENCE_S) as reply:
+            members = json.load(reply)
+    except OSError:
+        return set()
+    return {one["name"] for one in members if "clientURLs" in one and not one.get("isLearner")}
+
+
+def in_reserve(site):
+    return {name for name, part in site.parts().items() if part["reserve"]}
+
+
+def etcd(*numbers):
+    return {f"etcd-{number}" for number in numbers}
+
+
+def problems(site):
+    return {problem["problem"] for problem in site.json("status")["problems"]}
+
+
+def test_two_lost_members_are_replaced_and_come_back_as_the_reserve(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 7, "--racks", 7, *NO_SERVERS)
+    eventually(lambda: voters(site, "etcd-2") == etcd(0, 1, 2, 3, 4))
+    eventually(lambda: in_reserve(site) == etcd(5, 6) and not problems(site))
+
+    site.kill("etcd-0", "etcd-1")
+    # A member is given up after ten times this. Only the reserve follows the edit.
+    described = site.dir / "site.toml"
+    usual = described.read_text()
+    site.dir.joinpath("edited").write_text("repair_after_s = 1\n" + usual)
+    site.dir.joinpath("edited").rename(described)
+
+    eventually(lambda: voters(site, "etcd-2") == etcd(2, 3, 4, 5, 6), "the replacement")
+    described.write_text(usual)
+    site.run("up")
+    eventually(lambda: in_reserve(site) == etcd(0, 1) and not problems(site), "the new reserve")
+    assert (site.dir / "etcd-0/data.old").exists()
+    # The quorum now needs both newcomers.
+    site.kill("etcd-3", "etcd-4")
+    assert "etcd needs 3 of its 5 members" in site.refusal("drain", "node-5")
+    site.run("drain", "node-0")
+
+
+def test_a_member_in_reserve_takes_a_new_key(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 4, *NO_SERVERS)
+    described = site.dir / "site.toml"
+    described.write_text("etcd_reserve = 1\n"
+                         + described.read_text().replace('"node-3"', '"node-3", "etcd-3"'))
+    site.run("up")
+    eventually(lambda: in_reserve(site) == etcd(3) and not problems(site))
+
+    for step in ("add", "use", "retire"):
+        site.run("key", step)
+
+    eventually(lambda: in_reserve(site) == etcd(3) and not problems(site))
+    assert re.search(r"^etcd-3 +running,reserve ", site.run("status").stdout, re.MULTILINE)
+
+
+def test_three_members_grow_to_five_and_then_outlive_the_loss_of_two(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS)
+    eventually(lambda: voters(site, "etcd-2") == etcd(0, 1, 2))
+    described = site.dir / "site.toml"
+
+    described.write_text(re.sub(r'"node-([34])"', r'"node-\1", "etcd-\1"', described.read_text()))
+    site.run("up", "--only", "etcd-3", "etcd-4")
+
+    eventually(lambda: voters(site, "etcd-2") == etcd(0, 1, 2, 3, 4))
+    site.kill("etcd-0", "etcd-1")
+    site.run("drain", "node-0")
+    site.kill("etcd-2")
+    assert "etcd-no-quorum" in problems(site)

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "site/etcd/membership.h"
+#include "site/layout.h"
+#include "site/site_file.h"
+
+namespace perdure::site {
+namespace {
+
+const Path file = "/site/site.toml";
+
+Site new_site(int nodes, int racks) {
+  return parse_site(format_site(lay_out({.nodes = nodes, .racks = racks}, file, 12000)), file)
+      .value();
+}
+
+TEST(EtcdLayout, HasFiveVotersFromFiveRacksAndUpToTwoInReserveEachInARackOfItsOwn) {
+  for (const auto& [racks, voters, reserve] :
+       {std::tuple(4, 3, 0), std::tuple(5, 5, 0), std::tuple(6, 5, 1), std::tuple(10, 5, 2)}) {
+    const Site site = new_site(2 * racks, racks);
+
+    std::set<std::string> used;
+    for (const Part& part : site.parts_of(Kind::etcd)) used.insert(part.machine->rack);
+    EXPECT_EQ(etcd_founders(site).size(), voters) << racks;
+    EXPECT_EQ(site.etcd_reserve, reserve) << racks;
+    EXPECT_EQ(used.size(), voters + reserve) << racks;
+  }
+}
+
+TEST(EtcdLayout, AReserveThatLeavesFewerThanThreeVotersIsRefused) {
+  const auto site = parse_site("etcd_reserve = 1\n" + format_site(new_site(4, 4)), file);
+
+  EXPECT_THAT(site ? "accepted" : site.error().message,
+              ::testing::HasSubstr("'etcd_reserve' is 1, so the site needs 4 etcd parts"));
+}
+
+TEST(EtcdFounding, WaitsUntilThePartsThatWereNotHeardFromCannotBeAQuorum) {
+  for (const int racks : {3, 5, 6, 7}) {
+    const Site site = new_site(racks, racks);
+    const std::size_t parts = site.parts_of(Kind::etcd).size();
+    const std::size_t quorum = etcd_founders(site).size() / 2 + 1;
+    for (std::size_t empty = 0; empty <= parts; ++empty) {
+      EXPECT_EQ(may_found_etcd(site, empty), parts - empty < quorum) << racks << " " << empty;
+    }
+  }
+}
+
+TEST(EtcdMembers, ANewcomerIsALearnerIfItsVoteWouldRaiseTheQuorum) {
+  for (std::size_t voters = 1; voters <= 6; ++voters) {
+    const bool raises_quorum = (voters + 1) / 2 > voters / 2;
+
+    EXPECT_EQ(add_member(EtcdMembers(voters), "https://a:1").body.contains(R"("isLearner":true)"),
+              raises_quorum);
+  }
+}
+
+}  // namespace
+}  // namespace perdure::site
