@@ -24,7 +24,7 @@ constexpr auto action_names = std::to_array<std::string_view>(
      "mend_disk",       "corrupt_blobs", "corrupt_logs", "restart_databases",
      "upgrade",         "drain",         "undrain",      "rotate_key",
      "replace_binary",  "slow_disk",     "stall_disk",   "slow_cpu",
-     "slow_link",       "lossy_link",    "restore_speed"});
+     "slow_link",       "lossy_link",    "cut_between",  "restore_speed"});
 constexpr auto target_names = std::to_array<std::string_view>(
     {"site", "rack", "machine", "servers", "naming", "etcd", "nodes"});
 
@@ -165,6 +165,10 @@ Step read_step(Section& section) {
   if (step.share && step.count) section.complain("count", "cannot go with share; give one of them");
   if (section.has("late_servers") && step.action != Action::power_on) {
     section.complain("late_servers", "goes only with power_on");
+  }
+  if (step.action == Action::cut_between &&
+      ((step.what != Target::rack && step.what != Target::machine) || step.count.value_or(0) < 2)) {
+    section.complain("do", R"(needs what = "rack" or "machine", and a count of at least 2)");
   }
   if (step.leaders && step.what != Target::rack && step.what != Target::machine) {
     section.complain("leaders", R"(needs what = "rack" or "machine")");

@@ -125,12 +125,13 @@ enum class Action : std::uint8_t {
   slow_cpu,
   slow_link,
   lossy_link,
+  cut_between,
   restore_speed,
 };
 
 /// The actions that leave a machine working, but below par, until restore_speed.
 inline constexpr std::array slowdowns{Action::slow_disk, Action::stall_disk, Action::slow_cpu,
-                                      Action::slow_link, Action::lossy_link};
+                                      Action::slow_link, Action::lossy_link, Action::cut_between};
 
 /// Whether the action is an operator's planned work on the site itself, and no fault.
 [[nodiscard]] constexpr bool is_maintenance(Action action) {

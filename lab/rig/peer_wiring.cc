@@ -26,7 +26,7 @@ class PeerWiring final : public Wiring {
   }
 
   Result<> degrade(int /*machine*/, const LinkQuality& /*quality*/) override {
-    return fail(ENOTSUP, "a slow or lossy link needs one host");
+    return fail(ENOTSUP, "a slow, lossy or cut link needs one host");
   }
 
   Result<> inside(int /*machine*/, const std::function<Result<>()>& work) override {

@@ -66,6 +66,8 @@ struct LinkQuality {
   double mbit_per_s = 0;
   /// The share of packets that vanish.
   double loss = 0;
+  /// Nothing passes between it and these machines.
+  std::vector<int> cut_from;
   bool operator==(const LinkQuality&) const = default;
 };
 

@@ -105,6 +105,7 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
     case Action::slow_cpu:
     case Action::slow_link:
     case Action::lossy_link:
+    case Action::cut_between:
       TRY(change_speed(cue, machines));
       return begin_fault(cue.action, machines, now);
     case Action::restore_speed: {
@@ -193,7 +194,13 @@ Result<> Injector::corrupt(const Cue& cue, int machine) {
 Result<> Injector::change_speed(const Cue& cue, const Victims& machines) {
   return in_parallel(machines, [&](int index) {
     Machine& machine = rig_.machine(index);
-    return machine.set_speed(speed_after(cue, machine.speed()));
+    Speed speed = speed_after(cue, machine.speed());
+    for (const Parts& side : cue.sides) {
+      const Victims others = machines_of(layout_, side);
+      if (std::ranges::count(others, index) > 0) continue;
+      speed.link.cut_from.insert(speed.link.cut_from.end(), others.begin(), others.end());
+    }
+    return machine.set_speed(speed);
   });
 }
 

@@ -92,6 +92,7 @@ class Author {
       case Action::slow_cpu:
       case Action::slow_link:
       case Action::lossy_link:
+      case Action::cut_between:
         return !state.off;
       case Action::restore_speed:
         return state.slow;
@@ -180,6 +181,7 @@ class Author {
     if (step.action == Action::power_on) cue.exceptions = hold_back(cue.victims, step.late_servers);
     if (step.action == Action::step_clock) cue.exceptions = half_of_the_machines(cue.victims);
     if (step.action == Action::cut_off || step.action == Action::reconnect) cue.islands = islands();
+    if (step.action == Action::cut_between) cue.sides = units;
     if (step.action == Action::mend_disk) {
       cue.exceptions = those_of(cue.victims, [&](auto& part) { return states_.at(part).stopped; });
     }

@@ -17,6 +17,8 @@ struct Cue {
   Parts exceptions;
   /// For cut_off and reconnect: every island that there is afterwards.
   std::vector<Parts> islands;
+  /// For cut_between: those that are to lose each other.
+  std::vector<Parts> sides;
   /// For the steps that flip bits: which ones.
   std::uint64_t seed = 0;
   /// For an upgrade: of the processes, how many are in a batch.

@@ -131,7 +131,7 @@ TEST_P(Slowdown, LengthensNoLease) {
 
 INSTANTIATE_TEST_SUITE_P(, Slowdown,
                          ::testing::Values("slow_disk", "stall_disk", "slow_cpu", "slow_link",
-                                           "lossy_link"),
+                                           "lossy_link", "cut_between"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -40,7 +40,7 @@ Time overlap(Span span, Time from, Time until) {
 
 bool is_slowdown(const FaultRecord& fault) {
   return fault.kind == "slow_disk" || fault.kind == "stall_disk" || fault.kind == "slow_cpu" ||
-         fault.kind == "slow_link" || fault.kind == "lossy_link";
+         fault.kind == "slow_link" || fault.kind == "lossy_link" || fault.kind == "cut_between";
 }
 
 Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_end_(run.load.from) {
