@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "calls/outbox.h"
+#include "calls/paths.h"
 #include "io/network.h"
 #include "io/timer.h"
 #include "names/names.pb.h"
@@ -17,9 +18,10 @@ namespace perdure::calls {
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
-  /// `are_names_current` says whether the name service is in touch.
+  /// `are_names_current` says whether the name service is in touch. Without `paths`, it only dials
+  /// directly.
   Channel(io::Loop& loop, io::Network& network, std::string server,
-          std::function<bool()> are_names_current);
+          std::function<bool()> are_names_current, Paths* paths = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -36,6 +38,8 @@ class Channel {
 
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);
+  /// If its server is on that host, it moves to the new path as it would after any lost link.
+  void on_path_changed(const Paths::Host& host);
   void prepare();
   /// A caller keeps this for as long as it may act on a reply.
   [[nodiscard]] std::shared_ptr<const void> join();
@@ -85,6 +89,9 @@ class Channel {
   [[nodiscard]] bool is_retired() const;
   [[nodiscard]] bool may_dial() const;
   void dial();
+  [[nodiscard]] std::unique_ptr<io::Link> open_link(const io::Address& address);
+  /// An answer is due at once, and has not come.
+  void doubt_path();
   [[nodiscard]] Hello hello() const;
   void send_scout();
   void add_recalled(ToServer& message);
@@ -98,6 +105,8 @@ class Channel {
   Outbox outbox_;
   io::Deferred flush_{loop_, [this] { flush(); }};
   std::unique_ptr<io::Link> link_;
+  /// Null unless there are `paths_`, and the announced incarnation has been dialled.
+  Paths::Host* host_ = nullptr;
   /// The latest position that a reply from the entry's volume carried.
   Sighting seen_;
   bool may_condemn_ = true;
@@ -130,6 +139,7 @@ class Channel {
   io::Timer settle_timer_{loop_, [this] { on_settle_timer(); }};
 
   io::Network& network_;
+  Paths* paths_;
   std::function<bool()> are_names_current_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.

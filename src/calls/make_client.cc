@@ -16,10 +16,16 @@ constexpr Duration deaf_after_start = 4s;
 
 class ChannelClient final : public Client {
  public:
-  ChannelClient(io::Loop& loop, io::Network& network, const Subscribe& subscribe)
+  ChannelClient(io::Loop& loop, io::Network& network, const Subscribe& subscribe, Paths* paths)
       : loop_(loop),
         network_(network),
-        table_(subscribe([this](const std::vector<std::string>& names) { on_change(names); })) {}
+        paths_(paths),
+        table_(subscribe([this](const std::vector<std::string>& names) { on_change(names); })) {
+    if (paths == nullptr) return;
+    paths->watch(lifetime_.guard([this](const Paths::Host& host) {
+      for (auto& [name, channel] : channels_) channel.on_path_changed(host);
+    }));
+  }
 
   std::unique_ptr<Session> open_session(Caller caller, Session::Events events) override {
     return std::make_unique<UnloggedSession>(loop_, *this, std::move(caller), std::move(events));
@@ -29,7 +35,7 @@ class ChannelClient final : public Client {
     // A link that drops every packet stays open for seconds, in which an admission would be missed.
     const auto hears_names = [this] { return table_->is_current() && !table_->may_be_behind(); };
     const auto [found, is_new] =
-        channels_.try_emplace(server, loop_, network_, server, hears_names);
+        channels_.try_emplace(server, loop_, network_, server, hears_names, paths_);
     if (is_new) on_change({server});
     return found->second;
   }
@@ -111,6 +117,8 @@ class ChannelClient final : public Client {
 
   io::Loop& loop_;
   io::Network& network_;
+  Paths* paths_;
+  Lifetime lifetime_;
   Instant deaf_until_ = loop_.now() + deaf_after_start;
   /// Never erased, since a channel's connection numbers must go on rising.
   std::map<std::string, Channel> channels_;
@@ -120,8 +128,8 @@ class ChannelClient final : public Client {
 }  // namespace
 
 std::unique_ptr<Client> make_client(io::Loop& loop, io::Network& network,
-                                    const Subscribe& subscribe) {
-  return std::make_unique<ChannelClient>(loop, network, subscribe);
+                                    const Subscribe& subscribe, Paths* paths) {
+  return std::make_unique<ChannelClient>(loop, network, subscribe, paths);
 }
 
 std::unique_ptr<Client> make_client(io::Loop& loop, io::Network& network,

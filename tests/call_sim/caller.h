@@ -1,8 +1,10 @@
 #pragma once
 
 #include "calls/make_client.h"
+#include "calls/relay.h"
 #include "names/node_table.h"
 #include "process/calls/timeouts.h"
+#include "sim/tunnels.h"
 #include "tests/call_sim/services.h"
 
 namespace perdure::call_sim {
@@ -19,10 +21,18 @@ class Caller final : private calls::Sender {
                   std::vector<names::Entry>* saved = nullptr)
       : loop_(machine.loop()),
         port_(machine.network().listen({machine.host(), 1}).value()),
-        client_(calls::make_client(loop_, machine.network(), [&](auto on_change) {
-          return names::subscribe_node(loop_, machine.network(), *port_, replica_addresses(),
-                                       cached_in(saved), std::move(on_change), nodes);
-        })) {
+        tunnels_(machine.network()),
+        paths_(loop_, machine.network(), tunnels_),
+        client_(calls::make_client(
+            loop_, machine.network(),
+            [&](auto on_change) {
+              auto table =
+                  names::subscribe_node(loop_, machine.network(), *port_, replica_addresses(),
+                                        cached_in(saved), std::move(on_change), nodes);
+              relay_.emplace(*port_, tunnels_, *table);
+              return table;
+            },
+            &paths_)) {
     servers_[server_name].route.emplace(gate_.make_route(server_name));
   }
 
@@ -35,6 +45,10 @@ class Caller final : private calls::Sender {
     timeouts_.start(call, {});
   }
 
+  /// It uses no relay until these are told of nodes.
+  [[nodiscard]] calls::Paths& paths() { return paths_; }
+  [[nodiscard]] calls::Client& client() { return *client_; }
+  [[nodiscard]] std::size_t links_relayed() const { return relay_->links(); }
   [[nodiscard]] std::size_t waiting() const { return table_.calls().size(); }
 
   /// When the oldest call was made that has neither an answer nor a timeout.
@@ -65,6 +79,9 @@ class Caller final : private calls::Sender {
 
   io::Loop& loop_;
   std::unique_ptr<io::Port> port_;
+  sim::Tunnels tunnels_;
+  calls::Paths paths_;
+  std::optional<calls::Relay> relay_;
   std::unique_ptr<calls::Client> client_;
   process::KnownServers servers_;
   process::CallTable table_{ProcessId{1, 1}, servers_, {}};

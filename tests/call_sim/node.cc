@@ -1,7 +1,9 @@
 #include "tests/call_sim/node.h"
 
+#include "base/invariant.h"
 #include "calls/make_client.h"
 #include "node/shard.h"
+#include "sim/tunnels.h"
 #include "tests/call_sim/fake_kernel.h"
 #include "tests/process/read_histories.h"
 
@@ -78,9 +80,58 @@ class Tenure {
   Hold ticker_;
 };
 
-Node::Node(sim::Machine& machine, std::vector<io::Address> names)
+namespace {
+
+/// Relayed links show the number that their successors will have.
+class MisnumberingTunnels final : public sim::Tunnels {
+ public:
+  using Tunnels::Tunnels;
+
+  std::unique_ptr<io::Link> dial(std::unique_ptr<io::Link> tunnel,
+                                 std::string_view service) override {
+    return std::make_unique<Link>(Tunnels::dial(std::move(tunnel), service));
+  }
+
+ private:
+  class Link final : public io::Link {
+   public:
+    explicit Link(std::unique_ptr<io::Link> inner) : inner_(std::move(inner)) {}
+
+    void start(Events events) override { inner_->start(std::move(events)); }
+    void send(std::string_view bytes) override {
+      calls::ToServer message;
+      INVARIANT(message.ParseFromString(std::string(bytes)));
+      if (!message.has_hello()) return inner_->send(bytes);
+      message.mutable_hello()->set_connection(message.hello().connection() + 1);
+      inner_->send(message.SerializeAsString());
+    }
+    [[nodiscard]] std::size_t backlog_bytes() const override { return inner_->backlog_bytes(); }
+
+   private:
+    std::unique_ptr<io::Link> inner_;
+  };
+};
+
+}  // namespace
+
+Node::Node(sim::Machine& machine, std::vector<io::Address> names, const Relays& relays)
     : loop_(machine.loop()),
-      client_(calls::make_client(machine.loop(), machine.network(), std::move(names))) {}
+      port_(machine.network().listen({machine.host(), 1}).value()),
+      tunnels_(relays.reuses_numbers ? std::make_unique<MisnumberingTunnels>(machine.network())
+                                     : std::make_unique<sim::Tunnels>(machine.network())),
+      paths_(loop_, machine.network(), *tunnels_) {
+  const auto subscribe = [&](names::Subscriber::OnChange on_change) {
+    auto table = names::subscribe(loop_, machine.network(), std::move(names), std::move(on_change));
+    relay_.emplace(*port_, *tunnels_, *table);
+    return table;
+  };
+  client_ = calls::make_client(loop_, machine.network(), subscribe, &paths_);
+  std::vector<calls::Paths::Node> others;
+  for (const std::string& host : relays.hosts) {
+    if (host != machine.host()) others.push_back({{host, 1}, host});
+  }
+  paths_.set_nodes(machine.host(), others);
+}
 
 Node::~Node() = default;
 

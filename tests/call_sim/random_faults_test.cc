@@ -43,8 +43,16 @@ class Ordeal {
     for (sim::Machine* machine : machines_) machine->kill();
   }
 
-  void give_servers(Habits habits) {
+  void give_servers(const Habits& habits) {
     for (ServerHost& server : servers_) server.habits = habits;
+  }
+
+  /// Nodes go round cuts, which last long enough for that.
+  void give_relays(bool has_defect) {
+    for (const sim::Machine& host : hosts_) relays_.hosts.push_back(host.host());
+    relays_.reuses_numbers = has_defect;
+    static const Fault cut{"lasting cut", 0, [](Ordeal& it) { it.cut_for_long(); }};
+    menu_.insert(menu_.end(), menu_.size() / 12 + 1, &cut);
   }
 
   const Record& run() {
@@ -167,6 +175,30 @@ class Ordeal {
     const Duration extra = chance_.between(1ms, 1s);
     chance_.percent(50) ? world_.fabric.delay(node, other, extra)
                         : world_.fabric.delay(other, node, extra);
+  }
+
+  /// Half of the time it heals while the relay holds calls back, which then race their repeats.
+  void cut_for_long() {
+    const std::size_t number = chance_.below(node_count);
+    const std::string& node = hosts_[number].host();
+    const std::string& server = any_server().machine.host();
+    const std::uint64_t ways = chance_.below(3);
+    if (ways != 0) world_.fabric.cut(node, server);
+    if (ways != 1) world_.fabric.cut(server, node);
+    const auto is_relayed = [&] {
+      return hosts_[number].running() && nodes_[number]->uses_a_relay();
+    };
+    if (!world_.clock.run_until(is_relayed, 2s)) return;
+    ++record_.counts["a node went round a cut"];
+    world_.clock.run_for(chance_.between({}, 300ms));
+    if (chance_.percent(50)) return;
+    world_.fabric.heal();
+    const Duration hold = chance_.between(1s, 9s);
+    for (std::size_t i = 0; i < node_count; ++i) {
+      if (hosts_[i].running() && nodes_[i]->is_a_relay()) hosts_[i].loop().pause(hold);
+    }
+    world_.clock.run_for(hold);
+    if (!is_relayed()) ++record_.counts["a relay woke after its caller had gone direct"];
   }
 
   void step_clock() {
@@ -323,7 +355,7 @@ class Ordeal {
       if (is_due(server.machine)) server.start();
     }
     for (std::size_t i = 0; i < node_count; ++i) {
-      if (is_due(hosts_[i])) nodes_[i] = &hosts_[i].start<Node>(replica_addresses());
+      if (is_due(hosts_[i])) nodes_[i] = &hosts_[i].start<Node>(replica_addresses(), relays_);
     }
     for (Shard& shard : shards_) {
       if (program_of(shard) == nullptr && chance_.percent(percent)) take_over(shard);
@@ -406,6 +438,7 @@ class Ordeal {
   std::map<std::string, control::Item> etcd_snapshot_;
   bool etcd_was_lost_ = false;
   std::vector<const Fault*> menu_;
+  Relays relays_;
 };
 
 /// How to repeat the seed under way, which a broken invariant must print too.
@@ -417,9 +450,9 @@ void print_seed_and_die(int number) {
   std::ignore = std::raise(number);
 }
 
-void run_seeds(Habits habits) {
+void run_seeds(const Habits& habits, bool has_relays = false) {
   std::uint64_t first = 1;
-  std::uint64_t count = 200;
+  std::uint64_t count = has_relays ? 60 : 200;
   const char* seeds = std::getenv("PERDURE_SIM_SEEDS");
   if (char colon = 0; seeds != nullptr) {
     ASSERT_TRUE(std::istringstream(seeds) >> first >> colon >> count) << "write FIRST:COUNT";
@@ -430,6 +463,7 @@ void run_seeds(Habits habits) {
     repeat_command = fmt::format("PERDURE_SIM_SEEDS={}:1\n", seed);
     Ordeal ordeal(seed);
     ordeal.give_servers(habits);
+    if (has_relays) ordeal.give_relays(false);
     const Record& record = ordeal.run();
     EXPECT_THAT(record.violations, ::testing::IsEmpty()) << repeat_command;
     for (const auto& [what, times] : record.counts) totals[what] += times;
@@ -442,6 +476,7 @@ void run_seeds(Habits habits) {
         "a write was sent again whose outcome a lost life had seen"}) {
     EXPECT_GT(totals[path], 0) << path;
   }
+  EXPECT_EQ(totals["a relay woke after its caller had gone direct"] > 0, has_relays);
 }
 
 TEST(CallsUnderRandomFaults, KeepEveryPromiseAndEndInProgress) { run_seeds({}); }
@@ -451,6 +486,19 @@ TEST(CallsUnderRandomFaults, KeepThemWhenBatchesRunOnTheLoop) {
 }
 
 TEST(CallsUnderRandomFaults, KeepThemWhenServersPutCallsOff) { run_seeds({.hesitates = true}); }
+
+TEST(CallsUnderRandomFaults, KeepThemWhenNodesGoRoundCuts) { run_seeds({}, true); }
+
+TEST(CallsUnderRandomFaults, BreakThemIfALinkHasTheNumberOfTheRelayedOneBeforeIt) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Ordeal ordeal(seed);
+    ordeal.give_relays(true);
+    if (const Record& record = ordeal.run(); !record.violations.empty()) {
+      return fmt::print("seed {}: {}\n", seed, record.violations.front());
+    }
+  }
+  ADD_FAILURE() << "the defect went unnoticed";
+}
 
 TEST(CallsUnderRandomFaults, RepeatExactlyForASeed) {
   const auto digest_of = [](std::uint64_t seed) {
