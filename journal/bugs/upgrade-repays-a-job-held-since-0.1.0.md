@@ -11,7 +11,7 @@ The first thread's point counted, the job returned, and the new program paid it 
 A program that has never had a second thread or a child still vouches for its own. A queue server of 0.1.0 sets nothing aside, so with one the upgrade fails, and says why. A silent one is asked until it answers.
 A take that was in flight is known again from the table of calls, so its taker is noted.
 
-**Test.** `test_an_upgrade_sets_aside_a_job_whose_taker`, `test_an_upgrade_waits_for_the_server_of_a_job` and `test_a_take_that_has_waited_since`, on a site that 0.1.0 stored. Each failed before.
+**Test.** `test_an_upgrade_sets_aside_a_job_whose_taker`, `test_a_job_whose_taker_is_unknown_is_set_aside` and `test_a_take_that_has_waited_since`, on a site that 0.1.0 stored. Each failed before.
 A Python worker with a ledger paid twice before and once after, also with `--parallel`. The refusal with an old server was run that way too, and has no test.
 
 **Cost.** At its first upgrade such a process may leave a job for an operator that its thread would have finished, or had vouched for. While its queue's server is silent it stands at its point, until a cancel or the timeout, and `ps --stuck` does not say why.

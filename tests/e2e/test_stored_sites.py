@@ -163,10 +163,9 @@ def test_a_take_that_has_waited_since_an_old_release_has_a_known_taker(holders):
 
 
 @pytest.mark.parametrize("unpack", [Site], indirect=True)
-def test_an_upgrade_waits_for_the_server_of_a_job_whose_taker_is_unknown(holders):
+def test_a_job_whose_taker_is_unknown_is_set_aside_though_its_server_missed_the_upgrade(holders):
     holders.kill("queue-0")
-    # That is longer than the node waits for an answer.
-    assert "left as it is" in holders.refusal("upgrade", "thread", "--timeout", 7, "--", "true")
-    holders.run("up")
     holders.run("upgrade", "thread", "--", "true")
-    eventually(lambda: holders.json("queue", "length", "thread").get("set_aside") == 1)
+    holders.run("up")
+    eventually(lambda: holders.json("queue", "length", "thread")["taken"] == 0)
+    assert holders.json("queue", "length", "thread") == {"waiting": 0, "taken": 0, "set_aside": 1}
