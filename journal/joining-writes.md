@@ -1,5 +1,7 @@
 # Joining small writes on mounts
 
+Release 0.3.0 ended this, since [each write now returns its own outcome](write-outcomes.md). The code only replays older logs.
+
 ## The problem
 
 Each `write` on a mount was one call: two log entries, a completion record and an intent. A program that

@@ -19,3 +19,18 @@ Two things were not obvious.
 
 To check it, 0.1.0 ran eighteen programs that use the changed calls, with no checkpoint after their start, and was killed.
 The new build was then killed three times as it came up. None diverged.
+
+## A third version
+
+The guard was one boolean, asked on 205 lines. Release 0.3.0 changed what is logged again, and a boolean cannot say which of two old releases a log is from.
+
+| Option | Verdict |
+|---|---|
+| Compare version numbers at each guard | Nothing would say what differs, or what can go when a release is no longer read |
+| An enum of differences, and a table of their versions | Two lines for each, and every file of the kernel is rebuilt for a new one |
+| A named constant for each difference, which holds the last version that had it | Chosen (`outside/quirks.h`). rr names its quirks too. Only the files that ask include the table |
+
+The 205 guards became 41 names. A name groups the guards of one subject, so it is coarser than a single fix.
+
+Two things had to change with it. A blocked call now carries a version, and keeps it through a second conversion, since a process can sleep through two upgrades.
+And the conversion set every process's resource limits afresh, which only a process of 0.1.0 needs.

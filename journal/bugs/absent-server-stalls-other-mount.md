@@ -12,7 +12,7 @@ could learn how far it has got. `kernel/hearing.cc` lists the calls that are sil
 limit on writes in flight is for each server. An exit tells much, as by closing pipes and freeing locks. So it ends the
 process's other threads, and then waits for the writes that nobody knows of before it closes anything.
 
-**Test.** `MountedWrites.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`,
+**Test.** `WriteBehind.AnAbsentServerHoldsUpOnlyThoseWhoMayKnowOfTheWrite`,
 `AnExitWithAWriteToAnAbsentServerHoldsUpNobodyElse` and `AnExitClosesNoPipeBeforeItsWritesAreAnswered`.
 
 **Cost.** Not measured. A writer that forks, reads, has shared memory or ends as the first process still holds up the whole image.

@@ -16,7 +16,7 @@ A pickled copy finds its page by a key. In a process that lacks the page it is n
 A pool's worker that was forked before the first lease cannot release one that is sent to it. A bare `PERDURE_OP_LEASE_RELEASE` tells no copy.
 
 **What the fix broke.** A tester found that a child's write to an absent server then held up its parent on another, since a process with shared memory may tell others of its writes.
-The page is now mapped with `PERDURE_MAP_LEASES`, and does not count (`MountedWrites.TheMemoryOfLeasesTellsOfNoWrite`, and the tester's case, which both failed before).
+The page is now mapped with `PERDURE_MAP_LEASES`, and does not count (`WriteBehind.TheMemoryOfLeasesTellsOfNoWrite`, and the tester's case, which both failed before).
 
 **Failed attempts.** None was built. To refuse a child's release would leave a child that has taken the work over with no way to end it.
 

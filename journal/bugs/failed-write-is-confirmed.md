@@ -16,7 +16,7 @@ parent hears of an exit only after them, with status 74 for one that was lost.
 An error that stays for as long as the file is open was considered and dropped: SQLite could never use a connection
 again after its disk had once been full.
 
-**Test.** `MountedWrites.NothingConfirmsOneThatWasLost`, `TheOnlyCopyOutlastsAShellsLostWrite`,
+**Test.** `WriteBehind.NothingConfirmsOneThatWasLost`, `TheOnlyCopyOutlastsAShellsLostWrite`,
 `EveryKindOfCloseWaitsForThem` and `AChildThatWasNotToldOfALostWriteFails`.
 
 **Cost.** Each `echo >> file` of a shell now waits for its answer. That was not measured. After such a write has failed,

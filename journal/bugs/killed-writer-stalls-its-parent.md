@@ -10,7 +10,7 @@ waited for those. And `abort` signals its own process, which counted as telling 
 **Fix.** A fatal signal puts the thread into `exit_group`, with the signal as its status, if the process has writes that nobody knows of. A signal to
 oneself tells nobody, unless it stops the process. An operator's `kill` does not wait.
 
-**Test.** `MountedWrites.ADeathWithAWriteToAnAbsentServerHoldsUpNobodyElse` and `AKilledChildClosesNoPipeBeforeItsWritesAreAnswered`.
+**Test.** `WriteBehind.ADeathWithAWriteToAnAbsentServerHoldsUpNobodyElse` and `AKilledChildClosesNoPipeBeforeItsWritesAreAnswered`.
 
 **Cost.** Such a child keeps its pipes, locks and memory until the server answers, as one that exits does.
 

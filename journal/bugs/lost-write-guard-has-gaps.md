@@ -11,7 +11,7 @@ by `find -exec`, after `gzip` had read the short copy, or while the copy was sti
 **Fix.** Until the writer has been given the error, every other process is refused, a truncation counts, and the spoiled
 file cannot be read. The writer's next write or read of that file gives it the error, and lifts the guard.
 
-**Test.** `MountedWrites.TheOnlyCopyOutlastsAShellsLostWrite` and `AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt`.
+**Test.** `WriteBehind.TheOnlyCopyOutlastsAShellsLostWrite` and `AnAuthorMayMakeRoomOnceAnotherWriteHasWarnedIt`.
 
 **Cost.** A script that has lost a write cannot remove other mounted files until it writes to, empties or removes the
 spoiled one. A lost write still returns success, as on NFS, so what a script then does outside its mounts is not held back.

@@ -8,12 +8,12 @@
 
 **Fix.** Only a regular file can be spoiled. Opening anything else of that number forgets the loss.
 
-**Test.** `MountedWrites.NoFolderIsSpoiledByARemovedFileThatHadItsNumber`, which failed in two of three runs without the fix: it shows the bug only when the file system reuses the number. The finder's script passes.
+**Test.** `WriteBehind.NoFolderIsSpoiledByARemovedFileThatHadItsNumber`, which failed in two of three runs without the fix: it shows the bug only when the file system reuses the number. The finder's script passes.
 
 **Cost.** None.
 
 **Regular files.** One that reused the number was refused too, until it was written to. A loss now ends when its author closes a file that has no name. And while any write is lost, an `open` with `O_CREAT` first asks whether the file exists.
-`MountedWrites.NorIsANewFileWhoeverRemovedTheOldOneOrMadeTheNew` failed in both of its cases without that. Each costs a `stat`, only while a write is lost.
+`WriteBehind.NorIsANewFileWhoeverRemovedTheOldOneOrMadeTheNew` failed in both of its cases without that. Each costs a `stat`, only while a write is lost.
 A number is still taken for spoiled if another program both removes the closed file and makes the new one.
 
 **Failed attempts.** None was built. A time of birth in the server's answers would cover that too, but a redo after a power cut gives the same file a new one, and its loss would be forgotten.

@@ -9,7 +9,7 @@ could also be overwritten in place, which needs no room.
 
 **Fix.** Every loss that its writer does not know of counts. A write below the size that its open file has seen first waits for the earlier writes to other files, and is then guarded as a removal is.
 
-**Test.** `MountedWrites.TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen` and `NorIsItOverwrittenInPlace`, which failed without the fix. The first replaces
+**Test.** `WriteBehind.TheOnlyCopyOutlastsAShortLostWriteToAFileThatIsOpen` and `NorIsItOverwrittenInPlace`, which failed without the fix. The first replaces
 `ALostLineOfAnOpenLogStopsNoRemovalByAnother`, which demanded the bug: the two programs make the same calls.
 
 **Cost.** After a program has lost a line of its log, on a descriptor other than 1 or 2, its children cannot remove or overwrite mounted files until it next writes to that log, syncs it or closes it.

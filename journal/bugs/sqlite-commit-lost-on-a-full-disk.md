@@ -9,7 +9,7 @@ With `synchronous=normal` the counts were 75 and 71. With `journal_mode=memory` 
 
 **Fix.** A write waits for its answer if its open file has been read as SQLite reads a header, or holds SQLite's lock bytes. So does one to a `*-wal` or `*-journal`.
 
-**Test.** `MountedWrites.SqliteConfirmsNoCommitThatWasLost`, which failed without the fix. On a running site, in seven combinations of settings, the confirmed rows are now those in the file.
+**Test.** `WriteBehind.SqliteConfirmsNoCommitThatWasLost`, which failed without the fix. On a running site, in seven combinations of settings, the confirmed rows are now those in the file.
 
 **Cost.** A commit of the log and one of the server for each page. On a busy machine, in two runs each, inserting one value of 20 MB took 4.3 and 4.8 s in place of 0.5 s. 200 small commits took 6.2 and 5.3 s, against 6.6 and 4.7 s.
 Any other program that checks neither `fsync` nor `close` is still told late, as on NFS.

@@ -7,6 +7,6 @@
 
 **Cause.** By reading, `MountedFile::await_write` marks the other threads' losses as known when it tells one, so the next thread finds none.
 
-**Fix.** None was attempted.
+**Fix.** [Each write returns its own outcome](../write-outcomes.md).
 
-**Test.** `tests/known_issues/thread-is-not-told-of-its-lost-write.py`, which is expected to fail.
+**Test.** `test_a_write_succeeds_if_and_only_if_its_bytes_are_there`, which fails on release 0.2.0, and `MountedWrites.EachOfThoseWhoShareADescriptorIsToldOfItsOwnFailure`.

@@ -26,7 +26,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
 def lines_of(way):
-    """What it prints from its first write on. Only `too far` is a write of this release that fails."""
+    """What it prints from its first write on. `too far` is this release's write, and fails."""
     if way == "unchecked":
         return ["write: done"]
     earlier = "File too large" if way in ("failed", "doomed") else "done"
