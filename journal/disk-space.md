@@ -41,8 +41,26 @@ is recorded whole, and `kill` hung. With 40 or 400 `cat`, the room went to 0 wit
 
 That ended the jams, but the room still went to 0: 32 shards each let a blob of 4 MiB go in the same period. A limit for each shard
 would make one busy shard slow, so the turns are the node's. With the rule for a tight room, the neighbour went on beside 40 and 400 floods of
-output. Beside 30 that fill `/tmp` it still stops, since each of those then holds no more than it does. Letting a checkpoint in a
+output. Beside 30 that fill `/tmp` it still stopped, since each of those then holds no more than it does. Letting a checkpoint in a
 tight room store only as much as its process held before changed nothing there.
+
+## Room for steady processes
+
+Thirty floods of `/tmp` took the room down to 3 MiB, and a neighbour of 15 MiB that did not grow was the first to be held. Size is the wrong measure, and growth
+the right one. But a new process is all growth, so weighing growth alone would hold a new Python program beside a single flood (`bugs/floods-stop-a-neighbour.md`).
+So there are two rules. The old one stays for growth, and now stops at a headroom. A process that does not grow may use that.
+
+The neighbour prints ten lines a second and rewrites 3 MiB. These are its lines in 6 s once 30 floods were held, of about 58, on a busy machine with disks of 128 MiB:
+
+| Version | Lines | What was wrong |
+|---|---|---|
+| A headroom of an eighth, and growth measured in stored bytes | 0, in 4 runs of 4 | We took its size for constant. Dead pages swing it between 15 and 23 MiB, and the swing counted as growth |
+| Growth measured in live bytes | 0 to 18, in 3 runs | Its checkpoint of 4 MiB had to fit twice, and it was held while that waited for the last one's space |
+| A headroom of a sixth, a checkpoint that fits with a quarter to spare, and a steady program that runs on while it waits | 56 to 58, in 4 runs of 4 | |
+
+The three changes of the last row were made together. Those runs had floods of 10 MiB/s and of 500 KiB/s, and one had 100 of them.
+A larger headroom would cost newcomers: beside one flood there is room for one of about 18 MiB on these disks, by arithmetic, where there was 24.
+A reservation for each process, summed over the node, was not built. Other nodes' processes write to the same disk, so the sum would need a new message between nodes.
 
 ## The reserve
 

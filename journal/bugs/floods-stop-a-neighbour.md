@@ -7,11 +7,11 @@
 **Cause.** A process waits once it holds over twice the room left, so the largest stop first. The neighbour is the largest: it held 15 MiB, and each flood under 10.
 The floods took the room down to 3 MiB.
 
-**Fix.** None.
+**Fix.** Growth stops at a headroom, which processes that do not grow may use ([the design and its runs](../disk-space.md#room-for-steady-processes)).
 
-**Test.** `tests/known_issues/floods-stop-a-neighbour.sh`.
+**Test.** `AllowanceTest`, and `test_floods_of_private_files_leave_room_for_a_neighbour_that_is_larger`.
 
-**Cost.** The neighbour waits until a command frees space. Nothing is lost.
+**Cost.** Growing processes cannot use the last sixth of a node's space, or its last 128 MiB if that is less.
 
 **Failed attempts.** In a tight room, a process was weighed by how much it had grown since the room became tight, times a factor, and not by what it held.
 
@@ -23,7 +23,6 @@ The floods took the room down to 3 MiB.
 | Memory and `/tmp` | 48 | in 1 of 2. In the other it was held itself, beside 34 MiB of room |
 
 So growth is the right measure, but that version was not kept. A new process is all growth, so by arithmetic a factor of 16 holds a new Python program beside a single flood,
-where it runs today. The factor would have to follow the number of processes that grow, which is known only for each shard. Left to try: count them for each node, and keep
-today's rule while they are few.
+where it runs today. The factor would have to follow the number of processes that grow, which is known only for each shard.
 
 **Second reader.** None yet.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -27,6 +28,8 @@ struct Snapshot {
   std::set<BlobId> kept;
   /// Those of either kind that a restore reads at once.
   std::set<BlobId> first;
+  /// Of the blobs that are partly dead: the part that is still in use, from 0 to 1.
+  std::map<BlobId, double> live_parts;
   std::set<FileId> files;
   /// About how many faults it cost the program to have its writes tracked.
   std::uint64_t write_faults = 0;

@@ -160,7 +160,7 @@ void CommandHandler::gather_files(JobPtr job, const outside::Spec& spec) {
     missing += shard_.uploads().missing_bytes(*pin);
     job->to_store.push_back(std::move(pin));
   }
-  if (missing > 0 && !shard_.log().room().affords(total, missing)) {
+  if (missing > 0 && !shard_.log().room().affords_file(total, missing)) {
     return job->responder.refuse(no_room(shard_, fmt::format("its files, of {} MiB", total >> 20)));
   }
   store_files(std::move(job));
@@ -184,7 +184,8 @@ void CommandHandler::store_files(JobPtr job) {
 void CommandHandler::watch_room(Job& job, std::shared_ptr<const process::Pin> pin,
                                 Instant fitted_at) {
   const Instant now = facilities_.loop.now();
-  if (shard_.log().room().affords(pin->size, shard_.uploads().missing_bytes(*pin))) fitted_at = now;
+  if (shard_.log().room().affords_file(pin->size, shard_.uploads().missing_bytes(*pin)))
+    fitted_at = now;
   if (now - fitted_at >= room_wait_max) {
     job.responder.refuse(no_room(shard_, "its files"));
     // The upload owns the job, so this may end both.

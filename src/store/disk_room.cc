@@ -12,7 +12,7 @@ constexpr std::uint64_t reserve_files = 8;
 constexpr std::uint64_t low_divisor = 10;
 constexpr std::uint64_t tight_divisor = 2;
 constexpr std::uint64_t tight_bytes_max = 256 << 20;
-constexpr std::uint64_t headroom_divisor = 8;
+constexpr std::uint64_t headroom_divisor = 6;
 constexpr std::uint64_t headroom_bytes_max = 128 << 20;
 /// With more room than this, the disk is looked at less often than at each tick.
 constexpr std::uint64_t ample_bytes = 2ULL << 30;

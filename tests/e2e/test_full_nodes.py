@@ -103,14 +103,37 @@ def test_floods_in_writes_of_any_size_leave_room_for_a_neighbour(empty_site, cou
         eventually(lambda: least_free(folders) > 80 * MIB, "the space")
 
 
+def start_neighbour(site):
+    """It rewrites a megabyte ten times a second, and does not grow."""
+    site.run("run", "--detach", "--name", "neighbour", "--checkpoint-every", 0.5, "--",
+             PYTHON, "-uc", "import random, time\n"
+                            "while heap := random.randbytes(1 << 20):\n"
+                            "    print('on'); time.sleep(0.1)")
+    eventually(lambda: "on" in site.run("logs", "neighbour").stdout)
+
+
+def test_floods_of_private_files_leave_room_for_a_neighbour_that_is_larger(empty_site):
+    site = empty_site
+    with small_disks(site, 4):
+        start_neighbour(site)
+        site.wait_for_lines("neighbour", 10)  # By then its heap has its full size.
+        site.run("checkpoint", "neighbour")
+        site.run("run", "--detach", "--name", "hog", "--count", 30, "--checkpoint-every", 1, "--",
+                 "sh", "-c", "while head -c 1M /dev/urandom; do sleep 0.1; done > /tmp/large")
+        eventually(lambda: site.run("ps", "--stuck", "hog-*").stdout.count("for disk space") == 30,
+                   "the floods to be held")
+
+        def checkpoints():
+            return site.wait_for_state("neighbour", "running")["checkpoints"]
+
+        before = checkpoints()
+        eventually(lambda: checkpoints() > before + 3, "its progress")
+
+
 def test_floods_that_drop_their_old_output_leave_room_for_a_neighbour(empty_site):
     site = empty_site
     with small_disks(site, 4):
-        site.run("run", "--detach", "--name", "neighbour", "--checkpoint-every", 0.5, "--",
-                 PYTHON, "-uc", "import random, time\n"
-                                "while heap := random.randbytes(1 << 20):\n"
-                                "    print('on'); time.sleep(0.1)")
-        eventually(lambda: "on" in site.run("logs", "neighbour").stdout)
+        start_neighbour(site)
         site.run("run", "--detach", "--name", "hog", "--count", 20, "--keep-output", "1MiB", "--",
                  *HOGS["output"])
         eventually(lambda: site.run("logs", "neighbour").stdout.count("on") > 60, "its progress")
@@ -148,9 +171,14 @@ def test_disks_with_no_byte_free_start_and_are_freed_by_commands(empty_site, nod
         site.run("run", "--detach", "--name", "hog", "--checkpoint-every", 1000, "--",
                  "sh", "-c", script)
         eventually(lambda: site.json("retain", "hog")["processes"][0]["output_bytes"] > 31 * MIB)
-        for folder in folders:
-            fill(folder)
-        eventually(lambda: "No space left" in site.run("status", check=False).stdout, "a report")
+
+        def is_reported():
+            # A trim of the log may free a few MiB after a fill, and the disks are then not full.
+            for folder in folders:
+                fill(folder)
+            return "No space left" in site.run("status", check=False).stdout
+
+        eventually(is_reported, "a report")
         if stop == "down":
             assert "no last checkpoints" not in site.run("down").stderr
         else:

@@ -48,6 +48,9 @@ class MemoryShard : public store::Store {
     }
     return results;
   }
+  [[nodiscard]] std::size_t size_of(BlobId id) const override {
+    return blobs.contains(id) ? blobs.at(id).size() : 0;
+  }
   [[nodiscard]] store::Room room(ShardId) const override { return left; }
   [[nodiscard]] std::vector<store::ShardStatus> status() const override { return {}; }
 

@@ -55,6 +55,7 @@ SavedPrivate Archive::save(Inodes& inodes, image::Snapshot& snapshot) {
   const bool changed = last_revision_ != inodes.revision();
   if (changed) drop_poor_packs(inodes.all());
   for (const auto& [id, size] : packs_) snapshot.keep_blob(id);
+  snapshot.live_parts.insert(live_parts_.begin(), live_parts_.end());
   if (!changed) {
     for (const std::string& id : last_.blobs()) snapshot.keep_blob(*BlobId::parse(id));
     return last_;
@@ -86,6 +87,10 @@ void Archive::drop_poor_packs(InodeMap& inodes) {
     const auto& [id, size] = pack;
     return live_bytes[id] * 2 <= size || (any_unsaved && size < small_pack_bytes);
   });
+  live_parts_.clear();
+  for (const auto& [id, size] : packs_) {
+    if (live_bytes[id] < size) live_parts_[id] = static_cast<double>(live_bytes[id]) / size;
+  }
   for_each_chunk(inodes, [&](Content::Chunk& chunk) {
     if (chunk.saved && !packs_.contains(chunk.saved->pack)) chunk.saved.reset();
   });

@@ -27,6 +27,8 @@ class Archive {
 
   /// The size of each pack that the last checkpoint reaches.
   std::map<BlobId, std::uint32_t> packs_;
+  /// As the Snapshot's, for those.
+  std::map<BlobId, double> live_parts_;
   SavedPrivate last_;
   /// The revision of the inodes that `last_` holds.
   std::optional<std::uint64_t> last_revision_;

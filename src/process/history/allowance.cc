@@ -11,6 +11,8 @@ constexpr std::uint64_t log_weight = 4;
 constexpr std::uint64_t little_bytes = 8 << 10;
 /// A blob of this size waits for no turn.
 constexpr std::uint64_t little_blob_bytes = 64 << 10;
+/// At each checkpoint a process gives up this part of a reservation that it does not use.
+constexpr std::uint64_t release_divisor = 64;
 
 }  // namespace
 
@@ -18,6 +20,36 @@ void Allowance::on_base(std::span<const BlobId> blobs) {
   const std::uint64_t before = std::exchange(named_bytes_, 0);
   for (const BlobId id : blobs) named_bytes_ += log_.store().size_of(id);
   if (named_bytes_ < before) log_.room().on_garbage(before - named_bytes_);
+  if (!reserved_bytes_) reserved_bytes_ = named_bytes_;
+}
+
+void Allowance::on_stored() {
+  live_bytes_ = next_bytes_.value_or(live_bytes_);
+  if (is_past_share_) return;
+  const std::uint64_t reserved = reserved_bytes_.value_or(0);
+  reserved_bytes_ = std::max(live_bytes_, reserved - reserved / release_divisor);
+}
+
+std::uint64_t Allowance::growth() const {
+  const std::uint64_t bytes = next_bytes_.value_or(live_bytes_);
+  return bytes - std::min(bytes, reserved_bytes_.value_or(0));
+}
+
+Hold Allowance::on_packed(std::span<const BlobId> blobs,
+                          const std::map<BlobId, double>& live_parts) {
+  std::map<BlobId, std::size_t> fresh;
+  for (const Put& put : puts_) fresh.emplace(put.id, put.size);
+  next_bytes_ = 0;
+  for (const BlobId id : blobs) {
+    const auto found = fresh.find(id);
+    const std::size_t size = found != fresh.end() ? found->second : log_.store().size_of(id);
+    const auto part = live_parts.find(id);
+    *next_bytes_ += part == live_parts.end()
+                        ? size
+                        : static_cast<std::size_t>(part->second * static_cast<double>(size));
+  }
+  start_waiting();
+  return Hold(lifetime_.guard([this] { next_bytes_.reset(); }));
 }
 
 void Allowance::on_recorded(std::uint64_t bytes) {
@@ -50,10 +82,12 @@ bool Allowance::has_credit() const {
 Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, Task done) {
   const std::size_t size = bytes->size();
   const auto put = puts_.insert(puts_.end(), {id, std::move(bytes), size, hints, std::move(done)});
+  waiting_bytes_ += size;
   if (++waiting_ == 1) try_start(*put);
   return Hold(lifetime_.guard([this, put] {
     if (put->bytes) {
       --waiting_;
+      waiting_bytes_ -= put->size;
     } else {
       put_bytes_ -= put->size;
     }
@@ -64,7 +98,9 @@ Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, T
 bool Allowance::try_start(Put& put) {
   const ShardRoom& room = log_.room();
   const std::uint64_t kept = held_bytes() - std::min(held_bytes(), unlogged_cut_bytes_);
-  is_short_ = !room.affords(kept + put.size, put.size) || unlogged_bytes_ > room.growth_bytes_max();
+  const bool is_within_share = room.affords(kept + put.size, put.size);
+  const bool is_steady = next_bytes_ && room.affords_steady(growth(), waiting_bytes_);
+  is_short_ = (!is_within_share && !is_steady) || unlogged_bytes_ > room.growth_bytes_max();
   if (is_short_) {
     put.turn.reset();
     return false;
@@ -73,7 +109,9 @@ bool Allowance::try_start(Put& put) {
     if (!put.turn) put.turn = log_.store().take_turn(put.size, room.reported());
     if (!log_.store().has_come(*put.turn)) return false;
   }
+  is_past_share_ = !is_within_share;
   --waiting_;
+  waiting_bytes_ -= put.size;
   put_bytes_ += put.size;
   put.unstored = log_.room().on_put(put.size);
   put.hold = log_.store().put_blob(log_.shard(), put.id, std::exchange(put.bytes, nullptr),
@@ -85,8 +123,12 @@ bool Allowance::try_start(Put& put) {
 }
 
 bool Allowance::has_room(std::uint64_t log_bytes) const {
-  return !is_short() && log_.room().affords(held_bytes() + log_weight * log_bytes) &&
-         grown_bytes_ + log_bytes <= log_.room().growth_bytes_max();
+  const ShardRoom& room = log_.room();
+  const std::uint64_t log_charge = log_weight * log_bytes;
+  if (grown_bytes_ + log_bytes > room.growth_bytes_max()) return false;
+  // A steady one goes on with its log, while its checkpoint waits for the last one's space.
+  return (!is_short() && room.affords(held_bytes() + log_charge)) ||
+         room.affords_steady(growth() + unlogged_bytes_ + log_charge);
 }
 
 bool Allowance::is_blocked() const {
@@ -99,6 +141,10 @@ bool Allowance::is_blocked() const {
 
 void Allowance::tick() {
   recent_bytes_ -= log_.room().is_in_debt() ? std::min(recent_bytes_, little_bytes) : recent_bytes_;
+  start_waiting();
+}
+
+void Allowance::start_waiting() {
   for (auto put = puts_.begin(); waiting_ > 0; ++put) {
     if (put->bytes && !try_start(*put)) return;
   }

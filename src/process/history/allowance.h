@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 
 #include "process/history/shard_log.h"
@@ -10,6 +11,10 @@ namespace perdure::process {
 /// Keeps one process within its share of its shard's disks (ShardRoom::affords). Past that its
 /// blobs wait here and its program is held, until there is room again. It sees no error, and loses
 /// nothing.
+///
+/// The size that it has reached within its share stays *reserved* for it. When others take the room
+/// it may still replace its checkpoints, and only growth past that size waits. Both count only live
+/// bytes, since an image's dead pages come and go.
 class Allowance {
  public:
   explicit Allowance(ShardLog& log) : log_(log) {}
@@ -27,6 +32,12 @@ class Allowance {
   }
   /// As the store's, once the process can afford it.
   Hold put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, Task done);
+
+  /// All the blobs of its next checkpoint have been put, and that will name these. `live_parts` is
+  /// as in its Snapshot. The Hold lasts until the checkpoint is appended or given up.
+  Hold on_packed(std::span<const BlobId> blobs, const std::map<BlobId, double>& live_parts);
+  /// They are all stored.
+  void on_stored();
 
   /// Of blobs, not counting those that it no longer needs.
   [[nodiscard]] std::uint64_t held_bytes() const { return named_bytes_ + put_bytes_; }
@@ -56,11 +67,23 @@ class Allowance {
   };
 
   bool try_start(Put& put);
+  void start_waiting();
+  /// How far its newest checkpoint, stored yet or not, is past its reservation.
+  [[nodiscard]] std::uint64_t growth() const;
   [[nodiscard]] bool is_short() const { return waiting_ > 0 && is_short_; }
 
   ShardLog& log_;
   std::uint64_t named_bytes_ = 0;
   std::uint64_t put_bytes_ = 0;
+  /// Of the puts that have yet to start.
+  std::uint64_t waiting_bytes_ = 0;
+  /// The live bytes of its last checkpoint, and of its next once that is packed.
+  std::uint64_t live_bytes_ = 0;
+  std::optional<std::uint64_t> next_bytes_;
+  /// Nothing until its first base.
+  std::optional<std::uint64_t> reserved_bytes_;
+  /// Its latest put was past its share, and started only because it is steady.
+  bool is_past_share_ = false;
   std::uint64_t recorded_bytes_ = 0;
   /// Those that the ticks have yet to forgive.
   std::uint64_t recent_bytes_ = 0;

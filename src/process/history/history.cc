@@ -13,20 +13,6 @@
 namespace perdure::process {
 namespace {
 
-std::vector<BlobId> blobs_of(const Checkpoint& checkpoint) {
-  std::vector<BlobId> blobs;
-  const auto add = [&](const std::string& id) { blobs.push_back(stored_id<BlobId>(id)); };
-  std::ranges::for_each(checkpoint.image(), add);
-  std::ranges::for_each(checkpoint.blobs(), add);
-  for (const Stream& stream : checkpoint.streams()) {
-    for (const auto& chunk : stream.chunks()) add(chunk.blob());
-  }
-  for (const FileRef& file : checkpoint.files()) {
-    std::ranges::copy(chunks_of(file), std::back_inserter(blobs));
-  }
-  return blobs;
-}
-
 std::vector<BlobId> blobs_of(const Base& base) {
   std::vector<BlobId> blobs = blobs_of(base.checkpoint());
   if (!base.upgrade().has_spec()) return blobs;
@@ -66,6 +52,20 @@ void keep_only_name(Base& base) {
 }
 
 }  // namespace
+
+std::vector<BlobId> blobs_of(const Checkpoint& checkpoint) {
+  std::vector<BlobId> blobs;
+  const auto add = [&](const std::string& id) { blobs.push_back(stored_id<BlobId>(id)); };
+  std::ranges::for_each(checkpoint.image(), add);
+  std::ranges::for_each(checkpoint.blobs(), add);
+  for (const Stream& stream : checkpoint.streams()) {
+    for (const auto& chunk : stream.chunks()) add(chunk.blob());
+  }
+  for (const FileRef& file : checkpoint.files()) {
+    std::ranges::copy(chunks_of(file), std::back_inserter(blobs));
+  }
+  return blobs;
+}
 
 Base first_base(const outside::Spec& spec) {
   Base base;

@@ -135,4 +135,7 @@ class History {
   std::function<void()> on_append_ = [] {};
 };
 
+/// All that it names: its image, pages, streams and pinned files.
+[[nodiscard]] std::vector<BlobId> blobs_of(const Checkpoint& checkpoint);
+
 }  // namespace perdure::process

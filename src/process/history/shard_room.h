@@ -20,11 +20,22 @@ class ShardRoom {
   [[nodiscard]] const store::Room& reported() const { return reported_; }
 
   /// Whether a process may add `bytes`, and so hold `total` in all. It may hold twice the room that
-  /// is left. So one process takes two thirds of the space at most, and as a disk fills, the
-  /// largest processes stop first.
+  /// is left, and must leave the headroom. So one process takes two thirds of the space at most,
+  /// and as a disk fills, the largest processes stop first.
   [[nodiscard]] bool affords(std::uint64_t total, std::uint64_t bytes = 0) const {
-    const std::uint64_t taken = unstored_bytes_ + period_blob_bytes_ + period_record_bytes_ + bytes;
-    return taken < reported_.bytes && total <= 2 * (reported_.bytes - taken);
+    const std::uint64_t left = left_after(bytes);
+    return left > reported_.headroom_bytes && total <= 2 * left;
+  }
+  /// Whether a process of any size may store `bytes`, from the headroom if need be. Once they have
+  /// replaced what it no longer needs, it will hold `growth` more than it could last afford.
+  ///
+  /// They must all fit, with some to spare, since a checkpoint that stops halfway frees nothing.
+  [[nodiscard]] bool affords_steady(std::uint64_t growth, std::uint64_t bytes = 0) const {
+    return left_after(bytes + bytes / 4) > 0 && growth <= left_after(0) / steady_divisor;
+  }
+  /// Whether it may have a file of this size, of which the shard lacks `bytes`.
+  [[nodiscard]] bool affords_file(std::uint64_t size, std::uint64_t bytes) const {
+    return affords(size, bytes) || affords_steady(bytes, bytes);
   }
   /// How much a process may still add to its output, its journals and its log. So many floods
   /// together leave room for their neighbours.
@@ -90,9 +101,15 @@ class ShardRoom {
  private:
   static constexpr std::uint64_t long_periods = 20;
   static constexpr std::uint64_t growth_divisor = 128;
+  /// Processes that grow slowly look steady at first. So many of them take half of the headroom.
+  static constexpr std::uint64_t steady_divisor = 16;
   /// A shard's floods together may add a quarter of its part of the room.
   static constexpr std::uint64_t flood_divisor = 4;
 
+  [[nodiscard]] std::uint64_t left_after(std::uint64_t bytes) const {
+    const std::uint64_t taken = unstored_bytes_ + period_blob_bytes_ + period_record_bytes_ + bytes;
+    return reported_.bytes - std::min(reported_.bytes, taken);
+  }
   /// What heavy writers drop stays on the disks for some seconds, and must not take a tight room.
   [[nodiscard]] std::uint64_t credit_bytes() const {
     return reported_.share_bytes / (reported_.is_tight ? 32 : 4);
