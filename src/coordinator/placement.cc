@@ -122,17 +122,18 @@ void add_member(std::vector<Seat>& seats, Members& members) {
 
 }  // namespace
 
-std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes,
-                                             std::size_t shard_count) {
+std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count,
+                                             std::size_t volume_shards) {
   INVARIANT(!nodes.empty());
+  const std::size_t total = shard_count + volume_shards;
   std::vector<Seat> seats = make_seats(std::move(nodes));
   std::set<std::size_t> domains;
   for (const Seat& seat : seats) domains.insert(seat.domain);
   const std::size_t member_count = std::min(store::members_max, domains.size());
 
   const std::vector<Members> teams = choose_partners(seats, member_count);
-  std::vector<Members> shards(shard_count);
-  for (std::size_t shard = 0; shard < shard_count; ++shard) {
+  std::vector<Members> shards(total);
+  for (std::size_t shard = 0; shard < total; ++shard) {
     shards[shard] = teams[shard % seats.size()];
     for (const std::size_t seat : shards[shard]) ++seats[seat].replicas;
   }
@@ -142,14 +143,21 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes,
     if (members.size() < member_count) add_member(seats, members);
   }
 
-  std::vector<store::ShardConfig> configs(shard_count);
-  for (std::size_t shard = 0; shard < shard_count; ++shard) {
+  std::vector<store::ShardConfig> configs(total);
+  for (std::size_t shard = 0; shard < total; ++shard) {
     configs[shard].set_shard(shard);
     configs[shard].set_shard_count(shard_count);
+    configs[shard].set_volume_shards(volume_shards);
     configs[shard].set_version(1);
     for (const std::size_t seat : shards[shard]) configs[shard].add_members(seats[seat].id.value());
   }
   return configs;
+}
+
+std::vector<NodeId> homes_in_turn(std::vector<NodePlace> nodes) {
+  std::vector<NodeId> homes;
+  std::ranges::transform(make_seats(std::move(nodes)), std::back_inserter(homes), &Seat::id);
+  return homes;
 }
 
 Error wrong_shard_count(std::size_t recorded, std::size_t configured) {

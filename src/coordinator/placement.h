@@ -41,7 +41,11 @@ struct NodePlace {
 /// consecutive shards are on different nodes. The shards of one home share a quorum of members, so
 /// that their commits share packets and syncs. The shards of any one rack have their successors
 /// spread evenly over the other nodes.
-std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count);
+std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count,
+                                             std::size_t volume_shards = 0);
+
+/// The order in which those shards take their homes.
+std::vector<NodeId> homes_in_turn(std::vector<NodePlace> nodes);
 
 /// A process's shard follows from its name and the count, so the count can never change.
 Error wrong_shard_count(std::size_t recorded, std::size_t configured);

@@ -83,7 +83,9 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
       }
       const store::ShardConfig& config = status.config();
       if (config.shard_count() != shard_count) recorded_count = config.shard_count();
-      if (config.shard() < shard_count) add_replica(shards[config.shard()], node, status);
+      volume_shards = std::max<std::size_t>(volume_shards, config.volume_shards());
+      shards.resize(shard_count + volume_shards);
+      if (config.shard() < shards.size()) add_replica(shards[config.shard()], node, status);
     }
   }
   for (const auto& [witness, known] : exclusions_of) {

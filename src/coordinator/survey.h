@@ -67,6 +67,8 @@ struct Survey {
   std::size_t saving_exclusions = 0;
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count;
+  /// How many of `shards`, at the end, are volume shards. 0 until some node holds a replica.
+  std::size_t volume_shards = 0;
   /// Some process has yet to resume.
   bool recovering = false;
 };

@@ -1,1 +1,1 @@
-perdure_library(node DEPENDS perdure::process perdure::remote)
+perdure_library(node DEPENDS perdure::process perdure::remote perdure::volumes)

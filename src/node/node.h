@@ -14,6 +14,7 @@
 #include "node/watching/shard_watch.h"
 #include "node/witness.h"
 #include "store/identity.h"
+#include "volumes/shard_service.h"
 
 namespace perdure::node {
 
@@ -109,6 +110,7 @@ class Node final : public store::Owner {
   std::map<ShardId, std::string> unreadable_;
   std::optional<Reception> reception_;
   std::optional<Witness> witness_;
+  std::optional<volumes::ShardService> volume_shards_;
   std::vector<Task> awaiting_quiet_;
   Hold tick_;
   Hold quiescing_;

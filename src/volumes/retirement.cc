@@ -6,7 +6,7 @@ namespace perdure::volumes {
 
 Retirement::Retirement(io::Loop& loop, io::Network& network,
                        const std::shared_ptr<const Layout>& layout,
-                       std::span<const VolumeId> volumes, Mode mode, Task done)
+                       const std::vector<VolumeId>& volumes, Mode mode, Task done)
     : loop_(loop), done_(std::move(done)) {
   Request request;
   request.set_kind(mode == Mode::retire ? Request::RETIRE : Request::PROBE);
@@ -34,6 +34,14 @@ void Retirement::finish_if_done() {
 std::string Retirement::trouble() const {
   const auto open = std::ranges::find(errands_, false, &Errand::is_done);
   return open == errands_.end() ? "" : open->link->trouble();
+}
+
+std::vector<VolumeId> former_volumes_of(const names::Entry& entry) {
+  std::vector<VolumeId> volumes;
+  for (const std::string& bytes : entry.former_volumes()) {
+    if (const auto volume = VolumeId::parse(bytes)) volumes.push_back(*volume);
+  }
+  return volumes;
 }
 
 }  // namespace perdure::volumes

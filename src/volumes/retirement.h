@@ -3,8 +3,8 @@
 #include <functional>
 #include <list>
 #include <memory>
-#include <span>
 #include <string>
+#include <vector>
 
 #include "volumes/shard_link.h"
 
@@ -18,7 +18,7 @@ class Retirement {
 
   /// `done` is posted once no server of these volumes can answer any more, and may destroy it.
   Retirement(io::Loop& loop, io::Network& network, const std::shared_ptr<const Layout>& layout,
-             std::span<const VolumeId> volumes, Mode mode, Task done);
+             const std::vector<VolumeId>& volumes, Mode mode, Task done);
 
   /// What it waits for.
   [[nodiscard]] std::string trouble() const;
@@ -36,5 +36,7 @@ class Retirement {
   Task done_;
   Lifetime lifetime_;
 };
+
+[[nodiscard]] std::vector<VolumeId> former_volumes_of(const names::Entry& entry);
 
 }  // namespace perdure::volumes

@@ -108,7 +108,10 @@ void ShardLink::on_standing(NodeId id, const Standing& standing) {
       dial(NodeId{member}, *address);
     }
   }
-  if (is_owner || !standing.members().empty() || members_.contains(id)) return;
+  // One that says what is wrong is kept, for `trouble`.
+  if (is_owner || !standing.members().empty() || members_.contains(id) ||
+      (!standing.trouble().empty() && nodes_.size() == 1))
+    return;
   hang_up(id);
   // Its first round goes as fast as the nodes answer.
   if (members_.empty() && nodes_tried_ < layout_->homes.size()) try_next_node();

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "store/log/config.h"
-#include "volumes/layout.h"
 
 namespace perdure::volumes {
 
@@ -44,6 +43,20 @@ ShardService::ShardService(io::Loop& loop, io::Port& port, store::Store& store)
       serving_(
           port.serve(std::string(service_name), std::bind_front(&ShardService::accept, this))) {}
 
+const std::optional<Layout>& ShardService::layout() {
+  if (layout_) return layout_;
+  for (const store::ShardStatus& status : store_.status()) {
+    const store::ShardConfig& config = status.config();
+    if (config.shard_count() == 0) continue;
+    layout_ = Layout{.first_shard = config.shard_count(), .count = config.volume_shards()};
+  }
+  return layout_;
+}
+
+bool ShardService::is_volume_shard(ShardId shard) {
+  return layout() && shard.value() >= layout_->first_shard;
+}
+
 std::unique_ptr<store::Adoption> ShardService::on_elected(ShardId shard, Ballot ballot) {
   return std::make_unique<Adoption>(*this, shard, ballot);
 }
@@ -72,6 +85,15 @@ void ShardService::accept(std::unique_ptr<io::Link> link) {
 
 void ShardService::serve(Caller& caller, const Request& request) {
   const ShardId shard{request.shard()};
+  // Another shard would know nothing of the volume, and so admit any copy.
+  if (layout() &&
+      (layout_->count == 0 || layout_->shard_of(*VolumeId::parse(request.volume())) != shard)) {
+    Reply reply;
+    reply.mutable_standing()->set_trouble(fmt::format(
+        "this site was made with shards = {} and volume_shards = {}; put those in site.toml",
+        layout_->first_shard, layout_->count));
+    return caller.link->send(reply.SerializeAsString());
+  }
   if (request.kind() == Request::WATCH) {
     caller.watches = shard;
     return caller.link->send(standing_in(shard));

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "io/network.h"
+#include "volumes/layout.h"
 #include "volumes/volume_log.h"
 
 namespace perdure::volumes {
@@ -15,6 +16,9 @@ namespace perdure::volumes {
 class ShardService {
  public:
   ShardService(io::Loop& loop, io::Port& port, store::Store& store);
+
+  /// By what the store holds, whatever site.toml says.
+  [[nodiscard]] bool is_volume_shard(ShardId shard);
 
   [[nodiscard]] std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot);
   /// These two ignore any other shard.
@@ -33,6 +37,8 @@ class ShardService {
     Lifetime lifetime;
   };
 
+  /// It has no homes, and is empty until the store has a replica.
+  const std::optional<Layout>& layout();
   void accept(std::unique_ptr<io::Link> link);
   void serve(Caller& caller, const Request& request);
   /// An encoded Reply.
@@ -41,6 +47,7 @@ class ShardService {
 
   io::Loop& loop_;
   store::Store& store_;
+  std::optional<Layout> layout_;
   std::map<ShardId, Owned> owned_;
   std::list<Caller> callers_;
   Hold serving_;

@@ -147,8 +147,8 @@ class ServerProgram {
 
 struct Retirer {
   Retirer(sim::Machine& machine, const std::shared_ptr<const Layout>& layout, Clients& clients)
-      : retirement(machine.loop(), machine.network(), layout, {&volume, 1},
-                   Retirement::Mode::retire, [&clients] { clients.is_retired = true; }) {}
+      : retirement(machine.loop(), machine.network(), layout, {volume}, Retirement::Mode::retire,
+                   [&clients] { clients.is_retired = true; }) {}
 
   Retirement retirement;
 };

@@ -16,6 +16,10 @@
 
 namespace perdure::names {
 
+/// Calls `done` once no server of the entry's former volumes can answer, unless the Hold is
+/// dropped.
+using RetireVolumes = std::function<Hold(const Entry& entry, Task done)>;
+
 /// The servers connected to one replica. It decides which of them may have their name, and enters
 /// those in the table.
 class Registry {
@@ -24,9 +28,11 @@ class Registry {
   static constexpr Table::Source source = 0;
 
   /// `on_change` is told the name of each entry that it touches. A server waits while
-  /// `may_judge` says no for what it has announced.
+  /// `may_judge` says no for what it has announced. Only a site with volume shards has
+  /// `retire_volumes`, and it asks no witnesses.
   Registry(io::Loop& loop, io::Port& port, control::Store& control, SiteId site, Table& table,
-           Witnesses& witnesses, std::function<bool(const Entry&)> may_judge,
+           Witnesses& witnesses, RetireVolumes retire_volumes,
+           std::function<bool(const Entry&)> may_judge,
            std::function<void(const std::string&)> on_change);
 
   /// The name's entry has changed: dismisses its server if that has been replaced.
@@ -51,6 +57,7 @@ class Registry {
     bool binding_is_fresh = false;
     bool has_served = false;
     bool original_may_run = false;
+    bool is_logged = false;
     /// Why it was last told that it waits.
     std::string waits_for;
     /// Its next message after this is answered, to show that the replica lives.
@@ -66,6 +73,7 @@ class Registry {
   void judge(Place server);
   /// False, after challenging it, unless the server has confirmed that position or a later one.
   [[nodiscard]] static bool has_vouched(Server& server, const Position& position);
+  void judge_logged_start(Place server, const Entry& known);
   void ask_witnesses(Place server);
   void judge_later(Place server, std::string_view reason);
   static void tell_to_wait(Server& server, std::string_view reason);
@@ -83,6 +91,7 @@ class Registry {
   SiteId site_;
   Table& table_;
   Witnesses& witnesses_;
+  RetireVolumes retire_volumes_;
   std::function<bool(const Entry&)> may_judge_;
   std::function<void(const std::string&)> on_change_;
   std::list<Server> servers_;

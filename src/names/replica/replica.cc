@@ -29,7 +29,7 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
       control_(control),
       site_(options.cached.site()),
       witnesses_(loop, network, options.witnesses),
-      registry_(loop, port, control, site_, table_, witnesses_,
+      registry_(loop, port, control, site_, table_, witnesses_, options.retire_volumes,
                 std::bind_front(&Replica::may_judge, this),
                 std::bind_front(&Replica::on_local_change, this)),
       subscribers_(loop, port, table_service, table_, ~0U, options.cached.site),

@@ -27,6 +27,9 @@ class Replica {
     Cached cached;
     /// Asked about each server that starts.
     Witnesses::Options witnesses;
+    /// Set in a site with volume shards, whose servers have passed their check before they
+    /// register.
+    RetireVolumes retire_volumes;
   };
 
   Replica(io::Loop& loop, io::Network& network, io::Port& port, control::Store& control,
