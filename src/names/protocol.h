@@ -15,6 +15,8 @@ inline constexpr std::string_view peer_service = "names.peer/2";
 inline constexpr std::string_view recall_service = "names.recall/2";
 /// Served by nodes: witness.proto.
 inline constexpr std::string_view witness_service = "names.witness/2";
+/// Served by servers: restart_order.h.
+inline constexpr std::string_view restart_service = "names.restart/1";
 
 /// Each client keeps this many replicas, so that losing one costs no time.
 inline constexpr std::size_t replicas_per_client = 2;

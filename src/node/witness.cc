@@ -6,6 +6,7 @@
 #include "calls/channel.h"
 #include "calls/position_saver.h"
 #include "names/protocol.h"
+#include "names/restart_order.h"
 #include "names/table.h"
 #include "store/fences.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration readings_life = 5s;
 constexpr Duration review_pause = 500ms;
+/// A start that still waits is asked about each second, and its admission is announced at once.
+constexpr Duration admission_patience = 5s;
 /// The fence of a volume that has lost its name. No incarnation gets that far.
 constexpr std::uint64_t given_up = std::uint64_t{1} << 62;
 
@@ -49,9 +52,10 @@ store::wire::Fence fence_for(const names::Inquiry::Server& server) {
 
 }  // namespace
 
-Witness::Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
-                 OwnedLogs owned)
+Witness::Witness(io::Loop& loop, io::Network& network, io::Port& port, store::Store& store,
+                 calls::Client& client, OwnedLogs owned)
     : loop_(loop),
+      network_(network),
       store_(store),
       client_(client),
       owned_(std::move(owned)),
@@ -109,14 +113,16 @@ void Witness::on_fence(const store::wire::Fence& fence) {
   if (fence.admitted() == given_up && is_former(entry, fence.volume())) return;
   client_.expect(fence.name(), fence.volume(), fence.incarnation());
   Unsettled& known = unsettled_[{fence.name(), fence.volume()}];
-  known = {std::max(known.incarnation, fence.incarnation()),
-           std::max(known.admitted, fence.admitted())};
+  if (fence.admitted() > known.admitted) known.names_a_start = fence.nonce() != 0;
+  known.incarnation = std::max(known.incarnation, fence.incarnation());
+  known.admitted = std::max(known.admitted, fence.admitted());
+  known.quiet_since = loop_.now();
   if (!review_.is_set()) review_.set_after(review_pause);
 }
 
 void Witness::review_fences() {
   store::wire::FenceList admissions;
-  for (const auto& [key, fence] : std::exchange(unsettled_, {})) {
+  for (auto& [key, fence] : std::exchange(unsettled_, {})) {
     const auto& [name, volume] = key;
     const names::Entry& entry = client_.channel_to(name).entry();
     if (is_former(entry, volume)) {
@@ -131,13 +137,22 @@ void Witness::review_fences() {
     // One that the client has given up on would otherwise stop it again at each start.
     if (latest < fence.incarnation) store_.fences()->lower(make_fence(name, volume, latest));
     if (announced < latest) {
-      unsettled_[key] = {std::min(fence.incarnation, latest), fence.admitted};
+      if (announced > 0 && announced < fence.admitted) order_restart_if_stranded(entry, fence);
+      fence.incarnation = std::min(fence.incarnation, latest);
+      unsettled_[key] = std::move(fence);
     } else if (announced > fence.admitted) {
       *admissions.add_fences() = make_fence(name, volume, announced, announced);
     }
   }
   store_.fences()->note(admissions);
   if (!unsettled_.empty()) review_.set_after(review_pause);
+}
+
+void Witness::order_restart_if_stranded(const names::Entry& entry, Unsettled& fence) {
+  if (!fence.names_a_start || !entry.running()) return;
+  if (loop_.now() - fence.quiet_since < admission_patience) return;
+  fence.quiet_since = loop_.now();
+  fence.order = names::order_restart(network_, entry, fence.admitted);
 }
 
 void Witness::testify(Caller& caller, const names::Inquiry& inquiry, bool are_fences_kept) {

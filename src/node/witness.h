@@ -27,8 +27,8 @@ class Witness {
   /// Gives the logs of the shards that this node owns now.
   using OwnedLogs = std::function<std::vector<process::ShardLog*>()>;
 
-  Witness(io::Loop& loop, io::Port& port, store::Store& store, calls::Client& client,
-          OwnedLogs owned);
+  Witness(io::Loop& loop, io::Network& network, io::Port& port, store::Store& store,
+          calls::Client& client, OwnedLogs owned);
 
  private:
   struct Caller {
@@ -45,6 +45,11 @@ class Witness {
   struct Unsettled {
     std::uint64_t incarnation = 0;
     std::uint64_t admitted = 0;
+    /// One certain start has passed with `admitted`. Otherwise it is only known from a table.
+    bool names_a_start = false;
+    /// When this node last heard of it, or ordered a restart because of it.
+    Instant quiet_since;
+    Hold order;
   };
 
   template <typename Request>
@@ -53,11 +58,13 @@ class Witness {
   void on_inquiry(Caller& caller, const names::Inquiry& inquiry);
   void on_fence(const store::wire::Fence& fence);
   void review_fences();
+  void order_restart_if_stranded(const names::Entry& entry, Unsettled& fence);
   void testify(Caller& caller, const names::Inquiry& inquiry, bool are_fences_kept);
   [[nodiscard]] const process::Positions& read(const store::ShardStatus& status);
   void save(Caller& caller, const calls::SaveRequest& request);
 
   io::Loop& loop_;
+  io::Network& network_;
   store::Store& store_;
   calls::Client& client_;
   OwnedLogs owned_;

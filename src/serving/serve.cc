@@ -11,6 +11,7 @@
 #include "kit/freeze_watch.h"
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/redo_log.h"
+#include "names/restart_order.h"
 #include "serving/last_run.h"
 #include "serving/opening_beacon.h"
 #include "site/identity/manifest.h"
@@ -71,8 +72,10 @@ class DataWatch {
 };
 
 /// Tells the name service whether the incarnation before this one may still run.
-kit::Register register_from(const site::Context& context, const site::Part& part) {
+kit::Register register_from(const site::Context& context, const site::Part& part,
+                            names::RestartOrders& orders) {
   return [&](names::Registration registration, names::Registrar::Events events) {
+    if (!orders.may_register(registration)) return std::make_unique<names::Registrar>();
     const VolumeId volume = registration.volume;
     const std::uint64_t incarnation = registration.incarnation;
     registration.original_may_run = !has_run_ended(part, volume, incarnation - 1);
@@ -96,7 +99,8 @@ kit::Register register_from(const site::Context& context, const site::Part& part
 }
 
 Result<> serve_incarnation(const site::Context& context, io::Port& port, const site::Part& part,
-                           kit::Program program, Current& current, OpeningBeacon& opening) {
+                           kit::Program program, Current& current, OpeningBeacon& opening,
+                           names::RestartOrders& orders) {
   const std::string& name = part.name;
   Result<> ending;
   kit::FreezeWatch freezes;
@@ -110,7 +114,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                              .audit = context.site.audit,
                              .time_frozen = [&] { return freezes.total(); },
                              .last_admitted = last_admitted(part),
-                             .register_server = register_from(context, part),
+                             .register_server = register_from(context, part, orders),
                              .on_ready =
                                  [&] {
                                    current.is_registered = true;
@@ -177,6 +181,11 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
   };
   const Hold on_terminate = loop.on_signal(SIGTERM, stop);
   const Hold on_interrupt = loop.on_signal(SIGINT, stop);
+  bool is_told_to_restart = false;
+  names::RestartOrders orders(loop, port, [&] {
+    is_told_to_restart = true;
+    loop.stop();
+  });
   io::take_short_slices();
   // hiredis writes to its socket with no flag against it.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
@@ -189,9 +198,10 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
     Result<kit::Program> program = open();
     was_let_in |= program.has_value();
     const Instant began = loop.now();
-    Result<> ending =
-        program ? serve_incarnation(context, port, part, std::move(*program), current, opening)
-                : std::unexpected(std::move(program).error());
+    Result<> ending = program ? serve_incarnation(context, port, part, std::move(*program), current,
+                                                  opening, orders)
+                              : std::unexpected(std::move(program).error());
+    if (std::exchange(is_told_to_restart, false) && ending) continue;
     const int code = ending ? 0 : ending.error().code;
     if (code == ENOSPC && !current.has_begun && ++full_starts < full_starts_max) {
       context.run_for(50ms);

@@ -8,6 +8,7 @@
 #include "kit/sqlite/open.h"
 #include "names/bindings.h"
 #include "names/replica/replica.h"
+#include "names/restart_order.h"
 #include "node/witness.h"
 #include "servers/ledger/ledger.h"
 #include "store/open.h"
@@ -121,7 +122,7 @@ class NodeProgram final : public store::WholeLogOwner {
                            {.self = self, .nodes = node_addresses(), .log_file_bytes = 64 << 10},
                            *this)
                    .value()),
-        witness_(loop_, *port_, *store_, *client_, [this] {
+        witness_(loop_, machine.network(), *port_, *store_, *client_, [this] {
           std::vector<process::ShardLog*> logs;
           logs.reserve(openers_.size());
           for (auto& [shard, opener] : openers_) logs.push_back(&opener.log);
@@ -161,29 +162,49 @@ struct NamesProgram {
   names::Replica replica;
 };
 
-kit::Register register_from(sim::Machine& machine, bool original_may_run) {
-  return [&machine, original_may_run](names::Registration registration, auto events) {
-    registration.original_may_run = original_may_run;
-    return kit::register_with(machine.loop(), machine.network(), names_addresses)(
-        std::move(registration), std::move(events));
-  };
-}
+class LedgerProgram {
+ public:
+  LedgerProgram(sim::Machine& machine, Path folder, Fate& fate, bool original_may_run,
+                bool takes_orders = false)
+      : machine_(machine),
+        folder_(std::move(folder)),
+        fate_(fate),
+        port_(machine.network().listen({machine.host(), 1}).value()) {
+    if (takes_orders) orders_.emplace(machine.loop(), *port_, [this] { restart(); });
+    start(original_may_run);
+  }
 
-struct LedgerProgram {
-  LedgerProgram(sim::Machine& machine, const Path& folder, Fate& fate,
-                bool original_may_run = false)
-      : port(machine.network().listen({machine.host(), 1}).value()),
-        server(kit::serve(machine.loop(), *port, servers::open_ledger(folder).value(),
-                          {.name = ledger_name,
-                           .audit = true,
-                           .register_server = register_from(machine, original_may_run),
-                           .on_ready = [&fate] { fate.is_admitted = true; },
-                           .on_waiting = [&fate](const auto& reason) { fate.waits_for = reason; },
-                           .on_fatal = [&fate](const Error& error) { fate.failure = error; }})
-                   .value()) {}
+ private:
+  void start(bool original_may_run) {
+    const auto enrol = [this, original_may_run](names::Registration registration, auto events) {
+      if (orders_ && !orders_->may_register(registration))
+        return std::make_unique<names::Registrar>();
+      registration.original_may_run = original_may_run;
+      return kit::register_with(machine_.loop(), machine_.network(), names_addresses)(
+          std::move(registration), std::move(events));
+    };
+    server_ = kit::serve(machine_.loop(), *port_, servers::open_ledger(folder_).value(),
+                         {.name = ledger_name,
+                          .audit = true,
+                          .register_server = enrol,
+                          .on_ready = [this] { fate_.is_admitted = true; },
+                          .on_waiting = [this](const auto& reason) { fate_.waits_for = reason; },
+                          .on_fatal = [this](const Error& error) { fate_.failure = error; }})
+                  .value();
+  }
 
-  std::unique_ptr<io::Port> port;
-  std::unique_ptr<kit::Server> server;
+  void restart() {
+    INVARIANT(std::exchange(server_, nullptr)->finish().has_value());
+    fate_ = {.restarts = fate_.restarts + 1};
+    start(true);
+  }
+
+  sim::Machine& machine_;
+  Path folder_;
+  Fate& fate_;
+  std::unique_ptr<io::Port> port_;
+  std::optional<names::RestartOrders> orders_;
+  std::unique_ptr<kit::Server> server_;
 };
 
 struct Proposer {
@@ -308,9 +329,9 @@ void Site::start_names(std::size_t number) {
   names[number].start<NamesProgram>(control_, std::move(options));
 }
 
-void Site::start_ledger() {
+void Site::start_ledger(bool takes_orders) {
   fate = {};
-  ledger.start<LedgerProgram>(folder_.path(), fate);
+  ledger.start<LedgerProgram>(folder_.path(), fate, false, takes_orders);
 }
 
 void Site::stop_ledger() {

@@ -33,6 +33,8 @@ struct Fate {
   bool is_admitted = false;
   std::string waits_for;
   std::optional<Error> failure;
+  /// On the order of a node.
+  int restarts = 0;
 };
 
 class Site {
@@ -44,7 +46,9 @@ class Site {
 
   void start_node(std::size_t number);
   void start_names(std::size_t number);
-  void start_ledger();
+  /// Unless it `takes_orders` to restart, nothing but the fences keeps calls from a replaced
+  /// ledger.
+  void start_ledger(bool takes_orders = false);
   void stop_ledger();
   /// Starts a copy of the ledger's disk on another machine. The original runs on, and is cut off
   /// from the name service, so that nothing tells it to stop.

@@ -112,6 +112,33 @@ TEST_F(Identities, AWipedNodeTakesTheMarkOfItsPeers) {
   EXPECT_TRUE(is_sealed(site));
 }
 
+TEST_F(Identities, AWipedNodeThatIsToldItsSiteDoesNotJoinAnothersDiskThatItMeetsFirst) {
+  const std::uint64_t ours = site.node(0).store().site()->id();
+  const Images own = power_off(site);
+  site.may_join = [ours](const SiteMark& offered, Sponsor) {
+    return offered.id() == ours ? Result<>{} : fail(EINVAL, "another site");
+  };
+  swap_disk(site, 1, other_sites_disks()[1]);
+  swap_disk(site, 2, {});
+  site.run_for(5s);
+
+  swap_disk(site, 1, own[1]);
+  site.start_stopped_nodes();
+
+  EXPECT_TRUE(settles(site));
+}
+
+TEST_F(Identities, ACoordinatorDoesNotOfferAWipedNodeTheIdOfTheFewThatAnswer) {
+  power_off(site);
+  swap_disk(site, 1, other_sites_disks()[1]);
+  site.world.fabric.cut(site.machine(1).host(), site.machine(2).host());
+  swap_disk(site, 2, {});
+
+  site.run_for(5s);
+
+  EXPECT_FALSE(site.node(2).store().site());
+}
+
 TEST_F(Identities, DisksThatReturnOneByOneToASiteMadeWithoutThemAreWhole) {
   const Images own = power_off(site);
   const Images fresh = other_sites_disks();

@@ -171,7 +171,8 @@ Options SimulatedSite::options_of(std::size_t node) const {
   Options options{.self = NodeId{node},
                   .log_file_bytes = shape_.log_file_bytes,
                   .reserve_bytes = shape_.reserve * shape_.log_file_bytes,
-                  .log_scrub_every = shape_.log_scrub_every};
+                  .log_scrub_every = shape_.log_scrub_every,
+                  .may_join = may_join};
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
     options.nodes[NodeId{each}] = address_of(each);
     if (hosts_.contains(each)) options.nodes[NodeId{each}].host = hosts_.at(each);

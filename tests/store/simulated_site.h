@@ -145,6 +145,8 @@ class SimulatedSite {
   sim::World world;
   std::vector<std::string> violations;
   std::uint64_t records_made = 0;
+  /// For the nodes that start from now on.
+  MayJoin may_join;
   /// Blobs that the test has damaged on some disk, which may therefore fail to be read there.
   std::set<std::pair<std::size_t, BlobId>> rotten;
 
