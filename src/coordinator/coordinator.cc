@@ -61,6 +61,7 @@ void Coordinator::report(metrics::Page& page) const {
   std::vector<std::pair<std::string, double>> retired;
   std::vector<std::pair<std::string, double>> quarantined;
   const store::Exclusions known = is_elected_ ? exclusions_ : store::Exclusions{};
+  retired.reserve(known.retired.size());
   for (const NodeId node : known.retired) {
     retired.emplace_back(fmt::format("node-{}", node.value()), 1);
   }

@@ -29,7 +29,7 @@ class Quarantining : public ::testing::Test {
   }
 
   /// From now on, until the test ends or `is_mended`.
-  void repeat(Duration period, std::function<void()> fault) {
+  void repeat(Duration period, const std::function<void()>& fault) {
     if (is_mended) return;
     fault();
     site->world.clock.after(period, [=, this] { repeat(period, fault); });

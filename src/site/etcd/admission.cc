@@ -70,10 +70,10 @@ class Applicant {
       is_any_running = true;
       if (is_founding() && is_awaited_founder(*members)) return as_founder(site_);
       // A witness that is still replaying its log gives an old list. A read waits until it is not.
-      if (is_healthy(context_, witness.address) && (members = list_members(witness))) {
-        empty_ = {self_.name};
-        return follow(witness, *members);
-      }
+      members = is_healthy(context_, witness) ? list_members(witness) : std::nullopt;
+      if (!members) continue;
+      empty_ = {self_.name};
+      return follow(witness, *members);
     }
     // A member cannot be blamed for the time in which the cluster has no quorum.
     away_since_.clear();
