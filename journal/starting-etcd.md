@@ -21,3 +21,5 @@ member was back in 6 s, of which 5 were etcd refusing to add a member to a clust
 **Wrong guess.** We first believed any running member's list. On two loaded cores, one run in three failed:
 the witness was still replaying its log, and listed the wiped member as never started. Now its list counts
 only after a linearizable read through it, or while a majority are known to be empty.
+
+[A reserve](etcd-reserve.md) has since raised how many must be empty, where a site has one.
