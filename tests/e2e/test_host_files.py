@@ -293,22 +293,49 @@ def test_one_that_it_first_enters_after_the_gap_hides_no_swap_by_a_new_entry(lon
     for name in "set", "next", "still", "busy":
         (host_folder / name).mkdir()
         make_files(host_folder / name, 1, 8)
-    made = (host_folder / "busy/0").stat().st_ctime
+    (host_folder / "index").write_text("old")
+    made = (host_folder / "index").stat().st_ctime
     # The gap begins up to two seconds before the outage.
     eventually(lambda: time.time() > made + 2.1)
-    reader = steps(lone, host_folder, "lock = open('busy/0'); flock(lock, LOCK_SH)",
+    reader = steps(lone, host_folder, "lock = open('busy/0'); flock(lock, LOCK_SH); open('index')",
                    "open('set/0')", "open('still/0')", f"open('{host_folder}/busy/0')")
     assert next(reader) == "done"
 
     lone.run("down")
     (host_folder / "set").rename(host_folder / "old")
     (host_folder / "next").rename(host_folder / "set")
+    (host_folder / "index").write_text("new")
     (host_folder / "busy/new").touch()
     (host_folder / "set/new").touch()
     lone.run("up")
     (host_folder / "set/later").touch()
 
     assert list(reader) == ["ENOLCK", "done", "done"]
+
+
+@pytest.mark.parametrize("index, outcomes", [("old", ["done", "done", "ENOENT"]),
+                                             ("new", ["ENOLCK"] * 3)])
+def test_a_doubt_counts_only_if_the_holder_has_seen_something_that_has_changed(
+        lone, host_folder, index, outcomes):
+    (host_folder / "busy").mkdir()
+    make_files(host_folder / "busy", 1, 8)
+    make_files(host_folder, 3, 8)
+    (host_folder / "index").write_text("old")
+    made = (host_folder / "index").stat().st_ctime
+    eventually(lambda: time.time() > made + 2.1)
+    reader = steps(lone, host_folder, "lock = open('0'); flock(lock, LOCK_SH); open('index')",
+                   "open('busy/0')", "os.stat('1')", "open('2')")
+    assert next(reader) == "done"
+
+    lone.run("down")
+    if index != "old":
+        (host_folder / "index").write_text(index)
+    (host_folder / "busy/new").touch()
+    (host_folder / "1").write_text("longer now")
+    (host_folder / "2").unlink()
+    lone.run("up")
+
+    assert list(reader) == outcomes
 
 
 def test_so_is_a_listing_of_an_open_folder_but_no_later_file(lone, host_folder):

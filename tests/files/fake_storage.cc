@@ -45,10 +45,10 @@ bool follows_last_link(const Operation& operation) {
 }
 
 int count_paths(std::uint32_t code) {
-  const std::set<std::uint32_t> pathless{PERDURE_OP_READ, PERDURE_OP_WRITE, PERDURE_OP_APPEND,
-                                         PERDURE_OP_LIST, PERDURE_OP_SPACE, PERDURE_OP_ALLOCATE,
-                                         PERDURE_OP_SYNC, PERDURE_OP_LOCK,  PERDURE_OP_TEST_LOCK,
-                                         PERDURE_OP_PROBE};
+  const std::set<std::uint32_t> pathless{
+      PERDURE_OP_READ,      PERDURE_OP_WRITE,    PERDURE_OP_APPEND,       PERDURE_OP_LIST,
+      PERDURE_OP_SPACE,     PERDURE_OP_ALLOCATE, PERDURE_OP_SYNC,         PERDURE_OP_LOCK,
+      PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS};
   if (pathless.contains(code)) return 0;
   return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
 }
@@ -242,6 +242,7 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
     case PERDURE_OP_LOCK:
     case PERDURE_OP_TEST_LOCK:
     case PERDURE_OP_PROBE:
+    case PERDURE_OP_CONFIRM_LOCKS:
       // No lock is ever in the way, and this is its token.
       outcome.add_numbers(1);
       return {};

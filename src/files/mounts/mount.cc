@@ -57,7 +57,9 @@ Mount::Mount(Services& services, PendingChanges& changes, ServerLocks& locks, in
       changes_(changes),
       locks_(locks),
       index_(index),
-      device_(device_of(services.spec, index)) {}
+      device_(device_of(services.spec, index)) {
+  locks.add_mount([this] { return attached_root(); });
+}
 
 Result<HandleId> Mount::attached_root() {
   if (root_) return *root_;
@@ -94,13 +96,30 @@ std::uint64_t Mount::device_changed_by(const calls::Operation& operation) const 
   return changes_something(operation) && !services_.has(quirk::writes_behind) ? device_ : 0;
 }
 
+/// A change that its server refuses after a gap has had no effect, and is made again.
+Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operation& operation,
+                                       const std::function<Result<HandleId>()>& handle,
+                                       const std::function<void(HandleId)>& on_start) {
+  for (bool was_refused = false;; was_refused = true, key = Key("again", key.value())) {
+    const auto start = [&]() -> Result<CallId> {
+      const bool is_change = changes_something(operation);
+      if (was_refused) TRY(locks_.check_gaps(memo, key));
+      if (is_change) TRY(locks_.confirm_others(memo));
+      const HandleId used = TRY(handle());
+      const CallId call =
+          TRY(is_change ? locks_.change(used, operation) : locks_.call(used, operation));
+      if (on_start) on_start(used);
+      return call;
+    };
+    const calls::Outcome& outcome =
+        TRY(memo.ask(key, start, device_changed_by(operation)))->outcome;
+    if (!ServerLocks::is_refusal(outcome.error())) return Reply{key, &outcome};
+  }
+}
+
 Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
   const Key key("ask handle", handle.value(), operation.SerializeAsString());
-  const auto start = [&]() -> Result<CallId> {
-    if (changes_something(operation)) TRY(locks_.confirm_others(memo));
-    return locks_.call(handle, std::move(operation));
-  };
-  return Reply{key, &TRY(memo.ask(key, start, device_changed_by(operation)))->outcome};
+  return ask_server(memo, key, operation, [&] { return handle; }, nullptr);
 }
 
 /// A stale root is attached again, and the call is made once more if it surely had no effect. The
@@ -109,16 +128,11 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
   const std::string text = operation.SerializeAsString();
   for (int attempt = 0;; ++attempt) {
     const Key key("ask root", index_, attempt, text);
-    const auto start = [&]() -> Result<CallId> {
-      if (changes_something(operation)) TRY(locks_.confirm_others(memo));
-      const HandleId root = TRY(attached_root());
-      const CallId call = TRY(locks_.call(root, operation));
-      std::ignore = memo.first(key, root.value());
-      return call;
-    };
-    const calls::Outcome& outcome =
-        TRY(memo.ask(key, start, device_changed_by(operation)))->outcome;
-    if (outcome.error() != ESTALE) return Reply{key, &outcome};
+    const Reply reply = TRY(ask_server(
+        memo, key, operation, [&] { return attached_root(); },
+        [&](HandleId root) { std::ignore = memo.first(key, root.value()); }));
+    const calls::Outcome& outcome = *reply.outcome;
+    if (outcome.error() != ESTALE) return reply;
 
     if (root_ == HandleId{memo.first(key, 0)}) {
       services_.released_handles.push_back(*std::exchange(root_, std::nullopt));

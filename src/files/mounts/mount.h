@@ -97,6 +97,10 @@ class Mount final : public FileSystem {
   Result<Reply> ask_to_open(Place& place, int flags, std::uint32_t mode);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
+  /// `on_start` may be null.
+  Result<Reply> ask_server(Memo& memo, Key key, const calls::Operation& operation,
+                           const std::function<Result<HandleId>()>& handle,
+                           const std::function<void(HandleId)>& on_start);
   Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
   /// As Memo::ask takes it.
   [[nodiscard]] std::uint64_t device_changed_by(const calls::Operation& operation) const;

@@ -35,6 +35,8 @@ void PendingWrite::add_kind(Restorer& restorer) {
         saved.moves_cursor());
     if (saved.has_file()) write->file_ = TRY(restore_as<MountedFile>(restorer, saved.file()));
     write->error_ = saved.error();
+    write->refusals_ = saved.refusals();
+    if (!write->operation_.ParseFromString(saved.operation())) return fail(EBADMSG);
     return write;
   });
 }
@@ -53,6 +55,14 @@ void PendingWrite::finish(const calls::Outcome& outcome) {
   if (offset_) file->set_cursor(*offset_ + size_);
 }
 
+bool PendingWrite::is_refused() const { return ServerLocks::is_refusal(error_); }
+
+void PendingWrite::restart(std::shared_ptr<MountedFile> file) {
+  file_ = std::move(file);
+  error_ = 0;
+  ++refusals_;
+}
+
 std::string_view PendingWrite::kind() const { return pending_write_kind; }
 
 std::string PendingWrite::save(Saver& saver) const {
@@ -62,6 +72,8 @@ std::string PendingWrite::save(Saver& saver) const {
   if (offset_) saved.set_offset(*offset_);
   saved.set_moves_cursor(moves_cursor_);
   saved.set_error(error_);
+  saved.set_operation(operation_.SerializeAsString());
+  saved.set_refusals(refusals_);
   return saved.SerializeAsString();
 }
 

@@ -33,6 +33,16 @@ class PendingWrite final : public File {
   }
   void finish(const calls::Outcome& outcome);
 
+  // For one that its server may refuse after a gap in its locks. The writer's bytes may be gone.
+
+  void keep(calls::Operation operation) { operation_ = std::move(operation); }
+  [[nodiscard]] const calls::Operation& operation() const { return operation_; }
+  [[nodiscard]] bool is_refused() const;
+  [[nodiscard]] std::uint32_t refusals() const { return refusals_; }
+  /// It has been sent again.
+  void restart(std::shared_ptr<MountedFile> file);
+  void give_up(int error) { error_ = error; }
+
   [[nodiscard]] std::string_view kind() const override;
   [[nodiscard]] std::string save(Saver& saver) const override;
 
@@ -43,6 +53,8 @@ class PendingWrite final : public File {
   Offset offset_;
   bool moves_cursor_;
   int error_ = 0;
+  calls::Operation operation_;
+  std::uint32_t refusals_ = 0;
 };
 
 /// An image's unanswered writes on mounts, and the other changes there that are *abandoned*: their

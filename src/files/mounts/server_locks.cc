@@ -102,6 +102,9 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
     if (outcome.numbers().empty()) return fail(EIO);
     if (!holds_any()) confirmed_in_ = asked_in;
+    for (auto& [server, other] : all_) {
+      if (&other != this && !other.has_any_elsewhere()) other.is_visited_ = false;
+    }
     if (owner.held.empty()) {
       owner.token = outcome.numbers(0);
       owner.taker = services_.author.thread;
@@ -138,7 +141,64 @@ Result<> ServerLocks::wait_for_releases(Memo& memo) {
 Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
   if (changes_.has_abandoned(device_)) return blocked();
   stamp(operation);
+  const bool is_visit = has_any_elsewhere() && !services_.has(quirk::unchecked_sights);
+  if (is_visit && !std::exchange(is_visited_, true)) ++span_;
+  if (span_ != 0) {
+    operation.mutable_locks()->set_span(span_);
+    operation.mutable_locks()->set_has_any_elsewhere(is_visit);
+  }
   return services_.outside.calls.call(handle, operation);
+}
+
+bool ServerLocks::has_any_elsewhere() const {
+  return std::ranges::any_of(
+      all_, [&](const auto& one) { return &one.second != this && one.second.holds_any(); });
+}
+
+bool ServerLocks::may_be_refused() const {
+  return any_holder() != nullptr && std::ranges::any_of(all_, [&](const auto& one) {
+           return &one.second != this && one.second.is_visited_;
+         });
+}
+
+Result<CallId> ServerLocks::change(HandleId handle, calls::Operation operation) {
+  if (may_be_refused()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
+  return call(handle, std::move(operation));
+}
+
+Result<> ServerLocks::check_gaps(Memo& memo, Key round) {
+  while (const Owner* holder = any_holder()) {
+    const Key key("check gaps", round.value(), holder->handle.value(), holder->token,
+                  services_.outside.time.resumes().count, checked_gap_ns_);
+    const auto confirm = [&] {
+      calls::Operation operation = make_operation(PERDURE_OP_PROBE);
+      operation.set_lease_token(holder->token);
+      if (may_be_refused()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
+      return services_.outside.calls.call(holder->handle, operation);
+    };
+    const calls::Outcome& outcome = TRY(memo.ask(key, confirm))->outcome;
+    if (outcome.error() == 0) break;
+    if (!is_refusal(outcome.error()) || outcome.numbers_size() < 2) return await_letting_go();
+    for (auto& [server, other] : all_) {
+      if (&other != this && other.is_visited_ && !TRY(other.has_no_change_in(memo, outcome)))
+        return await_letting_go();
+    }
+    checked_gap_ns_ = outcome.numbers(1);
+  }
+  return {};
+}
+
+Result<bool> ServerLocks::has_no_change_in(Memo& memo, const calls::Outcome& refusal) {
+  const auto check = [&]() -> Result<CallId> {
+    for (const auto& root : roots_) {
+      const Result<HandleId> handle = root();
+      if (!handle && !must_run_again(handle.error())) continue;
+      return call(TRY(handle),
+                  make_operation(PERDURE_OP_CHECK_GAP, {refusal.numbers(0), refusal.numbers(1)}));
+    }
+    return fail(EIO);
+  };
+  return TRY(memo.ask(Key("check gap", device_, refusal.numbers(1)), check))->outcome.error() == 0;
 }
 
 Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
@@ -169,6 +229,11 @@ const std::string& ServerLocks::server() const {
 
 Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
   if (!needs_confirming()) return {};
+  if (services_.has(quirk::unchecked_sights)) return confirm_unless_fresh(memo);
+  return check_gaps(memo, Key("elsewhere"));
+}
+
+Result<> ServerLocks::confirm_unless_fresh(Memo& memo) {
   const Owner& holder = *any_holder();
   const std::uint64_t resumes = services_.outside.time.resumes().count;
   const Key key("confirm for elsewhere", holder.handle.value(), holder.token, resumes);
@@ -251,6 +316,9 @@ SavedLocks ServerLocks::save() const {
     one.set_awaited_until_ns(owner.awaited_until.count());
   }
   saved.set_last_owner(last_owner_.value());
+  saved.set_span(span_);
+  saved.set_checked_gap_ns(checked_gap_ns_);
+  saved.set_is_visited(is_visited_);
   if (confirmed_in_) saved.set_confirmed_in(*confirmed_in_);
   return saved;
 }
@@ -265,6 +333,9 @@ void ServerLocks::restore(const SavedLocks& saved) {
     owner.awaited_until = Duration{one.awaited_until_ns()};
   }
   last_owner_ = LockOwner{saved.last_owner()};
+  span_ = saved.span();
+  checked_gap_ns_ = saved.checked_gap_ns();
+  is_visited_ = saved.is_visited();
   if (saved.has_confirmed_in()) confirmed_in_ = saved.confirmed_in();
 }
 

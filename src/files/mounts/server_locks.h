@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,12 +22,18 @@ using LockOwner = Id<struct LockOwnerTag>;
 /// anything. So while the image holds any, all its calls to that server carry the fencing token.
 /// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all. So
 /// do its changes on other servers.
+///
+/// Those servers also record what the image sees there. After a gap, in which this one was down and
+/// the host could take its locks, they are asked whether any of that was changed meanwhile.
 class ServerLocks {
  public:
   /// `device` is that of the server's mounts.
   ServerLocks(Services& services, const PendingChanges& changes,
               std::map<std::string, ServerLocks>& all, std::uint64_t device)
       : services_(services), changes_(changes), all_(all), device_(device) {}
+
+  /// For each mount of this server: what gives a handle to its folder.
+  void add_mount(std::function<Result<HandleId>()> root) { roots_.push_back(std::move(root)); }
 
   /// `handle` must stay open for as long as `uses` says.
   [[nodiscard]] LockOwner add_owner(HandleId handle, bool whole_file);
@@ -52,12 +59,20 @@ class ServerLocks {
   /// Starts a call under the locks, which the server checks in the same transaction. It blocks
   /// while a change there is abandoned.
   Result<CallId> call(HandleId handle, calls::Operation operation);
+  /// The same for one that changes something. If `may_be_refused`, it can end with `is_refusal`,
+  /// and is then to be made again after `check_gaps`.
+  Result<CallId> change(HandleId handle, calls::Operation operation);
+  [[nodiscard]] bool may_be_refused() const;
+  [[nodiscard]] static bool is_refusal(int error) { return error == ERESTART; }
+  /// Fails with EIO if the locks are lost, or if another server has seen a change in one of their
+  /// gaps. One system call asks afresh for each `round`.
+  Result<> check_gaps(Memo& memo, Key round);
   void stamp(calls::Operation& operation) const { operation.set_lease_token(token()); }
   /// Before a write under quirk::writes_behind: fails with EIO if the locks are lost. It
   /// asks the server only after a resume or a refusal.
   Result<> confirm(Memo& memo, HandleId handle);
-  /// Before a change on another server, which cannot check the token: the same, for the locks that
-  /// are still open. It also asks if the node has not renewed their lease lately.
+  /// Before a change on another server, which cannot check the token: `check_gaps`, for the locks
+  /// that are still open.
   /// A thread that did not take a lost lock first waits a while for the one that did to let go.
   Result<> confirm_for_elsewhere(Memo& memo);
   /// The running time at which that wait ends, or 0.
@@ -99,6 +114,11 @@ class ServerLocks {
   [[nodiscard]] std::uint64_t token() const;
   /// One that holds something and has not left, or null.
   [[nodiscard]] const Owner* any_holder() const;
+  [[nodiscard]] bool has_any_elsewhere() const;
+  /// Asks this server, for a gap of another.
+  Result<bool> has_no_change_in(Memo& memo, const calls::Outcome& refusal);
+  /// `confirm_for_elsewhere` under quirk::unchecked_sights.
+  Result<> confirm_unless_fresh(Memo& memo);
   /// Blocks, or fails with EIO.
   Result<> await_letting_go();
   [[nodiscard]] const std::string& server() const;
@@ -115,6 +135,12 @@ class ServerLocks {
   LockOwner last_owner_;
   /// The count of resumes at which the server last vouched for the token.
   std::optional<std::uint64_t> confirmed_in_;
+  std::vector<std::function<Result<HandleId>()>> roots_;
+  /// As in calls.Operation.Locks. A span begins with the first call here under another's lock.
+  std::uint64_t span_ = 0;
+  std::int64_t checked_gap_ns_ = 0;
+  /// This server has been used under the locks that the image now has on others, or last had.
+  bool is_visited_ = false;
 };
 
 }  // namespace perdure::files

@@ -4,6 +4,7 @@
 
 #include "files/saved_ranges.h"
 #include "host/query.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -52,6 +53,7 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
     query.add_strings(std::to_string(id));
     const CallId call = TRY(services_.outside.calls.ask_host(query));
     std::ignore = memo.first(Key("host lock's ID"), id);
+    if (!holds_any() && !services_.has(quirk::unchecked_sights)) sights_.begin();
     // Its owner's end releases it, even if this thread never gets the answer.
     Lock& lock = *state_.add_locks();
     lock.set_id(id);
@@ -93,8 +95,11 @@ void HostLocks::release(Owner owner, const LockRange& range) {
   }
 }
 
-Result<> HostLocks::allow_reading(std::string_view path, const std::vector<HostChange>& changes) {
+Result<> HostLocks::allow_reading(Memo& memo, std::string_view path,
+                                  const std::vector<HostChange>& changes) {
   tidy();
+  bool has_change = false;
+  bool has_doubt = false;
   for (Lock& lock : *state_.mutable_locks()) {
     if (lock.ranges().empty() || !path.starts_with(lock.scope())) continue;
     if (lock.retaking() != 0) return blocked();
@@ -105,15 +110,36 @@ Result<> HostLocks::allow_reading(std::string_view path, const std::vector<HostC
     }
     // That lock keeps no writer from the log anyway. See `allow_open`.
     if (is_log_of(lock, path)) continue;
-    const auto has_change = [&](const SavedHostLocks::Gap& gap) {
-      return std::ranges::any_of(changes, [&](const auto& one) { return one.may_lie_in(gap); });
-    };
-    if (std::ranges::none_of(lock.gaps(), has_change)) continue;
-    return refuse(
-        "a host file was refused, since it or the way to it changed while no node held the "
-        "program's shared lock");
+    for (const HostChange& change : changes) {
+      if (std::ranges::any_of(lock.gaps(), [&](const auto& gap) { return change.may_lie_in(gap); }))
+        (change.is_doubt ? has_doubt : has_change) = true;
+    }
+    if (has_change) break;
   }
-  return {};
+  if (!has_change && (!has_doubt || TRY(is_view_current(memo)))) return {};
+  return refuse(
+      "a host file was refused, since it or the way to it changed while no node held the "
+      "program's shared lock");
+}
+
+Result<bool> HostLocks::is_view_current(Memo& memo) {
+  if (services_.has(quirk::unchecked_sights)) return false;
+  if (std::ranges::any_of(state_.locks(), &Lock::retaking)) return blocked();
+  if (std::ranges::any_of(state_.locks(), &Lock::is_lost)) return false;
+  const std::uint64_t resumes = services_.outside.time.resumes().count;
+  return sights_.are_unchanged(resumes, [&](const HostSights::Sight& sight) {
+    return memo.ask(Key("host sight", resumes, sight.SerializeAsString()),
+                    [&] { return services_.outside.calls.ask_host(make_query_(sight)); });
+  });
+}
+
+void HostLocks::note_answer(HostSights::Sight query, const calls::Outcome& outcome) {
+  if (holds_any() && !services_.has(quirk::unchecked_sights))
+    sights_.note(std::move(query), outcome, !has_gaps());
+}
+
+void HostLocks::note_read(const std::string& path, const Status& status) {
+  if (holds_any()) sights_.note_read(path, status);
 }
 
 void HostLocks::on_thread_ended(int thread) {
@@ -195,19 +221,24 @@ void HostLocks::tidy() {
   }
   if (!locks.empty()) return;
   ways_.clear();
+  sights_.clear();
   state_.clear_uses();
 }
 
 SavedHostLocks HostLocks::save() const {
   SavedHostLocks saved = state_;
   ways_.save(saved);
+  sights_.save(saved);
   return saved;
 }
 
 void HostLocks::restore(const SavedHostLocks& saved) {
   state_ = saved;
   state_.clear_steps();
+  state_.clear_sights();
+  state_.clear_verdict();
   ways_.restore(saved);
+  sights_.restore(saved);
 }
 
 void HostLocks::keep(Lock& lock) {

@@ -2,6 +2,7 @@
 
 #include "files/file.h"
 #include "files/state.pb.h"
+#include "files/systems/host_sights.h"
 #include "files/systems/host_ways.h"
 #include "files/tree/services.h"
 
@@ -17,7 +18,11 @@ class HostLocks {
   using Owner = std::uint64_t;
   using Copy = SavedHostLocks::Copy;
 
-  explicit HostLocks(Services& services) : services_(services) {}
+  /// It makes a sight's query.
+  using MakeQuery = std::function<calls::Operation(const HostSights::Sight& sight)>;
+
+  HostLocks(Services& services, MakeQuery make_query)
+      : services_(services), make_query_(std::move(make_query)) {}
 
   /// Whose system call is being served.
   void set_author(Author author) { author_ = author; }
@@ -34,7 +39,12 @@ class HostLocks {
 
   /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file
   /// at one of the times when it, or the way to it, changed.
-  Result<> allow_reading(std::string_view path, const std::vector<HostChange>& changes);
+  Result<> allow_reading(Memo& memo, std::string_view path, const std::vector<HostChange>& changes);
+  /// Whether all that was found under the locks is still so. It is false while one is lost.
+  Result<bool> is_view_current(Memo& memo);
+  /// These record that, if any lock is held.
+  void note_answer(HostSights::Sight query, const calls::Outcome& outcome);
+  void note_read(const std::string& path, const Status& status);
 
   // A process's SQLite connections share one lock, which has vouched only for the first one's copy
   // of the database. Another's may be older, or be that of a closed one whose descriptor it got.
@@ -77,8 +87,10 @@ class HostLocks {
   void finish_retaking(Lock& lock);
 
   Services& services_;
+  MakeQuery make_query_;
   SavedHostLocks state_;
   HostWays ways_;
+  HostSights sights_;
   Author author_;
   std::set<std::string> reported_;
 };

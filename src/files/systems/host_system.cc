@@ -67,6 +67,17 @@ Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uin
   });
 }
 
+HostSights::Sight sight_of(std::uint32_t query, const std::string& path, bool follow,
+                           int argument = 0, const std::string& after = "") {
+  HostSights::Sight sight;
+  sight.set_query(query);
+  sight.set_path(path);
+  sight.set_follows(follow);
+  sight.set_argument(argument);
+  sight.set_after(after);
+  return sight;
+}
+
 /// How many numbers of STAT precede its WAY.
 constexpr int status_size = 12;
 
@@ -208,7 +219,10 @@ class HostFile final : public NamedFile {
   [[nodiscard]] HostLocks::Copy copy() const { return copy_of(first_status(), pinned_); }
 
   Result<std::string> read_at(Memo&, std::uint64_t offset, std::size_t size) override {
-    if (may_be_locked()) TRY(locks_->allow_using(path().text(), copy()));
+    if (may_be_locked()) {
+      TRY(locks_->allow_using(path().text(), copy()));
+      locks_->note_read(path().text(), first_status());
+    }
     const image::PinnedFile file = services().outside.host.pinned(*pinned_);
     if (offset >= file.size) return "";
     return perdure::read_at(file.fd, offset, std::min<std::uint64_t>(size, file.size - offset));
@@ -217,10 +231,12 @@ class HostFile final : public NamedFile {
   Result<Page> list(Memo& memo, const std::string& after) override {
     if (locks_->has_gaps()) {
       const calls::Outcome& now = *TRY(outcome_of(*TRY(ask(memo, host::query_stat, ""))));
-      TRY(locks_->allow_reading(path().text(),
+      TRY(locks_->allow_reading(memo, path().text(),
                                 {HostChange::at(TRY(parse_host_status(now)).changed)}));
     }
-    return parse_page(*TRY(outcome_of(*TRY(ask(memo, host::query_list, after)))));
+    const outside::Answer* page = TRY(ask(memo, host::query_list, after));
+    locks_->note_answer(sight_of(host::query_list, path().text(), true, 0, after), page->outcome);
+    return parse_page(*TRY(outcome_of(*page)));
   }
 
   Result<const outside::Answer*> ask(Memo& memo, std::uint32_t query, std::string_view after,
@@ -259,6 +275,7 @@ class HostFile final : public NamedFile {
                                 bytes, {text.size(), identity_}),
                      [&](const calls::Outcome& now) { return vouch(now, waits); }));
     if (way != nullptr) locks_->pass(way->outcome, status_size);
+    locks_->note_read(text, first_status());
     return {};
   }
 
@@ -301,6 +318,12 @@ class HostFile final : public NamedFile {
 
 }  // namespace
 
+HostSystem::HostSystem(Services& services)
+    : services_(services), locks_(services, [&services](const HostSights::Sight& sight) {
+        return make_query(services, sight.query(), sight.path(), sight.follows(), sight.argument(),
+                          sight.after(), {});
+      }) {}
+
 void HostSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, host_kind, [this](Opening opening, const auto& saved) {
     auto file =
@@ -324,6 +347,10 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
   const outside::Answer* answer =
       TRY(ask_host(services_, memo, query, place.path, place.follow, argument, "", start));
   const calls::Outcome& outcome = answer->outcome;
+  if (locks_.holds_any()) {
+    locks_.note_answer(sight_of(query, place.path, place.follow, argument), outcome);
+    if (outcome.error() == ENOENT) TRY(allow_missing(memo, place.path));
+  }
   if (outcome.error() == EXDEV && !outcome.strings().empty()) {
     return place.through_link(place.path.size(), outcome.strings(0));
   }
@@ -333,12 +360,35 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
   return answer;
 }
 
+Result<> HostSystem::allow_missing(Memo& memo, const std::string& path) {
+  if (services_.has(quirk::unchecked_sights) || !locks_.has_gaps() ||
+      TRY(locks_.is_view_current(memo))) {
+    return {};
+  }
+  for (Path folder = path; folder.has_relative_path();) {
+    folder = folder.parent_path();
+    const calls::Outcome& outcome =
+        TRY(ask_host(services_, memo, host::query_stat, folder.native(), true, 1, "", {}))->outcome;
+    if (outcome.error() != 0) continue;
+    std::vector<HostChange> changes = locks_.pass(outcome, status_size);
+    changes.push_back(HostChange::at(TRY(parse_host_status(outcome)).changed));
+    return locks_.allow_reading(memo, path, changes);
+  }
+  return {};
+}
+
 Result<Status> HostSystem::stat(Place& place) {
   const calls::Outcome& outcome = TRY(ask(place, host::query_stat))->outcome;
   Status status = TRY(parse_host_status(outcome));
+  Memo& memo = place.caller.memo;
   // A chdir or a ".." carries on from here, by a path that no longer has the links.
   if (S_ISDIR(status.mode) && place.follow && outcome.numbers_size() > status_size) {
-    TRY(locks_.allow_reading(place.path, locks_.pass(outcome, status_size)));
+    TRY(locks_.allow_reading(memo, place.path, locks_.pass(outcome, status_size)));
+  } else if (S_ISREG(status.mode) && !services_.has(quirk::unchecked_sights) && locks_.has_gaps()) {
+    std::vector<HostChange> changes = locks_.pass(outcome, status_size);
+    changes.push_back(HostChange::at(status.changed));
+    for (HostChange& change : changes) change.is_doubt = true;
+    TRY(locks_.allow_reading(memo, place.path, changes));
   }
   status.size += preface_of(services_, place.path, status).size();
   return status;
@@ -354,11 +404,12 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
   TRY(check_existing(status, flags));
   const std::optional<FileId> pinned = (*answer)->pinned;
   std::vector<HostChange> changes = locks_.pass((*answer)->outcome, status_size);
-  if (S_ISDIR(status.mode) && !changes.empty()) TRY(locks_.allow_reading(place.path, changes));
+  if (S_ISDIR(status.mode) && !changes.empty())
+    TRY(locks_.allow_reading(place.caller.memo, place.path, changes));
   if (!S_ISDIR(status.mode) && !is_bare) {
     if (!pinned) return fail(EIO);
     changes.push_back(HostChange::at(status.changed));
-    TRY(locks_.allow_reading(place.path, changes));
+    TRY(locks_.allow_reading(place.caller.memo, place.path, changes));
     // Its times would miss a change within one tick of their clock.
     TRY(locks_.allow_open(place.path, [&](const std::string& path) -> Result<std::uint64_t> {
       const outside::Answer* now =
@@ -391,7 +442,8 @@ Result<> HostSystem::access(Place& place, int mode) {
 Result<std::string> HostSystem::read_link(Place& place) {
   const calls::Outcome& outcome = TRY(ask(place, host::query_read_link))->outcome;
   if (outcome.strings_size() < 2) return fail(EIO);
-  if (!outcome.numbers().empty()) TRY(locks_.allow_reading(place.path, locks_.pass(outcome, 0)));
+  if (!outcome.numbers().empty())
+    TRY(locks_.allow_reading(place.caller.memo, place.path, locks_.pass(outcome, 0)));
   return outcome.strings(1);
 }
 

@@ -9,7 +9,7 @@ namespace perdure::files {
 /// The host's files, read-only. Each operation is one query, and an open pins the file's content.
 class HostSystem final : public FileSystem {
  public:
-  explicit HostSystem(Services& services) : services_(services), locks_(services) {}
+  explicit HostSystem(Services& services);
 
   void add_kinds(Restorer& restorer);
   [[nodiscard]] HostLocks& locks() { return locks_; }
@@ -23,6 +23,8 @@ class HostSystem final : public FileSystem {
 
  private:
   Result<const outside::Answer*> ask(Place& place, std::uint32_t query, int argument = 0);
+  /// ENOLCK if a writer may have removed that path in a lock's gap.
+  Result<> allow_missing(Memo& memo, const std::string& path);
 
   Services& services_;
   HostLocks locks_;

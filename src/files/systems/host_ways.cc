@@ -38,7 +38,8 @@ std::vector<HostChange> HostWays::pass(const calls::Outcome& outcome, int first,
       }
     }
     changes.push_back(HostChange::at(Duration(step.renamed_ns())));
-    changes.push_back({step.earliest_ns(), step.latest_ns(), step.born_ns()});
+    changes.push_back({step.earliest_ns(), step.latest_ns(), step.born_ns(),
+                       /*is_doubt=*/step.earliest_ns() == 0});
     step.set_seen_ns(now_ns);
     // Another thread may have had a later answer.
     if (is_known ? known->second.seen_ns() <= now_ns : steps_.size() < steps_max)

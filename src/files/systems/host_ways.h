@@ -15,6 +15,8 @@ struct HostChange {
   std::int64_t latest_ns = 0;
   /// Of a folder. Whatever is in it has been put there since, which its own times show.
   std::int64_t born_ns = 0;
+  /// It does not count if all that the image has seen under its locks is unchanged.
+  bool is_doubt = false;
 
   [[nodiscard]] static HostChange at(Duration time) { return {time.count(), time.count()}; }
   [[nodiscard]] bool may_lie_in(const SavedHostLocks::Gap& gap) const {
