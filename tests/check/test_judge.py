@@ -55,7 +55,7 @@ GIVEN_UP = "the removal was given up"
 ])
 def test_only_a_removal_that_was_given_up_lets_a_message_be_overtaken(timeouts, breaks):
     record = Record([dict(k="run", names=[])])
-    record.by_op["dequeue"] = [dequeue("a", asked, ended, why=why) for asked, ended, why in timeouts]
+    record.by_op["dequeue"] = [dequeue("a", start, end, why=why) for start, end, why in timeouts]
     judge = Judge(record)
 
     judge.oldest_first({}, [dequeue("a", 2, 3, 1), dequeue("a", 20, 21, 2),
