@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "guest/host_check.h"
 #include "io/timer.h"
+#include "net/tunnels.h"
 #include "node/allocator.h"
 #include "node/node.h"
 #include "site/identity/node_identity.h"
@@ -17,7 +18,7 @@ namespace perdure::cli {
 namespace {
 
 node::Options options_of(const site::PartContext& context, site::Vintage vintage,
-                         site::NodeIdentity& identity) {
+                         site::NodeIdentity& identity, calls::Paths& paths) {
   const site::Site& site = context.site;
   const site::Part& part = context.part;
   net::Loop& loop = *context.loop;
@@ -37,7 +38,17 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
           .size = site::size_of_node(site, part, site::size_of_host()),
+          .paths = paths,
           .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
+}
+
+void set_relays(calls::Paths& paths, const site::Site& site, const site::Part& self) {
+  std::vector<calls::Paths::Node> others;
+  for (const site::Part& node : site.parts_of(site::Kind::node)) {
+    if (node.address.host != self.address.host)
+      others.push_back({node.address, node.machine->rack});
+  }
+  paths.set_nodes(self.machine->rack, others);
 }
 
 void count_start(const site::PartContext& context) {
@@ -56,8 +67,11 @@ Result<int> run_node(const site::PartContext& context) {
   const site::Vintage vintage = TRY(site::check_starts(context.site, context.part));
   site::NodeIdentity identity(context);
   node::purge_in_background();
+  const auto tunnels = net::make_tunnels(*context.loop, context.keys);
+  calls::Paths paths(*context.loop, *context.network, *tunnels);
+  set_relays(paths, context.site, context.part);
   const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                                         options_of(context, vintage, identity)));
+                                         options_of(context, vintage, identity, paths)));
   bool is_counted = vintage == site::Vintage::uncounted ||
                     (vintage == site::Vintage::current && node->has_replicas());
   if (is_counted) count_start(context);
@@ -72,8 +86,10 @@ Result<int> run_node(const site::PartContext& context) {
       is_counted = true;
       counter->run([&context] { count_start(context); }, [] {});
     }
-    if (const std::optional<site::Site> site = file.look())
+    if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
+      set_relays(paths, *site, context.part);
+    }
   });
   next_look.set_after(1s);
   context.run();

@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "calls/paths.h"
+#include "calls/relay.h"
 #include "io/disk.h"
 #include "metrics/page.h"
 #include "node/command_handler.h"
@@ -34,6 +36,8 @@ struct Options {
   Path trace_socket;
   std::set<std::string> planned_servers;
   store::Resources size;
+  /// To the servers. It must outlive the node.
+  calls::Paths& paths;
   /// Of the loop, so that other threads can run it.
   io::LoopLock::Controls controls;
 };
@@ -110,6 +114,7 @@ class Node final : public store::Owner {
   std::map<ShardId, std::string> unreadable_;
   std::optional<Reception> reception_;
   std::optional<Witness> witness_;
+  std::optional<calls::Relay> relay_;
   std::optional<volumes::ShardService> volume_shards_;
   std::vector<Task> awaiting_quiet_;
   Hold tick_;
