@@ -1,5 +1,7 @@
 # A redo that reads no clock
 
+This redo now runs only for what release 0.2.0 left. [Syncing before the answer](storage-sync-before-answer.md) has replaced it.
+
 **Problem.** A start compared a file's times with the server's clock and the time of the boot, and then redid all of its
 edits or none (`storage-beside-other-programs.md`). Under a skewed clock it took its own writes for another program's, and
 dropped them. Measuring the skew in the server's folder mended that for one file system. It still redid edits over a backup

@@ -12,8 +12,8 @@ and the file's logged edits were never redone.
 **Test.** `MovedAfterAKillInABatch.AFileThatIsNewerThanTheServersOwnIsFound` failed without the fix. The suite's two other tests check that six wrong files stay stale.
 On a site, 5 of the tester's 6 runs of up to 50 moves had failed. With the fix 2 of 8 did, on a busy machine.
 
-**Still open.** In those two, `applied` was newer than the last commit, and the file newer than both. That fits a kill within the reserving of room, which sets the file's time before any edit is logged.
-The cause was not confirmed. [The script](../../tests/known_issues/busy-file-is-stale-after-a-move.sh) stays as a known issue.
+**The rest.** In those two, `applied` was newer than the last commit, and the file newer than both. That fits a kill within the reserving of room, which sets the file's time before any edit is logged.
+Room is now [reserved after the commit](../storage-sync-before-answer.md), and a file whose edit has set only its time is found (`SoIsOneWhoseWriteHadSetOnlyItsTime`).
 
 **Cost.** A start reads `applied` once more, and such a file's edited bytes. A file that takes the name within that second passes if its size and all those bytes fit.
 By reading, the handle is also stale if the kill falls over 1 s into a batch, or after a cut that leaves none of the edits' bytes.

@@ -16,10 +16,8 @@ was last changed within 2 ms. After a power cut the limit is 1 s from the call, 
 So does any of the three if a kill finds its system call stalled for over 2 ms. In a loop of renames and syncs, on a machine with a load of 74 on 32 cores, such stalls were 0 and 0.017% of two runs of 15 s.
 An equal change within those limits is still taken for the server's own: a file system records no author.
 
-**Still open.** `tests/known_issues/equal-removal-at-a-crash.sh` shows that. Take two histories. In one the server's rename is made, and it then dies. In the other it dies just before, and another program makes the same rename at that instant.
-The names, the inodes, their times and all that the server has written are the same in both, and the first is owed 0 and the second `ENOENT`. So no start can answer both rightly, and knowing the time of the death
-does not help, since the other program needs no lock. The same goes for a change that is made and undone, against one that is not made and another's work in that folder.
-Only two ways are left. `EIO` for every change that a crash catches would fail ordinary programs at a plain kill or power cut, with no other program there. The other is below.
+**Later.** Those limits could be hit: a kill as the removal began, the host's removal at once, and a start in a new mount namespace.
+[Marks, hidden names and a witness](../storage-proof-of-changes.md) have replaced them, and these tests.
 
 **Failed attempts.** Dropped on paper: going through a hidden name would prove who removed a file, but makes a rename two steps that other programs can see.
 

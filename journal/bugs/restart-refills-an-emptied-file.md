@@ -12,7 +12,8 @@
 **Test.** `PowerCut.WithoutOneARewrittenFileThatTheHostEmptiesStaysEmpty` and `ACutOnAnotherDiskIsCompleteBeforeItsAnswer` failed without the fix. On a site the file was refilled 3 of 3 times before, and 0 of 3 after.
 
 **Cost.** One sync in the batch for each truncation that shortens a file on another file system, and one for each cut file at a start; not measured.
-A file there that a caller still has open is refilled as before, if the host empties it within 10 s of its last write: that time may be a reservation's ([script](../../tests/known_issues/emptied-open-file-is-refilled.sh)).
+A file there that a caller still had open was refilled as before. That ended when [answered edits were no longer redone](../storage-sync-before-answer.md), as did this rule.
+`PowerCut.WhateverTheHostMakesOfAnAnsweredWriteStays` has replaced these tests.
 
 **Failed attempts.** Trusting an `applied` that has survived was not built. The files' disk can lose power alone, and the earlier loss would return.
 

@@ -147,19 +147,17 @@ class Trial {
   }
 
   Result<> old_copy_stops_until_rebound() {
+    // A server may hold a handle's later calls back until it has answered a write.
+    Handle other = TRY(open_again());
     TRY(server_.call(handle_, subject_.write(0)));
-    const calls::Call in_turn = write(1);
     ++handle_.sequence;
-    TRY(expect(!server_.send({in_turn, write(2)}), "it served a call that follows a lost write"));
+    TRY(expect(!server_.send({other.call(subject_.write(1)), write(2)}),
+               "it served a call that follows a lost write"));
     TRY(expect(!server_.restart(), "it started again"));
     TRY(server_.rebind());
     TRY(expect(TRY(server_.ask(handle_, subject_.count)).outcome().error() == EBADF,
                "an old handle still worked"));
-    handle_ = TRY(server_.attach());
-    for (const calls::Operation& operation : subject_.preparation) {
-      const Answer answer = TRY(server_.ask(handle_, operation));
-      if (answer.outcome().has_opened()) handle_ = server_.adopt(handle_, answer.outcome());
-    }
+    handle_ = TRY(open_again());
     return expect_count(1);
   }
 
@@ -175,6 +173,15 @@ class Trial {
 
  private:
   calls::Call write(int n) { return handle_.call(subject_.write(n)); }
+
+  Result<Handle> open_again() {
+    Handle handle = TRY(server_.attach());
+    for (const calls::Operation& operation : subject_.preparation) {
+      const Answer answer = TRY(server_.ask(handle, operation));
+      if (answer.outcome().has_opened()) handle = server_.adopt(handle, answer.outcome());
+    }
+    return handle;
+  }
 
   static std::int64_t count_in(const Answer& answer) {
     return answer.outcome().numbers().empty() ? -1 : answer.outcome().numbers(0);

@@ -50,16 +50,35 @@ TEST_F(ClonedDisk, TwinsStayApartEvenIfTheirDevicesChangePlaces) {
   EXPECT_EQ(number_of("live/f"), number);
 }
 
-TEST_F(ClonedDisk, StrandedEditsDoNotGoToTheTwin) {
-  append(open("live/f"), " tuesday");
+TEST_F(ClonedDisk, AnEditWaitsForItsDiskAndDoesNotGoToTheTwin) {
+  const Handle live = open("live/f");
+  perform(live, PERDURE_OP_APPEND, {}, {" tuesday"});
+  commit();
   kill();
-  lose_bytes("live/f", "monday");
   unmount("live");
+  holder_.handle = HandleId{2};
   restart();
   EXPECT_EQ(read(open("snap/f")), "monday");
+  EXPECT_TRUE(would_wait(live, PERDURE_OP_APPEND, {}, {" tuesday"}, HandleId{1}));
+  restart();
 
   ASSERT_TRUE(mount("live"));
   EXPECT_EQ(read(open("live/f")), "monday tuesday");
+  settle();
+  EXPECT_THAT(overruled_, ::testing::IsEmpty());
+}
+
+TEST_F(ClonedDisk, ButNotOnceItsProcessHasEnded) {
+  perform(open("live/f"), PERDURE_OP_APPEND, {}, {" tuesday"});
+  commit();
+  kill();
+  unmount("live");
+  restart();
+  end_process();
+
+  ASSERT_TRUE(mount("live"));
+  restart();
+  EXPECT_EQ(read(open("live/f")), "monday");
 }
 
 TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
@@ -73,9 +92,6 @@ TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
   const Handle live = open("live/f");
   wait_for_file_clock();
   append(live, " tuesday");
-  settle();
-  append(live, " wednesday");
-  lose_bytes("live/f", "monday tuesday");
   wait_for_file_clock();
 
   swap_disks();
@@ -88,7 +104,37 @@ TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
 
   swap_disks();
   EXPECT_EQ(read(live), "ESTALE");
-  EXPECT_EQ(get("live/f"), "monday tuesday wednesday");
+  EXPECT_EQ(get("live/f"), "monday tuesday");
+}
+
+TEST_F(ClonedDisk, AnOldSnapshotOfTheRootIsRefusedUntilARebind) {
+  const auto use = [&](std::string_view image) {
+    unmount("live");
+    ASSERT_TRUE(shell(fmt::format("mount -o loop {}.img root/live", image)));
+  };
+  const std::vector<std::function<void()>> changes{
+      [&] { append(open("f"), " tuesday"); }, [&] { ask(PERDURE_OP_RENAME, {0}, {"f", "g"}); }};
+  serve(scratch_.path() / "root/live");
+  for (const auto& change : changes) {
+    ASSERT_TRUE(shell("fsfreeze -f root/live && cp live.img old.img; fsfreeze -u root/live"));
+    change();
+    answer();
+    end_process();
+    kill();
+
+    use("old");
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started);
+    EXPECT_THAT(started.error().message, ::testing::HasSubstr("old snapshot"));
+    kill();
+    use("live");
+    restart();
+  }
+
+  kill();
+  use("old");
+  ASSERT_TRUE(start_unadmitted(true));
+  restart();
 }
 
 TEST_F(ClonedDisk, RemovingATwinLeavesTheOthersHandleAndLocksAlone) {

@@ -26,17 +26,38 @@ extern "C" int fsync(int fd) {
 namespace perdure::testing {
 namespace {
 
-using FailedSync = StorageTest;
+class FailedSync : public StorageTest {
+ protected:
+  void append_and_fail() {
+    perform(open("plan"), PERDURE_OP_APPEND, {}, {"ours"});
+    commit();
+    struct stat status{};
+    ASSERT_EQ(::stat((files() / "plan").c_str(), &status), 0);
+    failing_inode = status.st_ino;
+    apply();
+    failing_inode.wait(status.st_ino);
+  }
+};
 
 TEST_F(FailedSync, IsRedoneEvenIfTheServerStopsBeforeItHearsOfIt) {
-  append(open("plan"), "ours");
-  struct stat status{};
-  ASSERT_EQ(::stat((files() / "plan").c_str(), &status), 0);
-  failing_inode = status.st_ino;
-  run_chores();
-  failing_inode.wait(status.st_ino);
+  append_and_fail();
   // The cache drops what it could not write.
   lose_bytes("plan", "");
+
+  restart();
+
+  EXPECT_EQ(get("plan"), "ours");
+  EXPECT_THAT(overruled_, ::testing::IsEmpty());
+}
+
+TEST_F(FailedSync, StopsTheServerAndIsRedoneEvenIfTheFileIsTouched) {
+  append_and_fail();
+  may_halt_ = true;
+  answer();
+  ASSERT_TRUE(has_halted_);
+  kill();
+  wait_for_file_clock();
+  put("plan", "");
 
   restart();
 
@@ -67,7 +88,7 @@ TEST_F(FailedSync, IsMendedEvenIfAnotherProgramTookTheErrorAndTheCacheLooksRight
     ASSERT_TRUE(shell(fmt::format(
         "fallocate -p -o {} -l 4096 back/img && ! cat /dev/zero 2>/dev/null > back/fill",
         block * 4096)));
-    call(open("plan"), PERDURE_OP_WRITE, {0}, {"ours"});
+    leave_unanswered(open("plan"), PERDURE_OP_WRITE, {0}, {"ours"});
     kill();
     ASSERT_NE(::fdatasync(theirs.get()), 0);
   }

@@ -7,13 +7,22 @@
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
+#include <set>
 #include <thread>
 
 namespace perdure::testing {
+namespace {
 
-void StorageTest::serve(const Path& root, std::vector<Path> hidden) {
+const std::set<std::uint32_t> edit_codes{PERDURE_OP_WRITE,    PERDURE_OP_APPEND,
+                                         PERDURE_OP_TRUNCATE, PERDURE_OP_ALLOCATE,
+                                         PERDURE_OP_SET_MODE, PERDURE_OP_SET_TIMES};
+
+}  // namespace
+
+void StorageTest::serve(const Path& root, std::vector<Path> hidden, const Path& home) {
   program_.reset();
   std::filesystem::remove_all(folder());
+  if (!home.empty()) std::filesystem::create_directory_symlink(home, folder());
   root_path_ = root;
   hidden_ = std::move(hidden);
   restart();
@@ -27,6 +36,14 @@ void StorageTest::restart() {
 
 Result<> StorageTest::try_restart() {
   TRY(start_unadmitted(false));
+  TRY(admit());
+  last_call_ = {root_, calls::make_operation(PERDURE_OP_PROBE)};
+  holds_reply_ = true;
+  answer();
+  return {};
+}
+
+Result<> StorageTest::admit() {
   if (!program_->service->awaits_admission()) return {};
   begin();
   TRY(program_->service->on_admitted(*this));
@@ -37,7 +54,7 @@ Result<> StorageTest::try_restart() {
 
 Result<> StorageTest::start_unadmitted(bool is_rebound) {
   program_.reset();
-  in_batch_ = holds_reply_ = false;
+  in_batch_ = holds_reply_ = has_halted_ = false;
   program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
   begin();
   if (is_rebound) program_->service->on_new_volume();
@@ -49,7 +66,7 @@ Result<> StorageTest::start_unadmitted(bool is_rebound) {
 }
 
 void StorageTest::restart_forgetting_what_was_applied() {
-  std::filesystem::remove(folder() / "applied");
+  std::filesystem::remove(folder() / "attempts");
   restart();
 }
 
@@ -67,7 +84,8 @@ void StorageTest::begin() {
   program_->service->confirm(*this);
   const kit::Call held{*this, holder_, "test", 1, last_call_.first, last_call_.second};
   std::any progress = std::exchange(progress_, {});
-  while (holds_reply_ && program_->service->must_wait(held) && !HasFatalFailure()) idle();
+  while (holds_reply_ && program_->service->must_wait(held) && !HasFatalFailure() && !has_halted_)
+    idle();
   progress_ = std::move(progress);
   holds_reply_ = false;
 }
@@ -82,11 +100,11 @@ void StorageTest::idle() {
 }
 
 bool StorageTest::would_wait(const Handle& handle, std::uint32_t code, Numbers numbers,
-                             Strings strings) {
+                             Strings strings, HandleId own) {
   const calls::Operation operation = calls::make_operation(code, numbers, strings);
   progress_.reset();
   return program_->service->must_wait(
-      {*this, {holder_.process, HandleId{2}}, "test", 1, handle, operation});
+      {*this, {holder_.process, own}, "test", 1, handle, operation});
 }
 
 void StorageTest::commit() {
@@ -132,7 +150,24 @@ kit::Outcome StorageTest::call(const Handle& handle, std::uint32_t code, Numbers
   kit::Outcome outcome = perform(handle, code, numbers, strings);
   commit();
   apply();
-  return outcome;
+  const bool empties = code == PERDURE_OP_OPEN && (*numbers.begin() & O_TRUNC) != 0;
+  if (!holds_reply_ || !(empties || edit_codes.contains(code))) return outcome;
+  const std::size_t count = overruled_.size();
+  answer();
+  return overruled_.size() > count ? overruled_.back() : outcome;
+}
+
+void StorageTest::leave_unanswered(const Handle& handle, std::uint32_t code, Numbers numbers,
+                                   Strings strings) {
+  ASSERT_EQ(perform(handle, code, numbers, strings).error(), 0);
+  commit();
+  apply();
+}
+
+void StorageTest::answer() {
+  begin();
+  commit();
+  apply();
 }
 
 void StorageTest::settle() {

@@ -15,8 +15,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   using Numbers = std::initializer_list<std::int64_t>;
   using Strings = std::initializer_list<std::string_view>;
 
-  /// Serves `root`, or the server's own files/.
-  void serve(const Path& root = {}, std::vector<Path> hidden = {});
+  /// Serves `root`, or the server's own files/. Its folder may be a link to a `home` elsewhere.
+  void serve(const Path& root = {}, std::vector<Path> hidden = {}, const Path& home = {});
   void SetUp() override { serve(); }
 
   /// Runs a call in the batch that is open, or in the next if it must follow a commit.
@@ -24,12 +24,15 @@ class StorageTest : public ::testing::Test, private kit::Context {
   /// Whether such a call would have to wait for another thread, which this may set to work. It
   /// comes on a handle of its own, and starts no batch.
   [[nodiscard]] bool would_wait(const Handle& handle, std::uint32_t code, Numbers numbers,
-                                Strings strings);
+                                Strings strings, HandleId own = HandleId{2});
   void commit();
   void apply();
   void roll_back();
-  [[nodiscard]] bool voids_replies() const { return program_->service->voids_replies(); }
-  /// All three steps.
+  /// Runs batches until the last call's reply has left.
+  void answer();
+  /// The first three steps, for a call that succeeds.
+  void leave_unanswered(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings);
+  /// The same. For an edit it also waits for the reply, and gives that.
   kit::Outcome call(const Handle& handle, std::uint32_t code, Numbers numbers, Strings strings);
 
   /// As after kill -9: the files keep what was written to them.
@@ -37,6 +40,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   Result<> try_restart();
   /// The part of that which comes before the site has accepted the folder.
   Result<> start_unadmitted(bool is_rebound);
+  /// The next part. Then the redo is done, and no reply has left.
+  Result<> admit();
   /// As after a power cut, for the server's own part. The test undoes what the files lose.
   void restart_forgetting_what_was_applied();
   /// As after SIGTERM. Only a restart may follow.
@@ -76,6 +81,9 @@ class StorageTest : public ::testing::Test, private kit::Context {
   std::any progress_;
   /// Each call carries it, as a lock holder's do.
   std::uint64_t token_ = 0;
+  kit::Holder holder_{ProcessId::random(), HandleId{1}};
+  bool may_halt_ = false;
+  bool has_halted_ = false;
 
  private:
   [[nodiscard]] Duration wall_time() const override {
@@ -100,7 +108,10 @@ class StorageTest : public ::testing::Test, private kit::Context {
                 const std::optional<kit::Outcome>& outcome) override {
     overruled_.push_back(outcome.value_or(kit::Outcome{}));
   }
-  void halt(Error error) override { ADD_FAILURE() << error.message; }
+  void halt(Error error) override {
+    EXPECT_TRUE(may_halt_) << error.message;
+    has_halted_ = true;
+  }
   /// Also runs batches until a reply that is held back could leave.
   void begin();
   /// Ends the open batch, and begins the next a moment later.
@@ -109,7 +120,6 @@ class StorageTest : public ::testing::Test, private kit::Context {
   Path root_path_;
   std::vector<Path> hidden_;
   std::optional<kit::Program> program_;
-  const kit::Holder holder_{ProcessId::random(), HandleId{1}};
   /// The last call, and whether its reply is held back.
   std::pair<Handle, calls::Operation> last_call_;
   bool holds_reply_ = false;

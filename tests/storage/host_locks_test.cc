@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "servers/storage/files/inode.h"
+#include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -267,24 +268,30 @@ TEST_F(HoldersChange, IsMadeIfNobodyHasComeBetween) {
   EXPECT_THAT(revoked_, IsEmpty());
 }
 
-TEST_F(HoldersChange, ThatHadSetOnlyTheFilesTimeIsMadeUnlessThatTimeIsLater) {
-  namespace fs = std::filesystem;
-  for (const auto delay : {1ms, 1000ms}) {
-    ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
-    token_ = 1;
-    const std::string before = get("db");
-    const std::string marks = read_file(folder() / "applied").value();
-    call(file_, PERDURE_OP_WRITE, {0}, {std::to_string(delay.count() * 7)});
-    kill();
-    ASSERT_TRUE(replace_file(folder() / "applied", marks));
-    put("db", before);
-    fs::last_write_time(files() / "db", fs::last_write_time(folder() / "traces") + delay);
-    restart();
-    EXPECT_EQ(revoked_.empty(), delay == 1ms);
-    EXPECT_EQ(get("db"), "7123456789");
-    stop();
-    restart();
-  }
+TEST_F(HoldersChange, ThatHadSetOnlyTheFilesTimeIsMade) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  token_ = 1;
+  perform(file_, PERDURE_OP_WRITE, {8190}, {"ours"});
+  commit();
+  wait_for_file_clock();
+  die_after({"fallocate"}, nullptr, [&] { apply(); });
+  restart();
+
+  EXPECT_THAT(revoked_, IsEmpty());
+  EXPECT_THAT(get("db"), ::testing::EndsWith("ours"));
+}
+
+TEST_F(HoldersChange, ThatNeverCommittedHasLeftTheFileAlone) {
+  ASSERT_EQ(lock(1, F_WRLCK, 0, 2), 0);
+  token_ = 1;
+  const auto time = std::filesystem::last_write_time(files() / "db");
+  wait_for_file_clock();
+  perform(file_, PERDURE_OP_WRITE, {8190}, {"ours"});
+  perform(file_, PERDURE_OP_APPEND, {}, {std::string(8192, 'x')});
+  restart();
+
+  EXPECT_EQ(std::filesystem::last_write_time(files() / "db"), time);
+  EXPECT_THAT(revoked_, IsEmpty());
 }
 
 TEST_F(HoldersChange, ThatEmptiedALargeFileAsTheServerDiedIsNotTakenForAnothers) {

@@ -41,7 +41,7 @@ class LongWork : public StorageTest {
 
 TEST_F(LongWork, CuttingALargeFile) {
   append(large_, "end");
-  call(large_, PERDURE_OP_TRUNCATE, {2}, {""});
+  leave_unanswered(large_, PERDURE_OP_TRUNCATE, {2}, {""});
   EXPECT_TRUE(would_wait(large_, PERDURE_OP_READ, {0, 1}, {}));
   EXPECT_TRUE(would_wait(root_, PERDURE_OP_STAT, {1}, {"large"}));
   EXPECT_TRUE(neighbours_go_on());
@@ -63,9 +63,10 @@ TEST_F(LongWork, ACutThatACrashPreventedIsMadeAtTheStartAndOnlyThen) {
 }
 
 TEST_F(LongWork, AllocatingMuch) {
-  EXPECT_TRUE(would_wait(large_, PERDURE_OP_ALLOCATE, {large_bytes, large_bytes}, {}));
+  leave_unanswered(large_, PERDURE_OP_ALLOCATE, {large_bytes, large_bytes}, {});
+  EXPECT_TRUE(would_wait(large_, PERDURE_OP_READ, {0, 1}, {}));
   EXPECT_TRUE(neighbours_go_on());
-  EXPECT_EQ(call(large_, PERDURE_OP_ALLOCATE, {large_bytes, large_bytes}, {}).error(), 0);
+  answer();
   EXPECT_EQ(fs::file_size(files() / "large"), 2 * large_bytes);
 }
 
@@ -76,17 +77,10 @@ TEST_F(LongWork, SyncingNames) {
   EXPECT_TRUE(neighbours_go_on());
 }
 
-TEST_F(LongWork, SyncingAFileBeforeItsLockIsReleased) {
-  ASSERT_EQ(call(large_, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
-  append(large_, "end");
-  EXPECT_TRUE(would_wait(large_, PERDURE_OP_LOCK, {1, 1, F_UNLCK, 0, -1}, {}));
-  EXPECT_TRUE(neighbours_go_on());
-}
-
-TEST_F(LongWork, SyncingAFileThatAnotherProgramHasWrittenTo) {
-  append(large_, "end");
-  put("large", "theirs");
-  EXPECT_TRUE(would_wait(large_, PERDURE_OP_WRITE, {0}, {"ours"}));
+TEST_F(LongWork, SyncingAFile) {
+  leave_unanswered(large_, PERDURE_OP_APPEND, {}, {"end"});
+  EXPECT_TRUE(would_wait(large_, PERDURE_OP_APPEND, {}, {"end"}, HandleId{1}));
+  EXPECT_TRUE(would_wait(large_, PERDURE_OP_SYNC, {}, {}));
   EXPECT_TRUE(neighbours_go_on());
 }
 

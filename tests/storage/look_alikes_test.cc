@@ -53,23 +53,27 @@ TEST_F(LookAlike, TheServersOwnFolderIsKnownWhateverIsPutIntoIt) {
   EXPECT_THAT(errors_after_restart(), IsEmpty());
 }
 
-TEST_F(LookAlike, AFolderThatReplacedTheServersOwnLeavesTheEffectUnknown) {
-  commit_call(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"folder"});
+TEST_F(LookAlike, OrWhateverHasReplacedIt) {
+  commit_call(root_, PERDURE_OP_MAKE_FOLDER, {0777}, {"folder"});
   apply();
   kill();
   fs::rename(files() / "folder", files() / "moved");
-  fs::create_directory(files() / "folder");
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  ASSERT_EQ(::mkdir((files() / "folder").c_str(), 0700), 0);
+  EXPECT_THAT(errors_after_restart(), IsEmpty());
+  EXPECT_EQ(fs::status(files() / "folder").permissions(), fs::perms::owner_all);
 }
 
-TEST_F(LookAlike, AnothersEmptyFileFailsOnlyAnExclusiveCreate) {
+TEST_F(LookAlike, AnothersEmptyFileIsNotTheCallers) {
   commit_call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"claim"});
   put("claim", "");
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  restart();
+  ASSERT_EQ(overruled_.size(), 1);
+  EXPECT_EQ(std::exchange(overruled_, {})[0].ByteSizeLong(), 0) << "it is run again";
 
-  commit_call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {"log"});
-  put("log", "theirs");
-  EXPECT_THAT(errors_after_restart(), ElementsAre(0)) << "it is run again";
+  leave_unanswered(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"own"});
+  fs::remove(files() / "own");
+  put("own", "");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
 }
 
 TEST_F(LookAlike, AnothersRemovalOrRenameIsNotTakenForOneThatWasNeverTried) {
@@ -81,7 +85,7 @@ TEST_F(LookAlike, AnothersRemovalOrRenameIsNotTakenForOneThatWasNeverTried) {
   put("job", "");
   commit_call(root_, PERDURE_OP_RENAME, {0}, {"job", "taken"});
   fs::rename(files() / "job", files() / "taken");
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  EXPECT_THAT(errors_after_restart(), ElementsAre(ENOENT));
 }
 
 TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
@@ -92,8 +96,7 @@ TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
     apply();
     kill();
     ASSERT_TRUE(shell(fmt::format("cd server/files && {}", undo)));
-    EXPECT_EQ(errors_after_restart(), std::vector<int>(code == PERDURE_OP_REMOVE ? 1 : 0, EIO))
-        << undo;
+    EXPECT_THAT(errors_after_restart(), IsEmpty()) << undo;
     EXPECT_EQ(describe_tree(files()), before) << undo;
   };
   put("data", "");
@@ -107,127 +110,181 @@ TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
   undo_after(PERDURE_OP_REMOVE, {0}, {"data"}, "ln twin data");
 }
 
-TEST_F(LookAlike, NorOneThatTheServerDiedInMaking) {
-  put("data", "");
-  const auto take_after = [&](std::uint32_t code, Numbers numbers, Strings strings) {
-    commit_call(root_, code, numbers, strings);
-    lose_what_follows({"linkat", "renameat2"}, folder() / "traces", [&] { apply(); });
-    kill();
-    wait_for_file_clock();
-    ASSERT_TRUE(fs::remove(files() / "entry"));
-    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
-    EXPECT_THAT(describe_tree(files()), ElementsAre(Key("data")));
-  };
-
-  take_after(PERDURE_OP_MAKE_FOLDER, {0755}, {"entry"});
-  take_after(PERDURE_OP_SYMLINK, {}, {"entry", "data"});
-  take_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"entry"});
-  take_after(PERDURE_OP_LINK, {}, {"data", "entry"});
-}
-
-/// A change that leaves no mark of its author, and how another program undoes it and makes it.
-struct Anonymous {
+/// A change, and how another program undoes it and makes it.
+struct Change {
   std::uint32_t code;
+  std::int64_t number;
+  std::string_view first;
+  std::string_view second;
   std::string_view undo;
   std::string_view make;
 
-  friend std::ostream& operator<<(std::ostream& out, const Anonymous& change) {
+  friend std::ostream& operator<<(std::ostream& out, const Change& change) {
     return out << change.make;
   }
 };
 
-class EqualChange : public LookAlike, public ::testing::WithParamInterface<Anonymous> {
- protected:
-  void commit_it() {
-    put("token", "");
-    fs::create_hard_link(files() / "token", files() / "twin");
-    commit_call(root_, GetParam().code, {0}, {"token", "taken"});
-  }
-  void host_runs(std::string_view command) const {
-    ASSERT_TRUE(shell(fmt::format("cd server/files && {}", command)));
-  }
-  void die_in_it() {
-    commit_it();
-    lose_what_follows({"linkat", "renameat2", "unlinkat"}, folder() / "traces", [&] { apply(); });
-    kill();
+/// What a crash leaves of the cache.
+enum class Crash : std::uint8_t {
+  kill,
+  kill_and_new_namespace,
+  cut_of_all,
+  cut_but_for_the_journal
+};
+
+/// The root is on a disk of its own, with or without the server's folder, and a journal.
+struct Setting {
+  Crash crash;
+  bool has_folder = true;
+  bool has_journal = true;
+
+  friend std::ostream& operator<<(std::ostream& out, const Setting& setting) {
+    return out << static_cast<int>(setting.crash) << setting.has_folder << setting.has_journal;
   }
 };
 
-TEST_P(EqualChange, IsNotTakenForOneThatTheServerDiedBeginning) {
-  die_in_it();
-  host_runs(GetParam().undo);
-  std::this_thread::sleep_for(2ms);
-  wait_for_file_clock();
-  host_runs(GetParam().make);
+class EqualChange : public LookAlike,
+                    public ::testing::WithParamInterface<std::tuple<Change, Setting>> {
+ protected:
+  /// Where the server dies.
+  enum class Moment : std::uint8_t { committed, before_the_call, after_the_call, applied };
 
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  void SetUp() override {
+    if (!enter_new_mount_namespace() || !disk_.make(setting_.has_journal))
+      GTEST_SKIP() << "it needs root, loop devices and mkfs.ext4";
+  }
+  void TearDown() override { kill(); }
+
+  void begin_anew() {
+    kill();
+    ASSERT_TRUE(shell("rm -rf server disk/* && mkdir -p disk/files/empty disk/server"));
+    ASSERT_TRUE(shell("cd disk/files && touch token && ln token twin"));
+    serve(disk_.folder() / "files", {}, setting_.has_folder ? disk_.folder() / "server" : "");
+    ::syncfs(open_file(disk_.folder(), O_RDONLY)->get());
+    before_ = describe_tree(files());
+  }
+  void die(Moment moment) {
+    begin_anew();
+    commit_call(root_, change_.code, {change_.number, 0644}, {change_.first, change_.second});
+    const auto cut = [&] {
+      if (setting_.crash == Crash::cut_of_all) disk_.cut_power(Keeps::nothing);
+      if (setting_.crash == Crash::cut_but_for_the_journal) disk_.cut_power(Keeps::the_journal);
+    };
+    if (moment == Moment::before_the_call || moment == Moment::after_the_call) {
+      (moment == Moment::before_the_call ? die_before : die_after)({"linkat", "renameat2", "rmdir"},
+                                                                   cut, [&] { apply(); });
+    } else {
+      if (moment == Moment::applied) {
+        apply();
+        kill();
+      }
+      cut();
+    }
+    kill();
+    if (setting_.crash > Crash::kill_and_new_namespace) {
+      ASSERT_TRUE(disk_.remount());
+    } else if (setting_.crash == Crash::kill_and_new_namespace) {
+      ASSERT_TRUE(enter_new_mount_namespace());
+    }
+  }
+  [[nodiscard]] bool host_runs(std::string_view command) const {
+    return shell(fmt::format("cd disk/files && {} 2>/dev/null", command));
+  }
+  /// An open that is run again finds the name taken.
+  bool succeeds_after_restart() {
+    restart();
+    const std::vector<kit::Outcome> corrections = std::exchange(overruled_, {});
+    return std::ranges::all_of(corrections, &kit::Outcome::has_opened);
+  }
+
+  const Change change_ = std::get<0>(GetParam());
+  const Setting setting_ = std::get<1>(GetParam());
+  LoopDisk disk_{scratch_.path() / "disk"};
+  std::map<std::string, std::string> before_;
+  static constexpr std::array moments{Moment::committed, Moment::before_the_call,
+                                      Moment::after_the_call, Moment::applied};
+};
+
+TEST_P(EqualChange, ACrashAloneFailsNoCall) {
+  for (const Moment moment : moments) {
+    SCOPED_TRACE(static_cast<int>(moment));
+    die(moment);
+    // Only times can tell of a removal of a folder in which the disk's journal ends.
+    if (setting_.crash != Crash::cut_but_for_the_journal || moment != Moment::after_the_call ||
+        change_.first != "empty") {
+      ASSERT_TRUE(host_runs("touch other && rm other"));
+    }
+
+    EXPECT_TRUE(succeeds_after_restart());
+    ASSERT_TRUE(host_runs(change_.undo));
+    EXPECT_EQ(describe_tree(files()), before_);
+  }
 }
 
-TEST_P(EqualChange, NorForOneThatItBeat) {
-  commit_it();
-  host_runs(GetParam().make);
-  apply();
+TEST_P(EqualChange, OfTheHostAtOnceIsNeverTakenForTheServers) {
+  for (const Moment moment : moments) {
+    SCOPED_TRACE(static_cast<int>(moment));
+    die(moment);
+    const bool has_won = host_runs(change_.make);
 
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+    EXPECT_NE(succeeds_after_restart(), has_won);
+  }
 }
 
-TEST_P(EqualChange, NorForOneThatAPowerCutTook) {
-  commit_it();
-  kill();
-  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
-  std::this_thread::sleep_for(1s);  // A reboot takes longer.
-  wait_for_file_clock();
-  host_runs(GetParam().make);
+TEST_P(EqualChange, ThatTheHostHasUndoneIsNotMadeAgain) {
+  for (const Moment moment : {Moment::after_the_call, Moment::applied}) {
+    SCOPED_TRACE(static_cast<int>(moment));
+    die(moment);
+    wait_for_file_clock();
+    // The power cut may have taken it.
+    if (!host_runs(change_.undo)) continue;
 
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
-}
-
-TEST_P(EqualChange, IsNotMadeAgainIfItWasUndoneAfterAPowerCut) {
-  commit_it();
-  const auto before = describe_tree(files());
-  apply();
-  kill();
-  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
-  wait_for_file_clock();
-  host_runs(GetParam().undo);
-
-  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
-  EXPECT_EQ(describe_tree(files()), before);
-}
-
-TEST_P(EqualChange, ButOtherWorkInItsFolderDoesNotStopItsRedo) {
-  commit_it();
-  kill();
-  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
-  wait_for_file_clock();
-  put("other", "");
-
-  EXPECT_THAT(errors_after_restart(), IsEmpty());
+    restart();
+    EXPECT_EQ(describe_tree(files()), before_);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Kinds, EqualChange,
-    ::testing::Values(Anonymous{PERDURE_OP_REMOVE, "ln twin token", "rm token"},
-                      Anonymous{PERDURE_OP_RENAME, "mv taken token", "mv token taken"},
-                      Anonymous{PERDURE_OP_LINK, "rm taken", "ln token taken"}));
+    ::testing::Combine(
+        ::testing::Values(
+            Change{PERDURE_OP_REMOVE, 0, "token", "", "ln twin token", "unlink token"},
+            Change{PERDURE_OP_REMOVE, 1, "empty", "", "mkdir empty", "rmdir empty"},
+            Change{PERDURE_OP_RENAME, 0, "token", "new", "mv new token", "mv token new"},
+            Change{PERDURE_OP_LINK, 0, "token", "new", "unlink new", "ln token new"},
+            Change{PERDURE_OP_MAKE_FOLDER, 0755, "new", "", "rmdir new", "mkdir new"},
+            Change{PERDURE_OP_SYMLINK, 0, "new", "twin", "unlink new", "ln -s twin new"},
+            Change{PERDURE_OP_OPEN, O_RDWR | O_CREAT | O_EXCL, "new", "", "unlink new",
+                   "(set -C; : > new)"}),
+        ::testing::Values(Setting{Crash::kill}, Setting{Crash::kill_and_new_namespace, false},
+                          Setting{Crash::kill_and_new_namespace, true, false},
+                          Setting{Crash::cut_of_all, false},
+                          Setting{Crash::cut_but_for_the_journal})));
 
-TEST_F(LookAlike, ANewEntryThatWasTakenAwayAfterAPowerCutIsNotMadeAgain) {
-  if (!enter_new_mount_namespace()) GTEST_SKIP() << "a new mount namespace needs root";
-  restart();
-  const auto take_after = [&](std::uint32_t code, Numbers numbers, Strings strings) {
-    commit_call(root_, code, numbers, strings);
-    apply();
-    kill();
-    ASSERT_TRUE(enter_new_mount_namespace());
-    wait_for_file_clock();
-    ASSERT_TRUE(fs::remove(files() / "entry"));
-    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
-    EXPECT_THAT(describe_tree(files()), IsEmpty());
-  };
+TEST_F(LookAlike, AChangeThatTheHostBeatIsNotTakenForMadeByThoseAfterIt) {
+  for (const char* name : {"first", "second"}) put(name, "");
+  perform(root_, PERDURE_OP_REMOVE, {0}, {"first"});
+  commit_call(root_, PERDURE_OP_REMOVE, {0}, {"second"});
+  fs::remove(files() / "first");
+  apply();
 
-  take_after(PERDURE_OP_MAKE_FOLDER, {0755}, {"entry"});
-  take_after(PERDURE_OP_SYMLINK, {}, {"entry", "data"});
-  take_after(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | O_EXCL, 0644}, {"entry"});
+  EXPECT_THAT(errors_after_restart(), ElementsAre(ENOENT));
+}
+
+TEST_F(LookAlike, WithNoMarksOnlyAChangeFromBeforeTheCrashIsTheServers) {
+  for (const bool is_hosts : {false, true}) {
+    put("token", "");
+    commit_call(root_, PERDURE_OP_REMOVE, {0}, {"token"});
+    if (is_hosts) {
+      std::this_thread::sleep_for(2s);  // A reboot takes longer.
+      wait_for_file_clock();
+      fs::remove(files() / "token");
+    } else {
+      apply();
+    }
+    fs::remove(folder() / "attempts");
+    EXPECT_EQ(errors_after_restart(), std::vector<int>(is_hosts ? 1 : 0, EIO));
+  }
 }
 
 TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
@@ -239,7 +296,7 @@ TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
 
 TEST_F(LookAlike, AnAppendThatMayBeTheEndOfAnothersLineHasAnUnknownEffect) {
   commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
-  fs::remove(folder() / "traces");
+  fs::remove(folder() / "attempts");
   other_appends("damaged parcel\n");
   EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
   restart();

@@ -26,11 +26,13 @@ class LoopDisk {
 
   [[nodiscard]] const Path& folder() const { return folder_; }
 
-  [[nodiscard]] bool make() {
+  [[nodiscard]] bool make(bool has_journal = true) {
     const std::string command = fmt::format(
-        "PATH=$PATH:/sbin; mkdir '{0}' && mkfs.ext4 -q -b 4096 -I 256 '{0}.img' 32M >/dev/null && "
+        "PATH=$PATH:/sbin; mkdir '{0}' && mkfs.ext4 -q -b 4096 -I 256 {1} '{0}.img' 32M >/dev/null "
+        "&& "
         "mount -o loop '{0}.img' '{0}'",
-        folder_.string());
+        folder_.string(), has_journal ? "" : "-O ^has_journal");
+    options_ = has_journal ? "commit=600" : "";
     struct stat status{};
     if (std::system(command.c_str()) != 0 || ::stat(folder_.c_str(), &status) != 0) return false;
     device_ = fmt::format("/dev/loop{}", minor(status.st_dev));
@@ -41,7 +43,7 @@ class LoopDisk {
   /// Forgets the cache. The journal then commits only when it is asked to.
   [[nodiscard]] bool remount() const {
     return ::umount(folder_.c_str()) == 0 && ::ioctl(keeps_device_.get(), BLKFLSBUF) == 0 &&
-           ::mount(device_.c_str(), folder_.c_str(), "ext4", 0, "commit=600") == 0;
+           ::mount(device_.c_str(), folder_.c_str(), "ext4", 0, options_) == 0;
   }
 
   void cut_power(Keeps keeps) const {
@@ -55,6 +57,7 @@ class LoopDisk {
  private:
   Path folder_;
   Path device_;
+  const char* options_ = "";
   /// The loop device goes with its last user.
   Fd keeps_device_;
 };

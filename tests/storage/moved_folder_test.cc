@@ -45,20 +45,23 @@ class MovedFolder : public StorageTest, public ::testing::WithParamInterface<End
       ALTER TABLE intents DROP modified; ALTER TABLE intents DROP changed;
       ALTER TABLE intents DROP is_exempt;
       DROP TABLE pinned_numbers; DROP TABLE home; DROP TABLE root; DROP TABLE stale_handles;
+      DROP TABLE marker; DELETE FROM versions WHERE owner = 'marker';
       UPDATE versions SET version = 3 WHERE owner = 'storage')");
     for (const auto& [number, bytes] :
          database->rows<std::int64_t, std::string>("SELECT number, intent FROM intents")) {
       servers::storage::Intent intent;
       ASSERT_TRUE(intent.ParseFromString(bytes));
       intent.clear_found();
-      intent.clear_replaced();
-      intent.clear_preceding();
+      intent.clear_is_unanswered();
+      intent.clear_before();
+      intent.clear_draft();
       database->run("UPDATE intents SET intent = ? WHERE number = ?",
                     kit::sqlite::Blob{intent.SerializeAsString()}, number);
     }
     ASSERT_TRUE(database->status());
     wait_for_file_clock();
-    fs::resize_file(folder() / "applied", sizeof(std::int64_t));
+    fs::remove(folder() / "attempts");
+    ASSERT_TRUE(replace_file(folder() / "applied", std::string(sizeof(std::int64_t), '\0')));
   }
 };
 
@@ -151,19 +154,19 @@ TEST_P(MovedFolder, HandlesCarryOnAndKeepTheirNumbers) {
 
 TEST_P(MovedFolder, WritesThatTheCrashTookAreRedoneInTheCopy) {
   const Handle log = open("log");
-  append(log, "answered");
+  leave_unanswered(log, PERDURE_OP_APPEND, {}, {"logged"});
   end();
   if (GetParam() != Ending::stop) lose_bytes("log", "");
   move();
   restart();
-  EXPECT_EQ(read(log), "answered");
+  EXPECT_EQ(read(log), "logged");
 }
 
 TEST_P(MovedFolder, AHandleNeverReachesAFileThatTookItsName) {
   const Handle before = open("before");
   const Handle after = open("after");
-  append(before, "ours");
-  append(after, "ours");
+  perform(before, PERDURE_OP_APPEND, {}, {"ours"});
+  leave_unanswered(after, PERDURE_OP_APPEND, {}, {"ours"});
   end();
   fs::remove(files() / "before");
   put("before", "mine");
@@ -176,13 +179,13 @@ TEST_P(MovedFolder, AHandleNeverReachesAFileThatTookItsName) {
   EXPECT_EQ(get("before") + get("after"), "minemine");
 }
 
-TEST_P(MovedFolder, ACopyWithoutTimesKeepsHandlesLocksAndAnsweredWrites) {
+TEST_P(MovedFolder, ACopyWithoutTimesKeepsHandlesLocksAndLoggedWrites) {
   put("in/input", "given");
   const Handle input = open("in/input", O_RDONLY);
   const Handle inner = open("in", O_RDONLY);
   const Handle table = open("table");
   ASSERT_EQ(call(table, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
-  call(table, PERDURE_OP_WRITE, {0}, {"answered"});
+  leave_unanswered(table, PERDURE_OP_WRITE, {0}, {"logged"});
   end();
   if (GetParam() != Ending::stop) lose_bytes("table", "");
   // The files come last, so that they are the newest.
@@ -191,13 +194,15 @@ TEST_P(MovedFolder, ACopyWithoutTimesKeepsHandlesLocksAndAnsweredWrites) {
 
   EXPECT_EQ(read(input), "given");
   EXPECT_EQ(number_of(inner, "input"), number_of(input));
-  EXPECT_EQ(read(table), "answered");
+  EXPECT_EQ(read(table), "logged");
   EXPECT_THAT(revoked_, ::testing::IsEmpty());
 }
 
 TEST_P(MovedFolder, ACopyWithoutTimesOfAFileThatTookAnothersNameIsLeftAlone) {
   const Handle log = open("log");
-  append(log, "ours");
+  leave_unanswered(log, PERDURE_OP_APPEND, {}, {"ours"});
+  // Version 3 knew a file's bytes only from its log.
+  if (GetParam() != Ending::kill_of_version_3) answer();
   end();
   fs::remove(files() / "log");
   put("log", "mine");
@@ -305,7 +310,9 @@ TEST_P(MovedFolderOfThisVersion, AFileFromTheFutureIsFoundWithOrWithoutItsLastWr
   for (const char* name : {"kept", "lost"}) put(name, "old ");
   ASSERT_TRUE(shell("cd server/files && touch -d tomorrow kept lost && cp -p lost ../.."));
   const std::array handles{open("kept"), open("lost")};
-  for (const Handle& file : handles) append(file, "new");
+  for (const Handle& file : handles) perform(file, PERDURE_OP_APPEND, {}, {"new"});
+  commit();
+  apply();
   end();
   if (GetParam() == Ending::kill) std::ignore = shell("cp -p lost server/files");
   move();
@@ -357,25 +364,19 @@ TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCop
 }
 
 TEST_P(CrashedAndMovedFolder, AFileOrFolderIsFoundWithAnyTimeThatACallerHasSet) {
-  std::vector<std::pair<Handle, Handle>> held;
   for (const std::int64_t seconds : {1'000'000'000LL, 4'000'000'000LL}) {
-    const std::string name = std::to_string(seconds);
-    fs::create_directory(files() / (name + ".d"));
-    const auto& [file, folder] = held.emplace_back(open(name), open(name + ".d", O_RDONLY));
-    append(file, "ours");
-    for (const Handle& handle : {file, folder}) {
-      const std::int64_t time_ns = seconds * 1'000'000'000 + 5;
-      ASSERT_EQ(call(handle, PERDURE_OP_SET_TIMES, {1, time_ns, time_ns}, {""}).error(), 0);
-    }
-    lose_bytes(name, "");
-  }
-  end();
-  move();
-  restart_forgetting_what_was_applied();
+    const std::int64_t time_ns = seconds * 1'000'000'000 + 5;
+    for (const bool is_folder : {false, true}) {
+      serve();
+      is_folder ? put("entry/file", "") : put("entry", "ours");
+      const Handle entry = open("entry", O_RDONLY);
+      leave_unanswered(entry, PERDURE_OP_SET_TIMES, {1, time_ns, time_ns}, {""});
+      end();
+      move();
+      restart_forgetting_what_was_applied();
 
-  for (const auto& [file, folder] : held) {
-    EXPECT_EQ(read(file), "ours");
-    EXPECT_GT(number_of(folder), 0);
+      EXPECT_GT(number_of(entry), 0);
+    }
   }
 }
 
@@ -390,11 +391,11 @@ class MovedAfterAKillInABatch : public MovedFolder {
     for (const std::string_view name : names) append(handles.emplace_back(open(name)), "one");
     for (const Handle& file : handles) perform(file, PERDURE_OP_WRITE, {3}, {"two"});
     commit();
-    EXPECT_TRUE(shell("cp -p server/applied mark"));
+    EXPECT_TRUE(shell("cp -p server/attempts mark"));
     wait_for_file_clock();
     apply();
     end();
-    EXPECT_TRUE(shell("cp -p mark server/applied"));
+    EXPECT_TRUE(shell("cp -p mark server/attempts"));
     // Closing the database may have written to it.
     EXPECT_TRUE(shell("touch -r mark server/server.db*"));
     return handles;
@@ -407,6 +408,14 @@ TEST_P(MovedAfterAKillInABatch, AFileThatIsNewerThanTheServersOwnIsFound) {
   restart();
   EXPECT_EQ(append(log, "!"), 0);
   EXPECT_EQ(get("log"), "onetwo!");
+}
+
+TEST_P(MovedAfterAKillInABatch, SoIsOneWhoseWriteHadSetOnlyItsTime) {
+  const Handle log = die_writing({"log"}).front();
+  lose_bytes("log", "one");
+  move();
+  restart();
+  EXPECT_EQ(read(log), "onetwo");
 }
 
 TEST_P(MovedAfterAKillInABatch, ButNoneThatHasTakenItsName) {

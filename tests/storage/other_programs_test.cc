@@ -11,66 +11,31 @@ namespace fs = std::filesystem;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-class MissingFile : public StorageTest {
- protected:
-  /// A power cut takes the last write, and the server starts before the folder is mounted.
-  void SetUp() override {
-    serve();
-    put("disk/plan", "");
-    plan_ = open("disk/plan");
-    append(plan_, "acknowledged");
-    fs::resize_file(files() / "disk/plan", 0);
-    fs::rename(files() / "disk", away_);
-    restart_forgetting_what_was_applied();
-    // Other work, which moves the log on.
-    append(open("other"), "x");
-    for (int count = 0; count < 12; ++count) run_chores();
-    restart();
-  }
-
-  const Path away_ = scratch_.path() / "away";
-  Handle plan_;
-};
-
-TEST_F(MissingFile, GetsItsEditsBeforeAHandleReachesIt) {
-  fs::rename(away_, files() / "disk");
-  EXPECT_EQ(call(plan_, PERDURE_OP_APPEND, {}, {"!"}).numbers(0), 12);
-  settle();
-  restart_forgetting_what_was_applied();
-  EXPECT_EQ(get("disk/plan"), "acknowledged!");
-}
+using MissingFile = StorageTest;
 
 TEST_F(MissingFile, NeverRevivesAHandleThatItHasFailed) {
-  EXPECT_EQ(append(plan_, "first"), ESTALE);
-  fs::rename(away_, files() / "disk");
-  EXPECT_EQ(append(plan_, "second"), ESTALE);
+  put("disk/plan", "");
+  const Handle plan = open("disk/plan");
+  append(plan, "acknowledged");
+  kill();
+  fs::rename(files() / "disk", scratch_.path() / "away");
   restart();
-  EXPECT_EQ(read(plan_), "ESTALE");
-  close(plan_);
+  EXPECT_EQ(append(plan, "first"), ESTALE);
+  fs::rename(scratch_.path() / "away", files() / "disk");
+  EXPECT_EQ(append(plan, "second"), ESTALE);
+  restart();
+  EXPECT_EQ(read(plan), "ESTALE");
+  close(plan);
   EXPECT_EQ(read(open("disk/plan")), "acknowledged");
 }
 
-TEST_F(MissingFile, GetsItsEditsWhereverACallFindsIt) {
-  close(plan_);
-  fs::rename(away_, files() / "elsewhere");
-  EXPECT_EQ(read(open("elsewhere/plan")), "acknowledged");
-}
-
-TEST_F(MissingFile, GetsItsEditsWithNoCallAtAll) {
-  fs::rename(away_, files() / "disk");
-  settle();
-  EXPECT_EQ(get("disk/plan"), "acknowledged");
-}
-
-TEST_F(MissingFile, GetsItsEditsAtTheNextStartAndNeverAgain) {
+TEST_F(MissingFile, LeavesTheEffectOfAnUnansweredEditUnknown) {
+  leave_unanswered(open("plan"), PERDURE_OP_APPEND, {}, {"ours"});
   kill();
-  fs::rename(away_, files() / "disk");
+  fs::rename(files() / "plan", scratch_.path() / "away");
   restart();
-  EXPECT_EQ(get("disk/plan"), "acknowledged");
-  settle();
-  lose_bytes("disk/plan", "");
-  restart_forgetting_what_was_applied();
-  EXPECT_EQ(get("disk/plan"), "");
+  ASSERT_EQ(overruled_.size(), 1);
+  EXPECT_TRUE(overruled_[0].effect_unknown());
 }
 
 class Overtaken : public StorageTest {
@@ -122,15 +87,17 @@ TEST_F(Overtaken, AFailedRenameLeavesBothFilesWithTheirHandles) {
   EXPECT_THAT(describe_tree(folder() / "kept"), IsEmpty());
 }
 
-TEST_F(Overtaken, AfterACrashTheEffectIsUnknown) {
-  put("plan", "ours");
-  perform(root_, PERDURE_OP_RENAME, {0}, {"plan", "final"});
-  commit();
-  fs::remove(files() / "plan");
-  restart();
-  ASSERT_EQ(overruled_.size(), 1);
-  EXPECT_EQ(overruled_[0].error(), EIO);
-  EXPECT_TRUE(overruled_[0].effect_unknown());
+TEST_F(Overtaken, AfterACrashTheEffectIsUnknownOnlyIfTheMarksAreLost) {
+  for (const bool has_marks : {true, false}) {
+    put("plan", "ours");
+    perform(root_, PERDURE_OP_RENAME, {0}, {"plan", "final"});
+    commit();
+    fs::remove(files() / "plan");
+    has_marks ? restart() : restart_forgetting_what_was_applied();
+    ASSERT_EQ(overruled_.size(), 1);
+    EXPECT_EQ(overruled_[0].error(), has_marks ? ENOENT : EIO);
+    EXPECT_EQ(std::exchange(overruled_, {})[0].effect_unknown(), !has_marks);
+  }
 }
 
 TEST_F(Overtaken, NothingIsRedoneInABareMountPoint) {
@@ -183,13 +150,11 @@ TEST_F(SharedLog, AnAppendBetweenACommitAndItsApplyIsKept) {
   commit_appends({"a\n", "b\n"});
   other_appends("theirs\n");
   apply();
-  EXPECT_TRUE(voids_replies());
 
   commit_appends({"c\n"});
   EXPECT_THAT(new_offsets(), ElementsAre(9, 11));
   other_appends("more\n");
   apply();
-  EXPECT_FALSE(voids_replies()) << "a shared file's replies are held back instead";
   commit_appends({"d\n"});
   EXPECT_THAT(new_offsets(), ElementsAre(18));
 
@@ -215,13 +180,11 @@ TEST_F(SharedLog, AnAppendWhileTheServerIsDownIsKept) {
   EXPECT_THAT(new_offsets(), ElementsAre(4, 8));
 }
 
-TEST_F(SharedLog, ARedoTakesNeitherLaterEditsNorLostPagesForAnotherProgramsBytes) {
-  append(log_, "aaa\n");
-  append(log_, "bbb\n");
-  call(log_, PERDURE_OP_WRITE, {3}, {"X"});
-  put("log", std::string("0\naXa\n\0\0b", 9));
+TEST_F(SharedLog, ARedoDoesNotTakeLostPagesForAnotherProgramsBytes) {
+  commit_appends({"aaa\n", "bbb\n"});
+  put("log", std::string("0\na\0a\n\0\0b", 9));
   restart_forgetting_what_was_applied();
-  EXPECT_EQ(get("log"), "0\naXa\nbbb\n");
+  EXPECT_EQ(get("log"), "0\naaa\nbbb\n");
   EXPECT_THAT(overruled_, IsEmpty());
 }
 

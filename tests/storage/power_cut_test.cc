@@ -27,7 +27,6 @@ namespace perdure::testing {
 namespace {
 
 namespace fs = std::filesystem;
-using ::testing::AnyOf;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
@@ -42,14 +41,9 @@ class PowerCut : public StorageTest,
       GTEST_SKIP() << "a true power cut needs root, loop devices and mkfs.ext4";
     }
     fs::create_directory(disk_.folder() / "files");
-    serve(disk_.folder() / "files");
-    if (std::get<0>(GetParam()) == Layout::root_elsewhere) return;
-    kill();
-    fs::remove_all(folder());
     fs::create_directory(disk_.folder() / "server");
-    fs::create_directory_symlink(disk_.folder() / "server", folder());
-    restart();
-    root_ = attach("").value();
+    serve(disk_.folder() / "files", {},
+          std::get<0>(GetParam()) == Layout::one_disk ? disk_.folder() / "server" : "");
   }
   void TearDown() override {
     kill();
@@ -79,7 +73,7 @@ class PowerCut : public StorageTest,
   /// The power fails just as that system call of `work` returns.
   void cut_after(std::string_view system_call, const std::function<void()>& work) {
     wait_for_file_clock();
-    die_after(system_call, [&] { disk_.cut_power(std::get<1>(GetParam())); }, work);
+    die_after({system_call}, [&] { disk_.cut_power(std::get<1>(GetParam())); }, work);
     kill();
     ASSERT_TRUE(disk_.remount());
     wait_for_file_clock();
@@ -91,19 +85,11 @@ class PowerCut : public StorageTest,
   void overwrite(const Path& name, std::int64_t offset, std::string_view bytes) const {
     ASSERT_TRUE(write_at(open_file(files() / name, O_WRONLY)->get(), offset, bytes));
   }
-  [[nodiscard]] std::vector<std::string> saved() const {
-    std::vector<std::string> found;
-    std::error_code none;
-    for (const auto& file : fs::directory_iterator(folder() / "superseded", none)) {
-      found.push_back(read_file(file).value());
-    }
-    return found;
-  }
 
   LoopDisk disk_{scratch_.path() / "disk"};
 };
 
-TEST_P(PowerCut, ARedoneWriteKeepsTheTimeThatWasSeen) {
+TEST_P(PowerCut, AWriteKeepsTheTimeThatWasSeen) {
   const auto seen_time = [&] { return call(root_, PERDURE_OP_STAT, {1}, {"target"}).numbers(5); };
   write(open_old("target", "original"), 0, "answered");
   const std::int64_t seen = seen_time();
@@ -117,20 +103,12 @@ TEST_P(PowerCut, ARedoneWriteKeepsTheTimeThatWasSeen) {
   }
 }
 
-TEST_P(PowerCut, ThatTimeDoesNotBarAHolderFromItsOwnFile) {
+TEST_P(PowerCut, TheTimeOfItsLastWriteDoesNotBarAHolderFromItsOwnFile) {
   lock(open("lock"));
   const Handle state = open_old("state", "original");
   perform(state, PERDURE_OP_WRITE, {0}, {"answered"});
   commit();
-  const auto committed = fs::file_time_type::clock::now();
-  wait_for_file_clock();
-  apply();
-  // The gap begins before that write, if the disk has the bytes of these files and not their times.
-  for (const char* name : {"applied", "traces"}) {
-    fs::last_write_time(folder() / name, committed);
-    ASSERT_EQ(::fsync(open_file(folder() / name, O_RDONLY)->get()), 0);
-  }
-  cut();
+  cut_after("pwritev2", [&] { apply(); });
   restart();
   restart();
   EXPECT_EQ(call(state, PERDURE_OP_TRUNCATE, {4}, {""}).error(), 0);
@@ -145,32 +123,32 @@ TEST_P(PowerCut, InAHoldersWriteItTakesNeitherThatNorTheLock) {
     cut_after("pwritev2", [&] { apply(); });
     restart();
     EXPECT_EQ(get(fmt::format("log{}", old.size())), old + "two\n");
-    // If all its bytes are there, they may be another program's.
-    if (std::get<1>(GetParam()) == Keeps::everything) return;
     EXPECT_THAT(revoked_, IsEmpty());
     EXPECT_THAT(overruled_, IsEmpty());
   }
 }
 
-TEST_P(PowerCut, AsAHolderReservesRoomItTakesNoEarlierWrite) {
+TEST_P(PowerCut, AsAHolderReservesRoomItTakesNoWriteAndNoLock) {
   const Handle log = open_old("log", "");
   lock(log);
   write(log, 0, "answered");
-  std::this_thread::sleep_for(2100ms);
-  cut_after("fallocate", [&] { perform(log, PERDURE_OP_WRITE, {8192}, {"never committed"}); });
+  perform(log, PERDURE_OP_WRITE, {8}, {std::string(8192, 'x')});
+  commit();
+  cut_after("fallocate", [&] { apply(); });
   restart();
-  EXPECT_THAT(get("log"), "answered");
+  EXPECT_TRUE(get("log") == "answered" + std::string(8192, 'x'));
+  EXPECT_THAT(revoked_, IsEmpty());
 }
 
-TEST_P(PowerCut, NorDoesItAfterAHoldersSlowCommit) {
+TEST_P(PowerCut, NorDoesItBeforeTheAnswer) {
   const Handle log = open_old("log", "");
   lock(log);
   perform(log, PERDURE_OP_WRITE, {0}, {"answered"});
   commit();
-  std::this_thread::sleep_for(2100ms);
+  wait_for_file_clock();
   apply();
-  // The mark may be on another disk, which loses it too.
-  if (std::get<0>(GetParam()) == Layout::root_elsewhere) fs::resize_file(folder() / "applied", 0);
+  // The marks may be on another disk, which loses them too.
+  if (std::get<0>(GetParam()) == Layout::root_elsewhere) fs::resize_file(folder() / "attempts", 0);
   cut();
   restart();
   EXPECT_EQ(get("log"), "answered");
@@ -188,69 +166,67 @@ TEST_P(PowerCut, AHoldersWriteThatGivesWayToTheHostsFails) {
   EXPECT_THAT(overruled_, ::testing::ElementsAre(::testing::Property(&kit::Outcome::error, EIO)));
 }
 
-TEST_P(PowerCut, WithoutOneARewrittenFileThatTheHostEmptiesStaysEmpty) {
+TEST_P(PowerCut, EveryKindOfEditIsInTheFileBeforeItsAnswer) {
   const Handle plan = open_old("plan", "old");
-  ASSERT_EQ(call(plan, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
-  wait_for_file_clock();
-  write(plan, 0, "new");
-  close(plan);
+  const auto describe = [&] {
+    return std::pair(describe_tree(files()), fs::last_write_time(files() / "plan"));
+  };
+  const std::vector<std::function<kit::Outcome()>> edits{
+      [&] { return call(plan, PERDURE_OP_WRITE, {0}, {"new"}); },
+      [&] { return call(plan, PERDURE_OP_APPEND, {}, {" plan"}); },
+      [&] { return call(plan, PERDURE_OP_TRUNCATE, {5}, {""}); },
+      [&] { return call(plan, PERDURE_OP_ALLOCATE, {0, 9}, {}); },
+      [&] { return call(plan, PERDURE_OP_SET_MODE, {0600}, {""}); },
+      [&] { return call(plan, PERDURE_OP_SET_TIMES, {1, 5, 5}, {""}); }};
+  for (const auto& edit : edits) {
+    const auto before = describe();
+    ASSERT_EQ(edit().error(), 0);
+    const auto answered = describe();
+    EXPECT_NE(answered, before);
+    cut();
+    EXPECT_EQ(describe(), answered);
+    restart();
+  }
+}
+
+TEST_P(PowerCut, WhateverTheHostMakesOfAnAnsweredWriteStays) {
+  for (const auto& [command, left] : {std::pair("cp -p ../../report .", "original"),
+                                      {"cp ../../report .", "original"},
+                                      {": > report", ""},
+                                      {"touch report", "answered"},
+                                      {"chown -R $(id -u) . ../../server/", "answered"},
+                                      {"echo ' too' >> report", "answered too\n"}}) {
+    const Handle report = open_old("report", "original");
+    ASSERT_EQ(call(report, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
+    write(report, 0, "answered");
+    cut();
+    ASSERT_TRUE(shell(fmt::format("cd disk/files && {}", command)));
+    restart();
+    EXPECT_EQ(get("report"), left) << command;
+  }
+}
+
+TEST_P(PowerCut, AnUnansweredWriteNeverReplacesTheHostsLaterOne) {
+  leave_unanswered(open_old("report", "original"), PERDURE_OP_WRITE, {0}, {"draft"});
   kill();
-  ASSERT_TRUE(disk_.remount());
-  wait_for_file_clock();
-  put("plan", "");
-  restart();
-  EXPECT_EQ(get("plan"), "");
-}
-
-TEST_P(PowerCut, ACutOnAnotherDiskIsCompleteBeforeItsAnswer) {
-  const Handle plan = open_old("plan", "old");
-  ASSERT_EQ(call(plan, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
-  write(plan, 0, "new");
   cut();
-  EXPECT_TRUE(std::get<0>(GetParam()) == Layout::one_disk || get("plan") != "old");
+  overwrite("report", 0, "final");
   restart();
-  EXPECT_EQ(get("plan"), "new");
+  EXPECT_EQ(get("report"), "finalnal");
+  EXPECT_THAT(overruled_,
+              ::testing::ElementsAre(::testing::Property(&kit::Outcome::effect_unknown, true)));
 }
 
-TEST_P(PowerCut, ABackupThatIsPutBackStaysAndTheAnsweredBytesAreSaved) {
-  write(open_old("report", "original"), 0, "answered");
+TEST_P(PowerCut, NorDoesAnUnansweredCut) {
+  leave_unanswered(open_old("report", "original"), PERDURE_OP_TRUNCATE, {0}, {""});
+  sync_disk();
   cut();
-  ASSERT_TRUE(shell("cp -p report disk/files/report"));
+  put("report", "final");
   restart();
-  EXPECT_EQ(get("report"), "original");
-  EXPECT_EQ(saved(), std::vector<std::string>{"answered"});
+  EXPECT_EQ(get("report"), "final");
 }
 
-TEST_P(PowerCut, SoDoesOneThatIsPutBackWithoutItsTimeOnceTheFileIsClosed) {
-  const Handle report = open_old("report", "original");
-  write(report, 0, "answered");
-  close(report);
-  cut();
-  ASSERT_TRUE(shell("cp report disk/files/report"));
-  restart();
-  EXPECT_EQ(get("report"), "original");
-  EXPECT_EQ(saved(), std::vector<std::string>{"answered"});
-}
-
-TEST_P(PowerCut, WhereNothingTellsALossFromARestoreBothVersionsAreKept) {
-  write(open_old("report", "original"), 0, "answered");
-  cut();
-  ASSERT_TRUE(shell("cp report disk/files/report"));
-  restart();
-  std::vector<std::string> versions = saved();
-  versions.push_back(get("report"));
-  EXPECT_THAT(versions, ::testing::UnorderedElementsAre("original", "answered"));
-}
-
-TEST_P(PowerCut, AFileThatIsOnlyGivenItsOwnerAgainIsNoBackup) {
-  write(open_old("report", "original"), 0, "answered");
-  cut();
-  ASSERT_TRUE(shell("chown -R $(id -u) server/ disk/files"));
-  restart();
-  EXPECT_EQ(get("report"), "answered");
-}
-
-TEST_P(PowerCut, NorIsOneThatTheStartItselfRenames) {
+TEST_P(PowerCut, AFileThatTheStartItselfRenamesHasItsBytes) {
   put("out/other", "");
   write(open_old("draft", "original"), 0, "answered");
   perform(root_, PERDURE_OP_RENAME, {0}, {"draft", "out/report"});
@@ -260,24 +236,24 @@ TEST_P(PowerCut, NorIsOneThatTheStartItselfRenames) {
   EXPECT_EQ(get("out/report"), "answered");
 }
 
-TEST_P(PowerCut, AnsweredBytesJoinAnotherProgramsInTheSameFile) {
+TEST_P(PowerCut, UnansweredBytesJoinAnotherProgramsInTheSameFile) {
   const Handle table = open_old("table", "0123456789");
   const Handle log = open_old("log", "one\n");
   const Handle fresh = open("fresh");
-  write(table, 2, "ab");
-  write(table, 10, "end");
-  append(log, "two\n");
-  append(fresh, "first\n");
-  close(table);
-  cut();
+  perform(table, PERDURE_OP_WRITE, {2}, {"ab"});
+  perform(table, PERDURE_OP_WRITE, {10}, {"end"});
+  perform(log, PERDURE_OP_APPEND, {}, {"two\n"});
+  perform(fresh, PERDURE_OP_APPEND, {}, {"first\n"});
+  commit();
+  cut_after("pwritev2", [&] { apply(); });
   overwrite("table", 6, "XY");
   for (const char* name : {"log", "fresh"})
     std::ofstream(files() / name, std::ios::app) << "theirs\n";
   restart();
   EXPECT_EQ(get("table"), "01ab45XY89end");
-  EXPECT_THAT(get("log"), AnyOf("one\ntheirs\ntwo\n", "one\ntwo\ntheirs\n"));
-  EXPECT_THAT(get("fresh"), AnyOf("theirs\nfirst\n", "first\ntheirs\n"));
-  EXPECT_THAT(saved(), IsEmpty());
+  EXPECT_EQ(get("log"), "one\ntheirs\ntwo\n");
+  EXPECT_EQ(get("fresh"), "theirs\nfirst\n");
+  EXPECT_THAT(overruled_, ::testing::Each(::testing::Property(&kit::Outcome::error, 0)));
 }
 
 TEST_P(PowerCut, AnotherProgramsBytesStayEvenIfEachIsAnOldOrANewOne) {
@@ -288,35 +264,24 @@ TEST_P(PowerCut, AnotherProgramsBytesStayEvenIfEachIsAnOldOrANewOne) {
   overwrite("counters", 0, "10");
   restart();
   EXPECT_EQ(get("counters"), "10 20");
-  EXPECT_EQ(saved(), std::vector<std::string>{"20"});
-}
-
-TEST_P(PowerCut, AFileThatAnotherProgramWritesAnewIsNotCutAgain) {
-  const Handle report = open_old("report", "first");
-  ASSERT_EQ(call(report, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
-  write(report, 0, "draft");
-  cut();
-  put("report", "final");
-  restart();
-  EXPECT_EQ(get("report"), "final");
-  EXPECT_EQ(saved(), std::vector<std::string>{"draft"});
 }
 
 TEST_P(PowerCut, ALockedFileNeverGetsPagesOfTwoHistories) {
   const Handle database = open_old("database", std::string(8192, 'o'));
   ASSERT_EQ(call(database, PERDURE_OP_LOCK, {1, 0, F_WRLCK, 0, -1}, {}).error(), 0);
+  token_ = 1;
   write(database, 0, "ours");
-  write(database, 4096, "ours");
+  perform(database, PERDURE_OP_WRITE, {4096}, {"ours"});
+  commit();
   cut();
   const std::string theirs = "host" + std::string(8188, 'o');
   overwrite("database", 0, theirs);
   restart();
   EXPECT_TRUE(get("database") == theirs);
   EXPECT_THAT(revoked_, SizeIs(1));
-  EXPECT_THAT(saved(), SizeIs(1));
 }
 
-// Each file gets its own edits. Between them the journal commits, pages are written, rounds end,
+// Each file gets its own edits. Between them the journal commits, pages are written, chores run,
 // and the host's clock is stepped.
 TEST_P(PowerCut, AloneItNeverCostsAnAnsweredEdit) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
@@ -360,10 +325,20 @@ TEST_P(PowerCut, AloneItNeverCostsAnAnsweredEdit) {
         run_chores();
       }
     }
-    // One that is never committed.
-    perform(handles[random() % expected.size()], PERDURE_OP_APPEND, {}, {std::string(5000, '!')});
-    cut();
+    // The server dies in a write that is committed, or with one that is not.
+    answer();
+    const std::size_t last = random() % expected.size();
+    const std::string bytes(5000, '!');
+    perform(handles[last], PERDURE_OP_APPEND, {}, {bytes});
+    if (cuts % 2 == 0) {
+      commit();
+      expected[last] += bytes;
+      cut_after("pwritev2", [&] { apply(); });
+    } else {
+      cut();
+    }
     restart();
+    ASSERT_THAT(overruled_, IsEmpty());
     for (std::size_t file = 0; file < expected.size(); ++file) {
       ASSERT_TRUE(get(std::to_string(file)) == expected[file])
           << "file " << file << ", cut " << cuts;

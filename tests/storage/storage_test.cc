@@ -28,13 +28,37 @@ TEST_F(Storage, AReadOrAnOpenSeesTheEarlierWritesOfItsOwnBatch) {
   put("plan", "012345");
   const Handle plan = open("plan");
   const Handle other = open("other");
-  perform(plan, PERDURE_OP_WRITE, {0}, {"abc"});
+  perform(plan, PERDURE_OP_WRITE, {0}, {"ab"});
   perform(plan, PERDURE_OP_WRITE, {2}, {"XY"});
   perform(other, PERDURE_OP_WRITE, {0}, {"unrelated"});
   perform(plan, PERDURE_OP_WRITE, {7}, {"end"});
-  EXPECT_EQ(perform(plan, PERDURE_OP_READ, {1, 8}, {}).strings(0), std::string("bXY45\0en", 8));
   EXPECT_EQ(perform(root_, PERDURE_OP_OPEN, {O_RDONLY}, {"plan"}).numbers(3), 10);
   EXPECT_EQ(get("plan"), "012345") << "all of that was one batch";
+  EXPECT_EQ(perform(plan, PERDURE_OP_READ, {1, 8}, {}).strings(0), std::string("bXY45\0en", 8));
+}
+
+TEST_F(Storage, AnEditWaitsOnlyForThoseThatItOverlaps) {
+  put("plan", "012345");
+  const Handle plan = open("plan");
+  const Handle other = open("other");
+  leave_unanswered(plan, PERDURE_OP_WRITE, {2}, {"ab"});
+
+  EXPECT_FALSE(would_wait(plan, PERDURE_OP_WRITE, {0}, {"XY"}));
+  EXPECT_FALSE(would_wait(plan, PERDURE_OP_APPEND, {}, {"XY"}));
+  EXPECT_FALSE(would_wait(plan, PERDURE_OP_READ, {0, 6}, {}));
+  EXPECT_FALSE(would_wait(other, PERDURE_OP_TRUNCATE, {0}, {""}));
+  EXPECT_TRUE(would_wait(plan, PERDURE_OP_WRITE, {3}, {"XY"}));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_OPEN, {O_WRONLY | O_TRUNC}, {"plan"}));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_END_PROCESS, {}, {}));
+}
+
+TEST_F(Storage, NoAppendOvertakesACutThatWaitsForTheFile) {
+  const Handle log = open("log");
+  leave_unanswered(log, PERDURE_OP_APPEND, {}, {"one"});
+  ASSERT_TRUE(would_wait(log, PERDURE_OP_TRUNCATE, {0}, {""}));
+
+  EXPECT_TRUE(would_wait(log, PERDURE_OP_APPEND, {}, {"two"}, HandleId{3}));
+  EXPECT_EQ(append(log, "two"), 0) << "the cut's caller has gone";
 }
 
 TEST_F(Storage, IndependentChangesOfNamesShareABatch) {
@@ -54,25 +78,25 @@ TEST_F(Storage, LargeWritesAreRedoneFromEveryLapOfTheRing) {
   constexpr std::int64_t piece = 1'000'000;
   const Handle film = open("film");
   std::string bytes = random_bytes(piece);
+  // One write is always in the log, so the ring never starts over.
   for (int count = 0; count < 150; ++count) {
+    if (count > 0) apply();
     bytes[0] = static_cast<char>(count);
-    ASSERT_EQ(call(film, PERDURE_OP_WRITE, {count % 2 * piece}, {bytes}).error(), 0);
+    ASSERT_EQ(perform(film, PERDURE_OP_WRITE, {count % 2 * piece}, {bytes}).error(), 0);
+    commit();
   }
-  const std::string whole = get("film");
   EXPECT_LT(fs::file_size(folder() / "server.db-wal"), piece);
+  EXPECT_GT(fs::file_size(folder() / "payloads"), 100 * piece);
 
-  fs::resize_file(files() / "film", 0);
   restart_forgetting_what_was_applied();
 
-  EXPECT_TRUE(get("film") == whole);
-  settle();
+  EXPECT_TRUE(get("film").substr(piece) == bytes);
   EXPECT_LE(fs::file_size(folder() / "payloads"), 8 << 20);
 }
 
 TEST_F(Storage, ADamagedPayloadIsNeverRedone) {
-  append(open("film"), std::string(100'000, 'x'));
+  leave_unanswered(open("film"), PERDURE_OP_APPEND, {}, {std::string(100'000, 'x')});
   std::fstream(folder() / "payloads", std::ios::in | std::ios::out) << 'y';
-  fs::remove(folder() / "applied");
 
   EXPECT_EQ(try_restart().error().code, EBADMSG);
 }
@@ -99,24 +123,11 @@ TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
               ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
 }
 
-TEST_F(Storage, WritesThatAPowerCutTookFromTheFileAreRedone) {
-  const Handle plan = open("plan");
-  append(plan, "one ");
-  append(plan, "two");
-  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"plan", "final"}), 0);
-  ASSERT_EQ(ask(PERDURE_OP_SET_TIMES, {1, INT64_MIN, -1'500'000'000}, {"final"}), 0);
-  fs::resize_file(files() / "final", 1);
-  restart_forgetting_what_was_applied();
-  EXPECT_EQ(call(plan, PERDURE_OP_STAT, {1}, {""}).numbers(5), -1'500'000'000);
-  EXPECT_EQ(get("final"), "one two");
-}
-
-TEST_F(Storage, SyncedWritesAreNeverRedone) {
+TEST_F(Storage, AnsweredWritesAreNeverRedone) {
   append(open("plan"), "ours");
-  settle();
-  put("plan", "edited");
+  lose_bytes("plan", "");
   restart_forgetting_what_was_applied();
-  EXPECT_EQ(get("plan"), "edited");
+  EXPECT_EQ(get("plan"), "");
 }
 
 TEST_F(Storage, AKilledServerDoesNotUndoAnotherProgramsLaterEdit) {
@@ -360,7 +371,7 @@ TEST_F(Storage, ImpossibleSizesAreRefusedBeforeTheCommit) {
   EXPECT_THAT(describe_tree(files()), ElementsAre(Key("plan")));
 }
 
-TEST_F(Storage, AFullDiskRefusesAChangeBeforeTheCommit) {
+TEST_F(Storage, AFullDiskRefusesAChangeWhole) {
   const Path small = scratch_.path() / "small";
   fs::create_directory(small);
   if (::unshare(CLONE_NEWNS) != 0 || ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, "") != 0 ||
@@ -375,6 +386,9 @@ TEST_F(Storage, AFullDiskRefusesAChangeBeforeTheCommit) {
   EXPECT_EQ(append(log, most), ENOSPC);
   EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"new"}), ENOSPC);
   EXPECT_EQ(get("log").size(), most.size());
+  perform(log, PERDURE_OP_WRITE, {std::ssize(most) - 1}, {'y' + most});
+  EXPECT_THAT(call(log, PERDURE_OP_WRITE, {0}, {"x"}).numbers(), ElementsAre(most.size()));
+  EXPECT_TRUE(get("log") == most);
   EXPECT_EQ(call(log, PERDURE_OP_TRUNCATE, {0}, {""}).error(), 0);
   EXPECT_EQ(append(log, most), 0);
 }

@@ -7,7 +7,6 @@ namespace perdure::testing {
 namespace {
 
 namespace fs = std::filesystem;
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 class Root : public StorageTest {
@@ -240,8 +239,6 @@ TEST_F(OldCopy, ChangesNoNewerFileAfterARebind) {
   ASSERT_TRUE(start_unadmitted(true));
   restart();
   EXPECT_EQ(get("plan"), "this week");
-  EXPECT_THAT(describe_tree(folder() / "superseded"),
-              ElementsAre(::testing::Pair(::testing::_, HasSubstr("last week"))));
 }
 
 TEST_F(OldCopy, ChangesNoNameAfterARebind) {
@@ -252,28 +249,6 @@ TEST_F(OldCopy, ChangesNoNameAfterARebind) {
   ASSERT_TRUE(start_unadmitted(true));
   restart();
   EXPECT_FALSE(fs::exists(disk_ / "lock"));
-}
-
-TEST_F(OldCopy, ARebindSavesALastWriteWhoseTimesWereNotRecorded) {
-  wait_for_file_clock();
-  kill();
-  lose_bytes("plan", "");
-  fs::remove(folder() / "applied");
-  fs::remove(folder() / "traces");
-  ASSERT_TRUE(start_unadmitted(true));
-  EXPECT_THAT(describe_tree(folder() / "superseded"),
-              ElementsAre(::testing::Pair(::testing::_, HasSubstr("confirmed"))));
-}
-
-TEST_F(OldCopy, ARebindStillRedoesWhatNobodyHasOverwritten) {
-  // This batch records the times that the append left.
-  open("other");
-  kill();
-  lose_bytes("plan", "");
-  fs::remove(folder() / "applied");
-  fs::remove(folder() / "traces");
-  ASSERT_TRUE(start_unadmitted(true));
-  EXPECT_EQ(get("plan"), "confirmed");
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ struct ObjectState {
   std::uint64_t number = 0;
   /// As it was last seen. Version 3 stored none.
   std::optional<Stamp> stamp;
-  /// Of a file, at a clean stop.
+  /// `digest_of` the file when it had that stamp, or 0.
   std::uint64_t digest = 0;
   /// Its time of change when it was last synced, and when a snapshot was first found in its place.
   /// 0 for never.

@@ -263,6 +263,8 @@ void Objects::note_stamp(ObjectId id, std::int64_t synced_ns) {
     const Status status = inode ? inode->status().value_or(Status{}) : Status{};
     const bool is_there =
         status.stx_nlink > 0 && (!is_gone(state) || state.is_kept || has_live_path(id));
+    if (is_there && (synced_ns != 0 || state.stamp != Stamp::of(status)))
+      state.digest = digest_of(*inode);
     state.stamp = is_there ? Stamp::of(status) : Stamp{size_if_gone};
     if (status.stx_mask != 0 && status.stx_nlink == 0) state.stamp = stamp_if_removed;
   }

@@ -20,6 +20,11 @@ struct KeptCopy {
   [[nodiscard]] Result<> fill() const;
 };
 
+/// Of a file's first and last bytes. 0 for anything else.
+[[nodiscard]] inline std::uint64_t digest_of(const Inode& inode) {
+  return inode.is_file() ? inode.digest(4096) : 0;
+}
+
 /// Finds the file that a handle or an intent names, even after a restart.
 ///
 /// An object is an inode's identity and the paths at which it was last seen. A path is only a hint:

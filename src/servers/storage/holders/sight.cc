@@ -124,10 +124,9 @@ void Sight::finish_edits(const FileView& view, const EditTest& is_unfinished) {
     if (drop_replaced(blocks[index], is_unfinished)) unsaved_blocks.insert(index);
     if (is_changing(blocks[index])) {
       changing_blocks.insert(index);
-    } else if (index * block_bytes < view.size()) {
-      finished.push_back(index);
     } else {
-      blocks.erase(index);
+      // Even one that has been cut off, since a later edit may fill it again.
+      finished.push_back(index);
     }
   }
   see_file(view);

@@ -2,77 +2,57 @@
 
 #include "kit/service.h"
 #include "servers/storage/files/objects.h"
-#include "servers/storage/log/intent.pb.h"
-#include "servers/storage/shared/traces.h"
+#include "servers/storage/log/intent.h"
+#include "servers/storage/shared/attempts.h"
 
 namespace perdure::servers::storage {
 
-inline bool is_edit(const Intent& intent) { return intent.kind() < Intent::CREATE; }
-inline bool is_write(const Intent& intent) {
-  return intent.kind() == Intent::WRITE || intent.kind() == Intent::APPEND;
-}
-inline bool changes_bytes(const Intent& intent) {
-  return is_write(intent) || intent.kind() == Intent::TRUNCATE;
-}
-/// Whether it names a file, folder or link that is the server's own work.
-inline bool makes_entry(const Intent& intent) {
-  return intent.kind() == Intent::CREATE || intent.kind() == Intent::MAKE_FOLDER ||
-         intent.kind() == Intent::SYMLINK;
-}
-inline bool is_under_lock(const Intent& intent) { return intent.caller().has_locked_at_ns(); }
-/// Whether it may make its file shorter.
-inline bool cuts(const Intent& intent) {
-  return intent.kind() == Intent::TRUNCATE &&
-         (!intent.has_found() || intent.found().size() > intent.offset());
-}
-inline std::int64_t end_of(const Intent& edit) { return edit.offset() + std::ssize(edit.data()); }
-
-inline kit::Holder holder_of(const Intent::Caller& caller) {
-  return {ProcessId::parse(caller.process()).value_or(ProcessId{}), HandleId{caller.handle()}};
-}
-
-/// Tells the caller of a change, whose reply was held back, that it could not be made.
-void refuse(kit::Context& context, const Intent& intent, const Error& cause);
-
-/// The same for one that an earlier incarnation may have made.
-void give_unknown_effect(kit::Context& context, const Intent& intent);
+/// For the caller of a change that could not be made.
+[[nodiscard]] kit::Outcome refusal_for(const Error& cause);
+/// For the caller of one that may or may not have been.
+[[nodiscard]] kit::Outcome unknown_effect();
+/// Replaces the outcome that was recorded with the intent.
+void correct(kit::Context& context, const Intent& intent, const kit::Outcome& outcome);
 
 /// The error that stops the server when a committed change cannot be made.
 std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause);
 
-/// Takes the blocks for these bytes, and leaves the file's size and time as they were found.
-Result<> reserve_room(const Inode& file, int writer, const Stamp& found, std::int64_t offset,
-                      std::int64_t size);
+/// What a write fails with if it has found room for only some of its bytes.
+inline constexpr int made_in_part = EINPROGRESS;
 
-/// Writes at the end in one step, whoever else appends, and gives the offset.
-Result<std::int64_t> append_to(const Inode& file, std::string_view bytes);
+/// Gives the offset. With none, it writes at the end in one step, whoever else appends. A write
+/// that finds no room changes no byte, if the file system can reserve it.
+Result<std::int64_t> write_whole(const Inode& file, std::optional<std::int64_t> offset,
+                                 std::string_view bytes);
 
+/// Where these bytes stand by themselves in what has been appended to a file: first, or as whole
+/// lines, or anywhere if they are too many to be a part of another program's by chance.
+[[nodiscard]] std::optional<std::int64_t> find_whole(std::string_view appended,
+                                                     std::string_view bytes);
+
+/// For a TRUNCATE or an ALLOCATE. Any thread may call this.
+Result<> resize(const Intent& intent, int writer);
 /// Gives the offset at which a write landed. Does not sync.
 Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode);
 
 /// A logged change of names, and where it is to be made.
 struct NameChange {
-  std::int64_t number = 0;
+  /// Its place in its batch.
+  std::size_t index = 0;
   const Intent& intent;
+  const Place& place;
   const Tree& tree;
-  Traces& traces;
-
-  void note_trying(const Place& place) const {
-    traces.note_trying(number, place.folder, intent.before().due_ns());
-  }
+  Attempts& attempts;
 };
 
-/// Makes it, and gives the files and folders that are then to be synced. For a CREATE, `draft` is
-/// the file that was made ready. Nothing was changed if the error is a lack of room, or if it is no
-/// fault, which means that another program came first.
-Result<std::vector<Inode>> apply_name_change(const NameChange& change,
-                                             const std::optional<Inode>& draft);
-
-/// After a restart: whether its place is as the change would leave it.
-[[nodiscard]] bool seems_made(const NameChange& change, const Place& place);
-
-/// `apply_name_change` after a restart, unless it has been made.
-Result<std::vector<Inode>> redo_name_change(const NameChange& change);
+/// For a CREATE, `draft` is the file that was made ready, unless a crash has taken it. Nothing was
+/// changed if the error is a lack of room, or if it is no fault, which means that another program
+/// came first.
+Result<> make_name_change(const NameChange& change, const std::optional<Inode>& draft);
+/// For one that has been made. It gives the files and folders that are then to be synced.
+Result<std::vector<Inode>> finish_name_change(const NameChange& change);
+/// Removes whatever a crash has left under the intent's hidden name.
+void remove_draft(const Intent& intent, const Place& place);
 
 /// Each one once.
 std::vector<Fd> open_for_sync(const std::vector<Inode>& inodes);

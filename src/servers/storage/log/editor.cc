@@ -4,273 +4,252 @@
 
 #include <algorithm>
 
-#include "servers/storage/operations/rules.h"
-#include "servers/storage/shared/authorship.h"
+#include "servers/storage/log/apply.h"
 
 namespace perdure::servers::storage {
 namespace {
 
-constexpr std::size_t shared_max = 65536;
-constexpr std::int64_t preceding_bytes_max = 32;
-constexpr std::int64_t cut_sample_bytes = 4096;
-
-/// Gives the intent its `replaced` and `preceding`. It lacks them if the file cannot be read.
-void record_old_bytes(Intent& intent, const Inode& file, std::int64_t size) {
-  const auto read = [&](std::int64_t from, std::int64_t to) {
-    return from >= to ? "" : file.peek(from, to - from).value_or("");
-  };
-  const std::int64_t start = intent.offset();
-  const std::int64_t count = is_write(intent) ? std::ssize(intent.data()) : cut_sample_bytes;
-  if (start < size) intent.set_replaced(read(start, start + std::min(count, size - start)));
-  if (is_write(intent) && end_of(intent) > size) {
-    intent.set_preceding(read(std::max<std::int64_t>(size - preceding_bytes_max, 0), size));
-  }
+bool takes_long(const Intent& intent) {
+  if (intent.kind() == Intent::ALLOCATE)
+    return intent.offset() - intent.allocated_from() >= FileJobs::bytes_min;
+  return cuts(intent) && intent.found().size() - intent.offset() >= FileJobs::bytes_min;
 }
 
-/// Whether every block that a write touches is known to exist, by a byte in it that is not zero.
-bool has_room(const Intent& write, const Status& found) {
-  const std::int64_t block = std::clamp<std::int64_t>(found.stx_blksize, 1, 4096);
-  const auto has_data = [&](std::string_view bytes, std::int64_t offset, std::int64_t start) {
-    const std::int64_t from = std::max(start, offset) - offset;
-    const std::int64_t to = std::min(start + block - offset, std::ssize(bytes));
-    return from < to && bytes.substr(from, to - from).find_first_not_of('\0') != bytes.npos;
-  };
-  const std::int64_t preceding_at = Stamp::of(found).size - std::ssize(write.preceding());
-  for (std::int64_t start = write.offset() / block * block; start < end_of(write); start += block) {
-    if (!has_data(write.replaced(), write.offset(), start) &&
-        !has_data(write.preceding(), preceding_at, start)) {
-      return false;
-    }
-  }
-  return true;
-}
-
-void record_status(Intent::Found& record, const Status& status) {
-  record.set_size(Stamp::of(status).size);
-  record.set_modified_ns(to_ns(status.stx_mtime));
-  record.set_changed_ns(to_ns(status.stx_ctime));
-  record.set_mode(status.stx_mode);
-  record.set_owner(status.stx_uid);
-  record.set_group(status.stx_gid);
-  record.set_links(status.stx_nlink);
+/// A link cannot be opened, so its folder has to do.
+Fd open_folder_of(const Inode& link) {
+  const auto folder = Inode::at(Path(link.real_path().value_or("")).parent_path());
+  return folder ? folder->reopen_for_sync() : Fd();
 }
 
 }  // namespace
 
-Result<> Editor::add(Intent intent, ObjectId id, const Inode& inode, Status found) {
-  const Stamp stamp = Stamp::of(found);
+bool Editor::Unanswered::has_ended() const {
+  return !is_long && (!sync || sync->is_done()) && (!marker_sync || marker_sync->is_done());
+}
+
+void Editor::add(Intent intent, ObjectId id, const Inode& file, const Status& found) {
   // Only if another program has just moved a busy file into this call's way.
   if (!jobs_.is_idle()) jobs_.wait(id);
-  if (!edits(id)) note_other_writers(intent, id, inode, stamp);
-  if (changes_bytes(intent)) record_old_bytes(intent, inode, stamp.size);
-  // Once the intent has committed, the write must not fail for want of room.
-  if (is_write(intent) && !has_room(intent, found)) {
-    // After a crash, the new time could cost a holder its lock.
-    const bool is_traced = is_under_lock(intent);
-    if (is_traced) {
-      // If this never commits, a start goes by the call before it, which came before that time.
-      if (const Stamp* left = writeback_.stamp_left(id)) {
-        traces_.put_off(std::min(left->modified_ns, kernel_time_ns()) + commit_ns / 2);
-      }
-      traces_.begin_changing();
-      const Duration now = std::chrono::system_clock::now().time_since_epoch();
-      const std::optional<std::uint64_t> digest = digest_if_small(inode, stamp.size);
-      traces_.begin_reserving(
-          {id.value(), stamp, now.count(), inode.cache_epoch(), digest.value_or(0)}, !digest);
-    }
-    const auto reserved = reserve(id, inode, found, intent.offset(), std::ssize(intent.data()));
-    if (is_traced) {
-      traces_.end_reserving();
-      traces_.end_changing();
-    }
-    if (reserved || reserved.error().code != EOPNOTSUPP) found.stx_ctime = TRY(reserved).stx_ctime;
-  }
-  record_status(*intent.mutable_found(), found);
-  if (!edits(id) && writeback_.stamp_left(id) == nullptr) {
-    objects_.follow(id, inode);
-    if (const auto digest = digest_if_small(inode, stamp.size)) {
-      intent.mutable_found()->set_digest(*digest);
-    }
-  }
+  if (!has_unanswered(id)) objects_.follow(id, file);
   intent.set_object(id.value());
-  const bool is_long =
-      cuts(intent) && stamp.size - intent.offset() >= FileJobs::bytes_min && !jobs_.is_full();
-  if (!is_long) intent.set_cache_epoch(inode.cache_epoch());
-
-  auto file = std::ranges::find(edited_, id, &Edited::id);
-  if (file == edited_.end()) file = edited_.insert(file, {id});
-  if (is_write(intent)) file->end = std::max(file->end, end_of(intent));
+  record_found(intent, file, found);
+  attempts_.prepare(intent, file);
   const std::int64_t number = log_.add(intent);
-  if (!is_long) file->number = number;
-  unapplied_.push_back({number, std::move(intent), inode});
-  return {};
+  const std::int64_t end = is_write(intent) ? end_of(intent) : 0;
+  enter(unapplied_, number, std::move(intent), file);
+  std::optional<std::int64_t>& furthest = files_.at(id).end;
+  furthest = std::max(furthest.value_or(0), end);
 }
 
-// This edit's time will hide from a start that another program came before it. In a log that both
-// append to, a redo finds that out by itself.
-void Editor::note_other_writers(const Intent& first, ObjectId id, const Inode& inode,
-                                const Stamp& found) {
-  const Stamp* left = writeback_.stamp_left(id);
-  if (left == nullptr || !inode.is_file() || found == *left) return;
-  if (first.kind() != Intent::APPEND || found.size <= left->size) writeback_.settle(id);
+Editor::Unanswered& Editor::enter(List& list, std::int64_t number, Intent intent,
+                                  std::optional<Inode> file) {
+  // It is synced through this descriptor, which hears only of the failures that come later.
+  if (file) std::ignore = file->reader();
+  files_[ObjectId{intent.object()}].spans[number] =
+      is_write(intent) ? Span{intent.offset(), end_of(intent)} : Span{};
+  const std::size_t bytes = intent.data().size();
+  bytes_ += bytes;
+  if (&list == &applied_) held_.insert(holder_of(intent.caller()));
+  return list.emplace_back(number, std::move(intent), std::move(file), bytes);
 }
 
-Result<Status> Editor::reserve(ObjectId id, const Inode& file, const Status& found,
-                               std::int64_t offset, std::int64_t size) {
-  const Result<> reserved = reserve_room(file, TRY(file.writer()), Stamp::of(found), offset, size);
-  const Status status = TRY(file.status());
-  writeback_.note_touched(id, status);
-  TRY(reserved);
-  return status;
+void Editor::leave(const Unanswered& edit) {
+  const auto file = files_.find(edit.id());
+  file->second.spans.erase(edit.number);
+  if (file->second.spans.empty()) files_.erase(file);
+  bytes_ -= edit.bytes;
 }
 
-const Editor::Edited* Editor::find(ObjectId id) const {
-  const auto file = std::ranges::find(edited_, id, &Edited::id);
-  return file == edited_.end() ? nullptr : &*file;
-}
-
-std::int64_t Editor::last_edit(std::optional<ObjectId> id) const {
-  std::int64_t last = 0;
-  for (const Edited& file : edited_) {
-    if (!id || file.id == *id) last = std::max(last, file.number);
-  }
-  return last;
+bool Editor::edits(ObjectId id) const {
+  const auto file = files_.find(id);
+  return file != files_.end() && file->second.end.has_value();
 }
 
 std::int64_t Editor::size_of(ObjectId id, std::int64_t size_now) const {
-  const Edited* file = find(id);
-  return file == nullptr ? size_now : std::max(size_now, file->end);
+  const auto file = files_.find(id);
+  return file == files_.end() ? size_now : std::max(size_now, file->second.end.value_or(0));
 }
 
-Result<std::string> Editor::read(ObjectId id, const Inode& file, std::int64_t offset,
-                                 std::int64_t count) const {
-  if (count == 0) return "";
-  std::string bytes = TRY(read_at(TRY(file.reader()), offset, count));
-  if (!edits(id)) return bytes;
-  // Any other edit ends its batch, so only writes can be waiting.
-  bytes.resize(count);
-  for (const auto& [number, write, inode] : unapplied_) {
-    const std::int64_t from = std::max(offset, write.offset());
-    const std::int64_t to = std::min(offset + count, end_of(write));
-    if (write.object() != id.value() || from >= to) continue;
-    bytes.replace(from - offset, to - from, write.data(), from - write.offset(), to - from);
-  }
-  return bytes;
+bool Editor::has_unanswered(ProcessId process) const {
+  const auto next = held_.lower_bound({process, HandleId{}});
+  return (next != held_.end() && next->process == process) ||
+         std::ranges::any_of(unapplied_, [&](const Unanswered& edit) {
+           return holder_of(edit.intent.caller()).process == process;
+         });
+}
+
+bool Editor::overlaps(ObjectId id, Span span) const {
+  const auto file = files_.find(id);
+  return file != files_.end() && std::ranges::any_of(file->second.spans, [&](const auto& other) {
+           return other.second.from < span.to && span.from < other.second.to;
+         });
+}
+
+bool Editor::is_full() const {
+  return files_.size() >= files_max_ || std::cmp_greater_equal(bytes_, IntentLog::ring_bytes / 2);
 }
 
 Result<> Editor::after_commit() {
-  failed_.clear();
-  moved_.clear();
-  voids_replies_ = false;
+  ended_.clear();
   if (unapplied_.empty()) return {};
-  std::int64_t applied = unapplied_.front().number - 1;
-  // It has ended its batch.
-  std::optional<Unapplied> long_cut;
-  if (unapplied_.back().intent.cache_epoch() == 0) {
-    long_cut = std::move(unapplied_.back());
-    unapplied_.pop_back();
+  std::vector<Inode> disks;
+  for (const Unanswered& edit : unapplied_) {
+    held_.insert(holder_of(edit.intent.caller()));
+    files_.at(edit.id()).end.reset();
+    if (std::ranges::count(disks, edit.file->device(), &Inode::device) == 0)
+      disks.push_back(*edit.file);
   }
-  const auto needs_trace = [](const Unapplied& edit) {
-    return edit.intent.kind() == Intent::APPEND || is_under_lock(edit.intent);
-  };
-  if (std::ranges::any_of(unapplied_, needs_trace)) traces_.note_begun(unapplied_.back().number);
-  bool has_holder = false;
-  for (const Unapplied& edit : unapplied_) {
-    if (!is_under_lock(edit.intent)) continue;
-    traces_.put_off(edit.intent.caller().locked_at_ns() + commit_ns);
-    has_holder = true;
-  }
-  if (has_holder) traces_.begin_changing();
-  for (auto& [number, intent, inode] : unapplied_) {
-    writeback_.mark_dirty(ObjectId{intent.object()}, inode, intent.data().size());
-    const Result<std::int64_t> offset = apply_edit(intent, inode);
-    if (offset) {
-      if (*offset != intent.offset()) traces_.note_landing(number, *offset);
-      note_landing(number, intent, *offset);
-      // No mark could show a start that this disk's journal had seen the cut end.
-      if (cuts(intent) && !is_on_own_disk(inode.first_status(), progress_.found()))
-        TRY(inode.sync());
-      if (intent.data().size() >= Writeback::large_write_bytes) {
-        ::sync_file_range(TRY(inode.writer()), *offset, std::ssize(intent.data()),
-                          SYNC_FILE_RANGE_WRITE);
-      }
-    } else if ((is_fault(offset.error()) && !lacks_room(offset.error())) || is_write(intent)) {
-      // A write's reply is on its way, so only stopping keeps it from leaving.
-      return cannot_change(intent, offset.error());
-    } else {
-      failed_.push_back({number, std::move(intent), offset.error()});
+
+  attempts_.begin_edits(disks, unapplied_.back().number);
+  // A later write to one of these was foretold a size that counted on the one that failed.
+  std::set<ObjectId> failed;
+  for (Unanswered& edit : unapplied_) {
+    edit.is_long = takes_long(edit.intent) && !jobs_.is_full();
+    if (edit.is_long) {
+      start_long(edit);
+      continue;
     }
-    // A start must look for an append whose new offset was not recorded.
-    if (failed_.empty() && moved_.empty()) applied = number;
+    const Result<std::int64_t> offset = apply_edit(edit.intent, *edit.file);
+    TRY(note_outcome(edit, offset));
+    if (!offset) {
+      failed.insert(edit.id());
+    } else if (edit.intent.kind() == Intent::WRITE && failed.contains(edit.id())) {
+      edit.correction = kit::success({edit.file->stamp().size});
+    }
   }
-  times_.clear();
-  for (const Edited& file : edited_) {
-    if (file.number != 0) times_.push_back(TRY(writeback_.note_left(file.id, file.number)));
+  attempts_.end_edits(disks);
+
+  for (Unanswered& edit : unapplied_) {
+    if (!edit.is_long) start_sync(edit);
   }
-  progress_.note_applied(applied, times_);
-  if (has_holder) traces_.end_changing();
-  if (!unapplied_.empty()) writeback_.note_applied(unapplied_.back().number);
-  for (const Edited& file : edited_) {
-    // It may have another name, under which no start would find it.
-    if (!objects_.has_any_path(file.id)) writeback_.settle_if_named(file.id);
-  }
-  after_rollback();
-  if (long_cut) start_cut(*long_cut);
+  applied_.splice(applied_.end(), unapplied_);
   return {};
 }
 
-void Editor::start_cut(const Unapplied& truncate) {
-  const ObjectId id{truncate.intent.object()};
-  const auto on_done = [this, id, truncate](const Result<>& made, kit::Context& context) {
-    if (made) return writeback_.drop(id, truncate.number);
-    if (is_fault(made.error()))
-      return context.halt(cannot_change(truncate.intent, made.error()).error());
-    give_up({truncate.number, truncate.intent, made.error()}, context);
+Result<> Editor::note_outcome(Unanswered& edit, const Result<std::int64_t>& offset) {
+  if (!offset) {
+    if (is_fault(offset.error()) && !lacks_room(offset.error()))
+      return cannot_change(edit.intent, offset.error());
+    edit.correction = refusal_for(offset.error());
+    return {};
+  }
+  const Status left = TRY(edit.file->status());
+  attempts_.note_landing(edit.number, *offset, *edit.file, left);
+  if (!edit.file->is_link()) edit.changed_ns = to_ns(left.stx_ctime);
+  if (*offset != edit.intent.offset()) edit.correction = kit::success({*offset});
+  return {};
+}
+
+void Editor::start_sync(Unanswered& edit) {
+  edit.intent.clear_data();
+  edit.intent.mutable_data()->shrink_to_fit();
+  const Inode& file = *edit.file;
+  if (const Result<int> reader = file.reader()) {
+    edit.sync = syncer_.sync(file, *reader);
+  } else {
+    edit.sync =
+        syncer_.run([other = file.is_link() ? open_folder_of(file) : file.reopen_for_sync()] {
+          return sync_descriptor(other.get());
+        });
+  }
+  const Markers& markers = attempts_.markers();
+  if (const Result<int> root = markers.guards(file) ? markers.root().reader() : fail(ENOENT)) {
+    edit.marker_sync = syncer_.sync(markers.root(), *root);
+    edit.marked = attempts_.ended();
+  }
+}
+
+void Editor::start_long(Unanswered& edit) {
+  attempts_.begin_edits({&*edit.file, 1}, edit.number);
+  // If its batch is undone this is called again, and the edit may have ended by then.
+  const auto on_done = [this, number = edit.number](const Result<>& made, kit::Context& context) {
+    const auto found = std::ranges::find(applied_, number, &Unanswered::number);
+    if (found == applied_.end() || !std::exchange(found->is_long, false)) return;
+    const Result<> noted = note_outcome(*found, made ? Result<std::int64_t>(found->intent.offset())
+                                                     : std::unexpected(made.error()));
+    if (!noted) return context.halt(noted.error());
+    attempts_.end_edits({&*found->file, 1});
+    start_sync(*found);
   };
-  jobs_.start({id, truncate.inode, holder_of(truncate.intent.caller()), on_done},
-              [this, file = truncate.inode.reopen(O_WRONLY), size = truncate.intent.offset(),
-               sync_earlier = writeback_.sync_of(id)]() mutable -> Result<> {
-                const Fd writer = TRY(std::move(file));
-                TRY(checked(::ftruncate(writer.get(), size)));
-                progress_.touch();
-                if (sync_earlier) TRY(sync_earlier());
-                return sync_descriptor(writer.get());
+  jobs_.start({edit.id(), *edit.file, holder_of(edit.intent.caller()), on_done},
+              [writer = edit.file->reopen(O_WRONLY), intent = edit.intent]() mutable {
+                return writer ? resize(intent, writer->get()) : std::unexpected(writer.error());
               });
 }
 
-void Editor::note_landing(std::int64_t number, const Intent& intent, std::int64_t offset) {
-  if (offset == intent.offset()) return;
-  (moved_[number] = intent).set_offset(offset);
-  if (shared_.size() == shared_max) shared_.clear();
-  // An append to a file that was known to be shared ended its batch, and its reply is held back.
-  voids_replies_ |= shared_.insert(ObjectId{intent.object()}).second;
+Result<> Editor::redo(const Inode& file, Edits edits,
+                      const std::function<bool(const Intent&)>& may_make) {
+  EditRedo redo(file, attempts_, edits.back().number);
+  std::vector<Unanswered*> entered;
+  attempts_.begin_edits({&file, 1}, edits.back().number);
+  for (const Edit& logged : edits) {
+    Unanswered& edit = *entered.emplace_back(&enter(applied_, logged.number, logged.intent, file));
+    EditRedo::Landed landed = redo.finish(logged, may_make(logged.intent));
+    const bool may_be_made = !attempts_.was_never_tried(logged.number, logged.intent, file);
+    if (landed && !*landed) {
+      edit.correction = unknown_effect();
+      continue;
+    }
+    TRY(note_outcome(edit,
+                     landed ? Result<std::int64_t>(**landed) : std::unexpected(landed.error())));
+    if (!landed && may_be_made) edit.correction = unknown_effect();
+  }
+  attempts_.end_edits({&file, 1});
+  for (Unanswered* edit : entered) start_sync(*edit);
+  file.close_writer();
+  return {};
 }
 
-void Editor::note_doubt(std::int64_t number, const Intent& intent) {
-  failed_.push_back({number, intent, std::nullopt});
+void Editor::give_up(const Edit& edit, std::optional<kit::Outcome> outcome) {
+  enter(applied_, edit.number, edit.intent, std::nullopt).correction = std::move(outcome);
 }
 
 void Editor::confirm(kit::Context& context) {
-  for (const auto& [number, append] : moved_) {
-    log_.save(number, append);
-    context.overrule(holder_of(append.caller()), append.caller().sequence(),
-                     kit::success({append.offset()}));
+  for (auto next = applied_.begin(); next != applied_.end();) {
+    const auto edit = next++;
+    if (!edit->has_ended()) continue;
+    for (const Syncer::Ticket& sync : {edit->sync, edit->marker_sync}) {
+      if (!sync || sync->outcome()) continue;
+      attempts_.forget_landings();
+      return context.halt(sync->outcome().error());
+    }
+    leave(*edit);
+    held_.erase(held_.find(holder_of(edit->intent.caller())));
+    edit->file.reset();
+    ended_.splice(ended_.end(), applied_, edit);
   }
-  for (const Failed& edit : failed_) give_up(edit, context);
-}
 
-void Editor::give_up(const Failed& edit, kit::Context& context) {
-  log_.drop(edit.number);
-  if (const Intent::Caller& caller = edit.intent.caller(); caller.opens()) {
-    objects_.release(holder_of(caller).process, ObjectId{edit.intent.object()});
+  std::map<ObjectId, std::int64_t> changed_ns;
+  std::int64_t marked = 0;
+  for (const Unanswered& edit : ended_) {
+    log_.drop(edit.number);
+    marked = std::max(marked, edit.marked);
+    changed_ns[edit.id()] = std::max(changed_ns[edit.id()], edit.changed_ns);
+    if (!edit.correction) continue;
+    correct(context, edit.intent, *edit.correction);
+    if (const Intent::Caller& caller = edit.intent.caller();
+        caller.opens() && edit.correction->error() != 0)
+      objects_.release(holder_of(caller).process, edit.id());
   }
-  edit.cause ? refuse(context, edit.intent, *edit.cause)
-             : give_unknown_effect(context, edit.intent);
+  if (marked != 0) attempts_.markers().note_synced(marked);
+  for (const auto& [id, synced_ns] : changed_ns) {
+    objects_.note_stamp(id, synced_ns);
+    objects_.forget_if_unused(id);
+  }
 }
 
 void Editor::after_rollback() {
-  unapplied_.clear();
-  edited_.clear();
+  for (const Unanswered& edit : std::exchange(unapplied_, {})) {
+    files_.at(edit.id()).end.reset();
+    leave(edit);
+  }
+}
+
+void Editor::wait() const {
+  for (const Unanswered& edit : applied_) {
+    if (edit.sync) edit.sync->wait();
+    if (edit.marker_sync) edit.marker_sync->wait();
+  }
 }
 
 }  // namespace perdure::servers::storage

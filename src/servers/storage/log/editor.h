@@ -1,108 +1,117 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 
 #include "servers/storage/files/file_jobs.h"
-#include "servers/storage/log/writeback.h"
+#include "servers/storage/files/syncer.h"
+#include "servers/storage/shared/edit_redo.h"
 
 namespace perdure::servers::storage {
 
+/// The bytes that an edit changes. Any but a write stands for its whole file.
+struct Span {
+  std::int64_t from = 0;
+  std::int64_t to = INT64_MAX;
+
+  /// For an append that has no offset yet.
+  static constexpr Span at_end() { return {.from = INT64_MAX - 1}; }
+};
+
 /// Changes the bytes, sizes, modes and times of files. An edit's intent commits with its call's
-/// completion record, and is applied before the reply leaves. `Writeback` then takes over.
+/// completion record. It is then applied, its file is synced on another thread, and a later batch
+/// drops the intent and sends the reply. So a start finds only edits that nobody has been told of.
 ///
-/// A large file is cut on another thread, which also syncs it, and the reply waits for that.
-///
-/// An append's offset is foretold. If another program makes it land elsewhere, the next batch
-/// records where, and the replies that rest on the wrong offset do not leave.
+/// That batch also corrects the outcome, if a write found no room or an append landed elsewhere.
 class Editor {
  public:
-  Editor(Objects& objects, IntentLog& log, Progress& progress, Traces& traces, Writeback& writeback,
-         FileJobs& jobs)
-      : objects_(objects),
-        log_(log),
-        progress_(progress),
-        traces_(traces),
-        writeback_(writeback),
-        jobs_(jobs) {}
+  Editor(Objects& objects, IntentLog& log, Attempts& attempts, Syncer& syncer, FileJobs& jobs)
+      : objects_(objects), log_(log), attempts_(attempts), syncer_(syncer), jobs_(jobs) {}
 
-  /// Whether the reply to such an edit must wait to hear how it went.
-  [[nodiscard]] bool holds_back(Intent::Kind kind, ObjectId id) const {
-    return kind == Intent::APPEND ? shared_.contains(id) : kind != Intent::WRITE;
-  }
-  /// This must be the last step of a call that succeeds. It fails if a write finds no room.
-  Result<> add(Intent intent, ObjectId id, const Inode& inode, Status found);
-  /// Takes the room for these bytes, and gives the file's status after that.
-  Result<Status> reserve(ObjectId id, const Inode& file, const Status& found, std::int64_t offset,
-                         std::int64_t size);
+  /// This must be the last step of a call that succeeds. `found` is the file's status.
+  void add(Intent intent, ObjectId id, const Inode& file, const Status& found);
+  /// At a start: takes over one file's edits, and makes those that `may_make` allows.
+  Result<> redo(const Inode& file, Edits edits, const std::function<bool(const Intent&)>& may_make);
+  /// The same for an edit whose file cannot be found. It is answered so, or else as foretold.
+  void give_up(const Edit& edit, std::optional<kit::Outcome> outcome);
 
   // What this batch will do.
   [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
-  [[nodiscard]] bool edits(ObjectId id) const { return find(id) != nullptr; }
-  [[nodiscard]] bool is_full() const { return edited_.size() >= writeback_.files_max; }
-  /// As Writeback::last_edit.
-  [[nodiscard]] std::int64_t last_edit(std::optional<ObjectId> id) const;
-  /// These see the file as it will be once this batch's writes are applied.
+  [[nodiscard]] bool edits(ObjectId id) const;
+  /// The file's size once this batch's writes are applied.
   [[nodiscard]] std::int64_t size_of(ObjectId id, std::int64_t size_now) const;
-  /// The range must lie within that size.
-  [[nodiscard]] Result<std::string> read(ObjectId id, const Inode& file, std::int64_t offset,
-                                         std::int64_t count) const;
 
-  /// An append has landed at this offset, whatever its record says.
-  void note_landing(std::int64_t number, const Intent& intent, std::int64_t offset);
-  /// A start cannot tell whether this append, which was never answered, has been made.
-  void note_doubt(std::int64_t number, const Intent& intent);
+  // These count the edits of earlier batches too.
+  [[nodiscard]] bool has_unanswered() const { return !files_.empty(); }
+  [[nodiscard]] bool has_unanswered(ObjectId id) const { return files_.contains(id); }
+  [[nodiscard]] bool has_unanswered(ProcessId process) const;
+  [[nodiscard]] bool overlaps(ObjectId id, Span span) const;
+  /// No edit may be added until some have ended.
+  [[nodiscard]] bool is_full() const;
+  /// Whether an earlier batch has this handle's edit, whose reply must wait.
+  [[nodiscard]] bool holds(const kit::Holder& holder) const { return held_.contains(holder); }
 
   Result<> after_commit();
-  [[nodiscard]] bool voids_replies() const { return voids_replies_; }
-  /// Corrects the records of the last batch's edits that did not go as foretold.
+  /// Ends the edits that are synced, or have failed.
   void confirm(kit::Context& context);
   void after_rollback();
+  /// Blocks until every applied edit is synced.
+  void wait() const;
 
  private:
-  struct Unapplied {
+  struct Unanswered {
     std::int64_t number = 0;
     Intent intent;
-    Inode inode;
+    /// It is empty if the file is missing, and once the edit has ended.
+    std::optional<Inode> file;
+    std::size_t bytes = 0;
+    /// It is made on another thread, and that has not ended.
+    bool is_long = false;
+    /// In place of the outcome that was foretold.
+    std::optional<kit::Outcome> correction;
+    /// The file's time of change before its sync, if that sync covers it.
+    std::int64_t changed_ns = 0;
+    Syncer::Ticket sync;
+    /// For the root's marker, and Marks::ended as that covers it.
+    Syncer::Ticket marker_sync;
+    std::int64_t marked = 0;
+
+    [[nodiscard]] ObjectId id() const { return ObjectId{intent.object()}; }
+    [[nodiscard]] bool has_ended() const;
   };
-  /// A file that this batch edits.
-  struct Edited {
-    ObjectId id;
-    /// Of its furthest write.
-    std::int64_t end = 0;
-    /// Of its last edit that is applied with the batch, or 0.
-    std::int64_t number = 0;
-  };
-  struct Failed {
-    std::int64_t number = 0;
-    Intent intent;
-    /// Empty if its effect is unknown.
-    std::optional<Error> cause;
+  using List = std::list<Unanswered>;
+
+  /// What a file's unanswered edits change.
+  struct File {
+    /// By number.
+    std::map<std::int64_t, Span> spans;
+    /// If this batch edits it: the end of its furthest write, or 0.
+    std::optional<std::int64_t> end;
   };
 
-  [[nodiscard]] const Edited* find(ObjectId id) const;
-  void start_cut(const Unapplied& truncate);
-  void give_up(const Failed& edit, kit::Context& context);
-  void note_other_writers(const Intent& first, ObjectId id, const Inode& inode, const Stamp& found);
+  Unanswered& enter(List& list, std::int64_t number, Intent intent, std::optional<Inode> file);
+  void leave(const Unanswered& edit);
+  /// Fails only for a fault.
+  Result<> note_outcome(Unanswered& edit, const Result<std::int64_t>& offset);
+  void start_sync(Unanswered& edit);
+  void start_long(Unanswered& edit);
 
   Objects& objects_;
   IntentLog& log_;
-  Progress& progress_;
-  Traces& traces_;
-  Writeback& writeback_;
+  Attempts& attempts_;
+  Syncer& syncer_;
   FileJobs& jobs_;
 
-  std::vector<Unapplied> unapplied_;
-  std::vector<Edited> edited_;
-  /// The times that the last batch left. A member only so that its memory is used again.
-  std::vector<TimesLeft> times_;
-  /// The edits of the last batch that found no room, or that another program made impossible.
-  std::vector<Failed> failed_;
-  /// By number, the appends whose offsets differ from those in the log.
-  std::map<std::int64_t, Intent> moved_;
-  /// Files that another program has been seen to append to.
-  std::set<ObjectId> shared_;
-  bool voids_replies_ = false;
+  List unapplied_;
+  List applied_;
+  /// The open batch has dropped these. If it is undone, the next one does so again.
+  List ended_;
+  // These are about the first two lists.
+  std::unordered_map<ObjectId, File> files_;
+  std::size_t bytes_ = 0;
+  std::multiset<kit::Holder> held_;
+  const std::size_t files_max_ = within_descriptor_limit(256);
 };
 
 }  // namespace perdure::servers::storage

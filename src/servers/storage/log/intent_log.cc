@@ -30,16 +30,19 @@ Result<> IntentLog::start() {
   newest_ = database_.value<std::int64_t>("SELECT seq FROM sqlite_sequence WHERE name = 'intents'")
                 .value_or(0);
   committed_ = newest_;
-  database_.run("UPDATE intents SET is_exempt = 0 WHERE is_exempt");
-  const auto [start, end] =
-      database_
-          .row<std::int64_t, std::int64_t>(
-              "SELECT min(ring_start), max(ring_end) FROM intents WHERE ring_end > 0")
-          .value_or(std::tuple(0, 0));
-  ring_end_ = end;
-  // One entry stands for all that earlier incarnations have left.
-  if (end > 0) entries_.push_back({.number = newest_, .ring_start = start});
+  database_.each<std::int64_t, std::int64_t, std::int64_t>(
+      "SELECT number, ring_start, ring_end FROM intents",
+      [&](std::int64_t number, std::int64_t start, std::int64_t end) {
+        Entry& entry = entries_[number];
+        if (end > 0) entry.ring_start = *ring_starts_.insert(start);
+        ring_end_ = std::max(ring_end_, end);
+      });
   return database_.status();
+}
+
+bool IntentLog::has(std::int64_t number) const {
+  const auto entry = entries_.find(number);
+  return entry != entries_.end() && !entry->second.is_dropped;
 }
 
 Result<std::vector<Edit>> IntentLog::load(std::optional<ObjectId> object) {
@@ -72,24 +75,17 @@ Result<std::vector<Edit>> IntentLog::load(std::optional<ObjectId> object) {
 }
 
 std::int64_t IntentLog::add(Intent& intent) {
-  const bool is_exempt = !is_edit(intent) || intent.cache_epoch() == 0;
-  const std::int64_t start = ring_end_;
+  Entry& entry = entries_[++newest_];
   std::string data;
   if (const auto place = put_in_ring(intent.data())) {
     data.swap(*intent.mutable_data());
     *intent.mutable_in_ring() = *place;
+    entry.ring_start = *ring_starts_.insert(place->position());
   }
-  if (const auto place = put_in_ring(intent.replaced())) {
-    intent.clear_replaced();
-    *intent.mutable_replaced_in_ring() = *place;
-  }
-  const auto ticket = database_.defer(
-      "INSERT INTO intents (number, object, ring_start, ring_end, intent, is_exempt) "
-      "VALUES (?, ?, ?, ?, ?, ?)",
-      ++newest_, intent.object(), start, ring_end_ > start ? ring_end_ : 0,
-      Blob{intent.SerializeAsString()}, is_exempt);
-  if (!is_exempt) entries_.push_back({.number = newest_, .added = ticket, .ring_start = start});
-  intent.clear_replaced_in_ring();
+  entry.added = database_.defer(
+      "INSERT INTO intents (number, object, ring_start, ring_end, intent) VALUES (?, ?, ?, ?, ?)",
+      newest_, intent.object(), entry.ring_start.value_or(0), entry.ring_start ? ring_end_ : 0,
+      Blob{intent.SerializeAsString()});
   if (intent.has_in_ring()) {
     intent.clear_in_ring();
     data.swap(*intent.mutable_data());
@@ -97,20 +93,12 @@ std::int64_t IntentLog::add(Intent& intent) {
   return newest_;
 }
 
-void IntentLog::add_times(const TimesLeft& times) {
-  const auto ticket =
-      database_.defer("UPDATE intents SET modified = ?, changed = ? WHERE number = ?",
-                      times.modified_ns, times.changed_ns, times.number);
-  const auto entry = std::ranges::lower_bound(entries_, times.number, {}, &Entry::number);
-  if (entry != entries_.end() && entry->number == times.number) entry->timed = ticket;
-}
-
 std::optional<Intent::InRing> IntentLog::put_in_ring(std::string_view payload) {
   if (payload.size() < ring_payload_bytes_min) return std::nullopt;
   const std::int64_t size = round_up(std::ssize(payload), page_bytes);
   const std::int64_t position =
       ring_end_ % ring_bytes + size <= ring_bytes ? ring_end_ : round_up(ring_end_, ring_bytes);
-  if (!entries_.empty() && position + size - entries_.front().ring_start > ring_bytes) {
+  if (!ring_starts_.empty() && position + size - *ring_starts_.begin() > ring_bytes) {
     return std::nullopt;
   }
   if (!write_at(ring_.get(), position % ring_bytes, payload)) return std::nullopt;
@@ -131,29 +119,27 @@ Result<std::string> IntentLog::read_ring(const Intent::InRing& place) const {
   return bytes;
 }
 
-void IntentLog::save(std::int64_t number, const Intent& intent) {
-  database_.run("UPDATE intents SET intent = ?, ring_end = 0 WHERE number = ?",
-                Blob{intent.SerializeAsString()}, number);
-}
-
-void IntentLog::exempt(const Edit& edit) {
-  save(edit.number, edit.intent);
-  database_.run("UPDATE intents SET is_exempt = 1, changed = NULL WHERE number = ?", edit.number);
-  if (edit.left) add_times(*edit.left);
-}
-
-void IntentLog::trim(std::int64_t last) {
-  if (last <= trimming_) return;
-  database_.defer("DELETE FROM intents WHERE number <= ? AND NOT is_exempt", last);
-  trimming_ = last;
-}
-
-void IntentLog::drop(ObjectId object, std::int64_t last) {
-  database_.defer("DELETE FROM intents WHERE object = ? AND number <= ?", object, last);
+void IntentLog::save(const Edit& edit) {
+  database_.run("UPDATE intents SET intent = ?, ring_end = 0, changed = NULL WHERE number = ?",
+                Blob{edit.intent.SerializeAsString()}, edit.number);
+  if (edit.left) {
+    database_.run("UPDATE intents SET modified = ?, changed = ? WHERE number = ?",
+                  edit.left->modified_ns, edit.left->changed_ns, edit.number);
+  }
+  // Only a start calls this, and if its transaction fails, so does the start.
+  leave_ring(entries_.at(edit.number));
 }
 
 void IntentLog::drop(std::int64_t number) {
   database_.defer("DELETE FROM intents WHERE number = ?", number);
+  const auto entry = entries_.find(number);
+  if (entry != entries_.end() && !std::exchange(entry->second.is_dropped, true))
+    dropped_.push_back(number);
+}
+
+void IntentLog::leave_ring(Entry& entry) {
+  if (const auto start = std::exchange(entry.ring_start, std::nullopt))
+    ring_starts_.erase(ring_starts_.find(*start));
 }
 
 Result<> IntentLog::before_commit() {
@@ -168,23 +154,25 @@ Result<> IntentLog::before_commit() {
 
 void IntentLog::after_commit() {
   committed_ = newest_;
-  if (std::exchange(trimmed_, trimming_) == trimming_) return;
-  while (!entries_.empty() && entries_.front().number <= trimmed_) {
-    const Entry entry = entries_.front();
-    entries_.pop_front();
-    database_.supersede(entry.timed);
-    // The last one runs, so that the table remembers its number.
-    if (!entries_.empty() && entries_.front().number <= trimmed_) database_.supersede(entry.added);
+  for (const std::int64_t number : std::exchange(dropped_, {})) {
+    Entry entry = entries_.extract(number).mapped();
+    leave_ring(entry);
+    // The newest runs, so that the table remembers its number.
+    database_.supersede(number == newest_ ? std::exchange(newest_added_, entry.added)
+                                          : entry.added);
   }
-  if (entries_.empty() && std::exchange(ring_end_, 0) > idle_ring_bytes_max) {
+  if (ring_starts_.empty() && std::exchange(ring_end_, 0) > idle_ring_bytes_max) {
     std::ignore = ::ftruncate(ring_.get(), idle_ring_bytes_max);
   }
 }
 
 void IntentLog::after_rollback() {
-  trimming_ = trimmed_;
-  newest_ = committed_;
-  while (!entries_.empty() && entries_.back().number > newest_) entries_.pop_back();
+  for (const std::int64_t number : std::exchange(dropped_, {}))
+    entries_.at(number).is_dropped = false;
+  for (; newest_ > committed_; --newest_) {
+    leave_ring(entries_.at(newest_));
+    entries_.erase(newest_);
+  }
 }
 
 }  // namespace perdure::servers::storage

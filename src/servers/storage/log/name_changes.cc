@@ -3,7 +3,6 @@
 #include "base/invariant.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/operations/rules.h"
-#include "servers/storage/shared/doubts.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -16,12 +15,6 @@ std::string lower_case(std::string_view name) {
   return lowered;
 }
 
-/// Moves what a change has left to be synced into `unsynced`.
-Result<> collect(Result<std::vector<Inode>> made, std::vector<Inode>& unsynced) {
-  std::ranges::move(TRY(std::move(made)), std::back_inserter(unsynced));
-  return {};
-}
-
 Result<> check_no_fault(const Intent& intent, const Result<>& made) {
   if (made || !is_fault(made.error()) || lacks_room(made.error())) return {};
   return cannot_change(intent, made.error());
@@ -29,7 +22,7 @@ Result<> check_no_fault(const Intent& intent, const Result<>& made) {
 
 }  // namespace
 
-void NameChanges::add(Intent intent, std::optional<Inode> draft) {
+void NameChanges::add(Intent intent, const Inode& folder, std::optional<Inode> draft) {
   INVARIANT(!is_syncing());
   changed_names_.insert(lower_case(Path(intent.path()).filename().native()));
   if (intent.kind() == Intent::CREATE) moving_.emplace(intent.object());
@@ -38,9 +31,10 @@ void NameChanges::add(Intent intent, std::optional<Inode> draft) {
     changed_names_.insert(lower_case(Path(intent.source()).filename().native()));
     for (const ObjectId id : objects_.ids_of(intent.identity())) moving_.insert(id);
   }
-  intent.mutable_before()->set_due_ns(Traces::next_due_ns());
-  intent.mutable_before()->set_traces_epoch(traces_.epoch());
+  intent.mutable_before()->set_due_ns(next_due_ns());
+  attempts_.prepare(intent, folder);
   const std::int64_t number = log_.add(intent);
+  if (unapplied_.empty()) attempts_.announce(number);
   unapplied_.push_back({number, std::move(intent), std::move(draft)});
 }
 
@@ -48,68 +42,110 @@ bool NameChanges::changes_name(std::string_view name) const {
   return changed_names_.contains(lower_case(name));
 }
 
-bool NameChanges::has_failed_to_displace(ObjectId id) const {
-  return std::ranges::any_of(unconfirmed_, [&](const Change& change) {
-    return !change.made && change.intent.displaced().object() == id.value();
-  });
+Result<std::set<std::int64_t>> NameChanges::judge(std::span<const Edit> changes,
+                                                  const OldJudge& judge_old) {
+  std::set<std::int64_t> never_made;
+  if (changes.empty()) return never_made;
+  if (changes.size() > changes_max) return fail(EBADMSG, "the log has too many changes of names");
+  Attempts::Verdicts verdicts = attempts_.verdicts_on(changes.front().number);
+  std::vector<Inode> folders;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const Intent& intent = changes[index].intent;
+    Verdict& verdict = unconfirmed_.emplace_back(changes[index].number, intent).verdict;
+    const std::uint64_t bit = std::uint64_t{1} << index;
+    const Result<Place> place = tree_.find(intent.path());
+    // Under a file system that is not mounted yet lies another folder.
+    const bool has_folder = place && place->folder.identity() == intent.folder();
+    if ((verdicts.made & bit) != 0) {
+      verdict = Verdict::made;
+    } else if ((verdicts.unknown & bit) != 0 || !has_folder) {
+      verdict = Verdict::unknown;
+    } else {
+      const auto known = intent.is_unanswered() ? std::nullopt : judge_old(changes[index], *place);
+      verdict = known ? *known : judge_name_change(changes, index, *place, tree_, attempts_);
+    }
+    if (has_folder) folders.push_back(place->folder);
+    if (verdict == Verdict::never_made) never_made.insert(changes[index].number);
+    if (verdict == Verdict::made) verdicts.made |= bit;
+    if (verdict == Verdict::unknown) verdicts.unknown |= bit;
+  }
+  // No power cut may take a change once it is known to be made.
+  std::vector<Inode> unsynced = folders;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    if (unconfirmed_[index].verdict == Verdict::made) std::ignore = make(index, unsynced);
+  }
+  TRY(sync_each(open_for_sync(unsynced)));
+  TRY(attempts_.save(verdicts, folders));
+  return never_made;
 }
 
-Result<> NameChanges::judge(const std::vector<Edit>& changes) {
-  return judge_name_changes(changes, tree_, traces_);
-}
-
-Result<> NameChanges::redo(const std::vector<Edit>& changes) {
+Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
+  if (unconfirmed_.empty()) return {};
+  attempts_.begin_batch(unconfirmed_.front().number);
   std::vector<Inode> unsynced;
-  for (const Edit& logged : changes) {
-    Change& change = unconfirmed_.emplace_back(logged.number, logged.intent);
-    const Intent& intent = change.intent;
-    change.is_redone = true;
-    if (change.number <= progress_.found().named) continue;
-    if (traces_.is_doubted(change.number)) {
+  for (std::size_t index = 0; index < unconfirmed_.size(); ++index) {
+    Change& change = unconfirmed_[index];
+    if (const Result<Place> place = tree_.find(change.intent.path())) {
+      remove_draft(change.intent, *place);
+      unsynced.push_back(place->folder);
+    }
+    if (change.verdict != Verdict::made && !may_make(change.intent))
+      change.verdict = Verdict::unknown;
+    if (change.verdict == Verdict::unknown) {
       change.made = fail(ENOENT);
-      continue;
+    } else if (change.verdict != Verdict::made) {
+      change.made = make(index, unsynced);
     }
-    change.made = collect(redo_name_change({change.number, intent, tree_, traces_}), unsynced);
-    TRY(check_no_fault(intent, change.made));
-    if (!change.made && fails_as_new(change)) change.is_redone = false;
-    if (!change.made || intent.kind() != Intent::CREATE) continue;
-    const Place place = TRY(tree_.find(intent.path()));
-    if (place.entry && !place.holds(intent.identity())) {
-      change.stand_in = StandIn{*place.entry, describe_status(objects_.number_of(*place.entry),
-                                                              TRY(place.entry->status()))};
-    }
+    if (change.made && change.intent.kind() == Intent::CREATE) change.made = find_stand_in(index);
+    TRY(check_no_fault(change.intent, change.made));
   }
-  return sync_each(open_for_sync(unsynced));
+  return sync_each(open_with_marker(std::move(unsynced)));
 }
 
-bool NameChanges::fails_as_new(const Change& change) const {
-  const Intent& intent = change.intent;
-  if (lacks_room(change.made.error())) return true;
-  if (change.made.error().code == ENOLCK) return false;
-  if (intent.kind() == Intent::REMOVE) return traces_.was_never_begun(change.number);
-  if (change.made.error().code != EEXIST || intent.draft().empty() || intent.is_in_copy()) {
-    return false;
-  }
-  // An open that is content with any file may be run again, whatever it did before.
-  return intent.kind() == Intent::CREATE ? intent.flags() == 0 : !traces_.has_entry(change.number);
+Result<> NameChanges::make(std::size_t index, std::vector<Inode>& unsynced) {
+  const Change& change = unconfirmed_[index];
+  const Place place = TRY(tree_.find(change.intent.path()));
+  const NameChange made{index, change.intent, place, tree_, attempts_};
+  if (change.verdict != Verdict::made) TRY(make_name_change(made, change.draft));
+  std::ranges::move(TRY(finish_name_change(made)), std::back_inserter(unsynced));
+  return {};
+}
+
+Result<> NameChanges::find_stand_in(std::size_t index) {
+  Change& create = unconfirmed_[index];
+  const Result<Place> place = tree_.find(create.intent.path());
+  if (!place || !place->entry || place->holds(create.intent.identity())) return {};
+  const Inode& file = *place->entry;
+  const bool is_known = create.intent.is_unanswered() && !create.intent.is_in_copy();
+  if (!file.is_file() || (is_known && !attempts_.is_stand_in(index, file))) return fail(EEXIST);
+  create.stand_in = StandIn{file, describe_status(objects_.number_of(file), TRY(file.status()))};
+  return {};
+}
+
+std::vector<Fd> NameChanges::open_with_marker(std::vector<Inode> unsynced) {
+  const Markers& markers = attempts_.markers();
+  const auto is_guarded = [&](const Inode& inode) { return markers.guards(inode); };
+  marked_ = std::ranges::any_of(unsynced, is_guarded) ? attempts_.ended() : 0;
+  if (marked_ != 0) unsynced.push_back(markers.root());
+  return open_for_sync(unsynced);
 }
 
 Result<> NameChanges::after_commit() {
   if (is_syncing()) return {};
   unconfirmed_.clear();
+  marked_ = 0;
   if (unapplied_.empty()) return {};
   ++batches_;
   unconfirmed_.swap(unapplied_);
-  traces_.note_begun(unconfirmed_.back().number);
+  attempts_.begin_batch(unconfirmed_.front().number);
   std::vector<Inode> unsynced;
-  for (Change& change : unconfirmed_) {
-    change.made = collect(
-        apply_name_change({change.number, change.intent, tree_, traces_}, change.draft), unsynced);
+  for (std::size_t index = 0; index < unconfirmed_.size(); ++index) {
+    Change& change = unconfirmed_[index];
+    change.made = make(index, unsynced);
     change.draft.reset();
     TRY(check_no_fault(change.intent, change.made));
   }
-  progress_.touch();
-  sync_.start([files = open_for_sync(unsynced)] { return sync_each(files); });
+  sync_.start([files = open_with_marker(std::move(unsynced))] { return sync_each(files); });
   sync_.wake_when_done();
   return {};
 }
@@ -119,29 +155,27 @@ void NameChanges::confirm(kit::Context& context) {
   if (is_syncing()) {
     if (Result<> synced = sync_.take(); !synced) return context.halt(std::move(synced).error());
     forget_names();
-    const auto failed =
-        std::ranges::find_if(unconfirmed_, [](const Change& change) { return !change.made; });
-    progress_.note_named(failed == unconfirmed_.end() ? unconfirmed_.back().number
-                                                      : failed->number - 1);
   }
   for (const Change& change : unconfirmed_) confirm(change, context);
+  if (marked_ != 0) attempts_.markers().note_synced(marked_);
 }
 
 void NameChanges::confirm(const Change& change, kit::Context& context) {
   const Intent& intent = change.intent;
   log_.drop(change.number);
   if (change.stand_in) open_instead(intent, *change.stand_in, context);
-  if (change.made) return writeback_.drop_if_gone(ObjectId{intent.displaced().object()});
+  if (change.made) return;
 
   undo_records(intent);
-  const kit::Holder holder = holder_of(intent.caller());
-  if (change.is_redone) {
-    give_unknown_effect(context, intent);
-  } else if (intent.kind() == Intent::CREATE && change.made.error().code == EEXIST) {
+  const Error& cause = change.made.error();
+  const bool is_certain = change.verdict == Verdict::never_made ||
+                          (change.verdict == Verdict::not_made && lacks_room(cause));
+  if (intent.kind() == Intent::CREATE && cause.code == EEXIST &&
+      (is_certain || intent.flags() == 0)) {
     // An open is run again, since without O_EXCL it is content with the other program's file.
-    context.overrule(holder, intent.caller().sequence(), std::nullopt);
+    context.overrule(holder_of(intent.caller()), intent.caller().sequence(), std::nullopt);
   } else {
-    refuse(context, intent, change.made.error());
+    correct(context, intent, is_certain ? refusal_for(cause) : unknown_effect());
   }
 }
 

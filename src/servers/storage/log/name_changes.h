@@ -2,7 +2,9 @@
 
 #include <set>
 
-#include "servers/storage/log/writeback.h"
+#include "servers/storage/files/job.h"
+#include "servers/storage/log/apply.h"
+#include "servers/storage/shared/verdicts.h"
 
 namespace perdure::servers::storage {
 
@@ -11,22 +13,19 @@ namespace perdure::servers::storage {
 /// sends its reply. So those that a start finds are of one batch, and nobody has been told of them.
 class NameChanges {
  public:
-  NameChanges(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress,
-              Traces& traces, Writeback& writeback, const Waker& wake)
-      : tree_(tree),
-        objects_(objects),
-        log_(log),
-        progress_(progress),
-        traces_(traces),
-        writeback_(writeback),
-        sync_(wake) {}
+  NameChanges(const Tree& tree, Objects& objects, IntentLog& log, Attempts& attempts,
+              const Waker& wake)
+      : tree_(tree), objects_(objects), log_(log), attempts_(attempts), sync_(wake) {}
 
-  /// This must be the last step of a call that succeeds.
-  void add(Intent intent, std::optional<Inode> draft);
-  /// At a start, before any redo.
-  Result<> judge(const std::vector<Edit>& changes);
-  /// At a start. The next `confirm` ends them.
-  Result<> redo(const std::vector<Edit>& changes);
+  /// This must be the last step of a call that succeeds. `folder` holds the intent's path.
+  void add(Intent intent, const Inode& folder, std::optional<Inode> draft);
+
+  /// Says what is known of one that an earlier release has logged.
+  using OldJudge = std::function<std::optional<Verdict>(const Edit& change, const Place& place)>;
+  /// At a start, before anything is changed. It gives the numbers of those that were never made.
+  Result<std::set<std::int64_t>> judge(std::span<const Edit> changes, const OldJudge& judge_old);
+  /// Then this makes those that were not made, if `may_make` allows. The next `confirm` ends them.
+  Result<> redo(const std::function<bool(const Intent&)>& may_make);
 
   /// This batch has some.
   [[nodiscard]] bool has_unapplied() const { return !unapplied_.empty(); }
@@ -46,8 +45,6 @@ class NameChanges {
   [[nodiscard]] bool changes_name(std::string_view name) const;
   /// Names, renames or removes.
   [[nodiscard]] bool moves(ObjectId id) const { return moving_.contains(id); }
-  /// Whether a change that was to take this object's name has failed, and is not yet confirmed.
-  [[nodiscard]] bool has_failed_to_displace(ObjectId id) const;
 
   Result<> after_commit();
   /// Ends the changes that have been made. The caller of one that failed is told so.
@@ -56,7 +53,7 @@ class NameChanges {
 
  private:
   /// Their names must fit in the room that `may_add` asks for.
-  static constexpr std::size_t changes_max = 48;
+  static constexpr std::size_t changes_max = Attempts::changes_max;
 
   /// The file that a start made in place of a draft that the crash took.
   struct StandIn {
@@ -69,13 +66,16 @@ class NameChanges {
     /// For a CREATE.
     std::optional<Inode> draft;
     Result<> made;
-    /// An earlier incarnation may have made it, whatever `made` says.
-    bool is_redone = false;
+    /// What an earlier incarnation has done.
+    Verdict verdict = Verdict::never_made;
     std::optional<StandIn> stand_in;
   };
 
-  /// Whether its failure in a redo means what it would have meant at first.
-  [[nodiscard]] bool fails_as_new(const Change& change) const;
+  /// Makes it, unless that has been done, and adds to what is to be synced.
+  Result<> make(std::size_t index, std::vector<Inode>& unsynced);
+  Result<> find_stand_in(std::size_t index);
+  /// Adds the root, if its marker is to be synced with these.
+  [[nodiscard]] std::vector<Fd> open_with_marker(std::vector<Inode> unsynced);
   void confirm(const Change& change, kit::Context& context);
   void open_instead(const Intent& create, const StandIn& stand_in, kit::Context& context);
   void forget_names();
@@ -84,9 +84,7 @@ class NameChanges {
   const Tree& tree_;
   Objects& objects_;
   IntentLog& log_;
-  Progress& progress_;
-  Traces& traces_;
-  Writeback& writeback_;
+  Attempts& attempts_;
 
   std::vector<Change> unapplied_;
   std::vector<Change> unconfirmed_;
@@ -95,6 +93,8 @@ class NameChanges {
   std::set<ObjectId> moving_;
   bool changes_any_path_ = false;
   std::uint64_t batches_ = 0;
+  /// Marks::ended, if the root's marker is synced with `unconfirmed_`.
+  std::int64_t marked_ = 0;
   Job sync_;
 };
 

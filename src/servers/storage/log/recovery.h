@@ -3,89 +3,72 @@
 #include <map>
 #include <set>
 
+#include "servers/storage/legacy/old_log.h"
 #include "servers/storage/log/editor.h"
 #include "servers/storage/log/name_changes.h"
-#include "servers/storage/shared/reapplier.h"
+#include "servers/storage/shared/mount_points.h"
 
 namespace perdure::servers::storage {
 
-/// Finishes what the last incarnation may not have.
-///
-/// Edits whose file is missing, or refuses them, are stranded. Its file system may not be mounted
-/// yet, so they stay in the log until it turns up.
+/// Finishes the changes that the last incarnation had logged, and not answered. A start calls
+/// `judge`, `redo` and `end_redo`, in one transaction.
 class Recovery {
  public:
-  /// It is told each earlier time of modification that a redo gives back to a file.
-  using OnTimeSet = std::function<void(const Inode& file, std::int64_t modified_ns)>;
-
-  Recovery(const Tree& tree, Objects& objects, IntentLog& log, Progress& progress, Traces& traces,
-           Writeback& writeback, Path superseded, OnTimeSet on_time_set)
-      : tree_(tree),
-        objects_(objects),
-        log_(log),
-        progress_(progress),
-        traces_(traces),
-        writeback_(writeback),
-        superseded_(std::move(superseded)),
-        on_time_set_(std::move(on_time_set)) {}
+  struct Parts {
+    const Tree& tree;
+    Objects& objects;
+    IntentLog& log;
+    Attempts& attempts;
+    Editor& editor;
+    NameChanges& names;
+    const MountPoints& disks;
+    OldLog& old_log;
+  };
+  explicit Recovery(Parts parts) : parts_(parts) {}
 
   /// What the parts that started earlier know.
   struct Known {
     std::set<ObjectId> locked;
     /// The holders of locks that this start has revoked.
     std::set<ProcessId> losers;
+    /// Whether that holder may replace or remove this file, for all that it may have missed.
+    std::function<Result<>(ProcessId, const Inode&)> may_overwrite;
     /// After a rebind, nobody can say whether the log is as new as the files.
     bool may_be_old = false;
   };
-  /// For each file that had edits in the log: whether another program has written to it since.
-  using Rewritten = std::map<ObjectId, bool>;
-  Result<Rewritten> redo(Known known, Editor& editor, NameChanges& names);
-  void after_commit();
+  using Rewritten = OldLog::Rewritten;
 
-  [[nodiscard]] bool has_stranded() const { return !stranded_.empty(); }
-  [[nodiscard]] bool is_stranded(ObjectId id) const { return stranded_.contains(id); }
-  /// Call it on each file that a call reaches. It makes and syncs the file's stranded edits, if it
-  /// has any. After an error no call may use the file.
-  Result<> catch_up(const Inode& inode) { return stranded_.empty() ? Result<>() : rescue(inode); }
-  /// A chore: other programs read the files too, so they are sought even if no call reaches them.
-  void look_again();
-  /// Gives up all stranded edits, on the operator's word.
-  void abandon();
+  /// Reads the log, and the evidence of what was made.
+  Result<> judge(bool may_be_old);
+  /// False if that intent is known never to have been made.
+  [[nodiscard]] bool may_be_made(std::int64_t number) const { return !untried_.contains(number); }
+  /// Whether another program is known to have written to it after the last edit that is logged.
+  [[nodiscard]] bool is_written_since(const Inode& file) const;
+  Result<Rewritten> redo(kit::Context& context, Known known);
+  /// Call it once the changes of names are confirmed, which may give a file its path back.
+  Result<> end_redo();
+
+  // The edits of a file whose disk is not mounted yet wait for it, and so do their replies.
+
+  [[nodiscard]] bool has_waiting() const { return !edits_.empty(); }
+  [[nodiscard]] bool has_waiting(ObjectId id) const { return edits_.contains(id); }
+  [[nodiscard]] bool holds(const kit::Holder& holder) const;
+  /// Hands the editor those that need wait no longer, and says whether there were any.
+  Result<bool> look_again();
+  /// Drops those of a process that has ended, or of all.
+  void abandon(std::optional<ProcessId> process);
 
  private:
-  using Files = std::map<ObjectId, std::vector<Edit>>;
+  [[nodiscard]] bool may_make(const Intent& intent) const;
+  /// Leaves in `edits_` those whose files are missing.
+  Result<> redo_edits();
 
-  void add_times(std::vector<Edit>& log) const;
-  void read_ahead(const Files& files);
-  Result<Reapplier::Report> redo_file(ObjectId id, const Inode& inode, Edits edits);
-  /// Leaves in `files` those that are missing, or refuse.
-  Result<> redo_edits(Files& files, Rewritten& rewritten, Editor& editor);
-  /// Whether anybody can miss the edits of a file that was not found.
-  [[nodiscard]] bool are_needed(ObjectId id, Edits edits);
-  void strand(ObjectId id, Edits edits);
-  Result<> rescue(const Inode& inode);
-  [[nodiscard]] std::string name_of(ObjectId id);
-
-  const Tree& tree_;
-  Objects& objects_;
-  IntentLog& log_;
-  Progress& progress_;
-  Traces& traces_;
-  Writeback& writeback_;
-  Path superseded_;
-  OnTimeSet on_time_set_;
+  Parts parts_;
   Known known_;
-  /// The files that are being redone were found only after this start had changed their names.
-  bool follows_names_ = false;
-  /// The last intent of a redo whose transaction is still open, or 0.
-  std::int64_t redone_ = 0;
-
-  struct Stranded {
-    std::size_t count = 0;
-    std::int64_t last = 0;
-  };
-  std::map<ObjectId, Stranded> stranded_;
-  unsigned chores_ = 0;
+  std::set<std::int64_t> untried_;
+  std::map<ObjectId, std::vector<Edit>> edits_;
+  /// Those of an earlier release.
+  std::vector<Edit> old_edits_;
 };
 
 }  // namespace perdure::servers::storage

@@ -56,6 +56,27 @@ bool may_change_names(const kit::Call& call) {
   }
 }
 
+/// Empty if the call is no edit.
+std::optional<Span> span_of(const kit::Call& call) {
+  switch (call.code()) {
+    case PERDURE_OP_WRITE: {
+      const std::int64_t count = std::ssize(call.string(0));
+      return Span{call.number(0), std::min(call.number(0), INT64_MAX - count) + count};
+    }
+    case PERDURE_OP_APPEND:
+      return Span::at_end();
+    case PERDURE_OP_OPEN:
+      return (call.number(0) & O_TRUNC) != 0 ? std::optional(Span{}) : std::nullopt;
+    case PERDURE_OP_TRUNCATE:
+    case PERDURE_OP_ALLOCATE:
+    case PERDURE_OP_SET_MODE:
+    case PERDURE_OP_SET_TIMES:
+      return Span{};
+    default:
+      return std::nullopt;
+  }
+}
+
 /// How many of its strings are paths.
 int paths_in(const kit::Call& call) {
   switch (call.code()) {
@@ -92,6 +113,7 @@ bool Batching::must_follow_commit(const kit::Call& call) const {
   if (!parts_.editor.has_unapplied() && !names.has_unapplied()) return false;
   // It needs the times that the batch's changes will leave.
   if (call.code() == PERDURE_OP_STAT) return true;
+  if (call.code() == PERDURE_OP_READ && parts_.editor.edits(ObjectId{call.object.id})) return true;
   if (names.has_unapplied() && depends_on_changed_names(call, names)) return true;
   if (call.code() != PERDURE_OP_REMOVE && call.code() != PERDURE_OP_RENAME) return false;
 
@@ -106,10 +128,11 @@ bool Batching::must_follow_commit(const kit::Call& call) const {
 }
 
 bool Batching::must_wait(const kit::Call& call) {
-  return waits_for_names(call) || waits_for_job(call) || prepare(call);
+  return waits_for_names(call) || waits_for_job(call) || waits_for_edits(call) || prepare(call);
 }
 
 void Batching::begin_batch() {
+  earlier_waiters_ = std::exchange(first_waiters_, {});
   gives_way_to_ =
       parts_.names.is_syncing() ? std::nullopt : std::exchange(longest_wait_, std::nullopt);
 }
@@ -152,33 +175,46 @@ bool Batching::waits_for_job(const kit::Call& call) const {
   return false;
 }
 
+std::optional<ObjectId> Batching::target_of(const kit::Call& call) const {
+  if (paths_in(call) == 0) return ObjectId{call.object.id};
+  const Result<Place> place = place_of(call, 0);
+  return place && place->entry ? parts_.objects.id_of(*place->entry) : std::nullopt;
+}
+
+bool Batching::waits_for_edits(const kit::Call& call) {
+  const Editor& editor = parts_.editor;
+  // Its answer promises that none of the process's calls has an effect later.
+  if (call.code() == PERDURE_OP_END_PROCESS) return editor.has_unanswered(call.holder.process);
+  const std::optional<Span> span = span_of(call);
+  if (!span || (!editor.has_unanswered() && earlier_waiters_.empty())) return false;
+  if (editor.is_full()) return true;
+  const std::optional<ObjectId> id = target_of(call);
+  if (!id) return false;
+
+  const auto is_behind = [&](const auto& waiters) {
+    const auto first = waiters.find(*id);
+    return first != waiters.end() && first->second != call.holder;
+  };
+  if (is_behind(earlier_waiters_) || is_behind(first_waiters_)) {
+    // That call may have gone.
+    if (!editor.has_unanswered(*id)) parts_.wake();
+    return true;
+  }
+  earlier_waiters_.erase(*id);
+  if (!editor.overlaps(*id, *span)) return false;
+  first_waiters_.emplace(*id, call.holder);
+  return true;
+}
+
 bool Batching::prepare(const kit::Call& call) {
   const ObjectId id{call.object.id};
   switch (call.code()) {
-    case PERDURE_OP_WRITE:
-      // The editor would settle a file that another program has written to.
-      if (const Stamp* left = parts_.writeback.stamp_left(id)) {
-        const auto file = parts_.objects.open(id);
-        if (file && file->stamp() != *left && start_sync(id)) return true;
-      }
-      [[fallthrough]];
-    case PERDURE_OP_APPEND:
-      return parts_.writeback.must_wait(id, call.string(0).size());
-    case PERDURE_OP_LOCK:
-    case PERDURE_OP_END_PROCESS:
-      return std::ranges::any_of(parts_.locks.files_to_settle(call), [&](ObjectId file) {
-        return parts_.jobs.has(file) || start_sync(file);
-      });
     case PERDURE_OP_SYNC:
-      return start_round(call) || start_callers_sync(call);
+      return start_sync(call);
     case PERDURE_OP_LIST: {
       const auto folder = parts_.objects.open(id);
       return folder && folder->is_folder() && (call.object.rights & right_to_read) != 0 &&
              parts_.listings.must_wait(call, *folder, preparation_of(call)->reading);
-    }
-    case PERDURE_OP_ALLOCATE: {
-      const auto file = parts_.objects.open(id);
-      return file && start_reserving(call, *file);
     }
     case PERDURE_OP_REMOVE:
       return start_copy(call, 0);
@@ -189,37 +225,8 @@ bool Batching::prepare(const kit::Call& call) {
   }
 }
 
-bool Batching::may_start(ObjectId id) const {
-  return !parts_.jobs.is_full() && !parts_.editor.edits(id);
-}
-
-bool Batching::start_round(const kit::Call& call) const {
-  const auto id = call.number(0) == 0 ? std::optional(ObjectId{call.object.id}) : std::nullopt;
-  const std::int64_t unapplied = parts_.editor.last_edit(id);
-  std::optional<std::int64_t>& last = preparation_of(call)->last_edit;
-  if (!last) last = std::max(unapplied, parts_.writeback.last_edit(id));
-  if (*last <= parts_.writeback.last_edit(std::nullopt)) {
-    return parts_.writeback.waits_for_sync(*last);
-  }
-  // This batch has yet to apply it.
-  parts_.wake();
-  return true;
-}
-
-bool Batching::start_sync(ObjectId id) const {
-  Writeback& writeback = parts_.writeback;
-  const auto file = parts_.objects.open(id);
-  Job::Work sync = writeback.sync_of(id);
-  if (!file || !sync || !may_start(id)) return false;
-  const auto on_done = [&writeback, id](const Result<>& synced, kit::Context& context) {
-    synced ? writeback.note_settled(id) : context.halt(synced.error());
-  };
-  parts_.jobs.start({id, *file, std::nullopt, on_done}, std::move(sync));
-  return true;
-}
-
 // Another program may have written to the file, or changed the folder.
-bool Batching::start_callers_sync(const kit::Call& call) const {
+bool Batching::start_sync(const kit::Call& call) const {
   Syncer::Ticket& sync = preparation_of(call)->sync;
   if (sync) return !sync->is_done();
   const Result<Inode> own = parts_.objects.open(ObjectId{call.object.id});
@@ -240,27 +247,6 @@ bool Batching::start_callers_sync(const kit::Call& call) const {
   return true;
 }
 
-bool Batching::start_reserving(const kit::Call& call, const Inode& file) const {
-  const ObjectId id{call.object.id};
-  const auto preparation = preparation_of(call);
-  if (call.number(1) < FileJobs::bytes_min || preparation->has_started || !may_start(id) ||
-      !may_allocate(call, file)) {
-    return false;
-  }
-  preparation->has_started = true;
-  const auto on_done = [&writeback = parts_.writeback, id, file, preparation](
-                           const Result<>& reserved, kit::Context& /*context*/) {
-    preparation->has_reserved = reserved.has_value();
-    writeback.note_touched(id, file.status().value_or(Status{}));
-  };
-  parts_.jobs.start({id, file, std::nullopt, on_done},
-                    [file, writer = file.reopen(O_WRONLY).value_or(Fd()), found = file.stamp(),
-                     offset = call.number(0), size = call.number(1)] {
-                      return reserve_room(file, writer.get(), found, offset, size);
-                    });
-  return true;
-}
-
 bool Batching::start_copy(const kit::Call& call, int which) const {
   const auto preparation = preparation_of(call);
   if (preparation->has_started) return false;
@@ -268,7 +254,7 @@ bool Batching::start_copy(const kit::Call& call, int which) const {
   if (!place || !place->entry || Stamp::of(place->entry->first_status()).size < FileJobs::bytes_min)
     return false;
   const auto id = parts_.objects.id_of(*place->entry);
-  if (!id || !may_start(*id)) return false;
+  if (!id || parts_.jobs.is_full() || parts_.editor.edits(*id)) return false;
   preparation->copy = parts_.objects.start_copy(*place->entry);
   if (!preparation->copy) return false;
   preparation->has_started = true;

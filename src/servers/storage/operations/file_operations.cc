@@ -51,12 +51,13 @@ Result<Inode> make_draft(const Place& place, Intent& intent) {
   return Inode::of(std::move(file));
 }
 
-Result<> resize(Request& request, ObjectId id, const Inode& file, const Status& found,
-                std::int64_t size) {
+Result<> truncate_to(Request& request, ObjectId id, const Inode& file, const Status& found,
+                     std::int64_t size) {
   TRY(drop_set_ids(file, found.stx_mode));
   Intent intent = make_intent(Intent::TRUNCATE);
   intent.set_offset(size);
-  return request.edit(std::move(intent), id, file, found);
+  request.edit(std::move(intent), id, file, found);
+  return {};
 }
 
 Result<Outcome> create(Request& request, const Place& place, int flags) {
@@ -75,7 +76,7 @@ Result<Outcome> create(Request& request, const Place& place, int flags) {
   intent.set_object(id.value());
   intent.set_identity(draft.identity());
   intent.mutable_caller()->set_rights(rights_of(flags));
-  request.change_names(std::move(intent), draft);
+  request.change_names(std::move(intent), place, draft);
   return outcome;
 }
 
@@ -124,7 +125,7 @@ Result<Written> write_bytes(Request& request, std::optional<std::int64_t> offset
   Intent intent = make_intent(offset ? Intent::WRITE : Intent::APPEND);
   intent.set_offset(start);
   intent.set_data(bytes.data(), bytes.size());
-  TRY(request.edit(std::move(intent), request.id, request.inode, status));
+  request.edit(std::move(intent), request.id, request.inode, status);
   return Written{start, std::max(size, end)};
 }
 
@@ -153,7 +154,7 @@ Result<Outcome> open(Request& request) {
   outcome.set_numbers(size_index, (flags & O_TRUNC) != 0 ? 0 : size);
   grant(request, id, flags, outcome);
   request.sights.note_size(request.call, *place.entry);
-  if ((flags & O_TRUNC) != 0) TRY(resize(request, id, *place.entry, status, 0));
+  if ((flags & O_TRUNC) != 0) TRY(truncate_to(request, id, *place.entry, status, 0));
   return outcome;
 }
 
@@ -179,15 +180,15 @@ Result<Outcome> read(Request& request) {
   const std::int64_t offset = request.call.number(0);
   const std::int64_t wanted = request.call.number(1);
   if (offset < 0 || wanted < 0) return fail(EINVAL);
-  const std::int64_t end = ::lseek(TRY(request.inode.reader()), 0, SEEK_END);
-  TRY(checked(end));
-  const std::int64_t size = request.editor.size_of(request.id, end);
+  const int reader = TRY(request.inode.reader());
+  const std::int64_t size = ::lseek(reader, 0, SEEK_END);
+  TRY(checked(size));
   const std::int64_t count =
       std::clamp<std::int64_t>(size - offset, 0, std::min(wanted, read_bytes_max));
   request.sights.note_bytes(request.call, request.inode, offset, count);
   request.lock_gaps.note_read(request.call.holder.process, request.inode, offset, count);
   Outcome outcome = kit::success({size});
-  outcome.add_strings(TRY(request.editor.read(request.id, request.inode, offset, count)));
+  outcome.add_strings(count == 0 ? "" : TRY(read_at(reader, offset, count)));
   return outcome;
 }
 
@@ -212,44 +213,38 @@ Result<Outcome> truncate(Request& request) {
   TRY(may_have_size(file, request.call.number(0)));
   const Status status = TRY(file.status());
   TRY(request.may_overwrite(file));
-  TRY(resize(request, request.objects.admit(file), file, status, request.call.number(0)));
+  TRY(truncate_to(request, request.objects.admit(file), file, status, request.call.number(0)));
   return kit::success();
 }
 
-Result<> may_allocate(const kit::Call& call, const Inode& file) {
-  if ((call.object.rights & right_to_write) == 0) return fail(EBADF);
-  const std::int64_t offset = call.number(0);
-  const std::int64_t size = call.number(1);
+Result<Outcome> allocate(Request& request) {
+  if (!request.has(right_to_write)) return fail(EBADF);
+  const Inode& file = request.inode;
+  const std::int64_t offset = request.call.number(0);
+  const std::int64_t size = request.call.number(1);
   if (offset < 0 || size <= 0) return fail(EINVAL);
   if (offset > INT64_MAX - size) return fail(EFBIG);
   TRY(may_have_size(file, offset + size));
   // A fallocate that fails keeps what it took, which would be all that is free.
   struct statvfs system{};
   TRY(checked(::fstatvfs(file.anchor(), &system)));
-  const std::uint64_t held = TRY(file.status()).stx_blocks * S_BLKSIZE;
-  if (std::cmp_greater(size, held + system.f_bavail * system.f_frsize)) return fail(ENOSPC);
-  return {};
-}
+  const Status found = TRY(file.status());
+  if (std::cmp_greater(size, found.stx_blocks * S_BLKSIZE + system.f_bavail * system.f_frsize))
+    return fail(ENOSPC);
 
-Result<Outcome> allocate(Request& request) {
-  TRY(may_allocate(request.call, request.inode));
-  const std::int64_t offset = request.call.number(0);
-  const std::int64_t size = request.call.number(1);
-  Status found = TRY(request.inode.status());
-  if (!request.preparation().has_reserved) {
-    found = TRY(request.editor.reserve(request.id, request.inode, found, offset, size));
-  }
-  if (request.editor.size_of(request.id, Stamp::of(found).size) < offset + size) {
-    TRY(resize(request, request.id, request.inode, found, offset + size));
-  }
+  TRY(drop_set_ids(file, found.stx_mode));
+  Intent intent = make_intent(Intent::ALLOCATE);
+  intent.set_allocated_from(offset);
+  intent.set_offset(offset + size);
+  request.edit(std::move(intent), request.id, file, found);
   return kit::success();
 }
 
-// It has waited for the files. Their edits leave the log before its reply leaves, so that no start
-// misses a file that has since been moved, or redoes them over another program's.
+// It has waited for that on another thread.
 Result<Outcome> sync(Request& request) {
-  request.writeback.trim();
-  if (const Syncer::Ticket& sync = request.preparation().sync) TRY(sync->outcome());
+  const Syncer::Ticket& sync = request.preparation().sync;
+  if (!sync) return fail(EIO, "the file was missing when it was to be synced");
+  TRY(sync->outcome());
   return kit::success();
 }
 
@@ -260,7 +255,7 @@ Result<Outcome> set_mode(Request& request) {
   Intent intent = make_intent(Intent::SET_MODE);
   intent.set_mode(request.call.number(0) & ALLPERMS);
   TRY(may_show_mode(target, intent.mode()));
-  TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
+  request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status()));
   return kit::success();
 }
 
@@ -274,7 +269,7 @@ Result<Outcome> set_times(Request& request) {
   const std::int64_t modified_ns = now_ns.value_or(request.call.number(2));
   intent.set_atime_ns(now_ns.value_or(request.call.number(1)));
   intent.set_mtime_ns(modified_ns);
-  TRY(request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status())));
+  request.edit(std::move(intent), request.objects.admit(target), target, TRY(target.status()));
   request.lock_gaps.note_time_set(target, modified_ns);
   return kit::success();
 }

@@ -47,11 +47,7 @@ Result<> Locks::after_redo(kit::Context& context, const Recovery::Rewritten& rew
 Result<> Locks::retake_postponed(kit::Context& context) {
   if (postponed_.empty()) return {};
   const std::set<ObjectId> files = std::exchange(postponed_, {});
-  // The edits that this server has made since are no other program's.
-  Recovery::Rewritten rewritten;
-  for (const ObjectId id : files) {
-    if (writeback_.stamp_left(id) != nullptr) rewritten[id] = false;
-  }
+  const Recovery::Rewritten rewritten;
   return retake(context, &rewritten, &files);
 }
 
@@ -108,26 +104,6 @@ Result<Locks::Wish> Locks::wish_of(const kit::Call& call) {
   return Wish{call.number(0), call.number(1) != 0, range};
 }
 
-bool Locks::weakens_exclusive(const LockRanges& before, const LockRange& wanted) {
-  return wanted.type != F_WRLCK && std::ranges::any_of(before, [&](const LockRange& old) {
-           return old.excludes({F_RDLCK, wanted.start, wanted.end});
-         });
-}
-
-std::vector<ObjectId> Locks::files_to_settle(const kit::Call& call) {
-  std::vector<ObjectId> files;
-  if (host_.is_empty()) return files;
-  if (call.code() == PERDURE_OP_END_PROCESS) {
-    database_.each<ObjectId>(
-        "SELECT DISTINCT object FROM locks WHERE process = ? AND type = ?",
-        [&](ObjectId id) { files.push_back(id); }, call.holder.process, F_WRLCK);
-  } else if (const ObjectId id{call.object.id}; writeback_.stamp_left(id) != nullptr) {
-    const auto wish = wish_of(call);
-    if (wish && weakens_exclusive(held(call, *wish), wish->range)) files.push_back(id);
-  }
-  return files;
-}
-
 Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
   const Conflicts conflicts = find_conflicts(call, wish);
@@ -141,9 +117,9 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
     touched_.insert(key);
     TRY(host_.add(key, TRY(objects_.open(id)), wish.range));
     token = TRY(call.context.stand(call.holder.process, Duration(call.number(term_index))));
-    writeback_.note_stamp(id);
+    objects_.note_stamp(id);
   }
-  if (wish.range.type != F_WRLCK) before_release(key, weakens_exclusive(before, wish.range));
+  if (wish.range.type != F_WRLCK) touched_.insert(key);
   evict(call.context, conflicts.lapsed);
   store(call, wish, ranges);
   if (wish.range.type != F_UNLCK) {
@@ -211,13 +187,6 @@ Result<std::optional<LockRange>> Locks::find_on_host(const kit::Call& call, cons
   return host_.find_conflict(key, TRY(objects_.open(key.first)), wish.range);
 }
 
-// The next holder may be a program of the host. It may sync its bytes without the file's times, so
-// a start after a power cut could not tell that they are newer than the logged ones.
-void Locks::before_release(HostLocks::Key key, bool was_exclusive) {
-  touched_.insert(key);
-  if (was_exclusive) writeback_.settle(key.first);
-}
-
 void Locks::after_batch() {
   for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
     std::vector<LockRange> ranges;
@@ -233,7 +202,7 @@ void Locks::after_batch() {
 
 void Locks::do_chores(kit::Context& context) {
   // A copy of the root knows an open file by its size and time.
-  for (const ObjectId id : host_.files()) writeback_.note_stamp(id);
+  for (const ObjectId id : host_.files()) objects_.note_stamp(id);
   evict(context, sights_.check_late_disks());
   sights_.follow_host();
   // The host does not say when a lock comes free.
@@ -321,9 +290,9 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
 }
 
 void Locks::release_process(kit::Context& context, ProcessId process) {
-  for (const auto& [id, whole_file, type] : database_.rows<ObjectId, int, int>(
-           "DELETE FROM locks WHERE process = ? RETURNING object, whole_file, type", process)) {
-    before_release({id, whole_file != 0}, type == F_WRLCK);
+  for (const auto& [id, whole_file] : database_.rows<ObjectId, int>(
+           "DELETE FROM locks WHERE process = ? RETURNING object, whole_file", process)) {
+    touched_.emplace(id, whole_file != 0);
     context.wake_all(id.value());
   }
   forget_if_unlocked(process);

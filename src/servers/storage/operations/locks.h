@@ -22,14 +22,9 @@ namespace perdure::servers::storage {
 /// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  Locks(kit::sqlite::Database& database, Objects& objects, Writeback& writeback, Sights& sights,
-        LockGaps& gaps, const MountPoints& disks)
-      : database_(database),
-        objects_(objects),
-        writeback_(writeback),
-        sights_(sights),
-        gaps_(gaps),
-        disks_(disks) {}
+  Locks(kit::sqlite::Database& database, Objects& objects, Sights& sights, LockGaps& gaps,
+        const MountPoints& disks)
+      : database_(database), objects_(objects), sights_(sights), gaps_(gaps), disks_(disks) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
   /// another program has taken one, or if the file of one cannot be found.
@@ -48,9 +43,6 @@ class Locks {
   Result<kit::Outcome> lock(const kit::Call& call);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
-
-  /// The files that this call will settle, as it releases an exclusive lock.
-  [[nodiscard]] std::vector<ObjectId> files_to_settle(const kit::Call& call);
 
   void list(kit::Context& context, const calls::HoldingsQuery& query, calls::Holdings& holdings);
   void release_process(kit::Context& context, ProcessId process);
@@ -82,13 +74,11 @@ class Locks {
   /// With `only`, it leaves the other files' locks alone.
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
-  static bool weakens_exclusive(const LockRanges& before, const LockRange& wanted);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
   [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
                                                            const LockWaits::Wait& wait);
   Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
-  void before_release(HostLocks::Key key, bool was_exclusive);
   /// Call it after a release.
   void forget_if_unlocked(ProcessId process);
   [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);
@@ -96,7 +86,6 @@ class Locks {
 
   kit::sqlite::Database& database_;
   Objects& objects_;
-  Writeback& writeback_;
   Sights& sights_;
   LockGaps& gaps_;
   const MountPoints& disks_;

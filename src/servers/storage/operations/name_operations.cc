@@ -13,8 +13,6 @@ void displace(Request& request, const Inode& inode, Intent& intent) {
   request.touch(inode, intent);
   if (!has_one_path(inode)) request.change_any_path();
   if (const auto id = request.objects.id_of(inode)) {
-    // A start would not know where its other names are.
-    if (inode.is_file() && !has_one_path(inode)) request.writeback.settle(*id);
     intent.mutable_displaced()->set_object(id->value());
     intent.mutable_displaced()->set_identity(inode.identity());
   }
@@ -29,7 +27,7 @@ Result<Outcome> exchange(Request& request, Intent intent, const Place& from, con
   request.objects.exchange_paths(intent.source(), intent.path());
   request.objects.add_path(*from.entry, intent.path());
   request.objects.add_path(*to.entry, intent.source());
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), to);
   request.change_any_path();
   return kit::success();
 }
@@ -57,7 +55,7 @@ Result<Outcome> make_folder(Request& request) {
   TRY(may_add(place));
   Intent intent = TRY(intent_for(Intent::MAKE_FOLDER, request, place));
   intent.set_mode(safe_mode(request.call.number(0)));
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), place);
   return kit::success();
 }
 
@@ -68,7 +66,7 @@ Result<Outcome> remove(Request& request) {
   Intent intent = TRY(intent_for(Intent::REMOVE, request, place));
   intent.set_identity(place.entry->identity());
   displace(request, *place.entry, intent);
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), place);
   return kit::success();
 }
 
@@ -92,7 +90,7 @@ Result<Outcome> rename(Request& request) {
   if (to.entry) displace(request, *to.entry, intent);
   request.objects.move_paths(intent.source(), intent.path());
   request.objects.add_path(*from.entry, intent.path());
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), to);
   return kit::success();
 }
 
@@ -106,7 +104,7 @@ Result<Outcome> symlink(Request& request) {
   if (place.wants_folder) return fail(ENOENT);
   Intent intent = TRY(intent_for(Intent::SYMLINK, request, place));
   intent.set_source(std::string(target));
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), place);
   return kit::success();
 }
 
@@ -126,7 +124,7 @@ Result<Outcome> link(Request& request) {
   intent.set_identity(existing.entry->identity());
   request.touch(*existing.entry, intent);
   request.objects.add_path(*existing.entry, intent.path());
-  request.change_names(std::move(intent));
+  request.change_names(std::move(intent), added);
   return kit::success();
 }
 

@@ -45,13 +45,18 @@ std::shared_ptr<Preparation> preparation_of(const kit::Call& call) {
   return std::any_cast<std::shared_ptr<Preparation>>(progress);
 }
 
+bool is_logged(const kit::Call& call) {
+  const auto* own = std::any_cast<std::shared_ptr<Preparation>>(&call.context.progress());
+  return own != nullptr && (*own)->is_logged;
+}
+
 Result<Place> Request::place(int which, LastLink last) {
   std::string_view path = call.string(which);
   const Inode start = TRY(take_start(call, objects, inode, path));
   Result<Place> walked = tree.walk(start, path);
   sights.note_walk(call, start, path, walked);
   Place found = TRY(std::move(walked));
-  if (found.entry) TRY(recovery.catch_up(*found.entry));
+  if (found.entry) TRY(old_log.catch_up(*found.entry));
   const bool at_link = found.length > 0 && found.entry && found.entry->is_link();
   if (!at_link || (last == LastLink::keep && !found.stopped_short)) return found;
   TRY(may_trust(found));
@@ -73,30 +78,19 @@ Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place
   Intent intent = make_intent(kind);
   intent.set_path(TRY(request.tree.path_of(place)));
   intent.set_folder(place.folder.identity());
-  const Status folder = TRY(place.folder.status());
-  intent.mutable_before()->set_folder_changed_ns(to_ns(folder.stx_ctime));
-  intent.mutable_before()->set_folder_modified_ns(to_ns(folder.stx_mtime));
-  if (makes_entry(intent)) {
+  if (makes_entry(intent) || kind == Intent::REMOVE)
     intent.set_draft(".perdure-" + to_hex(random_bytes(8)));
-  } else if (place.entry && holds_lock(request.call)) {
-    const Stamp stamp = place.entry->stamp();
-    Intent::Victim& victim = *intent.mutable_victim();
-    victim.set_identity(place.entry->identity());
-    victim.set_size(stamp.size);
-    victim.set_modified_ns(stamp.modified_ns);
-    victim.set_cache_epoch(place.entry->cache_epoch());
-  }
   return intent;
 }
 
-Result<> Request::edit(Intent intent, ObjectId object, const Inode& target, const Status& found) {
-  if (intent.kind() != Intent::WRITE || holds_lock(call)) name_caller(call, intent);
-  const bool is_held_back = editor.holds_back(intent.kind(), object);
+void Request::edit(Intent intent, ObjectId object, const Inode& target, const Status& found) {
+  name_caller(call, intent);
+  call.context.answer_later();
+  preparation_of(call)->is_logged = true;
+  // Only a write leaves the file's status as `Editor::size_of` foretells it.
+  if (!is_write(intent)) call.context.end_batch();
   sights.before_edit(call, intent, target);
-  TRY(editor.add(std::move(intent), object, target, found));
-  if (is_held_back) call.context.answer_later();
-  if (is_held_back || editor.is_full()) call.context.end_batch();
-  return {};
+  editor.add(std::move(intent), object, target, found);
 }
 
 void Request::touch(const Inode& file, Intent& intent) const {
@@ -108,13 +102,13 @@ void Request::touch(const Inode& file, Intent& intent) const {
   }
 }
 
-void Request::change_names(Intent intent, std::optional<Inode> draft) {
+void Request::change_names(Intent intent, const Place& place, std::optional<Inode> draft) {
   name_caller(call, intent);
   call.context.answer_later();
   const bool is_common = intent.kind() == Intent::CREATE || intent.kind() == Intent::REMOVE ||
                          intent.kind() == Intent::RENAME;
   sights.before_name_change(intent);
-  names.add(std::move(intent), std::move(draft));
+  names.add(std::move(intent), place.folder, std::move(draft));
   if (!is_common) change_any_path();
   if (names.is_full()) call.context.end_batch();
 }
@@ -126,6 +120,8 @@ void Request::change_any_path() const {
 
 Outcome Request::describe(const Inode& target, Status status) const {
   status.stx_mode = shown_mode(target, status.stx_mode);
+  // Its marker changes with each edit below it, which `tar` would warn of.
+  if (target.is(markers.root()) && markers.guards(target)) status.stx_ctime = status.stx_mtime;
   const bool is_kept = target.is(inode) && objects.is_kept(id);
   const auto is_kept_for_another = [&] {
     const auto other =

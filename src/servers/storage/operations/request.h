@@ -25,15 +25,16 @@ struct Preparation {
   std::optional<std::uint64_t> waits_since;
   /// Its long work has been started, so it is not started again.
   bool has_started = false;
-  bool has_reserved = false;
-  /// For a sync: the number of the last edit that came before it.
-  std::optional<std::int64_t> last_edit;
+  /// Its edit is in the log, so it only waits for its reply.
+  bool is_logged = false;
   Syncer::Ticket sync;
   std::optional<KeptCopy> copy;
   std::shared_ptr<Listings::Reading> reading;
 };
 /// The call's own, which is made if need be.
 std::shared_ptr<Preparation> preparation_of(const kit::Call& call);
+/// Preparation::is_logged, for a call of any kind.
+[[nodiscard]] bool is_logged(const kit::Call& call);
 
 /// One call, and all that its operation works with.
 struct Request {
@@ -41,9 +42,9 @@ struct Request {
   const Tree& tree;
   Objects& objects;
   Editor& editor;
-  Writeback& writeback;
   NameChanges& names;
-  Recovery& recovery;
+  OldLog& old_log;
+  const Markers& markers;
   Listings& listings;
   Sights& sights;
   LockGaps& lock_gaps;
@@ -65,11 +66,11 @@ struct Request {
   /// The same for a path that must name something.
   Result<Place> existing(int which, LastLink last);
 
-  /// Commits the intent with this call. An edit whose reply is held back ends the batch.
-  Result<> edit(Intent intent, ObjectId object, const Inode& target, const Status& found);
+  /// Commits the intent with this call. Any edit but a write ends the batch.
+  void edit(Intent intent, ObjectId object, const Inode& target, const Status& found);
   /// For each file that a change of names links, moves or unlinks, once the intent has its paths.
   void touch(const Inode& file, Intent& intent) const;
-  void change_names(Intent intent, std::optional<Inode> draft = {});
+  void change_names(Intent intent, const Place& place, std::optional<Inode> draft = {});
   /// See NameChanges::changes_any_path. It ends the batch.
   void change_any_path() const;
 
@@ -107,7 +108,6 @@ Result<Outcome> write(Request& request);
 Result<Outcome> append(Request& request);
 Result<Outcome> truncate(Request& request);
 Result<Outcome> allocate(Request& request);
-Result<> may_allocate(const kit::Call& call, const Inode& file);
 Result<Outcome> sync(Request& request);
 Result<Outcome> set_mode(Request& request);
 Result<Outcome> set_times(Request& request);

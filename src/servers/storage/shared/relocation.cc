@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "kit/sqlite/open.h"
-#include "servers/storage/shared/traces.h"
+#include "servers/storage/shared/edit_redo.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -28,9 +28,6 @@ std::int64_t whole_seconds(std::int64_t time_ns) { return time_ns / second_ns * 
 bool is_same_time(std::int64_t original_ns, std::int64_t copy_ns) {
   return std::abs(original_ns - copy_ns) <= 1000 || copy_ns == whole_seconds(original_ns);
 }
-
-/// Of a file's first and last bytes. 0 for anything else.
-std::uint64_t digest_of(const Inode& inode) { return inode.is_file() ? inode.digest(4096) : 0; }
 
 /// The whole seconds of the birth time that follows an identity's number.
 std::int64_t born_ns(const std::string& identity) {
@@ -81,15 +78,26 @@ bool shows(Edits edits, const Inode& file) {
   return foreign && foreign->empty();
 }
 
+/// The same for unanswered edits, which may have changed nothing but the file's time.
+bool may_show(Edits edits, const Inode& file) {
+  return fits(edits, file) && std::ranges::all_of(edits, [&](const Edit& edit) {
+           // Its size may be from before an earlier one.
+           return !is_write(edit.intent) || file.stamp().size < edit.intent.offset() ||
+                  file.stamp().size < edit.intent.found().size() || fits_a_crash(edit.intent, file);
+         });
+}
+
 }  // namespace
 
 Relocation::Found Relocation::look_at(const Path& folder) {
   Found found{folder};
-  for (const char* name : {"applied", "server.db", "server.db-wal", "server.db-redo"}) {
+  for (const char* name : {"attempts", "applied", "server.db", "server.db-wal", "server.db-redo"}) {
     found.last_active_ns = std::max(found.last_active_ns, modified_ns(Inode::at(folder / name)));
   }
-  found.last_served_ns = std::max(modified_ns(Inode::at(folder / "applied")),
-                                  modified_ns(Inode::at(folder / "traces")));
+  // Releases 0.1.0 and 0.2.0 had the last two.
+  for (const char* name : {"attempts", "applied", "traces"}) {
+    found.last_served_ns = std::max(found.last_served_ns, modified_ns(Inode::at(folder / name)));
+  }
   if (const auto marks = read_file(folder / "applied")) {
     marks->copy(reinterpret_cast<char*>(&found.applied), sizeof found.applied);
   }
@@ -189,7 +197,7 @@ Result<> Relocation::adopt_copies() {
       ++copies;
       for (Edit& edit : edits[record.id]) {
         edit.intent.set_is_in_copy(true);
-        log_.save(edit.number, edit.intent);
+        log_.save(edit);
       }
     }
     const std::uint64_t number = objects_.number_of(record.id);
@@ -220,7 +228,7 @@ std::vector<Intent> Relocation::carry_over(std::vector<Edit> changes) {
       intent.set_identity(subject->identity());
       if (is_at_source && intent.kind() == Intent::RENAME) renames.push_back(intent);
     }
-    log_.save(number, intent);
+    log_.save({number, intent});
   }
   return renames;
 }
@@ -259,7 +267,7 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
                           (has_copiers_time(entry) &&
                            whole_seconds(found.modified_ns) == whole_seconds(stamp->modified_ns));
     return found.size == stamp->size && (has_time || is_timeless) &&
-           (!was_stopped_cleanly_ || digest_of(entry) == record.digest);
+           (record.digest == 0 || digest_of(entry) == record.digest);
   }
   if (is_timeless) return can_have_left(edits, entry);
 
@@ -268,7 +276,9 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
     // A kill between a batch's writes and their mark leaves the file newer than the server's own.
     const bool was_being_written = !edits.empty() && edits.back().number > found_.applied &&
                                    found.modified_ns - second_ns <= found_.last_active_ns;
-    if (!was_being_written || !shows(edits, entry)) return false;
+    if (!was_being_written) return false;
+    const bool is_unanswered = edits.back().intent.is_unanswered();
+    if (!(is_unanswered ? may_show(edits, entry) : shows(edits, entry))) return false;
   }
   if (stamp) {
     // A write takes a time from the future back to the present.

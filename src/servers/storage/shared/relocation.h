@@ -1,8 +1,8 @@
 #pragma once
 
 #include "servers/storage/files/objects.h"
+#include "servers/storage/legacy/edits.h"
 #include "servers/storage/log/intent_log.h"
-#include "servers/storage/shared/edits.h"
 
 namespace perdure::servers::storage {
 

@@ -1,11 +1,8 @@
-#include "servers/storage/shared/progress.h"
+#include "servers/storage/legacy/progress.h"
 
 #include <fcntl.h>
-#include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
-#include <cstddef>
 #include <cstring>
 
 namespace perdure::servers::storage {
@@ -30,24 +27,13 @@ Result<> Progress::start(std::int64_t last_issued) {
     found_.times.clear();
   }
   static_cast<Marks&>(found_) = marks_;
-  synced_ = marks_.synced;
   return {};
 }
 
-void Progress::note_applied(std::int64_t number, std::span<const TimesLeft> times) {
-  marks_.applied = number;
+void Progress::end_redo(std::int64_t last) {
+  marks_.applied = last;
   marks_.redoing = 0;
-  std::ignore = write(times);
-}
-
-void Progress::note_named(std::int64_t number) {
-  marks_.named = number;
   std::ignore = write();
-}
-
-void Progress::note_synced(std::int64_t number) {
-  if (synced_.exchange(number) == number) return;
-  std::ignore = ::pwrite(file_.get(), &number, sizeof number, offsetof(Marks, synced));
 }
 
 Result<> Progress::begin_redo(std::int64_t last) {
@@ -59,12 +45,8 @@ Result<> Progress::begin_redo(std::int64_t last) {
   return checked(::fdatasync(file_.get()));
 }
 
-// Older times that stay behind the new ones are still true.
-Result<> Progress::write(std::span<const TimesLeft> times) {
-  marks_.synced = synced_;
-  const std::array<iovec, 2> parts{
-      {{&marks_, sizeof marks_}, {const_cast<TimesLeft*>(times.data()), times.size_bytes()}}};
-  return checked(::pwritev(file_.get(), parts.data(), parts.size(), 0));
+Result<> Progress::write() {
+  return write_at(file_.get(), 0, {reinterpret_cast<const char*>(&marks_), sizeof marks_});
 }
 
 }  // namespace perdure::servers::storage

@@ -4,20 +4,12 @@
 #include <span>
 #include <vector>
 
+#include "servers/storage/legacy/progress.h"
 #include "servers/storage/log/apply.h"
-#include "servers/storage/shared/progress.h"
+#include "servers/storage/log/intent_log.h"
 
 // What one file's logged edits say about the bytes that a crash can have left in it.
 namespace perdure::servers::storage {
-
-struct Edit {
-  std::int64_t number = 0;
-  Intent intent;
-  /// For a batch's last edit of each file, unless a crash took the record.
-  std::optional<TimesLeft> left;
-};
-/// One file's, in order.
-using Edits = std::span<const Edit>;
 
 /// Bytes of a write that no later edit replaces or cuts off.
 struct Piece {
@@ -48,7 +40,7 @@ enum class Doubt : std::uint8_t { counts_as_foreign, counts_as_lost };
 /// zeros of a lost page. Each offset starts such a stretch, which ends within its sector.
 Result<std::set<std::int64_t>> find_foreign(Edits edits, const Inode& file, Doubt doubt);
 
-/// For Intent.found.
+/// As in Intent.found.
 std::optional<std::uint64_t> digest_if_small(const Inode& file, std::int64_t size);
 
 }  // namespace perdure::servers::storage

@@ -1,4 +1,4 @@
-#include "servers/storage/shared/reapplier.h"
+#include "servers/storage/legacy/reapplier.h"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -30,18 +30,6 @@ bool are_timed_by_clock(Edits edits) {
     }
   }
   return false;
-}
-
-/// Where these bytes stand by themselves in what has been appended to a file: first, or as whole
-/// lines, or anywhere if they are too many to be a part of another program's by chance.
-std::optional<std::int64_t> find_whole(std::string_view appended, std::string_view bytes) {
-  constexpr std::size_t distinct_bytes_min = 256;
-  if (appended.starts_with(bytes)) return 0;
-  const bool is_lines = bytes.ends_with('\n');
-  if (!is_lines && bytes.size() < distinct_bytes_min) return std::nullopt;
-  const std::size_t found = appended.find(is_lines ? fmt::format("\n{}", bytes) : bytes);
-  if (found == std::string_view::npos) return std::nullopt;
-  return found + (is_lines ? 1 : 0);
 }
 
 }  // namespace
@@ -371,7 +359,7 @@ Result<> Reapplier::find_or_append(const Edit& edit) {
 }
 
 Result<> Reapplier::append_anew(const Edit& edit) {
-  const std::int64_t offset = TRY(append_to(file_, edit.intent.data()));
+  const std::int64_t offset = TRY(apply_edit(edit.intent, file_));
   traces_.note_landing(edit.number, offset);
   note_landing(edit, offset);
   return {};

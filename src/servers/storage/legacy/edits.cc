@@ -1,4 +1,4 @@
-#include "servers/storage/shared/edits.h"
+#include "servers/storage/legacy/edits.h"
 
 #include <algorithm>
 #include <map>

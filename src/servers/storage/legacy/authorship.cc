@@ -1,4 +1,4 @@
-#include "servers/storage/shared/authorship.h"
+#include "servers/storage/legacy/authorship.h"
 
 #include <algorithm>
 #include <ranges>

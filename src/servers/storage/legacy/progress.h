@@ -1,22 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "servers/storage/files/inode.h"
+#include "servers/storage/log/intent_log.h"
 
 namespace perdure::servers::storage {
-
-/// The times that a file had once the intent with this number was applied to it.
-struct TimesLeft {
-  std::int64_t number = 0;
-  std::int64_t modified_ns = 0;
-  std::int64_t changed_ns = 0;
-  /// No record crosses a sector.
-  std::int64_t unused = 0;
-};
 
 /// The file `applied`: what has happened since the last commit. It holds `Marks`, and then some
 /// `TimesLeft`. It is synced only before a redo, so a start may find it behind, and then knows
@@ -50,26 +40,18 @@ class Progress {
   Result<> start(std::int64_t last_issued);
   [[nodiscard]] const Found& found() const { return found_; }
 
-  /// Also ends a redo.
-  void note_applied(std::int64_t number, std::span<const TimesLeft> times);
-  void note_named(std::int64_t number);
-  /// Gives the file a time that is no earlier than those of the changes just made. Any thread may
-  /// call this.
-  void touch() const { ::futimens(file_.get(), nullptr); }
-  /// Any thread may call this.
-  void note_synced(std::int64_t number);
+  void end_redo(std::int64_t last);
   /// A redo changes the times of files, which after a crash must not be taken for another
   /// program's doing.
   Result<> begin_redo(std::int64_t last);
 
  private:
-  Result<> write(std::span<const TimesLeft> times = {});
+  Result<> write();
 
   Path path_;
   Fd file_;
   Found found_;
   Marks marks_;
-  std::atomic<std::int64_t> synced_ = 0;
 };
 
 }  // namespace perdure::servers::storage

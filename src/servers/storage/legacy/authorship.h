@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "servers/storage/shared/edits.h"
+#include "servers/storage/legacy/edits.h"
 
 namespace perdure::servers::storage {
 

@@ -4,7 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "servers/storage/shared/authorship.h"
+#include "servers/storage/legacy/authorship.h"
+#include "servers/storage/legacy/traces.h"
 
 namespace perdure::servers::storage {
 

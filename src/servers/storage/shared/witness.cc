@@ -1,0 +1,59 @@
+#include "servers/storage/shared/witness.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace perdure::servers::storage {
+namespace {
+
+constexpr const char* link_name = "witness";
+/// The time of access that stands for "not entered".
+constexpr time_t reset_s = 1;
+/// Programs that copy the server's folder have no such descriptor.
+constexpr int descriptor_min = 100;
+
+}  // namespace
+
+Witness::Witness(Inode home) : home_(std::move(home)), was_entered_(is_entered()) {}
+
+std::optional<bool> Witness::is_entered() const {
+  struct stat status{};
+  if (::fstatat(home_.anchor(), link_name, &status, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
+  return status.st_atim.tv_sec != reset_s;
+}
+
+bool Witness::reset() const {
+  const std::array<timespec, 2> times{{{.tv_sec = reset_s}, {.tv_nsec = UTIME_OMIT}}};
+  return ::utimensat(home_.anchor(), link_name, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
+}
+
+void Witness::make() {
+  remove();
+  target_ = Fd(::fcntl(home_.anchor(), F_DUPFD_CLOEXEC, descriptor_min));
+  const std::string target = fmt::format("/proc/self/fd/{}", target_.get());
+  if (!target_ || ::symlinkat(target.c_str(), home_.anchor(), link_name) != 0 || !reset() ||
+      ::faccessat(home_.anchor(), link_name, F_OK, 0) != 0 || is_entered() != true) {
+    target_ = {};
+  }
+}
+
+Witness::Name Witness::begin(const Inode& folder, const std::string& name) {
+  if (!std::exchange(is_made_, true)) make();
+  if (target_ && reset() && ::dup3(folder.anchor(), target_.get(), O_CLOEXEC) >= 0) {
+    return {home_.anchor(), fmt::format("{}/{}", link_name, name)};
+  }
+  target_ = {};
+  remove();
+  return {folder.anchor(), name};
+}
+
+// The descriptor would keep that folder's disk from being unmounted.
+void Witness::end() {
+  if (target_) ::dup3(home_.anchor(), target_.get(), O_CLOEXEC);
+}
+
+void Witness::remove() const { ::unlinkat(home_.anchor(), link_name, 0); }
+
+}  // namespace perdure::servers::storage
