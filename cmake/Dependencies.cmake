@@ -14,6 +14,10 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_library(ipsec_mb IPSec_MB REQUIRED)
+# libbacktrace comes with g++.
+file(GLOB gcc_folders /usr/lib/gcc/x86_64-linux-gnu/*)
+find_library(backtrace backtrace PATHS ${gcc_folders} REQUIRED)
+find_path(backtrace_headers backtrace.h PATHS ${gcc_folders} PATH_SUFFIXES include REQUIRED)
 find_library(zydis Zydis REQUIRED)
 find_library(hiredis hiredis REQUIRED)
 # Only its header: the library is loaded by the servers that use it.

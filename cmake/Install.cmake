@@ -89,7 +89,7 @@ Description: Servers whose calls take effect at most once, across any crash
 Version: ${PROJECT_VERSION}
 Requires: fmt spdlog protobuf-lite sqlite3 hiredis openssl libxxhash liburing
 Cflags: -I\${pcfiledir}/${to_headers} -I\${pcfiledir}/${to_headers}/perdure-kit
-Libs: -L\${pcfiledir}/.. -lperdure-kit -l:libIPSec_MB.a
+Libs: -L\${pcfiledir}/.. -lperdure-kit -l:libIPSec_MB.a -lbacktrace
 ")
 install(FILES ${PROJECT_BINARY_DIR}/perdure-kit.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(FILES cmake/PerdureKitConfig.cmake DESTINATION ${config_folder}Kit)

@@ -11,6 +11,7 @@
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
 #include "serving/serve.h"
+#include "site/diagnosis/last_words.h"
 #include "site/part_folder.h"
 #include "site/site_file.h"
 #include "site/twin.h"
@@ -85,7 +86,9 @@ Result<> serve_from_database(const site::Context& context, io::Port& port, site:
 
 /// The folder is that of the server which this one is about to fence, until that has ended.
 Result<> take_over(const site::Site& site, const site::Part& part, const Folders& folders) {
+  site::log_how_it_ends();
   const site::Context context = TRY(site::Context::open(site));
+  const auto watchdog = site::Watchdog::for_part(*context.loop);
   const auto port = TRY(context.network->listen(part.address));
   const auto service = context.serve_as(part.name, *port);
   Result<Fd> lock;

@@ -213,7 +213,7 @@ nlohmann::ordered_json to_json(const site::Status& status,
                                const health::Examiner::Findings& found) {
   using Json = nlohmann::ordered_json;
   Json parts = Json::array();
-  for (const auto& [part, pid, address, state, version] : status.parts) {
+  for (const auto& [part, pid, address, state, version, ending] : status.parts) {
     parts.push_back({{"kind", name_of(part.kind)},
                      {"name", part.name},
                      {"machine", part.machine->name},
@@ -223,6 +223,7 @@ nlohmann::ordered_json to_json(const site::Status& status,
                      {"address", address.empty() ? Json() : Json(address)},
                      {"state", state},
                      {"version", version.empty() ? Json() : Json(version)},
+                     {"ending", ending.empty() ? Json() : Json(ending)},
                      {"drained", is_drained(part, status)},
                      {"quarantined", is_quarantined(part, status)},
                      {"retired", is_retired(part, status)},
@@ -239,10 +240,22 @@ nlohmann::ordered_json to_json(const site::Status& status,
           {"problems", health::json_of(found.problems)}};
 }
 
+/// A line for each way in which parts have ended without being told to.
+void print_endings(const site::Status& status) {
+  std::map<std::string, std::vector<std::string>> names;
+  for (const site::PartStatus& one : status.parts) {
+    if (!one.ending.empty()) names[one.ending].push_back(one.part.name);
+  }
+  for (const auto& [ending, alike] : names) {
+    fmt::print("The part {}{} {}.\n", alike.front(),
+               alike.size() > 1 ? fmt::format(", like {} more,", alike.size() - 1) : "", ending);
+  }
+}
+
 void print_status(const site::Status& status, const health::Examiner::Findings& found) {
   const health::Problems& problems = found.problems;
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
-  for (const auto& [part, pid, address, state, version] : status.parts) {
+  for (const auto& [part, pid, address, state, version, ending] : status.parts) {
     rows.push_back({part.name,
                     fmt::format("{}{}{}{}", state, is_drained(part, status) ? ",drained" : "",
                                 is_quarantined(part, status) ? ",quarantined" : "",
@@ -259,6 +272,7 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
     fmt::print("{0} is retired, and holds no replicas until `perdure node retire --undo {0}`.\n",
                one.part.name);
   }
+  print_endings(status);
   if (std::ranges::count(status.parts, "locked-out", &site::PartStatus::state) > 0) {
     fmt::print(
         "Some parts and this machine do not accept each other's keys. A machine that was off while "

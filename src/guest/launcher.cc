@@ -14,6 +14,7 @@
 
 #include "base/file.h"
 #include "base/lifetime.h"
+#include "base/threads.h"
 #include "stub/abi.h"
 #include "stub/executable.h"
 
@@ -124,9 +125,7 @@ void Launcher::dispose(pid_t pid) {
 }
 
 void Launcher::reap(const std::stop_token& stop) {
-  sigset_t all_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_BLOCK, &all_signals, nullptr);
+  block_signals();
 
   std::unique_lock lock(mutex_);
   while (killed_changed_.wait(lock, stop, [this] { return !killed_.empty(); })) {

@@ -73,6 +73,8 @@ class Server {
   virtual ~Server() = default;
 
   virtual void report(metrics::Page& page) const = 0;
+  /// How long its present batch or upkeep has taken so far.
+  [[nodiscard]] virtual Duration busy_time() const = 0;
   /// Stops serving, and lets the service leave its data in order. Without this, it ends as in a
   /// crash.
   virtual Result<> finish() = 0;

@@ -1,5 +1,6 @@
 #include "net/loop.h"
 
+#include <atomic>
 #include <cstring>
 #include <ctime>
 
@@ -41,7 +42,7 @@ struct SharedWatch : std::enable_shared_from_this<SharedWatch> {
 }  // namespace
 
 struct Loop::State {
-  bool is_running = false;
+  std::atomic<bool> is_running = false;
   bool is_stopped = false;
   Instant turn_time;
   TimerHeap timers;
@@ -63,7 +64,7 @@ Loop::~Loop() {
 
 void Loop::run() {
   State& state = *state_;
-  const bool was_running = std::exchange(state.is_running, true);
+  const bool was_running = state.is_running.exchange(true);
   state.turn_time = now();
   while (!state.is_stopped) {
     // Otherwise `stop` cut the last turn short.
@@ -75,6 +76,8 @@ void Loop::run() {
 }
 
 void Loop::stop() { state_->is_stopped = true; }
+
+bool Loop::is_running() const { return state_->is_running; }
 
 void Loop::wait() {
   State& state = *state_;

@@ -20,6 +20,8 @@ class Loop final : public io::Loop {
   void run();
   /// Makes `run` return once the current callback has. Before `run`, it makes the next one return.
   void stop();
+  /// Whether some thread is in `run`. Any thread may ask.
+  [[nodiscard]] bool is_running() const;
   /// Runs `task` on the loop each time that the signal arrives.
   Hold on_signal(int signal, Task task);
 

@@ -17,9 +17,10 @@ namespace {
 /// An eventfd that the handler writes to. It is never closed, since a handler may be running.
 std::atomic<int> bell = -1;
 std::array<std::atomic<unsigned>, NSIG> arrivals;
-/// Guards `watchers`, and the making of `bell`.
+/// Guards the two arrays below, and the making of `bell`.
 std::mutex mutex;
 std::array<int, NSIG> watchers;
+std::array<struct sigaction, NSIG> former_actions;
 
 void on_signal(int signal) {
   const int saved = errno;
@@ -28,10 +29,10 @@ void on_signal(int signal) {
   errno = saved;
 }
 
-void set_handler(int signal, void (*handler)(int)) {
+void take_over(int signal) {
   struct sigaction action{};
-  action.sa_handler = handler;
-  INVARIANT(::sigaction(signal, &action, nullptr) == 0);
+  action.sa_handler = on_signal;
+  INVARIANT(::sigaction(signal, &action, &former_actions.at(signal)) == 0);
 }
 
 }  // namespace
@@ -48,11 +49,11 @@ Hold watch_signal(io::Loop& loop, int signal, Task task) {
         if (++seen != arrivals[signal]) ::eventfd_write(bell, 1);
         task();
       });
-  if (watchers[signal]++ == 0) set_handler(signal, on_signal);
+  if (watchers[signal]++ == 0) take_over(signal);
   return Hold([signal, copy = std::move(copy), watch = std::move(watch)]() mutable {
     watch = {};
     const std::scoped_lock lock(mutex);
-    if (--watchers[signal] == 0) set_handler(signal, SIG_DFL);
+    if (--watchers[signal] == 0) ::sigaction(signal, &former_actions.at(signal), nullptr);
   });
 }
 

@@ -5,7 +5,7 @@
 namespace perdure::net {
 
 /// Runs `task` on the loop after the signal has arrived. A signal may have any number of tasks, on
-/// any loops, and takes its default action again once it has none.
+/// any loops, and takes its former action again once it has none.
 Hold watch_signal(io::Loop& loop, int signal, Task task);
 
 }  // namespace perdure::net

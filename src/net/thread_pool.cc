@@ -4,6 +4,8 @@
 
 #include <string>
 
+#include "base/threads.h"
+
 namespace perdure::net {
 
 ThreadPool::ThreadPool(Inbox& inbox, std::string_view name, int threads) : inbox_(inbox) {
@@ -11,6 +13,7 @@ ThreadPool::ThreadPool(Inbox& inbox, std::string_view name, int threads) : inbox
   for (int count = 0; count < threads; ++count) {
     threads_.emplace_back([this, name = std::string(name.substr(0, name_bytes_max))] {
       ::pthread_setname_np(::pthread_self(), name.c_str());
+      add_signal_stack();
       serve();
     });
   }

@@ -1,9 +1,9 @@
 #include "serving/opening_beacon.h"
 
 #include <condition_variable>
-#include <csignal>
 #include <mutex>
 
+#include "base/threads.h"
 #include "names/beacon.h"
 #include "net/network.h"
 
@@ -15,6 +15,7 @@ constexpr Duration stop_check_every = 50ms;
 
 void signal_until(const std::stop_token& stop, const Path& key_file, std::vector<io::Address> nodes,
                   std::string name) {
+  block_signals();
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop, names::Beacon::first_signal_after,
@@ -36,13 +37,7 @@ void signal_until(const std::stop_token& stop, const Path& key_file, std::vector
 }  // namespace
 
 OpeningBeacon::OpeningBeacon(Path key_file, std::vector<io::Address> nodes, std::string name) {
-  // The thread must not take a signal that the server is about to block and read for itself.
-  sigset_t all{};
-  sigset_t before{};
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
   thread_ = std::jthread(signal_until, std::move(key_file), std::move(nodes), std::move(name));
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 }  // namespace perdure::serving

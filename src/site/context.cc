@@ -11,6 +11,7 @@
 #include "io/priority.h"
 #include "net/network.h"
 #include "site/cpu_match.h"
+#include "site/diagnosis/last_words.h"
 #include "site/identity/manifest.h"
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
@@ -64,6 +65,7 @@ void Context::run_for(Duration duration) const {
 }
 
 Result<PartContext> PartContext::open(Site site, Part part) {
+  log_how_it_ends();
   TRY(check_user(site, part));
   // A part must start on a full disk.
   if (const auto hidden = host::make_private(part.machine->dir, part.dir()); !hidden) {
@@ -81,6 +83,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   context.lock = std::move(lock);
 
   const Part& self = context.part;
+  if (self.kind != Kind::etcd) context.watchdog = Watchdog::for_part(*context.loop);
   if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {

@@ -5,6 +5,7 @@
 #include "control/store.h"
 #include "net/key_ring.h"
 #include "net/loop.h"
+#include "site/diagnosis/watchdog.h"
 #include "site/part_service.h"
 #include "site/site.h"
 
@@ -47,6 +48,8 @@ struct Context {
 struct PartContext : Context {
   Part part;
   Fd lock;
+  /// Null for etcd.
+  std::unique_ptr<Watchdog> watchdog;
   /// Already listening, and named in part.json. Null for etcd.
   std::unique_ptr<io::Port> port;
   std::unique_ptr<PartService> service;

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "site/diagnosis/raw_log.h"
 #include "site/part_folder.h"
 
 namespace perdure::site {
@@ -88,6 +89,11 @@ Result<Launched> Launched::start(const Site& site, const Part& part) {
   const Path program = TRY(own_path());
   TRY(make_folders(part.dir()));
   const Fd log = TRY(open_log(log_file(part)));
+  // Whoever runs a part in the foreground, as systemd does, has seen how it ended.
+  if (const std::string why = explain_last_ending(part); !why.empty() && !holder_of(part)) {
+    std::ignore = write_all(log.get(), fmt::format("{} warning: the last run of {} {}\n",
+                                                   LogTime().text(), part.name, why));
+  }
   const off_t log_start = ::lseek(log.get(), 0, SEEK_END);
   const pid_t pid = TRY(spawn_detached(command_for(program, site, part), log));
   return Launched(pid, log_file(part), log_start);

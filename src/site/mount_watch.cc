@@ -5,11 +5,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <optional>
 #include <thread>
 #include <tuple>
 
+#include "base/threads.h"
+#include "site/diagnosis/last_words.h"
 #include "site/part_folder.h"
 
 namespace perdure::site {
@@ -30,13 +31,12 @@ std::optional<Place> place_of(const Path& path) {
 
 [[noreturn]] void exit_saying(const std::string& why) {
   std::ignore = write_all(STDERR_FILENO, fmt::format("perdure: {}; start this part again\n", why));
+  record_ending(Ending::failed);
   ::_exit(1);
 }
 
 void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch lock) {
-  sigset_t all;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  block_signals();
   pollfd change{.fd = mounts.get(), .events = POLLPRI};
   while (TEMP_FAILURE_RETRY(::poll(&change, 1, look_period_ms)) >= 0 &&
          (change.revents & POLLNVAL) == 0) {

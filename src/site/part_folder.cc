@@ -13,6 +13,7 @@
 #include "base/formats.h"
 #include "base/ownership.h"
 #include "base/version.h"
+#include "site/diagnosis/last_words.h"
 #include "site/part_service.h"
 
 namespace perdure::site {
@@ -45,12 +46,20 @@ Result<> check_mark(const Part& part) {
   return {};
 }
 
-std::optional<std::string> published(const Part& part, pid_t pid, const char* field) {
+std::string boot_id() { return read_file("/proc/sys/kernel/random/boot_id").value_or(""); }
+
+std::string text_of(Ending ending) { return {static_cast<char>(ending)}; }
+
+/// It has no fields if part.json cannot be read.
+nlohmann::json read_record(const Part& part) {
   auto record = nlohmann::json::parse(read_file(record_file(part)).value_or(""), nullptr, false);
-  if (!record.is_object() || record["version"] != record_format || record["pid"] != pid ||
-      !record[field].is_string()) {
-    return std::nullopt;
-  }
+  const bool is_sound = record.is_object() && record["version"] == record_format;
+  return is_sound ? record : nlohmann::json::object();
+}
+
+std::optional<std::string> published(const Part& part, pid_t pid, const char* field) {
+  nlohmann::json record = read_record(part);
+  if (record["pid"] != pid || !record[field].is_string()) return std::nullopt;
   return record[field].get<std::string>();
 }
 
@@ -187,20 +196,33 @@ bool is_dying(pid_t pid) {
 }
 
 Result<> publish(const Part& part, const std::string& address) {
-  const nlohmann::json record = {{"version", record_format},
-                                 {"pid", ::getpid()},
-                                 {"address", address},
-                                 {"perdure", version()},
-                                 {"service", part_service}};
+  nlohmann::json record = {{"version", record_format}, {"pid", ::getpid()},
+                           {"address", address},       {"perdure", version()},
+                           {"service", part_service},  {"boot", boot_id()}};
+  // That process becomes etcd, which would not fill it in.
+  if (part.kind != Kind::etcd) record["ending"] = text_of(Ending::unsaid);
   // Not synced: it means nothing after a power cut, and a restart should not wait for it.
   // It is written in place, which takes no space on a full disk. A reader that meets it half done
   // finds no record of this process, as it would have a moment before.
   const std::string text = record.dump() + "\n";
-  const Fd file = TRY(open_file(record_file(part), O_WRONLY | O_CREAT));
+  Fd file = TRY(open_file(record_file(part), O_WRONLY | O_CREAT));
   if (!write_all(file.get(), text) || ::ftruncate(file.get(), std::ssize(text)) != 0) {
     return fail_errno("cannot write {}", record_file(part).string());
   }
+  constexpr std::string_view label = R"("ending":")";
+  if (const std::size_t at = text.find(label); at != std::string::npos) {
+    keep_ending_in(file.release(), static_cast<long>(at + label.size()));
+  }
   return {};
+}
+
+std::string explain_last_ending(const Part& part) {
+  nlohmann::json record = read_record(part);
+  if (record["ending"] == text_of(Ending::failed)) return "failed, and its log says why";
+  if (record["ending"] != text_of(Ending::unsaid)) return "";
+  if (record["boot"] != boot_id()) return "ended when its machine went down";
+  return "was killed by SIGKILL, or could not say why it ended. `journalctl -k` shows whether "
+         "the kernel did that for lack of memory";
 }
 
 std::optional<std::string> published_address(const Part& part, pid_t pid) {

@@ -39,8 +39,11 @@ bool is_frozen(pid_t pid);
 bool is_dying(pid_t pid);
 
 /// Writes part.json, which says that this process has started, where it listens, and which release
-/// of Perdure it is.
+/// of Perdure it is. Its ending is added later, unless it is a member of etcd.
 Result<> publish(const Part& part, const std::string& address);
+
+/// For a part that is not running: why, if its last run here was not told to stop. Or empty.
+std::string explain_last_ending(const Part& part);
 
 /// These two are from part.json, if that process wrote it.
 std::optional<std::string> published_address(const Part& part, pid_t pid);

@@ -20,6 +20,7 @@ PartStatus inspect(const Part& part, bool is_here) {
                     .pid = holder.value_or(std::nullopt),
                     .address = part.address.port == 0 ? "" : part.address.text(),
                     .state = is_here && holder ? "stopped" : "unknown"};
+  if (status.state == "stopped" && !status.pid) status.ending = explain_last_ending(part);
   if (!status.pid) return status;
   const auto address = published_address(part, *status.pid);
   status.address = address.value_or(status.address);

@@ -22,6 +22,8 @@ struct PartStatus {
   std::string_view state;
   /// The release of Perdure that it runs, or empty if that is not known.
   std::string version;
+  /// For one that is stopped here: how its last run ended, unless it was told to stop.
+  std::string ending;
 };
 
 struct Status {

@@ -1,0 +1,37 @@
+# A watchdog, and last words, for every part
+
+**Problem.** One node in about 6,000 starts fell silent, and a storage server once ended with an empty log. Neither left anything to diagnose,
+and neither cause is known. This makes the next one explain itself. It does not mend them.
+
+**How a part could end with an empty log.** Any signal's default action said nothing. So did an orderly stop, and a part logged nothing
+before it had registered. Now a part logs each signal that ends it with the sender, and its stop.
+SIGKILL, a power cut and a full disk leave no words, so `part.json` has one byte for the ending. It is written in place, from a signal's handler too.
+If it is still unset, `status` says so, and tells a kill from a reboot by the boot's ID. So does the next `up`, in the log.
+The part itself did that at first, which put the line into each of `up`'s errors, and before the `registered` that scripts wait for.
+
+**Stacks.**
+
+| Option | Why not, or why |
+|---|---|
+| `std::stacktrace` | It allocates as it captures, so no signal's handler may use it |
+| Abseil's symbolizer | Safe in a handler, but one more package for every author of a server, and no line numbers |
+| A helper that traces the part, as `gdb` does | Yama forbids it by default, and it needs a second process for each part |
+| libbacktrace | Chosen. It comes with g++, captures with no allocation, and gives lines and inlined calls from `-g1` |
+
+Demangling does allocate. So a crash logs its addresses first, and an alarm ends it after 10 s in any case. The other threads run on meanwhile, as they would beside a slow one.
+
+**When it aborts.** A restart mends a deadlock, but only costs more on a stalled disk, and with no supervisor it turns a hang into an outage.
+
+- It counts its own looks, one a second, and not the time. So a freeze of any length counts as one.
+- State `D` is not enough to show a disk: a wait on FUSE is an ordinary sleep. So it reads each thread's system call, and takes any that is not
+  a known wait for a thread, the network or the time as held from outside. Such a thread is not signalled either, since FUSE may then fail its sync.
+- A start may read for minutes, so outside the loop it only logs.
+- `INVOCATION_ID` is inherited by whatever a service starts, even a terminal. `SYSTEMD_EXEC_PID` names the one process that systemd restarts.
+- systemd's own `WatchdogSec` was rejected: it cannot tell a freeze or a stalled disk from a hang.
+
+**A lead, not followed.** The first dump of a real node showed its loop waiting inside `pthread_cond_signal`, for a worker to wake. That wait was brief. If a silent
+node's stacks end there, look at the C library's condition variables first.
+
+**Cost.** One more thread in each part, and two wake-ups a second. It was not measured.
+
+**Not covered.** etcd, which logs its own panics. A server's batch that hangs on its worker is logged, but never aborted, as an author's operation may take any time.
