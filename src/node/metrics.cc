@@ -76,6 +76,10 @@ void Node::report(metrics::Page& page) const {
   page.gauge("perdure_starts_waiting", "New processes that wait for room to start.",
              admission_.waiting());
   report_meters(page, facilities_->meters);
+  page.gauge("perdure_hosts_relayed", "Hosts of servers that it reaches only through other nodes.",
+             options_.paths.relayed_hosts());
+  page.gauge("perdure_relay_links", "Links to servers that it carries for other nodes.",
+             relay_->links());
 
   page.gauge("perdure_site_shards", "The shards of the whole site.", options_.shard_count);
   page.gauge("perdure_shards_owned", "Shards whose processes this node runs.", shards_.size());
