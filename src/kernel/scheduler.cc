@@ -20,8 +20,13 @@ bool is_due(System& system, std::optional<Duration> deadline) {
   return deadline && *deadline <= system.outside().time.last_clocks().running;
 }
 
+/// A stop does not hold up a call that others may be in line behind (syscalls/files/turns.h).
+bool is_stopped(const Thread& thread) {
+  return thread.process.stopped && !(thread.progress && thread.progress->turn);
+}
+
 bool may_move(System& system, const Thread& thread) {
-  if (thread.process.stopped) return false;
+  if (is_stopped(thread)) return false;
   const std::optional<Deadline>& deadline = thread.progress->deadline;
   return !thread.progress->parked ||
          (deadline && deadline->is_due(system.outside().time.last_clocks())) ||
@@ -197,7 +202,7 @@ bool others_are_waiting(System& system) {
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {
     const auto& [id, thread] = entry;
     if (has_signal_to_act_on(system, thread)) return true;
-    if (id == system.schedule.running_thread || thread.process.stopped) return false;
+    if (id == system.schedule.running_thread || is_stopped(thread)) return false;
     return !thread.progress || may_have_news(system, thread);
   });
 }

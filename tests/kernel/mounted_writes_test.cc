@@ -114,9 +114,41 @@ TEST(MountedWrites, NoOtherReaderOfAPipeGetsWhatASpliceIsWriting) {
   Process run(python(R"(
 pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
 in_thread(lambda: (time.sleep(1), print(os.read(pipe, 99))))
-os.splice(pipe, fd, 6))"));
+os.splice(pipe, fd, 6); time.sleep(1))"));
 
-  EXPECT_EQ(output_while_stalled(run), "b', and more'\n");
+  output_while_stalled(run);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b', and more'\n"}));
+  EXPECT_EQ(content(run), "record");
+}
+
+TEST(MountedWrites, AFailedSpliceLeavesItsPipeInOrder) {
+  Process run(python(R"(
+pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
+in_thread(lambda: (time.sleep(1), print(os.read(pipe, 99))))
+outcome(lambda: os.splice(pipe, fd, 6)); time.sleep(1))"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+
+  output_while_stalled(run);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'record, and more'\n"}));
+}
+
+TEST(MountedWrites, TheBytesOfAKilledSpliceAreInItsFileOrInItsPipe) {
+  for (const int error : {0, ENOSPC}) {
+    SCOPED_TRACE(error);
+    Process run(python(R"(
+pipe, inlet = os.pipe(); os.write(inlet, b"record, and more")
+child = in_child(lambda: os.splice(pipe, fd, 6))
+time.sleep(1); os.kill(child, signal.SIGKILL); os.wait(); os.write(1, os.read(pipe, 99)))"));
+    run.outside.storage.fail_writes_with(error);
+
+    output_while_stalled(run);
+
+    const std::string left = run.finish().output;
+    EXPECT_EQ(content(run), error == 0 ? "record" : "");
+    EXPECT_EQ(content(run) + left, "record, and more");
+  }
 }
 
 TEST(MountedWrites, EachOfThoseWhoShareADescriptorIsToldOfItsOwnFailure) {
@@ -212,6 +244,39 @@ os.write(fd, b" second"); print("goes on"); os.kill(child, signal.SIGCONT); os.w
   EXPECT_EQ(output_while_stalled(run), "");
 
   EXPECT_EQ(run.finish(), (Outcome{0, "goes on\n5\n"}));
+  EXPECT_EQ(content(run), "first second");
+}
+
+TEST(MountedWrites, AStopDoesNotLetAnotherWriteComeBetweenThePiecesOfOne) {
+  Process run(python(R"(
+child = in_child(lambda: os.write(fd, bytes(3 << 20)))
+time.sleep(1); os.kill(child, signal.SIGSTOP); time.sleep(1)
+os.write(fd, b"next"); os.kill(child, signal.SIGCONT); os.wait())"));
+
+  output_while_stalled(run);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, ""}));
+  EXPECT_EQ(content(run).find("next"), 3 << 20);
+}
+
+TEST(MountedWrites, AStoppedWritersSecondTryDoesNotOverwriteALaterWrite) {
+  Process run(python(R"(
+import fcntl
+fcntl.flock(fd, fcntl.LOCK_EX); os.mkdir("/other/step")
+child = in_child(lambda: os.write(fd, b"first"))
+time.sleep(1); os.kill(child, signal.SIGSTOP); time.sleep(1)
+os.write(fd, b" second"); os.kill(child, signal.SIGCONT); os.wait())"));
+  outside::Mount& mount = *run.spec.add_mounts();
+  mount.set_path("/other");
+  mount.set_server("storage-1");
+  output_while_stalled(run);
+
+  // As a server refuses a holder's change after a gap in its locks.
+  run.outside.storage.fail_writes_with(ERESTART);
+  ASSERT_TRUE(run.outside.answer_one());
+  run.outside.storage.fail_writes_with(0);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, ""}));
   EXPECT_EQ(content(run), "first second");
 }
 

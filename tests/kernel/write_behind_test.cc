@@ -496,6 +496,46 @@ TEST(WriteBehind, AConvertedProcessIsStillToldOfAWriteThatWasLostBefore) {
   }
 }
 
+TEST(WriteBehind, AWriteThatWasBlockedAtTheConversionReturnsItsOwnFailure) {
+  for (const std::string way :
+       {"os.write, other, b'x'", "os.sendfile, other, source, 0, 1", "os.splice, pipe, other, 1"}) {
+    SCOPED_TRACE(way);
+    // It waits behind the earlier write to the same file.
+    Process run(after_a_write(fmt::format(R"(
+source = os.open("/bin/sh", os.O_RDONLY); pipe, inlet = os.pipe(); os.write(inlet, b"x")
+print(fails({})))",
+                                          way)));
+    run.outside.stalls_writes = true;
+    run.convert_when_asleep(3);
+    run.outside.stalls_writes = false;
+    ASSERT_TRUE(run.outside.answer_one());
+
+    run.outside.storage.fail_writes_with(ENOSPC);
+
+    // The cursor has moved, so the file stays spoiled.
+    EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "True\n"}));
+    EXPECT_EQ(read_file(run.folder.path() / "f").value(), "lost");
+  }
+}
+
+TEST(WriteBehind, AnOldWriteThatWasStoppedMidwayDoesNotDeadlockWithANewOne) {
+  Process run({"/usr/bin/python3", "-Suc", R"(
+import os, time, _signal as signal
+fd = os.open("f", os.O_WRONLY | os.O_CREAT)
+def write(size): return os.fork() or os._exit(os.write(fd, bytes(size)) != size)
+old = write(40 << 20)
+for _ in range(2000): os.sched_yield()
+os.kill(old, signal.SIGSTOP); time.sleep(1)
+write(40 << 20)
+while os.stat("f").st_size < 30 << 20: pass
+os.kill(old, signal.SIGCONT); print(os.wait()[1], os.wait()[1], os.stat("f").st_size >> 20))"});
+  run.outside.stalls_writes = true;
+  run.convert_when_asleep(3);
+  run.outside.stalls_writes = false;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "0 0 80\n"}));
+}
+
 TEST(WriteBehind, TheWritesOfAConvertedProcessFollowThoseStillInFlight) {
   Process run({"/usr/bin/python3", "-Suc", R"(
 import os, time

@@ -32,6 +32,8 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   [[nodiscard]] std::size_t unfinished_write(const Memo& memo) const override;
   Result<std::size_t> finish_write(Memo& memo) override;
+  /// The unfinished write, or null.
+  [[nodiscard]] std::shared_ptr<PendingWrite> pending_write(const Memo& memo) const;
   Result<Status> stat(Memo& memo) override;
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;

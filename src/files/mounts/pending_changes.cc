@@ -34,6 +34,7 @@ void PendingWrite::add_kind(Restorer& restorer) {
         nullptr, saved.size(), saved.has_offset() ? Offset(saved.offset()) : std::nullopt,
         saved.moves_cursor());
     if (saved.has_file()) write->file_ = TRY(restore_as<MountedFile>(restorer, saved.file()));
+    if (saved.has_source()) write->source_ = TRY(restore_as<WriteSource>(restorer, saved.source()));
     write->error_ = saved.error();
     write->refusals_ = saved.refusals();
     if (!write->operation_.ParseFromString(saved.operation())) return fail(EBADMSG);
@@ -50,7 +51,9 @@ Result<std::size_t> PendingWrite::result() const {
 void PendingWrite::finish(const calls::Outcome& outcome) {
   const std::shared_ptr<MountedFile> file = std::exchange(file_, nullptr);
   error_ = error_in(outcome);
-  if (error_ != 0 || !moves_cursor_) return;
+  if (error_ != 0) return;
+  if (source_) std::exchange(source_, nullptr)->consume(size_);
+  if (!moves_cursor_) return;
   if (!offset_ && !outcome.numbers().empty()) offset_ = outcome.numbers(0);
   if (offset_) file->set_cursor(*offset_ + size_);
 }
@@ -68,6 +71,7 @@ std::string_view PendingWrite::kind() const { return pending_write_kind; }
 std::string PendingWrite::save(Saver& saver) const {
   SavedPendingWrite saved;
   if (file_) saved.set_file(saver.add(*file_));
+  if (source_) saved.set_source(saver.add(*source_));
   saved.set_size(size_);
   if (offset_) saved.set_offset(*offset_);
   saved.set_moves_cursor(moves_cursor_);

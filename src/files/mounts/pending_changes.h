@@ -13,6 +13,14 @@ namespace perdure::files {
 
 class MountedFile;
 
+/// Keeps the bytes of a PendingWrite in the stream that they come from, and other readers out.
+class WriteSource : public File {
+ public:
+  WriteSource() : File(O_PATH) {}
+  /// They have been written, and so leave the stream.
+  virtual void consume(std::size_t size) = 0;
+};
+
 /// One write on a mount, from its call until its system call has the result. It is a File only so
 /// that the writer's Memo can hold it.
 ///
@@ -31,6 +39,7 @@ class PendingWrite final : public File {
   [[nodiscard]] bool will_move_cursor_of(const MountedFile& file) const {
     return moves_cursor_ && file_.get() == &file;
   }
+  void set_source(std::shared_ptr<WriteSource> source) { source_ = std::move(source); }
   void finish(const calls::Outcome& outcome);
 
   // For one that its server may refuse after a gap in its locks. The writer's bytes may be gone.
@@ -52,6 +61,7 @@ class PendingWrite final : public File {
   std::size_t size_;
   Offset offset_;
   bool moves_cursor_;
+  std::shared_ptr<WriteSource> source_;
   int error_ = 0;
   calls::Operation operation_;
   std::uint32_t refusals_ = 0;

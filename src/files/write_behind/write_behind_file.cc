@@ -107,6 +107,13 @@ Result<> WriteBehindFile::await_write(Memo& memo, std::size_t size, Offset at) {
   return noting_loss(written);
 }
 
+Result<> WriteBehindFile::await_authored(Memo& memo) {
+  TRY(writes_.wait_for_authored(memo, handle()));
+  const Result<> written = writes_.lost().warn_author(target().file, writes_.author());
+  if (!written) std::ignore = writes_.take_error(handle());
+  return noting_loss(written);
+}
+
 Result<> WriteBehindFile::settle_cursor(Memo& memo) {
   if (const auto end = TRY(writes_.take_cursor(handle()))) set_cursor(*end);
   return MountedFile::settle_cursor(memo);

@@ -18,6 +18,8 @@ class WriteBehindFile final : public MountedFile {
   [[nodiscard]] bool is_sqlites() const;
   /// After the `write`s of one system call, which took `size` bytes: waits until they are made.
   Result<> await_write(Memo& memo, std::size_t size, Offset at);
+  /// The same, but a failure leaves the file spoiled and the cursor moved.
+  Result<> await_authored(Memo& memo);
 
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   Result<Status> stat(Memo& memo) override;

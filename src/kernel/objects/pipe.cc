@@ -7,6 +7,7 @@
 #include <bit>
 #include <climits>
 
+#include "files/mounts/pending_changes.h"
 #include "kernel/objects/objects.pb.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
@@ -45,12 +46,21 @@ class Pipe final : public files::File, public std::enable_shared_from_this<Pipe>
   }
 
   [[nodiscard]] const SavedPipe& state() const { return state_; }
-  [[nodiscard]] std::size_t room() const {
-    return state_.capacity() - std::min<std::size_t>(state_.capacity(), state_.bytes().size());
-  }
+  [[nodiscard]] std::size_t room() const { return state_.capacity() - state_.bytes().size(); }
   SavedPipe& change() {
     state_.set_changes(state_.changes() + 1);
     return state_;
+  }
+
+  void consume(std::size_t size) {
+    const bool was_full = room() < PIPE_BUF;
+    change().mutable_bytes()->erase(0, size);
+    SavedEdges& edges = *state_.mutable_edges();
+    if (was_full) {
+      edges.set_output(edges.output() + 1);
+    } else {
+      edges.set_silent(edges.silent() + 1);
+    }
   }
 
   [[nodiscard]] std::string_view kind() const override { return "pipe"; }
@@ -61,11 +71,42 @@ class Pipe final : public files::File, public std::enable_shared_from_this<Pipe>
   /// The ends that are open.
   std::size_t readers = 0;
   std::size_t writers = 0;
+  /// It has a PipeHold.
+  bool is_held = false;
 
  private:
   SavedPipe state_;
   Pipes& all_;
 };
+
+namespace {
+
+constexpr std::string_view pipe_hold_kind = "pipe-hold";
+
+class PipeHold final : public files::WriteSource {
+ public:
+  explicit PipeHold(std::shared_ptr<Pipe> pipe) : pipe_(std::move(pipe)) { pipe_->is_held = true; }
+  ~PipeHold() override { pipe_->is_held = false; }
+
+  void consume(std::size_t size) override { pipe_->consume(size); }
+  [[nodiscard]] std::string_view kind() const override { return pipe_hold_kind; }
+  [[nodiscard]] std::string save(files::Saver& saver) const override {
+    SavedPipeHold saved;
+    saved.set_pipe(saver.add(*pipe_));
+    return saved.SerializeAsString();
+  }
+
+ private:
+  std::shared_ptr<Pipe> pipe_;
+};
+
+Result<std::shared_ptr<Pipe>> restore_pipe(files::Restorer& restorer, std::uint32_t index) {
+  auto pipe = std::dynamic_pointer_cast<Pipe>(TRY(restorer.file(index)));
+  if (!pipe) return fail(EBADMSG, "a pipe in the checkpoint is damaged");
+  return pipe;
+}
+
+}  // namespace
 
 Result<std::pair<files::FileRef, files::FileRef>> PipeEnd::make_pipe(const Syscall& call,
                                                                      int flags) {
@@ -119,12 +160,14 @@ void PipeEnd::add_kinds(files::Restorer& restorer, Pipes& pipes) {
   });
   restorer.add_kind("pipe-end", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedPipeEnd>(file.state()));
-    auto pipe = std::dynamic_pointer_cast<Pipe>(TRY(restorer.file(saved.pipe())));
-    if (!pipe) return fail(EBADMSG, "a pipe in the checkpoint is damaged");
-    auto end = std::make_shared<PipeEnd>(std::move(pipe), file.flags());
+    auto end = std::make_shared<PipeEnd>(TRY(restore_pipe(restorer, saved.pipe())), file.flags());
     end->peers_missed_ = saved.peers_missed();
     if (saved.has_node()) end->node_ = TRY(restorer.file(saved.node()));
     return end;
+  });
+  restorer.add_kind(pipe_hold_kind, [&](const files::SavedFile& file) -> Result<files::FileRef> {
+    const auto saved = TRY(files::parse_saved<SavedPipeHold>(file.state()));
+    return std::make_shared<PipeHold>(TRY(restore_pipe(restorer, saved.pipe())));
   });
 }
 
@@ -155,6 +198,7 @@ Result<> PipeEnd::set_capacity(std::size_t size) {
 }
 
 Result<std::string> PipeEnd::peek(std::size_t size) const {
+  if (pipe_->is_held) return files::blocked();
   const SavedPipe& state = pipe_->state();
   if (state.bytes().empty() && pipe_->writers > 0) return not_ready();
   return state.bytes().substr(0, size);
@@ -162,23 +206,12 @@ Result<std::string> PipeEnd::peek(std::size_t size) const {
 
 Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset) {
   std::string bytes = TRY(peek(size));
-  if (bytes.empty()) return bytes;
-  const bool was_full = pipe_->room() < PIPE_BUF;
-  SavedPipe& state = pipe_->change();
-  state.mutable_bytes()->erase(0, size);
-  SavedEdges& edges = *state.mutable_edges();
-  if (was_full) {
-    edges.set_output(edges.output() + 1);
-  } else {
-    edges.set_silent(edges.silent() + 1);
-  }
+  if (!bytes.empty()) pipe_->consume(size);
   return bytes;
 }
 
-void PipeEnd::put_back(std::string_view bytes) {
-  SavedPipe& state = pipe_->change();
-  state.mutable_bytes()->insert(0, bytes);
-  state.mutable_edges()->set_input(state.edges().input() + 1);
+std::shared_ptr<files::WriteSource> PipeEnd::hold() const {
+  return std::make_shared<PipeHold>(pipe_);
 }
 
 Result<std::size_t> PipeEnd::write(files::Memo&, std::string_view bytes, files::Offset) {

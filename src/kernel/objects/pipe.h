@@ -9,6 +9,10 @@
 #include "files/saving.h"
 #include "kernel/objects/edge_source.h"
 
+namespace perdure::files {
+class WriteSource;
+}
+
 namespace perdure::kernel {
 
 /// What a pipe holds at first, and the most that F_SETPIPE_SZ allows. Both are Linux's.
@@ -52,8 +56,9 @@ class PipeEnd final : public files::File, public EdgeSource {
   /// What `read` would give, without taking it.
   [[nodiscard]] Result<std::string> peek(std::size_t size) const;
 
-  /// Undoes a `read`. The pipe may then hold more than its capacity.
-  void put_back(std::string_view bytes);
+  /// For a write on a mount of what `peek` gave. Readers block for as long as the result lives, as
+  /// they do on the lock that Linux holds during a splice(2).
+  [[nodiscard]] std::shared_ptr<files::WriteSource> hold() const;
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;

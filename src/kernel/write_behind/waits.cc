@@ -50,11 +50,16 @@ Result<> await_before_announcing(const Syscall& call, WriteBehindFile& file, std
   return has_handle ? file.await_write(memo, size, at) : file.flush(memo, files::Closing::unasked);
 }
 
+/// It began before its image was converted, and has yet to return.
+bool is_converted(const Syscall& call) { return call.thread().progress->emulation.has_value(); }
+
 }  // namespace
 
 Result<> await_other_writers(const Syscall& call, const File& file) {
   if (call.vfs().write_behind() == nullptr) return {};
   if (!file.seekable() || call.thread().memo.held(half_written)) return {};
+  // It began while the other was stopped, and that now waits for its ticket.
+  if (!call.has(quirk::writes_behind) && call.thread().memo.progress() > 0) return {};
   const std::uint64_t domain = file.lock_domain();
   for (const auto& [id, thread] : call.system().threads()) {
     // One that has been stopped might never go on.
@@ -82,18 +87,19 @@ Result<> after_writing(const Syscall& call, int descriptor, File& file, Offset a
   if (has_no_later_check(descriptor, *mounted, memo.progress())) {
     return mounted->await_write(memo, memo.progress(), at);
   }
-  if (!may_announce(call)) return {};
-  return await_before_announcing(call, *mounted, memo.progress(), at);
+  if (may_announce(call)) TRY(await_before_announcing(call, *mounted, memo.progress(), at));
+  return is_converted(call) ? mounted->await_authored(memo) : Result<>{};
 }
 
 Reply copy_in_order(const Syscall& call, File& target, const std::function<Reply()>& copy) {
   WriteBehindFile* mounted = awaitable(call, target);
-  if (mounted == nullptr || !may_announce(call)) return copy();
+  if (mounted == nullptr || !(may_announce(call) || is_converted(call))) return copy();
   Memo& memo = call.thread().memo;
   const files::Key key("copied");
   const std::uint64_t copied = memo.first(key, memo.note(key) != nullptr ? 0 : TRY(copy()));
   // The source has moved on, so a failed write is not withdrawn, and spoils the file.
-  TRY(await_before_announcing(call, *mounted, 0, std::nullopt));
+  TRY(is_converted(call) ? mounted->await_authored(memo)
+                         : await_before_announcing(call, *mounted, 0, std::nullopt));
   return copied;
 }
 

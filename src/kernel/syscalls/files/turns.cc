@@ -27,16 +27,11 @@ bool conflict(const files::File& file, FileUse use, const files::File& other, Fi
 Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
   if (!file->seekable()) return {};
   const std::optional<FileTurn>& own = call.thread().progress->turn;
-  for (auto& [id, thread] : call.system().threads()) {
+  for (const auto& [id, thread] : call.system().threads()) {
     if (!thread.progress || !thread.progress->turn) continue;
-    std::optional<FileTurn>& turn = thread.progress->turn;
-    if (own && own->ticket <= turn->ticket) continue;
-    if (!conflict(*file, use, *thread.memo.held(turns_file), turn->use)) continue;
-    // One that has been stopped might never go on, so it loses its place.
-    if (thread.process.stopped) {
-      turn.reset();
-      continue;
-    }
+    const FileTurn& turn = *thread.progress->turn;
+    if (own && own->ticket <= turn.ticket) continue;
+    if (!conflict(*file, use, *thread.memo.held(turns_file), turn.use)) continue;
     keep_turn(call, file, use);
     return files::blocked();
   }

@@ -1,6 +1,7 @@
 // On Linux a system call holds the lock of its open file's cursor, and a write that of its inode,
 // for as long as it lasts. Here a call that blocks in a file takes a ticket in their place, and the
-// calls that conflict with it go after it, in order of arrival.
+// calls that conflict with it go after it, in order of arrival. As on Linux, a call with a ticket
+// goes on to its end even if its process is stopped.
 #pragma once
 
 #include "kernel/records.h"
