@@ -7,6 +7,7 @@
 #include "names/cache.h"
 #include "names/protocol.h"
 #include "names/replica/replica.h"
+#include "serving/volume_shards.h"
 #include "site/etcd/member.h"
 #include "site/identity/founding.h"
 #include "site/identity/manifest.h"
@@ -15,6 +16,7 @@
 #include "site/monitoring/targets.h"
 #include "site/site_file.h"
 #include "site/site_watch.h"
+#include "volumes/retirement.h"
 
 namespace perdure::cli {
 namespace {
@@ -40,6 +42,18 @@ class RollWatch {
   site::SiteWatch file_;
   Hold timer_;
 };
+
+/// Empty if the site has no volume shards.
+names::RetireVolumes retire_through_shards(const site::Context& context) {
+  const auto layout = serving::volume_layout(context.site);
+  if (!layout) return nullptr;
+  return [&context, layout](const names::Entry& entry, Task done) {
+    auto retirement = std::make_unique<volumes::Retirement>(
+        *context.loop, *context.network, layout, volumes::former_volumes_of(entry),
+        volumes::Retirement::Mode::retire, std::move(done));
+    return Hold([kept = std::move(retirement)] {});
+  };
+}
 
 /// This may wait for nodes on machines that start later, so the part already counts as started. It
 /// hangs up on callers meanwhile, who would take a missing service for another release.
@@ -73,7 +87,8 @@ Result<std::optional<SiteId>> serve_names(const site::PartContext& context, Site
                               .nodes = context.site.addresses_of(Kind::node),
                               .cached = cached,
                               .witnesses = {.nodes = context.site.node_addresses(),
-                                            .shard_count = context.site.shard_count}});
+                                            .shard_count = context.site.shard_count},
+                              .retire_volumes = retire_through_shards(context)});
   const RollWatch roll_watch(context, [&](const site::Site& site) {
     replica->set_peers(peers_in(site));
     replica->set_nodes(site.node_addresses());
@@ -110,6 +125,7 @@ Result<int> run_coordinator(const site::PartContext& context) {
       *context.loop, *context.network, *control,
       {.roll = {site.node_places(), site.node_addresses()},
        .shard_count = site.shard_count,
+       .volume_shards = site.volume_shards,
        .patience = site.patience,
        .may_found = std::bind_front(&site::FoundingCheck::check, &founding)});
   const RollWatch watch(context, [&](const site::Site& now) {

@@ -55,22 +55,25 @@ Result<int> list(const Options& options) {
   const site::Context context = TRY(open_site(options.location));
   const Survey survey = TRY(Shards(context).survey());
   const coordinator::Terrain terrain = site::terrain_of(survey, context.site);
-  Json entries = Json::array();
+  Json lists{{"shards", Json::array()}};
   std::vector<Row> rows{{"SHARD", "OWNER", "MEMBERS", "STATE"}};
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
     const ShardView& shard = survey.shards[number];
     const coordinator::Nodes members = coordinator::members_of(shard.config());
     std::vector<std::string> names;
     std::ranges::transform(members, std::back_inserter(names), name_of);
+    const bool is_of_volumes = number >= survey.recorded_count;
+    Json& entries = lists[is_of_volumes ? "volume_shards" : "shards"];
     entries.push_back({{"shard", number},
                        {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
                        {"members", names},
                        {"state", state_of(shard, survey, terrain)}});
-    rows.push_back({std::to_string(number), shard.owner ? name_of(*shard.owner) : "-",
+    rows.push_back({fmt::format("{}{}", number, is_of_volumes ? " (volumes)" : ""),
+                    shard.owner ? name_of(*shard.owner) : "-",
                     members.empty() ? "-" : site::list_nodes(members),
                     state_of(shard, survey, terrain)});
   }
-  options.json ? print_json({{"shards", entries}}) : print_table(rows);
+  options.json ? print_json(lists) : print_table(rows);
   return 0;
 }
 
@@ -96,7 +99,9 @@ void print_loss(const Survey& survey, const std::vector<std::uint64_t>& shards) 
     const std::uint64_t head = shard.replicas.empty() ? 0 : shard.replicas.at(best).head_index();
     const auto others = coordinator::without(store::participants(shard.config()), best);
     rows.push_back({std::to_string(number),
-                    head == 0 ? "nothing: its processes and journals are lost"
+                    head == 0 ? (number < survey.recorded_count
+                                     ? "nothing: its processes and journals are lost"
+                                     : "nothing: its servers' positions are lost")
                               : fmt::format("{}, at entry {}", name_of(best), head),
                     others.empty() ? "any" : site::list_nodes(others)});
   }
@@ -140,7 +145,8 @@ Result<> carry_on(Shards& nodes, const Survey& survey, const store::SiteMark& si
     const NodeId best = best_survivor(survey, number);
     store::ShardConfig& config = *requests[best].add_accept_loss();
     config.set_shard(number);
-    config.set_shard_count(survey.shards.size());
+    config.set_shard_count(survey.recorded_count);
+    config.set_volume_shards(survey.volume_shards);
     config.set_version(1);
     config.add_members(best.value());
     if (!survey.marks.contains(best)) *requests[best].mutable_site() = site;

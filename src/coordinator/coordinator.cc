@@ -146,7 +146,8 @@ Result<> Coordinator::make_plan(const Survey& survey) {
     spdlog::warn("the control store has lost the plan of the shards; going by what the nodes hold");
   } else {
     TRY(check_all_answered(survey));
-    for (store::ShardConfig& config : place_shards(options_.roll.places, options_.shard_count)) {
+    for (store::ShardConfig& config :
+         place_shards(options_.roll.places, options_.shard_count, options_.volume_shards)) {
       stored.plan.add_uncreated(config.shard());
       *stored.plan.add_shards() = std::move(config);
     }
@@ -169,7 +170,7 @@ Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
       are_different_sites(SiteId{survey.site.id()}, SiteId{stored.plan.site_id()});
   for (const std::uint64_t shard : stored.plan.uncreated()) {
     // A member that still lacks a shard that is in use must learn it from the others.
-    if (survey.shards.at(shard).used) {
+    if (shard < survey.shards.size() && survey.shards[shard].used) {
       created.insert(shard);
     } else if (survey.silent.empty() && !is_earlier_site) {
       sent.push_back(stored.plan.shards().at(shard));

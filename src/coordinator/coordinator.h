@@ -30,6 +30,8 @@ class Coordinator {
   struct Options {
     Roll roll;
     std::size_t shard_count = 0;
+    /// It counts only for a new site.
+    std::size_t volume_shards = 0;
     Patience patience;
     /// The pause between surveys of a site that has been created.
     Duration survey_every = 1s;

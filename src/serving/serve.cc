@@ -14,6 +14,7 @@
 #include "names/restart_order.h"
 #include "serving/last_run.h"
 #include "serving/opening_beacon.h"
+#include "serving/volume_shards.h"
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
 #include "site/monitoring/exporter.h"
@@ -135,6 +136,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                                    ending = std::unexpected(error);
                                    context.loop->stop();
                                  }};
+  use_volume_shards(context, part, options);
   if (program.backend->reads_need_commit()) options.probe_period = probe_period;
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
   opening.end();

@@ -105,13 +105,20 @@ std::string why_waiting(const ShardView& shard, const Survey& survey) {
 }
 
 ShardHealth judge_shards(const Survey& survey, const Site& site) {
-  ShardHealth health{.count = site.shard_count,
-                     .recorded_count = survey.recorded_count,
+  const bool is_founded = std::ranges::any_of(survey.shards, &ShardView::used);
+  const std::size_t volume_shards = is_founded ? survey.volume_shards : site.volume_shards;
+  ShardHealth health{.count = site.shard_count + site.volume_shards,
+                     .recorded_count = survey.recorded_count + volume_shards,
                      .drained = survey.drained,
                      .retired = survey.exclusions.retired,
                      .quarantined = survey.exclusions.quarantined};
-  if (health.recorded_count != health.count) {
-    health.trouble = coordinator::wrong_shard_count(health.recorded_count, health.count).message;
+  if (survey.recorded_count != site.shard_count) {
+    health.trouble =
+        coordinator::wrong_shard_count(survey.recorded_count, site.shard_count).message;
+  } else if (volume_shards != site.volume_shards) {
+    health.trouble = fmt::format(
+        "this site was made with volume_shards = {}, and that cannot change; put it in site.toml",
+        volume_shards);
   }
   const coordinator::Terrain terrain = terrain_of(survey, site);
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
