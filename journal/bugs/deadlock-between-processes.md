@@ -15,3 +15,6 @@ the one that would close a circle. As in Linux, `flock` is left alone.
 
 **Second reader.** Compared eight programs with Linux: two upgrades of a shared lock, circles of three through a child, a child
 that closes no circle, and waits that a signal, a kill or an `exec` had ended. Each got Linux's answer.
+
+**Two victims.** About once in 13 runs under load, a parent and its child both got `EDEADLK`. Their kernel refused the later wait, which had already left and reached the server first, so the server refused the other.
+The server now leaves a circle within one durable process to its kernel. `Deadlock.ACircleWithinOneProcessIsLeftToItsKernel` failed without that.

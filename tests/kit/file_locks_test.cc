@@ -42,11 +42,11 @@ struct Deadlock : FileLocks {
   Deadlock() { EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 10, 20)), Succeeds()); }
 
   /// Every lock here is held by pid 2 of its process.
-  CallId wait_for(Life& who, Handle handle, int start, int pid = 2) {
+  CallId wait_for(Life& who, Handle handle, int start, int pid = 2, int owner = 1) {
     handle.id = HandleId{1000U + ++waits};
     handle.sequence = 0;
     const CallId call = who.start(
-        handle, make_operation(PERDURE_OP_AWAIT_LOCK, {1, 0, F_WRLCK, start, start + 1, pid}));
+        handle, make_operation(PERDURE_OP_AWAIT_LOCK, {owner, 0, F_WRLCK, start, start + 1, pid}));
     world.run_for(100ms);
     return call;
   }
@@ -63,6 +63,17 @@ TEST_F(Deadlock, TheWaitThatClosesACircleFailsAndTheOtherGoesOn) {
 
   rival.call(rivals_file, lock(F_UNLCK, 10, 20));
   EXPECT_THAT(life.wait(first), Succeeds());
+}
+
+TEST_F(Deadlock, ACircleWithinOneProcessIsLeftToItsKernel) {
+  constexpr int child = 3;
+  const calls::Operation childs_lock =
+      make_operation(PERDURE_OP_LOCK, {child, 0, F_WRLCK, 20, 30, Duration(1h).count(), child});
+  ASSERT_THAT(life.call(file, childs_lock), Succeeds());
+  const CallId first = wait_for(life, file, 20);
+  const CallId second = wait_for(life, file, 0, child, child);
+
+  EXPECT_FALSE(life.answered(first) || life.answered(second));
 }
 
 TEST_F(Deadlock, AChildThatHoldsNothingClosesNoCircle) {

@@ -6,16 +6,21 @@ namespace perdure::servers::storage {
 
 Result<> LockWaits::begin(const kit::Call& call, const Wait& wait,
                           const FindHolders& find_holders) {
-  std::set<Party> seen;
-  for (std::vector<Party> holders = find_holders(wait); !holders.empty();) {
-    const Party holder = holders.back();
+  // Each holder, and whether the way to it has passed another durable process.
+  std::set<std::pair<Party, bool>> seen;
+  std::vector<std::pair<Party, bool>> holders;
+  const auto add_holders = [&](const Wait& waiter, bool has_left) {
+    for (const Party& holder : find_holders(waiter))
+      holders.emplace_back(holder, has_left || holder.first != wait.party.first);
+  };
+  for (add_holders(wait, false); !holders.empty();) {
+    const auto [holder, has_left] = holders.back();
     holders.pop_back();
-    if (holder == wait.party) return fail(EDEADLK, "the lock's holder waits for the caller");
-    if (!seen.insert(holder).second) continue;
+    if (holder == wait.party && has_left)
+      return fail(EDEADLK, "the lock's holder waits for the caller");
+    if (holder == wait.party || !seen.emplace(holder, has_left).second) continue;
     for (auto [next, last] = waits_.equal_range(holder); next != last; ++next) {
-      if (const auto its_wait = next->second.lock()) {
-        std::ranges::copy(find_holders(*its_wait), std::back_inserter(holders));
-      }
+      if (const auto its_wait = next->second.lock()) add_holders(*its_wait, has_left);
     }
   }
 

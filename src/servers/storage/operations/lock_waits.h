@@ -25,6 +25,7 @@ class LockWaits {
   using FindHolders = std::function<std::vector<Party>(const Wait&)>;
 
   /// EDEADLK if it would close a circle. It counts until `end`, or until the kit drops the call.
+  /// A circle within one durable process is left to its kernel, which may pick another victim.
   Result<> begin(const kit::Call& call, const Wait& wait, const FindHolders& find_holders);
   static void end(const kit::Call& call) { call.context.progress().reset(); }
 
