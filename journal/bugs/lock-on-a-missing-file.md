@@ -16,5 +16,4 @@
 
 **Second reader.** A tester had holders remove, rename, replace and hard-link their own lock files and folders. All carried on through kills, stops and moves by `cp -a` and `tar`.
 A holder lost its lease when the host had removed its lock file seconds before a clean stop. So did one whose folder the host had renamed, and renamed back just before a kill. Both had carried on before the fix.
-The server now records a removal that it sees. `HostsLocks.ButNotIfTheServerSawThatFileRemoved` failed without that. The rename back still costs the lock, since the server has dropped the first path
-(`tests/known_issues/folder-renamed-back-loses-a-lock.sh`, which stops the server before the second rename).
+The server now records a removal that it sees. `HostsLocks.ButNotIfTheServerSawThatFileRemoved` failed without that. The rename back cost the lock until a locked file kept every path that it has had (`Holder.KeepsALockWhoseFolderIsRenamedAndRenamedBack`).

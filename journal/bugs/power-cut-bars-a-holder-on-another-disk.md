@@ -7,6 +7,6 @@ in 3 runs of 3. Release 0.1.0 passed twice. No bytes were wrong. It passed with 
 
 **Cause.** By reading, `gap_since` allows for a lost time of the server's last mark only if the machine has booted since.
 
-**Fix.** None was attempted.
+**Fix.** A start goes by [what a holder has seen](../holders-read-sets.md), and times no longer count for a file with an unanswered edit.
 
-**Test.** `tests/known_issues/power-cut-bars-a-holder-on-another-disk.sh`, which is expected to fail.
+**Test.** `HolderAtPowerCut.NeverLosesItsLock`. The known issue's script exits with 0.

@@ -14,7 +14,7 @@ edits are then redone unless the file has foreign bytes. A change that is nearly
 each failed without the fix. So did a site whose server was held up just after its `pwrite` while the journal committed, and that kept the write with it.
 
 **Cost.** Four unsynced system calls for each batch with a holder's edits, and for each of its reservations. One sync of `traces` in 1.5 s at most, after slow commits or pauses between writes. Neither was measured.
-After such a power cut a lock is still lost, with `EIO`, if its file has any new bytes or over 64 KiB ([script](../../tests/known_issues/power-cut-amid-a-write-loses-a-lock.sh)). If the disk is back within 2 s, another program's write that leaves no foreign bytes does not stop the redo.
+After such a power cut a lock was still lost if its file had any new bytes or over 64 KiB. A start now goes by [what a holder has seen](../holders-read-sets.md), and not by times.
 A write is still set aside if the flag in the bytes happened to reach the disk, or if the files' clock is over 2 s ahead.
 
 **Failed attempts.** Keeping the lock only on an empty or unchanged file lost it in the first test: the journal had the write's size, and the file had zeros.

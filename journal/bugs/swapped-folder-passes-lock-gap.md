@@ -26,7 +26,7 @@ Links are now judged in a copy too. `HoldersWay.AndSoItIsInACopyOfTheServer` fai
 The start of a copy compares those. `HoldersWay.ThroughASwappedFolderIsAnotherInACopyToo` failed without that, and `IsTheSameInACopyAfterItsOwnChanges` guards against refusing too much.
 It costs two reads of 4 KiB and a row for each such call; not measured. After both a crash and a move, a holder is also refused a file that another program changed earlier, until it reads that again.
 
-**Still open.** In such a copy, a file of the swapped folder that the holder had never opened (`tests/known_issues/move-hides-a-swapped-folder.sh`, which now overwrites one).
+**Replaced.** All of this gave way to a check of [what a holder has seen](../holders-read-sets.md). It had left one case: in such a copy, a file of the swapped folder that the holder had never opened.
 Nothing tells it from the right file. Refusing every unread file would fail each innocent holder after a move, and refusing the neighbours of a changed one would fail them after any host's write; neither was built.
 A mark on each folder, in an extended attribute, was not built either: `cp -a current next` would copy it.
 

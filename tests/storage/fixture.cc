@@ -130,6 +130,7 @@ kit::Outcome StorageTest::perform(const Handle& handle, std::uint32_t code, Numb
                                   Strings strings) {
   calls::Operation operation = calls::make_operation(code, numbers, strings);
   operation.set_lease_token(token_);
+  if (locks_.ByteSizeLong() > 0) *operation.mutable_locks() = locks_;
   const kit::Call call{*this, holder_, "test", 1, handle, operation};
   if (in_batch_ && (batch_has_ended_ || program_->service->must_follow_commit(call))) {
     commit();

@@ -81,6 +81,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   std::any progress_;
   /// Each call carries it, as a lock holder's do.
   std::uint64_t token_ = 0;
+  /// And this, unless it is empty.
+  calls::Operation::Locks locks_;
   kit::Holder holder_{ProcessId::random(), HandleId{1}};
   bool may_halt_ = false;
   bool has_halted_ = false;

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "servers/storage/shared/attempts.h"
 #include "tests/storage/fixture.h"
 #include "tests/storage/loop_disk.h"
 
@@ -232,6 +233,86 @@ TEST_F(Holder, OfVeryManyPathsHasSeenTheLaterOnesFolders) {
 
   EXPECT_FALSE(loses_by("true"));
   EXPECT_TRUE(loses_by("echo 6 >late/count"));
+}
+
+/// Its lock is on another server.
+class Visitor : public Holder {
+ protected:
+  void SetUp() override {
+    Holder::SetUp();
+    put("count", "5");
+    visit(1);
+    ASSERT_EQ(cat("count"), "5");
+  }
+  void visit(std::uint64_t span) {
+    locks_.set_span(span);
+    locks_.set_has_any_elsewhere(true);
+  }
+  /// The lock's server is down while the host runs the command.
+  std::pair<std::int64_t, std::int64_t> gap(std::string_view command) {
+    const std::int64_t began_ns = servers::storage::kernel_time_ns();
+    host(command);
+    return {began_ns, servers::storage::kernel_time_ns()};
+  }
+  int check(std::pair<std::int64_t, std::int64_t> gap) {
+    return ask(PERDURE_OP_CHECK_GAP, {gap.first, gap.second}, {});
+  }
+};
+
+TEST_F(Visitor, IsRefusedForAChangeInAGapEvenAfterItHasSeenThat) {
+  const auto outage = gap("echo 6 >count");
+  run_chores();
+  ASSERT_EQ(cat("count"), "6\n");
+  restart();
+
+  EXPECT_EQ(check(outage), ENOLCK);
+  visit(2);
+  EXPECT_EQ(check(outage), 0);
+}
+
+TEST_F(Visitor, ButNotForOneBeforeOrAfterIt) {
+  ASSERT_EQ(ask(PERDURE_OP_STAT, {1}, {"go"}), ENOENT);
+  host("echo 6 >count");
+  run_chores();
+  const auto outage = gap("touch other");
+  host("touch go");
+
+  EXPECT_EQ(check(outage), 0);
+}
+
+TEST_F(Visitor, NorForWhatAProcessChangesThroughTheServer) {
+  list("");
+  auto outage = gap("true");
+  write("count", "16");
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"count", "moved"}), 0);
+  hear_answer();
+  outage.second = gap("true").second;
+
+  EXPECT_EQ(check(outage), 0);
+}
+
+TEST_F(Visitor, IsBarredUntilItUnlocksByAChangeWhileThisServerWasDown) {
+  loses_by("true");
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {1}, {"count"}), 0);
+  loses_by("echo 6 >count");
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), ENOLCK);
+
+  locks_.set_has_any_elsewhere(false);
+  EXPECT_EQ(ask(PERDURE_OP_TRUNCATE, {0}, {"count"}), 0);
+}
+
+TEST_F(Holder, ThatHasBeenElsewhereIsToldOfEachGapBeforeItChangesAnything) {
+  lock();
+  locks_.set_checked_gap_ns(0);
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"before"}), 0);
+  loses_by("true");
+
+  for (int gaps = 0; gaps < 2; ++gaps) {
+    const kit::Outcome refusal = call(root_, PERDURE_OP_MAKE_FOLDER, {0755}, {"after"});
+    ASSERT_EQ(refusal.error(), ERESTART);
+    locks_.set_checked_gap_ns(refusal.numbers(1));
+  }
+  EXPECT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"after"}), 0);
 }
 
 /// It makes random changes under its lock, and the server dies at a random step of the last.

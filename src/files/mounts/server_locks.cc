@@ -171,7 +171,7 @@ Result<> ServerLocks::check_gaps(Memo& memo, Key round) {
     const Key key("check gaps", round.value(), holder->handle.value(), holder->token,
                   services_.outside.time.resumes().count, checked_gap_ns_);
     const auto confirm = [&] {
-      calls::Operation operation = make_operation(PERDURE_OP_PROBE);
+      calls::Operation operation = make_operation(PERDURE_OP_CONFIRM_LOCKS);
       operation.set_lease_token(holder->token);
       if (may_be_refused()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
       return services_.outside.calls.call(holder->handle, operation);

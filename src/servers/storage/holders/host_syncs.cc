@@ -20,7 +20,8 @@ constexpr std::size_t remembered_max = 65536;
 
 bool HostSyncs::is_new(const Inode& inode, const Status& status) {
   if (synced_.size() >= remembered_max) synced_.clear();
-  const std::int64_t changed_ns = to_ns(status.stx_ctime);
+  // The server's own marker may change a folder's status.
+  const std::int64_t changed_ns = to_ns(inode.is_folder() ? status.stx_mtime : status.stx_ctime);
   return std::exchange(synced_[{inode.device(), inode.number()}], changed_ns) != changed_ns;
 }
 

@@ -49,7 +49,7 @@ Result<std::set<ProcessId>> LockGaps::start(const Relocation& past, IntentLog& l
       "SELECT process, identity FROM missed_files",
       [&](ProcessId process, const std::string& mark) { holders_[process].marks.insert(mark); });
   database_.each<ProcessId, std::int64_t, std::int64_t>(
-      "SELECT process, began, ended FROM lock_gaps",
+      "SELECT process, began, ended FROM lock_gaps ORDER BY rowid",
       [&](ProcessId process, std::int64_t began_ns, std::int64_t ended_ns) {
         Holder& holder = holders_[process];
         holder.gaps.push_back({began_ns, ended_ns, holder.marks.contains(mark_of_copy(ended_ns))});
@@ -57,7 +57,7 @@ Result<std::set<ProcessId>> LockGaps::start(const Relocation& past, IntentLog& l
   database_.each<std::string, std::int64_t>(
       "SELECT identity, modified FROM set_times",
       [&](const std::string& file, std::int64_t modified) { set_times_[file] = modified; });
-  if (!holders_.empty()) {
+  if (sights_.has_holders()) {
     for (const std::vector<Edit> edits = TRY(log.load()); const Edit& edit : edits)
       note_unfinished(edit.intent);
   }
@@ -89,12 +89,14 @@ void LockGaps::note_unfinished(const Intent& intent) {
 }
 
 void LockGaps::note_time_set(const Inode& inode, std::int64_t modified_ns) {
-  const auto was_away = [&](const auto& holder) {
-    return std::ranges::any_of(holder.second.gaps, [&](const Gap& gap) {
-      return gap.began_ns < modified_ns && modified_ns < gap.ended_ns;
-    });
+  const auto has_it = [&](const Gap& gap) {
+    return gap.began_ns < modified_ns && modified_ns < gap.ended_ns;
   };
-  if (std::ranges::none_of(holders_, was_away)) return;
+  const auto was_away = [&](const auto& holder) {
+    return std::ranges::any_of(holder.second.gaps, has_it);
+  };
+  if (!sights_.has_holders() || (!has_it(latest_) && std::ranges::none_of(holders_, was_away)))
+    return;
   set_times_[inode.identity()] = modified_ns;
   database_.defer("REPLACE INTO set_times VALUES (?, ?)", inode.identity(), modified_ns);
 }
@@ -134,12 +136,23 @@ bool LockGaps::is_written_in(const Gap& gap, const Inode& inode) const {
   return has(modified_ns) || (!gap.has_copy && has(to_ns(status.stx_btime)));
 }
 
-bool LockGaps::has_time_in_latest_gap(const Inode& folder) const {
+std::optional<Period> LockGaps::gap_after(ProcessId process, std::int64_t ended_ns) const {
+  const auto holder = holders_.find(process);
+  if (holder == holders_.end()) return std::nullopt;
+  const std::vector<Gap>& gaps = holder->second.gaps;
+  // With none that ended then, it is the first.
+  const auto next = std::ranges::find(gaps.rbegin(), gaps.rend(), ended_ns, &Gap::ended_ns).base();
+  if (next == gaps.end()) return std::nullopt;
+  return Period{next->began_ns, next->ended_ns};
+}
+
+bool LockGaps::has_time_in(const Inode& folder, std::optional<Period> period) const {
+  const Gap gap = period ? Gap{period->began_ns, period->ended_ns, latest_.has_copy} : latest_;
   const auto is_written = [&](const FolderEntry& entry) {
     const Result<Inode> inode = folder.child(entry.name);
-    return inode && inode->is_file() && is_written_in(latest_, *inode);
+    return inode && inode->is_file() && is_written_in(gap, *inode);
   };
-  return is_written_in(latest_, folder) ||
+  return is_written_in(gap, folder) ||
          std::ranges::any_of(folder.entries().value_or(std::vector<FolderEntry>{}), is_written);
 }
 

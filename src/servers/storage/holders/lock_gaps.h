@@ -30,8 +30,11 @@ class LockGaps {
   void note_time_set(const Inode& inode, std::int64_t modified_ns);
   /// EIO if that may undo what another holder of the lock did.
   Result<> may_overwrite(ProcessId process, const Inode& file);
-  /// For Evidence.
-  [[nodiscard]] bool has_time_in_latest_gap(const Inode& folder) const;
+  /// The oldest of its gaps that is later than the one which ended then.
+  [[nodiscard]] std::optional<Period> gap_after(ProcessId process, std::int64_t ended_ns) const;
+  /// Whether anything in the folder, or its list of names, has a time in that gap, or in the
+  /// latest.
+  [[nodiscard]] bool has_time_in(const Inode& folder, std::optional<Period> period) const;
 
  private:
   struct Gap {

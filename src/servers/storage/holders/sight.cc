@@ -8,15 +8,6 @@
 namespace perdure::servers::storage {
 namespace {
 
-/// Says whether the fact has changed. `last_edit` is one of the unfinished edits that give it this
-/// value, or 0. What those replace was never seen, so until they finish a crash may leave anything.
-bool observe(Fact& fact, std::int64_t value, std::int64_t last_edit) {
-  if (is_changing(fact) || (last_edit == 0 && is_just(fact, value))) return false;
-  set_value(fact, last_edit == 0 ? value : any_value);
-  if (last_edit != 0) add_version(fact, value, last_edit);
-  return true;
-}
-
 bool fits_time(const Seen& seen, const Inode& file, const EditTest& may_be_made, bool is_copy) {
   const Status status = file.status().value_or(Status{});
   const std::int64_t modified_ns = to_ns(status.stx_mtime);
@@ -32,11 +23,34 @@ bool fits_time(const Seen& seen, const Inode& file, const EditTest& may_be_made,
 
 bool Sight::has_unfinished_edits() const { return is_changing(seen.size()); }
 
+// What unfinished edits replace was never seen, so until they finish a crash may leave anything.
+bool Sight::observe(Fact& fact, std::int64_t value, std::int64_t last_edit) {
+  if (is_changing(fact) || (last_edit == 0 && is_just(fact, value))) return false;
+  has_differed |= is_seen(fact);
+  set_value(fact, last_edit == 0 ? value : any_value);
+  if (last_edit != 0) add_version(fact, value, last_edit);
+  return true;
+}
+
+void Sight::see_entry(std::int64_t entry) {
+  if (seen.entry() == entry) return;
+  has_differed |= looked_ns != 0;
+  seen.set_entry(entry);
+  seen.clear_listing();
+  forget_file();
+}
+
+void Sight::see_listing(std::uint64_t listing) {
+  has_differed |= seen.has_listing() && seen.listing() != listing;
+  seen.set_listing(listing);
+}
+
 void Sight::see_file(const FileView& view) {
   if (seen.identity() == view.file().identity()) {
     observe(*seen.mutable_size(), view.size(), view.last_edit());
     return;
   }
+  has_differed |= has_file();
   seen.set_identity(view.file().identity());
   seen.clear_size();
   if (is_seen(seen.modified_ns())) set_value(*seen.mutable_modified_ns(), any_value);

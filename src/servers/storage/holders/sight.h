@@ -23,10 +23,17 @@ struct Sight {
   std::set<std::int64_t> changing_blocks;
   /// The time of change at which all of it was last seen afresh, or 0.
   std::int64_t renewed_ns = 0;
+  /// When it was last found to be as it is here. It is 0 for a new one.
+  std::int64_t looked_ns = 0;
+  static constexpr std::int64_t long_ago = 1;
+  /// Set whenever something is found to differ from what was seen.
+  bool has_differed = false;
 
   [[nodiscard]] bool has_file() const { return is_seen(seen.size()); }
   [[nodiscard]] bool has_unfinished_edits() const;
 
+  void see_entry(std::int64_t entry);
+  void see_listing(std::uint64_t listing);
   /// The size. If it is another file than before, also all else that was seen of that one.
   void see_file(const FileView& view);
   void see_time(const FileView& view);
@@ -45,6 +52,11 @@ struct Sight {
   /// Whether a crash alone can have left the file like this. In a copy, its times are rounded or
   /// lost.
   [[nodiscard]] bool fits(const Inode& file, const EditTest& may_be_made, bool is_copy) const;
+
+ private:
+  /// Says whether the fact has changed. `last_edit` is the last unfinished edit that gives it this
+  /// value, or 0.
+  bool observe(Fact& fact, std::int64_t value, std::int64_t last_edit);
 };
 
 }  // namespace perdure::servers::storage

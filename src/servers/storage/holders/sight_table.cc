@@ -19,6 +19,7 @@ constexpr const char* to_version_2 = R"(
   CREATE TABLE seen_blocks (
     process BLOB, path BLOB, block INTEGER, fact BLOB NOT NULL, PRIMARY KEY (process, path, block))
     WITHOUT ROWID;
+  CREATE TABLE visitors (process BLOB PRIMARY KEY, visitor BLOB NOT NULL) WITHOUT ROWID;
 )";
 
 }  // namespace
@@ -35,6 +36,8 @@ void SightTable::load() {
   files_.clear();
   edited_.clear();
   unsaved_.clear();
+  erased_.clear();
+  erased_holders_.clear();
   database_.each<ProcessId, std::string, std::string>(
       "SELECT process, path, seen FROM sights",
       [&](ProcessId process, const std::string& path, const std::string& seen) {
@@ -47,10 +50,21 @@ void SightTable::load() {
         if (!sight.blocks[index].ParseFromString(fact)) database_.report_damage();
         if (is_changing(sight.blocks[index])) sight.changing_blocks.insert(index);
       });
-  for (const auto& [key, sight] : sights_) index(key, sight);
+  for (auto& [key, sight] : sights_) {
+    sight.looked_ns = Sight::long_ago;
+    index(key, sight);
+  }
 }
 
 void SightTable::save() {
+  for (const ProcessId process : std::exchange(erased_holders_, {})) {
+    database_.defer("DELETE FROM sights WHERE process = ?", process);
+    database_.defer("DELETE FROM seen_blocks WHERE process = ?", process);
+  }
+  for (const auto& [path, process] : std::exchange(erased_, {})) {
+    database_.defer("DELETE FROM sights WHERE process = ? AND path = ?", process, Blob{path});
+    database_.defer("DELETE FROM seen_blocks WHERE process = ? AND path = ?", process, Blob{path});
+  }
   for (const Key& key : std::exchange(unsaved_, {})) {
     const auto& [path, process] = key;
     Sight& sight = sights_.at(key);
@@ -122,9 +136,7 @@ void SightTable::erase(const Key& key) {
   Holder& holder = holders_.at(key.process);
   holder.paths.erase(key.path);
   if (holder.paths.empty()) holders_.erase(key.process);
-  database_.defer("DELETE FROM sights WHERE process = ? AND path = ?", key.process, Blob{key.path});
-  database_.defer("DELETE FROM seen_blocks WHERE process = ? AND path = ?", key.process,
-                  Blob{key.path});
+  erased_.insert(key);
 }
 
 void SightTable::erase_all(ProcessId process) {
@@ -136,8 +148,7 @@ void SightTable::erase_all(ProcessId process) {
     unsaved_.erase(key);
   }
   holders_.erase(holder);
-  database_.defer("DELETE FROM sights WHERE process = ?", process);
-  database_.defer("DELETE FROM seen_blocks WHERE process = ?", process);
+  erased_holders_.insert(process);
 }
 
 void SightTable::index(const Key& key, const Sight& sight) {

@@ -29,7 +29,9 @@ class SightTable {
   Result<> start();
   /// Also after a rollback.
   void load();
-  [[nodiscard]] bool has_unsaved() const { return !unsaved_.empty(); }
+  [[nodiscard]] bool has_unsaved() const {
+    return !unsaved_.empty() || !erased_.empty() || !erased_holders_.empty();
+  }
   void save();
 
   [[nodiscard]] const std::map<Key, Sight>& sights() const { return sights_; }
@@ -58,6 +60,8 @@ class SightTable {
   std::map<std::string, std::set<Key>> files_;
   std::set<Key> edited_;
   std::set<Key> unsaved_;
+  std::set<Key> erased_;
+  std::set<ProcessId> erased_holders_;
 };
 
 }  // namespace perdure::servers::storage

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/time.h"
+#include "servers/storage/shared/attempts.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -18,13 +19,6 @@ constexpr std::size_t followed_blocks_max = 8192;
 
 std::string folder_of(const std::string& path) { return Path(path).parent_path(); }
 
-void set_entry(Sight& sight, const Found& found) {
-  if (sight.seen.entry() == found.entry) return;
-  sight.seen.set_entry(found.entry);
-  sight.seen.clear_listing();
-  sight.forget_file();
-}
-
 }  // namespace
 
 Result<> Sights::start() {
@@ -32,18 +26,19 @@ Result<> Sights::start() {
   load();
   std::set<ProcessId> ended;
   for (const Key& key : std::views::keys(table_.sights())) {
-    if (!holders_.contains(key.process)) ended.insert(key.process);
+    if (!is_holder(key.process)) ended.insert(key.process);
   }
   for (const ProcessId process : ended) table_.erase_all(process);
   return database_.status();
 }
 
 void Sights::load() {
+  visitors_.load();
   holders_.clear();
   database_.each<ProcessId>("SELECT DISTINCT process FROM locks",
                             [&](ProcessId process) { holders_.insert(process); });
   lookout_.name_changes.clear();
-  if (holders_.empty()) return;
+  if (!has_holders()) return;
   lookout_.name_changes = log_.load().value_or(std::vector<Edit>{});
   std::erase_if(lookout_.name_changes, [](const Edit& edit) { return is_edit(edit.intent); });
 }
@@ -71,6 +66,7 @@ std::set<ProcessId> Sights::check_late_disks() {
         "server was down",
         key.process.hex(), locked ? tree_.path_of(*locked).value_or("") : key.path);
     losers.insert(key.process);
+    visitors_.bar(key.process);
     return true;
   });
   return losers;
@@ -80,7 +76,9 @@ void Sights::after_redo() {
   is_following_ = true;
   finish_changes();
   // In a copy, every file has a new identity.
+  expects_changes_ = true;
   follow_host(SIZE_MAX);
+  expects_changes_ = false;
 }
 
 bool Sights::holds_up(const kit::Call& call) const {
@@ -106,12 +104,69 @@ bool Sights::has_noted_lock(ProcessId process, ObjectId id) const {
 
 void Sights::forget(ProcessId process) {
   holders_.erase(process);
+  forget_unless_holder(process);
+}
+
+void Sights::end_visits(std::optional<ProcessId> process) {
+  for (const ProcessId visitor : process ? std::vector{*process} : visitors_.all()) {
+    visitors_.erase(visitor);
+    forget_unless_holder(visitor);
+  }
+}
+
+void Sights::forget_unless_holder(ProcessId process) {
+  if (is_holder(process)) return;
   table_.erase_all(process);
   std::erase_if(unchecked_, [&](const Key& key) { return key.process == process; });
 }
 
-bool Sights::watches(const kit::Call& call) const {
-  return call.operation.lease_token() != 0 && holders_.contains(call.holder.process);
+Result<> Sights::note_call(const kit::Call& call) {
+  if (!call.operation.has_locks()) return {};
+  const ProcessId process = call.holder.process;
+  if (visitors_.note_call(process, call.operation.locks()) && !holders_.contains(process))
+    table_.erase_all(process);
+  if (!call.operation.locks().has_any_elsewhere() || !visitors_.is_barred(process)) return {};
+  return fail(ENOLCK, "another program has changed what the caller had seen under its locks");
+}
+
+Result<> Sights::check_visitor(ProcessId process, Period gap,
+                               const std::function<bool(const Inode&)>& has_time_in_gap) {
+  const SightTable::Holder* holder = table_.holder(process);
+  for (const std::string& path : holder != nullptr ? holder->paths : std::set<std::string>{}) {
+    renew({path, process}, true);
+    const Sight* sight = table_.find({path, process});
+    if (sight == nullptr || !sight->seen.is_whole_folder()) continue;
+    const std::optional<Inode> folder = lookout_.find(path).value_or(Found{}).inode;
+    if (folder && has_time_in_gap(*folder)) visitors_.note_change(process, gap);
+  }
+  if (!visitors_.has_change_in(process, gap)) return {};
+  spdlog::warn(
+      "process {} is refused: what it has seen here was changed while the server of its lock was "
+      "down",
+      process.hex());
+  return fail(ENOLCK, "another program has changed what the caller had seen under its locks");
+}
+
+bool Sights::look(const Key& key, const Found& found, const std::function<void(Sight&)>& more) {
+  const std::int64_t now_ns = kernel_time_ns();
+  return table_.update(key, [&](Sight& sight) {
+    std::int64_t since_ns = sight.looked_ns;
+    if (sight.seen.entry() == Found::nothing && found.inode)
+      since_ns = std::max(since_ns, to_ns(found.inode->first_status().stx_btime));
+    sight.has_differed = false;
+    sight.see_entry(found.entry);
+    if (sight.looked_ns == 0 || (!sight.has_file() && !sight.seen.has_listing()))
+      sight.looked_ns = now_ns;
+    more(sight);
+    if (sight.has_differed && !expects_changes_ && !lookout_.is_moving(key.path))
+      visitors_.note_change(key.process, {std::min(since_ns, now_ns), now_ns});
+  });
+}
+
+void Sights::note_if_command(const kit::Call& call, const std::vector<Key>& changed) {
+  if (!call.is_command) return;
+  const std::int64_t now_ns = kernel_time_ns();
+  for (const Key& key : changed) visitors_.note_change(key.process, {now_ns, now_ns});
 }
 
 std::optional<std::string> Sights::path_of(const Inode& inode) const {
@@ -130,15 +185,13 @@ bool Sights::admit(const Key& key) {
     return true;
   }
   const Inode folder = tree_.nearest_folder(key.path);
-  table_.update({tree_.path_of(folder).value_or(""), key.process}, [&](Sight& sight) {
-    set_entry(sight, Found::of(folder));
-    sight.seen.set_is_whole_folder(true);
-  });
+  look({tree_.path_of(folder).value_or(""), key.process}, Found::of(folder),
+       [](Sight& sight) { sight.seen.set_is_whole_folder(true); });
   return false;
 }
 
 void Sights::see_entry(const Key& key, const Found& found) {
-  if (admit(key) && table_.update(key, [&](Sight& sight) { set_entry(sight, found); }))
+  if (admit(key) && look(key, found, [](Sight& /*sight*/) {}))
     syncs_.add(tree_.nearest_folder(key.path), true);
 }
 
@@ -165,8 +218,7 @@ void Sights::see_file(const kit::Call& call, const Inode& file, const FileWork& 
 void Sights::see_file(const Key& key, const Inode& file, const FileWork& more) {
   if (!admit(key)) return;
   const FileView view = lookout_.view(file);
-  const bool is_news = table_.update(key, [&](Sight& sight) {
-    set_entry(sight, Found::of(file));
+  const bool is_news = look(key, Found::of(file), [&](Sight& sight) {
     sight.see_file(view);
     more(sight, view);
   });
@@ -206,13 +258,11 @@ void Sights::note_listing(const kit::Call& call, const Inode& folder) {
   const Result<std::string> path = watches(call) ? tree_.path_of(folder) : fail(ENOENT);
   if (!path || !admit({*path, call.holder.process})) return;
   const Key key{*path, call.holder.process};
-  table_.update(key, [&](Sight& sight) {
-    set_entry(sight, Found::of(folder));
-    if (sight.seen.has_listing()) return;
-    sight.seen.set_listing(0);
-    sight.renewed_ns = 0;
-  });
-  renew(key, true);
+  const Sight* known = table_.find(key);
+  if (known != nullptr && known->seen.has_listing()) return renew(key, true);
+  look(key, Found::of(folder),
+       [&](Sight& sight) { sight.see_listing(lookout_.listing_of(folder, *path)); });
+  syncs_.add(folder, true);
 }
 
 bool Sights::has_seen_bytes(ProcessId process, const Inode& file) const {
@@ -222,20 +272,27 @@ bool Sights::has_seen_bytes(ProcessId process, const Inode& file) const {
 }
 
 void Sights::before_edit(const kit::Call& call, const Intent& edit, const Inode& file) {
-  if (holders_.empty() || !file.is_file() || edit.kind() == Intent::SET_MODE) return;
+  if (!has_holders() || !file.is_file() || edit.kind() == Intent::SET_MODE) return;
   if (edit.kind() == Intent::SET_TIMES) note_status(call, file);
   note_bytes(call, file, edit.offset(), std::ssize(edit.data()));
   const std::vector<Key> keys = table_.of_file(file.identity());
   if (keys.empty()) return;
+  note_if_command(call, keys);
   const FileView view = lookout_.view(file);
   for (const Key& key : keys) {
     table_.update(key, [&](Sight& sight) { sight.expect(view, edit, log_.newest() + 1); });
   }
 }
 
-void Sights::before_name_change(const Intent& change) {
-  if (holders_.empty()) return;
-  for (const std::string& path : changed_paths(change)) adjust_listings(path, -1);
+void Sights::before_name_change(const kit::Call& call, const Intent& change) {
+  if (!has_holders()) return;
+  for (const std::string& path : changed_paths(change)) {
+    adjust_listings(path, -1);
+    std::vector<Key> listings = table_.at(folder_of(path));
+    std::erase_if(listings, [&](const Key& key) { return !table_.find(key)->seen.has_listing(); });
+    note_if_command(call, listings);
+    note_if_command(call, table_.within(path));
+  }
   lookout_.name_changes.push_back({log_.newest() + 1, change});
 }
 
@@ -258,8 +315,13 @@ void Sights::finish_changes() {
   for (const Edit& change : finished) {
     for (const std::string& path : changed_paths(change.intent)) adjust_listings(path, 1);
   }
+  expects_changes_ = true;
   for (const Edit& change : finished) finish_name_change(change.intent);
+  finish_edits(is_unfinished);
+  expects_changes_ = false;
+}
 
+void Sights::finish_edits(const EditTest& is_unfinished) {
   for (const Key& key : std::set(table_.with_unfinished_edits())) {
     if (!table_.find(key)->has_finished_edit(is_unfinished) || unchecked_.contains(key)) continue;
     // The file is wherever it is open, whether or not a rename has been made yet.
@@ -291,7 +353,7 @@ void Sights::finish_name_change(const Intent& change) {
   for (const auto& [key, source] : moved) {
     if (!admit(key)) continue;
     table_.update(key, [&](Sight& sight) {
-      set_entry(sight, {source.seen.entry()});
+      sight.see_entry(source.seen.entry());
       sight.take_over(source);
     });
   }
@@ -313,14 +375,13 @@ void Sights::renew(const Key& key, bool is_awaited) {
       found->inode ? to_ns(found->inode->status().value_or(Status{}).stx_ctime) : 0;
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
   bool is_being_edited = false;
-  const bool is_news = table_.update(key, [&](Sight& sight) {
-    set_entry(sight, *found);
+  const bool is_news = look(key, *found, [&](Sight& sight) {
+    sight.looked_ns = kernel_time_ns();
     const bool is_same_file =
         !sight.has_file() || sight.seen.identity() == found->inode->identity();
     if (is_same_file && sight.renewed_ns == changed_ns) return;
     if (sight.has_file()) sight.see_again(lookout_.view(*found->inode));
-    if (sight.seen.has_listing())
-      sight.seen.set_listing(lookout_.listing_of(*found->inode, key.path));
+    if (sight.seen.has_listing()) sight.see_listing(lookout_.listing_of(*found->inode, key.path));
     is_being_edited = sight.has_unfinished_edits();
     sight.renewed_ns = std::chrono::abs(now - Duration(changed_ns)) > tick_max ? changed_ns : 0;
   });
@@ -347,6 +408,7 @@ void Sights::follow_host(std::size_t count) {
 void Sights::before_commit() {
   syncs_.run();
   table_.save();
+  visitors_.save();
 }
 
 void Sights::after_rollback() {

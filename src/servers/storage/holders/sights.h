@@ -5,6 +5,7 @@
 #include "servers/storage/holders/lookout.h"
 #include "servers/storage/holders/sight_check.h"
 #include "servers/storage/holders/sight_table.h"
+#include "servers/storage/holders/visitors.h"
 
 namespace perdure::servers::storage {
 
@@ -31,6 +32,7 @@ class Sights {
         objects_(objects),
         log_(log),
         table_(database),
+        visitors_(database),
         lookout_(tree, objects, log, disks, std::move(has_intents)) {}
 
   /// The table `locks` must exist.
@@ -48,9 +50,21 @@ class Sights {
   void note_locked(ProcessId process, ObjectId id);
   void note_unlocked(ProcessId process, ObjectId id);
   [[nodiscard]] bool has_noted_lock(ProcessId process, ObjectId id) const;
-  /// It has released its last lock.
+  /// It has released its last lock on this server.
   void forget(ProcessId process);
-  [[nodiscard]] bool has_holders() const { return !holders_.empty(); }
+  /// Of one process, or of all.
+  void end_visits(std::optional<ProcessId> process);
+  /// Here or on other servers.
+  [[nodiscard]] bool has_holders() const { return !holders_.empty() || !visitors_.empty(); }
+  [[nodiscard]] bool is_holder(ProcessId process) const {
+    return holders_.contains(process) || visitors_.has(process);
+  }
+
+  /// Call it before each operation. ENOLCK for a visitor that a start has barred.
+  Result<> note_call(const kit::Call& call);
+  /// For a visitor: ENOLCK if something that it has seen may have been changed in that time.
+  Result<> check_visitor(ProcessId process, Period gap,
+                         const std::function<bool(const Inode& folder)>& has_time_in_gap);
 
   // What a call finds. These do nothing unless it is a holder's.
 
@@ -66,7 +80,7 @@ class Sights {
   // Call these for anybody's change, just before it is added to the log.
 
   void before_edit(const kit::Call& call, const Intent& edit, const Inode& file);
-  void before_name_change(const Intent& change);
+  void before_name_change(const kit::Call& call, const Intent& change);
   /// Call it in each batch that drops intents, before any call runs.
   void finish_changes();
 
@@ -74,7 +88,7 @@ class Sights {
   void follow_host(std::size_t count = 1024);
 
   /// If so, the batch must commit before its replies leave.
-  [[nodiscard]] bool has_unsaved() const { return table_.has_unsaved(); }
+  [[nodiscard]] bool has_unsaved() const { return table_.has_unsaved() || visitors_.has_unsaved(); }
   void before_commit();
   void after_rollback();
 
@@ -83,7 +97,12 @@ class Sights {
   using FileWork = std::function<void(Sight& sight, const FileView& view)>;
 
   void load();
-  [[nodiscard]] bool watches(const kit::Call& call) const;
+  [[nodiscard]] bool watches(const kit::Call& call) const { return is_holder(call.holder.process); }
+  void forget_unless_holder(ProcessId process);
+  /// As SightTable::update, for a look at `found`. What differs there is another program's work.
+  bool look(const Key& key, const Found& found, const std::function<void(Sight&)>& more);
+  /// An operator's command may run under a lock that the host has taken, as a process cannot.
+  void note_if_command(const kit::Call& call, const std::vector<Key>& changed);
   /// Empty for what no other program can reach.
   [[nodiscard]] std::optional<std::string> path_of(const Inode& inode) const;
   /// False if there is no room for it, so that its folder has to stand for it.
@@ -93,6 +112,7 @@ class Sights {
   void see_file(const Key& key, const Inode& file, const FileWork& more);
   /// Looks again at all that was seen there, if its time of change says that it may differ.
   void renew(const Key& key, bool is_awaited);
+  void finish_edits(const EditTest& is_unfinished);
   void finish_name_change(const Intent& change);
   /// Adds that path's share to its folder's listings, so many times.
   void adjust_listings(const std::string& path, int times);
@@ -102,6 +122,7 @@ class Sights {
   Objects& objects_;
   IntentLog& log_;
   SightTable table_;
+  Visitors visitors_;
   Lookout lookout_;
   HostSyncs syncs_;
   std::set<ProcessId> holders_;
@@ -109,6 +130,8 @@ class Sights {
   /// Those on disks that were missing at the start. They stay as they are.
   std::set<Key> unchecked_;
   bool is_following_ = false;
+  /// What differs just now is the server's own work, or has passed the start's check.
+  bool expects_changes_ = false;
   /// The last one that `follow_host` has looked at.
   Key followed_;
 };

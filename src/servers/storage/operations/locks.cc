@@ -165,6 +165,24 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
   return is_locked();
 }
 
+Result<kit::Outcome> Locks::check_gap(const kit::Call& call) {
+  const Period gap{call.number(0), call.number(1)};
+  TRY(sights_.check_visitor(call.holder.process, gap,
+                            [&](const Inode& folder) { return gaps_.has_time_in(folder, gap); }));
+  return kit::success();
+}
+
+Result<std::optional<kit::Outcome>> Locks::screen(const kit::Call& call) {
+  TRY(sights_.note_call(call));
+  const calls::Operation::Locks& locks = call.operation.locks();
+  if (!locks.has_checked_gap_ns()) return std::nullopt;
+  const std::optional<Period> gap = gaps_.gap_after(call.holder.process, locks.checked_gap_ns());
+  if (!gap) return std::nullopt;
+  kit::Outcome refusal = kit::success({gap->began_ns, gap->ended_ns});
+  refusal.set_error(ERESTART);
+  return refusal;
+}
+
 std::vector<LockWaits::Party> Locks::find_holders(const kit::Context& context,
                                                   const LockWaits::Wait& wait) {
   std::vector<LockWaits::Party> holders;
@@ -289,6 +307,11 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
   }
 }
 
+void Locks::end_process(kit::Context& context, ProcessId process) {
+  release_process(context, process);
+  sights_.end_visits(process);
+}
+
 void Locks::release_process(kit::Context& context, ProcessId process) {
   for (const auto& [id, whole_file] : database_.rows<ObjectId, int>(
            "DELETE FROM locks WHERE process = ? RETURNING object, whole_file", process)) {
@@ -305,6 +328,7 @@ void Locks::forget_if_unlocked(ProcessId process) {
 }
 
 void Locks::release_all() {
+  sights_.end_visits(std::nullopt);
   for (const auto& [id, whole_file, process] : database_.rows<ObjectId, int, ProcessId>(
            "DELETE FROM locks RETURNING object, whole_file, process")) {
     touched_.emplace(id, whole_file != 0);

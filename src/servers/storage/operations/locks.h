@@ -43,9 +43,14 @@ class Locks {
   Result<kit::Outcome> lock(const kit::Call& call);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
+  Result<kit::Outcome> check_gap(const kit::Call& call);
+
+  /// Call it before each operation. It gives the answer to one that must not run: see
+  /// calls.Operation.Locks.
+  Result<std::optional<kit::Outcome>> screen(const kit::Call& call);
 
   void list(kit::Context& context, const calls::HoldingsQuery& query, calls::Holdings& holdings);
-  void release_process(kit::Context& context, ProcessId process);
+  void end_process(kit::Context& context, ProcessId process);
   void release_all();
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
@@ -79,6 +84,7 @@ class Locks {
   [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
                                                            const LockWaits::Wait& wait);
   Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
+  void release_process(kit::Context& context, ProcessId process);
   /// Call it after a release.
   void forget_if_unlocked(ProcessId process);
   [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);

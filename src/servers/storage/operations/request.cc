@@ -9,7 +9,9 @@
 namespace perdure::servers::storage {
 namespace {
 
-bool holds_lock(const kit::Call& call) { return call.operation.lease_token() != 0; }
+bool holds_lock(const kit::Call& call) {
+  return call.operation.lease_token() != 0 || call.operation.locks().has_any_elsewhere();
+}
 
 void name_caller(const kit::Call& call, Intent& intent) {
   Intent::Caller& caller = *intent.mutable_caller();
@@ -107,7 +109,7 @@ void Request::change_names(Intent intent, const Place& place, std::optional<Inod
   call.context.answer_later();
   const bool is_common = intent.kind() == Intent::CREATE || intent.kind() == Intent::REMOVE ||
                          intent.kind() == Intent::RENAME;
-  sights.before_name_change(intent);
+  sights.before_name_change(call, intent);
   names.add(std::move(intent), place.folder, std::move(draft));
   if (!is_common) change_any_path();
   if (names.is_full()) call.context.end_batch();

@@ -1,0 +1,60 @@
+# A lock's holder is checked by what it has seen
+
+## The problem
+
+A storage server holds each lock on the real file, and those locks die with it. In the gap until its next start a program of the host can take one, do its work and let go.
+Release 0.2.0 judged that by file times, and only when the holder overwrote a file. Each report got its own patch: a survey at a clean stop, a table of the folders on callers' ways,
+digests for a copied root, a robust futex to stamp the time of the server's death. About fifteen notes in `bugs/` are such patches, and seven scripts still failed.
+
+| Kind | Scripts |
+|---|---|
+| Wrong answers | The holder appended the same invoice number as the host. It copied a count before overwriting it, which passed for having seen it. Both claimed one job. The count was on another server. A move hid a swapped folder |
+| False errors | A kill or a power cut gave the holder's own file a time that looked foreign (three scripts). A folder was renamed and renamed back. A busy folder looked swapped to the holder of a host file's lock |
+
+The cause is one. A time says that somebody wrote, and not who or what. And the harm is done by a stale read, which an overwrite only sometimes follows.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Revoke every lock at every start | Sound and trivial. But every crash would fail every holder, so SQLite would be less reliable than without Perdure |
+| A helper process that keeps the locks | It does not outlive a reboot, and a kill of the whole site takes it too |
+| More evidence from times | That was 0.2.0 |
+| **Validate the holder's read set**, as optimistic concurrency control does | Chosen. It needs no clock, and a copy of the root is no special case |
+
+Only the last was built. All the scripts exit with 0.
+
+## Choices within it
+
+**Before the redo, not after.** My first plan checked after the redo, where the files are simple. But a revoked holder's unanswered write must not be made. So each fact keeps the versions that unfinished edits may give it, and a start accepts any of them.
+Changes of names need no versions: the start tries the path that a logged rename would have moved a sight to.
+
+**Look again, and do not predict.** An edit may fail, be cut short or land elsewhere. So a predicted version lasts only until its intent leaves the log, and the file is then read again. That also kept this code apart from the rewrite of the editor.
+
+**Keyed by path.** Identities do not survive a copy, and a swapped folder keeps its files' own. Only a locked file is followed as an object, with every path that it has had.
+
+**A power cut can take back what the host wrote.** `echo 5 >count` is not synced. A holder reads it, the power fails, and the file is empty, which is a true change. So a first sight syncs a file or folder that changed in the last ten minutes.
+Comparing times of change instead would have let the holder go on with half of its view gone.
+
+**One guard by times stays.** It refuses a blind overwrite of a file whose time of modification is in a gap. Read sets do not need it, but a holder may have learnt its value from a ledger, and holders from 0.2.0 have no read set.
+It exempts the files of logged intents, which were the source of all its false errors.
+
+**Other servers.** The second server cannot know whether the lock was really held when a sight changed, and refusing every change would fail holders that poll for a flag. So it notes when each change came, and the lock's server names its gaps.
+I first meant the lock's server to park the holder's calls until the check was done. A parked call also holds up its process's end, so a killed holder would have kept its lock for good. It refuses the change instead, and the image makes it again.
+Changes by other durable processes are not noted, since none can have the lock in a gap.
+
+A change elsewhere used to go ahead while the lease was fresh. The holder then wrote to the second server for up to a term after the first had revoked it. Now each one asks.
+
+**Shared locks on host files** keep their guard, since a reader has no server to record for it. The image lists its queries, and repeats them only to settle a doubt: a folder that may have been swapped, a status from the gap, or a missing file.
+
+## Costs
+
+Not timed on a quiet machine. Without locks there are none. Under a lock:
+
+- Each first sight is a commit of the server, and each read of the first 16 MiB of a file is read again and hashed.
+- Each change on another server, or through the client library, first makes a round trip to the lock's server.
+- A start reads what was seen, twice: at most 256 MiB and 32,768 paths for each holder.
+
+## Checks
+
+`tests/storage/sights_test.cc` tries 22 changes by the host after a kill, a clean stop and a move, and kills or cuts the power under a holder that makes random calls. `models/lock_gaps.pml` has the rules between two servers.

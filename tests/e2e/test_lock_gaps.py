@@ -1,0 +1,125 @@
+"""The host takes a holder's lock while the lock's server is down.
+
+tests/storage/sights_test.cc has the many ways to change a file. These need the whole site.
+"""
+
+import contextlib
+import fcntl
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import Site, eventually
+
+# It reads a count under the lock. At a signal it writes the next, by the system call that is named.
+HOLDER = """
+import errno, fcntl, os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+source, target, way = sys.argv[1:]
+lock = os.open("/0/lock", os.O_WRONLY | os.O_CREAT)
+output = os.open(f"/{target}/invoices", os.O_WRONLY | os.O_APPEND)
+for _ in "first", "second":
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    count = int(open(f"/{source}/count").read())
+    print("ready", flush=True)
+    signal.sigwait([signal.SIGUSR1])
+    try:
+        if way == "open":
+            output = os.open(f"/{target}/invoices", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        os.write(output, b"%d " % (count + 1))
+        print("done", flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+"""
+# The server that has the count, the one that gets the invoice, and the way.
+ROUTES = [(0, 0, "write"), (0, 1, "write"), (1, 0, "write"), (1, 0, "open"), (1, 1, "write")]
+
+
+def files(site: Site, server: int) -> Path:
+    return site.dir / f"storage-{server}" / "files"
+
+
+def start_holder(site: Site, source: int, target: int, way: str) -> None:
+    site.up(nodes=1, storage=2)
+    (files(site, source) / "count").write_text("5")
+    (files(site, target) / "invoices").touch()
+    site.run("run", "--detach", "--name", "holder", "--mount", "/0=storage-0", "--mount",
+             "/1=storage-1", "--", "/usr/bin/python3", "-Sc", HOLDER, source, target, way)
+    site.wait_for_lines("holder", 1)
+
+
+@contextlib.contextmanager
+def gap(site: Site, *parts: str) -> Iterator[None]:
+    """Those parts are killed, or all. The host has the lock until they start again."""
+    site.kill(*parts)
+    with open(files(site, 0) / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+    site.run("up")
+
+
+def outcomes(site: Site) -> list[str]:
+    """Of its first attempt, and of one under a new lock."""
+    for lines in 1, 3:
+        site.wait_for_lines("holder", lines)
+        site.wait_for_state("holder", "running")
+        site.run("kill", "--signal", "USR1", "holder")
+    site.run("wait", "holder")
+    return site.run("logs", "holder").stdout.split()[1::2]
+
+
+@pytest.mark.parametrize("source, target, way", ROUTES)
+def test_a_holder_does_not_act_on_what_the_host_has_changed(
+        empty_site: Site, source: int, target: int, way: str) -> None:
+    start_holder(empty_site, source, target, way)
+
+    with gap(empty_site, "storage-0"):
+        (files(empty_site, source) / "count").write_text("6")
+
+    assert outcomes(empty_site) == ["EIO", "done"]
+    assert (files(empty_site, target) / "invoices").read_text() == "7 "
+
+
+@pytest.mark.parametrize("source, target, way", ROUTES[1:])
+def test_it_goes_on_if_the_host_has_changed_something_else(
+        empty_site: Site, source: int, target: int, way: str) -> None:
+    start_holder(empty_site, source, target, way)
+
+    for parts in ["storage-0"], []:
+        with gap(empty_site, *parts):
+            (files(empty_site, source) / "other").write_text("6")
+
+    assert outcomes(empty_site) == ["done", "done"]
+    assert (files(empty_site, target) / "invoices").read_text() == "6 6 "
+
+
+def test_another_server_notices_a_change_from_its_own_outage(empty_site: Site) -> None:
+    start_holder(empty_site, 1, 0, "write")
+
+    with gap(empty_site):
+        (files(empty_site, 1) / "count").write_text("6")
+
+    assert outcomes(empty_site) == ["EIO", "done"]
+
+
+def test_and_one_that_a_command_makes(empty_site: Site) -> None:
+    start_holder(empty_site, 1, 0, "write")
+
+    with gap(empty_site, "storage-0"):
+        empty_site.run("storage", "put", "--server", "storage-1", "-", "count", input="6")
+
+    assert outcomes(empty_site) == ["EIO", "done"]
+
+
+def test_a_change_that_waits_through_the_gap_is_checked_too(empty_site: Site) -> None:
+    site = empty_site
+    start_holder(site, 1, 0, "write")
+
+    with gap(site, "storage-0"):
+        site.run("kill", "--signal", "USR1", "holder")
+        eventually(lambda: site.json("inspect", "holder")["threads"][0]["waits_in"] == "write")
+        (files(site, 1) / "count").write_text("6")
+
+    site.wait_for_lines("holder", 2)
+    assert site.run("logs", "holder").stdout.split()[1] == "EIO"
