@@ -1,13 +1,16 @@
 """A site has one ID, and none of its parts takes up a folder or a table that has another."""
 
+import os
 import re
 import shutil
+import subprocess
 import tarfile
 import tomllib
 
 import pytest
 from conftest import ROOT, eventually
 from payments import assert_paid_once, open_accounts, PAYER
+from test_stored_fleets import SiteApart, STORED_JOBS
 
 
 def id_of(site):
@@ -77,6 +80,23 @@ def test_a_site_whose_file_is_read_only_runs_and_says_what_to_write(empty_site):
     assert_serves(site)
     ours = (site.dir / "ledger-0/manifest").read_text().split()[1]
     assert id_of(site) is None and f'write id = "{ours}"' in log_of(site, "names-0")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_an_old_site_that_runs_on_half_its_nodes_is_upgraded_without_etcd(tmp_path):
+    with SiteApart(tmp_path) as site:
+        subprocess.run(["tar", "-xf", ROOT / "tests/stored_sites/fleet/0.2.0.tar.xz", "stopped"],
+                       cwd=tmp_path, check=True)
+        (tmp_path / "stopped").rename(site.dir)
+        site.mount()
+        # Listed and silent, as are nodes that were retired, or lost and replaced.
+        with open(site.dir / "site.toml", "a") as file:
+            file.write('[[machine]]\nname = "gone"\nrack = "gone"\nhost = "127.0.0.2"\n'
+                       'port = 11000\nparts = ["node-4", "node-5", "node-6", "node-7"]\n')
+
+        site.run("up", "--except", "etcd-*", "--except", "node-[4-7]")
+
+        assert site.run("storage", "cat", "/shell/done").stdout.count("\n") == STORED_JOBS
 
 
 @pytest.mark.parametrize("part", ["node-0", "ledger-0"])

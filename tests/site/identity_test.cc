@@ -124,7 +124,8 @@ TEST_F(Identity, AnIdGoesIntoAFileAsPeopleSaveIt) {
 }
 
 /// One letter for each node: `a` or `b` for its sealed ID, `A` for an unsealed one, `0` for a store
-/// of release 0.1.0, `-` for an empty one, and `?` for silence.
+/// of release 0.1.0, `-` for an empty one, and `?` for silence. `o` is an `a` that owns one of the
+/// three shards.
 std::optional<SiteId> count(SiteId recorded, std::string_view nodes) {
   coordinator::NodeAdmin::Replies replies;
   for (const char node : nodes) {
@@ -132,7 +133,11 @@ std::optional<SiteId> count(SiteId recorded, std::string_view nodes) {
     if (node == '?') reply = fail(ETIMEDOUT, "no answer");
     if (node == '?' || node == '-') continue;
     reply->mutable_site()->set_id(node == '0' ? 0 : (node == 'b' ? second : first).value());
-    reply->mutable_site()->set_is_sealed(node == 'a' || node == 'b');
+    reply->mutable_site()->set_is_sealed(node == 'a' || node == 'b' || node == 'o');
+    store::ShardStatus& shard = *reply->add_shards();
+    shard.mutable_config()->set_shard(replies.size() % 3);
+    shard.mutable_config()->set_shard_count(3);
+    shard.set_owned(node == 'o');
   }
   return count_ids(recorded, replies);
 }
@@ -150,6 +155,13 @@ TEST(IdPoll, WithNoneRecordedAnIdNeedsMostOfTheNodesThatAreNotEmpty) {
   EXPECT_EQ(count({}, "aaab"), first);
   EXPECT_EQ(count({}, "?b-?"), std::nullopt);
   EXPECT_EQ(count({}, "aabb"), std::nullopt);
+}
+
+TEST(IdPoll, FewerNodesSufficeIfTheyRunMostShardsAndNoNodeContradictsThem) {
+  EXPECT_EQ(count({}, "ooa????"), first);
+  EXPECT_EQ(count({}, "oaa????"), std::nullopt);
+  EXPECT_EQ(count({}, "ooab???"), std::nullopt);
+  EXPECT_EQ(count(second, "ooa????"), std::nullopt);
 }
 
 TEST(IdPoll, ASiteOfTheFirstReleaseHasNoIdUntilSomeNodeHasSealedIt) {

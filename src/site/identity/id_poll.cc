@@ -17,6 +17,20 @@ constexpr Duration pause_min = 2ms;
 constexpr Duration pause_max = 1s;
 constexpr Duration explain_after = 5s;
 
+bool own_most_shards(const coordinator::NodeAdmin::Replies& replies) {
+  std::set<std::uint64_t> owned;
+  std::uint64_t shard_count = 0;
+  for (const auto& reply : std::views::values(replies)) {
+    if (!reply) continue;
+    for (const store::ShardStatus& status : reply->shards()) {
+      const store::ShardConfig& config = status.config();
+      shard_count = std::max(shard_count, config.shard_count());
+      if (status.owned() && config.shard() < config.shard_count()) owned.insert(config.shard());
+    }
+  }
+  return owned.size() * 2 > shard_count;
+}
+
 }  // namespace
 
 std::optional<SiteId> count_ids(SiteId recorded, const coordinator::NodeAdmin::Replies& replies) {
@@ -38,6 +52,8 @@ std::optional<SiteId> count_ids(SiteId recorded, const coordinator::NodeAdmin::R
   for (const auto& [id, count] : holders) {
     if (count * 2 > voters) return id;
   }
+  // The silent ones may have been retired, or lost and replaced, long ago.
+  if (holders.size() == 1 && own_most_shards(replies)) return holders.begin()->first;
   return std::nullopt;
 }
 

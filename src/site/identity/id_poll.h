@@ -12,8 +12,9 @@ namespace perdure::site {
 /// The site's ID by these answers, one for each node, or nothing if they leave it open.
 ///
 /// `recorded`, from site.toml, stands while any node has it or is silent. Otherwise an ID must have
-/// more nodes than all other IDs and the silent nodes together. Empty nodes do not count. The nodes
-/// of release 0.1.0 have ID 0, until all have taken a new one.
+/// more nodes than all other IDs and the silent nodes together, or be the only one among nodes that
+/// own most shards. Empty nodes do not count. The nodes of release 0.1.0 have ID 0, until all have
+/// taken a new one.
 [[nodiscard]] std::optional<SiteId> count_ids(SiteId recorded,
                                               const coordinator::NodeAdmin::Replies& replies);
 

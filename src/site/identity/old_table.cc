@@ -25,12 +25,21 @@ std::set<std::string> volumes_in(const Entries& entries) {
   return volumes;
 }
 
-Entries await_bindings(const Context& context, SiteId site) {
+bool share_a_volume(const Entries& one, const Entries& other) {
+  const std::set<std::string> volumes = volumes_in(one);
+  return std::ranges::any_of(volumes_in(other),
+                             [&](const std::string& volume) { return volumes.contains(volume); });
+}
+
+Entries await_bindings(const Context& context, SiteId site, const Entries& table) {
   Entries recalled;
+  bool is_vouched_for = false;
   const names::Recall recall(
       *context.loop, *context.network, context.site.addresses_of(Kind::node),
       [&](const names::Batch& batch) {
         recalled.insert(recalled.end(), batch.entries().begin(), batch.entries().end());
+        is_vouched_for |= site != SiteId{} && SiteId{batch.site()} == site &&
+                          share_a_volume({batch.entries().begin(), batch.entries().end()}, table);
       },
       [site] { return site; });
   std::optional<Result<Entries>> stored;
@@ -39,7 +48,8 @@ Entries await_bindings(const Context& context, SiteId site) {
     if (stored && *stored && (!(*stored)->empty() || recall.is_done())) {
       return (*stored)->empty() ? recalled : **stored;
     }
-    if (recall.is_done() && !recalled.empty()) return recalled;
+    // Most nodes may be gone for good, so one that has the site's ID may speak for the table.
+    if (is_vouched_for || (recall.is_done() && !recalled.empty())) return recalled;
     if (stored && !*stored && !std::exchange(has_complained, true)) {
       spdlog::warn("the table of names has no ID yet, and waits for the control store: {}",
                    stored->error().message);
@@ -55,10 +65,8 @@ Entries await_bindings(const Context& context, SiteId site) {
 }  // namespace
 
 bool is_old_table_foreign(const Context& context, SiteId site, const Entries& table) {
-  const std::set<std::string> ours = volumes_in(await_bindings(context, site));
-  return !ours.empty() && std::ranges::none_of(volumes_in(table), [&](const std::string& volume) {
-    return ours.contains(volume);
-  });
+  const Entries ours = await_bindings(context, site, table);
+  return !volumes_in(ours).empty() && !share_a_volume(ours, table);
 }
 
 }  // namespace perdure::site
