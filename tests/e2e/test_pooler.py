@@ -8,8 +8,9 @@ import pytest
 from conftest import PATIENCE_S, eventually
 from test_databases import make_database, postgres  # noqa: F401
 
-LEFT_BEHIND = """SELECT name FROM pg_settings WHERE source = 'session' AND name <> 'application_name'
-                 UNION ALL SELECT name FROM pg_prepared_statements"""
+LEFT_BEHIND = """
+    SELECT name FROM pg_settings WHERE source = 'session' AND name <> 'application_name'
+    UNION ALL SELECT name FROM pg_prepared_statements"""
 
 
 def psql(url, statement):
