@@ -37,7 +37,7 @@ The first design lacked the rules below, or had them wrong. Each has a counterex
 | `start_after_tail` | A server restarts under the same owner while its last record is uncommitted. The record then commits, and the new server lacks it |
 | `check_against_tail` | A copy is compared with the committed position while the original's next one is on its way. Both commit |
 | `start_logs_position` | A folder has a synced write whose position was never logged. After a restart a read shows it, and a copy without it is still admitted |
-| `refuse_earlier_leases`, `wait_after_commit` | The owner must refuse an earlier incarnation's confirmations as it does its records. The successor's wait counts from the commit of its start, since a change of owner can drop that record and give the original its lease again |
+| `refuse_earlier_leases`, `wait_per_owner` | The owner must refuse an earlier incarnation's confirmations as it does its records. Each new owner makes the successor wait afresh, since a change of owner can drop the start and give the original its lease again |
 | `retirement_waits` | A retired volume answers reads for one more lease after the command has reported |
 
 Two things that the models allow and the design did not use:
@@ -56,6 +56,31 @@ back at any time. And a record's file edits must be absolute, with no append or 
 - `two_copies` also survived, at four members and two records. It takes three records there, or three members.
 - Six replicas with one old disk passed 33 million states without ending. Gathering only least quorums and least proofs, and failing either
   a member or a spare, brought that to 8.8 and 4.9 million.
+
+## What is built: pinned volumes, switched off
+
+`src/volumes` has the shards, the positions, the lease and retirement, for a new site with `volume_shards` in site.toml. Choices made on the way:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who waits out the old lease | The owner delays its answer until the last lease that it gave, or its election, is 250 ms old. A server that was down that long starts at once | The server always waits 250 ms after its commit |
+| How a server finds a new owner | A link to each of the four members, on which the new owner announces itself. That is 27 links a node at full size | Redialling after a silence, which adds a second detection to each failover. Asking the name service, for which a write would then wait |
+| What a batch does while its position is logged | Its replies are held, and the next batch runs | Waiting, which would add a commit to each of a storage edit's batches |
+| When a reply's lease is judged | At the time when the reply was made | When it is sent. A commit of over 250 ms would then never let a reply leave |
+| After an accepted loss | Servers go on, checked by the name service alone | A rebind of each, which makes every handle stale though the servers' disks are whole |
+
+On 20 machines in 10 racks, restarted with two dark that share a shard, 10 of 10 servers served and 159 of 160 processes went on. Without
+volume shards no server starts. `tests/volumes` ran 150 seeds of a copy beside its original amid faults with no wrong reply, and catches
+a server that reads without a lease, and one that replies before the commit.
+
+Before it can be the default:
+
+- An older site must be given the shards, and every bound name's position and fence must be imported. The census, the fences, `last-run` and
+  the positions in the processes' logs can then go. Until then both are paid for.
+- A server's running time must stand still while its replies wait for the shard, and those calls must not time out.
+- The cost of a write, and the 500 µs that a position waits for company, have not been measured.
+- At a site's restart each server waits 250 ms after its shard's election, and only then dials the name service.
+- `tests/check` and the lab have not run with it.
 
 ## Not searched
 

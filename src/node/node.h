@@ -25,6 +25,7 @@ struct Options {
   std::map<NodeId, io::Address> nodes;
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
+  std::uint64_t volume_shards = 0;
   Path folder;
   /// These two are as in store::Options.
   bool is_old_copy = false;
