@@ -44,11 +44,16 @@ void cut_short(Thread& thread, int signal, bool always_restart) {
   }
 }
 
+/// Other calls may be waiting for this one to use a file.
+bool is_in_the_way(const Progress& progress) {
+  return progress.turn && progress.turn->stage != FileTurn::Stage::aside;
+}
+
 }  // namespace
 
 bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
-  const bool had_turn = thread.progress->turn.has_value();
+  const bool was_in_the_way = is_in_the_way(*thread.progress);
   Syscall call(system, thread);
   system.calling_thread = &thread;
   const outside::Emulation emulation = system.emulation();
@@ -75,7 +80,8 @@ bool attempt_system_call(System& system, Thread& thread) {
   if (code != files::blocked_code) thread.progress->turn.reset();
   // A first attempt may have changed anything before it blocked, as vfork(2) does.
   const bool first = !std::exchange(thread.progress->repeated_attempt, true);
-  return first || thread.memo.progress() != moved_before || (had_turn && !thread.progress->turn);
+  return first || thread.memo.progress() != moved_before ||
+         (was_in_the_way && !is_in_the_way(*thread.progress));
 }
 
 std::uint64_t fingerprint_system_call(System& system, Thread& thread) {

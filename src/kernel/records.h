@@ -147,8 +147,19 @@ struct FileUse {
 
 /// A blocked system call's place in the line for a file (syscalls/files/turns.h).
 struct FileTurn {
+  /// Checkpoints hold these numbers.
+  enum class Stage : std::uint8_t {
+    /// It has begun, and every call that conflicts with it waits.
+    active = 0,
+    /// Calls with later tickets wait.
+    in_line = 1,
+    /// Its turn has come, but something else holds it up. Others may pass it.
+    aside = 2,
+  };
+
   std::uint64_t ticket = 0;
   FileUse use;
+  Stage stage = Stage::active;
 };
 
 /// How far a system call has got. Its number and arguments stay in the thread's registers.

@@ -66,6 +66,7 @@ void save_progress(const Progress& progress, SavedProgress& saved) {
     turn.set_moves_cursor_to_end(progress.turn->use.moves_cursor_to_end);
     turn.set_writes(progress.turn->use.writes);
     turn.set_has_pieces(progress.turn->use.has_pieces);
+    turn.set_stage(std::to_underlying(progress.turn->stage));
   }
 }
 
@@ -83,7 +84,8 @@ Progress restore_progress(const SavedProgress& saved) {
   if (const SavedProgress::Turn& turn = saved.turn(); saved.has_turn()) {
     progress.turn = {
         turn.ticket(),
-        {turn.needs_cursor(), turn.moves_cursor_to_end(), turn.writes(), turn.has_pieces()}};
+        {turn.needs_cursor(), turn.moves_cursor_to_end(), turn.writes(), turn.has_pieces()},
+        static_cast<FileTurn::Stage>(turn.stage())};
   }
   return progress;
 }

@@ -190,6 +190,23 @@ os.write(fd, b"a"); [os.wait() for _ in range(4)])"));
   EXPECT_EQ(content(run), "abcrest");
 }
 
+TEST(MountedWrites, ThoseInLineBehindAKilledWriterComeToRest) {
+  for (const char* delays : {"1, 2, 3, 4", "4, 3, 2, 1", "2, 4, 1, 3"}) {
+    SCOPED_TRACE(delays);
+    Process run(python(fmt::format(R"(
+first = in_child(lambda: os.write(fd, b"0"))
+for delay in {}: in_child(lambda: (time.sleep(delay), os.write(fd, b"%d" % delay)))
+time.sleep(5); os.kill(first, signal.SIGKILL); [os.wait() for _ in range(5)])",
+                                   delays)));
+
+    output_while_stalled(run);
+
+    EXPECT_EQ(run.finish().status, 0);
+    EXPECT_THAT(content(run), ::testing::StartsWith("0"));
+    EXPECT_THAT(content(run), ::testing::UnorderedElementsAre('0', '1', '2', '3', '4'));
+  }
+}
+
 TEST(MountedWrites, TwoBusyWritersDoNotStarveAThird) {
   Process run(python(R"(
 def write(letter): [os.write(fd, letter) for _ in range(100)]

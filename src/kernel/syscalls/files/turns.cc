@@ -8,6 +8,8 @@
 namespace perdure::kernel {
 namespace {
 
+using Stage = FileTurn::Stage;
+
 /// Under this a thread's memo holds the file that its ticket is for.
 const files::Key turns_file("file of a turn");
 
@@ -22,23 +24,7 @@ bool conflict(const files::File& file, FileUse use, const files::File& other, Fi
   return shares_inode && use.writes && its_use.writes && (use.has_pieces || its_use.has_pieces);
 }
 
-}  // namespace
-
-Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
-  if (!file->seekable()) return {};
-  const std::optional<FileTurn>& own = call.thread().progress->turn;
-  for (const auto& [id, thread] : call.system().threads()) {
-    if (!thread.progress || !thread.progress->turn) continue;
-    const FileTurn& turn = *thread.progress->turn;
-    if (own && own->ticket <= turn.ticket) continue;
-    if (!conflict(*file, use, *thread.memo.held(turns_file), turn.use)) continue;
-    keep_turn(call, file, use);
-    return files::blocked();
-  }
-  return {};
-}
-
-void keep_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
+void hold_ticket(const Syscall& call, const files::FileRef& file, FileUse use, Stage stage) {
   if (!file->seekable() || call.has(quirk::writes_behind)) return;
   std::optional<FileTurn>& own = call.thread().progress->turn;
   if (!own) {
@@ -52,6 +38,36 @@ void keep_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
     call.thread().memo.hold(turns_file, file);
   }
   own->use = use;
+  own->stage = stage;
+}
+
+bool goes_before(const FileTurn& other, const std::optional<FileTurn>& own) {
+  return other.stage == Stage::active ||
+         (other.stage == Stage::in_line && (!own || other.ticket < own->ticket));
+}
+
+}  // namespace
+
+Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
+  const std::optional<FileTurn>& own = call.thread().progress->turn;
+  if (!file->seekable() || (own && own->stage == Stage::active)) return {};
+  for (const auto& [id, thread] : call.system().threads()) {
+    if (!thread.progress || !thread.progress->turn) continue;
+    const FileTurn& turn = *thread.progress->turn;
+    if (!goes_before(turn, own)) continue;
+    if (!conflict(*file, use, *thread.memo.held(turns_file), turn.use)) continue;
+    hold_ticket(call, file, use, Stage::in_line);
+    return files::blocked();
+  }
+  return {};
+}
+
+void keep_turn(const Syscall& call, const files::FileRef& file, FileUse use) {
+  hold_ticket(call, file, use, Stage::active);
+}
+
+void step_aside(const Syscall& call, const files::FileRef& file, FileUse use) {
+  hold_ticket(call, file, use, Stage::aside);
 }
 
 void end_turn(const Syscall& call) { call.thread().progress->turn.reset(); }

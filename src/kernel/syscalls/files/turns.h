@@ -13,6 +13,8 @@ namespace perdure::kernel {
 Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use);
 /// For a call that has had its turn, and is about to block. It keeps that until it ends.
 void keep_turn(const Syscall& call, const files::FileRef& file, FileUse use);
+/// For one whose turn has come, but that cannot begin. It keeps its ticket, and lets others pass.
+void step_aside(const Syscall& call, const files::FileRef& file, FileUse use);
 void end_turn(const Syscall& call);
 
 /// Runs `act`, which reads or moves the file's cursor, in the call's turn.
