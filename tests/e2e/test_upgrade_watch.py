@@ -9,6 +9,7 @@ import time
 import pytest
 from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
 from test_disks import image  # noqa: F401
+from test_python_signals import frozen
 from test_time import DAY_S, up_later
 
 IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
@@ -329,6 +330,28 @@ def test_a_late_failure_is_told_in_the_same_words_while_the_job_has_yet_to_end(l
     script = "echo x > /d/new; sleep 1d & exit 3"
     refusal = lone.refusal("upgrade", "p", "--watch", 3600, "--", "sh", "-c", script)
     assert "the new program exited with status 3, too late to go back" in refusal
+
+
+def test_a_program_fails_its_watch_while_its_last_write_is_unanswered(lone):
+    start(lone, IDLE)
+    failing = """
+import threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+log = os.open("/d/log", os.O_WRONLY | os.O_CREAT)
+print("opened")
+signal.sigwait([signal.SIGUSR1])
+threading.Thread(target=os.write, args=[log, b"bad configuration"]).start()
+signal.sigwait([signal.SIGUSR2])
+os._exit(3)"""
+    with upgrading(lone, "v2", failing) as command:
+        printed(lone, "opened")
+        with frozen(lone, "storage-0"):
+            lone.run("kill", "--signal", "USR1", "p")
+            lone.wait_for("p", lambda one: "storage-0" in (one["waiting_for"] or ""))
+            lone.run("kill", "--signal", "USR2", "p")
+            assert command.wait(PATIENCE_S) == 1
+    assert lone.run("wait", "p", check=False).returncode == 3
+    assert (lone.dir / "storage-0/files/log").read_text() == "bad configuration"
 
 
 def test_a_program_that_failed_its_watch_leaves_no_files_among_the_old_ones(lone):

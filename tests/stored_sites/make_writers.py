@@ -12,7 +12,7 @@ from pathlib import Path
 from make import HERE, LEFT_OUT
 
 sys.path.insert(0, str(HERE.parent / "e2e"))
-from test_stored_writers import ARCHIVE, NAMES, SiteApart  # noqa: E402
+from test_stored_writers import ARCHIVE, NAMES, UPGRADABLE, SiteApart  # noqa: E402
 
 
 def fill(site):
@@ -24,14 +24,14 @@ def fill(site):
                    check=True)
     site.mount()
     site.up(nodes=1)
-    for name in NAMES:
+    for name in [*NAMES, UPGRADABLE]:
         site.run("storage", "mkdir", f"/{name}")
         site.run("storage", "put", "original", f"/{name}/original")
         site.run("run", "--detach", "--name", name, "--mount", f"/data=storage-0:/{name}",
                  "--workdir", "/data", "--checkpoint-every", 86400,
                  *(["--grant", "queue-0"] if "-grant-" in name else []),
                  "--", "./writer", name.split("-")[0])
-        site.wait_for_lines(name, 2 if name.startswith("failed") else 1)
+        site.wait_for_lines(name, 2 if name.startswith(("failed", UPGRADABLE)) else 1)
 
     site.kill("storage-0")
     site.run("kill", "--yes", "--signal", "USR1", *NAMES)

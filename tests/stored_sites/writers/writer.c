@@ -9,6 +9,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+/* PERDURE_SYS_UPGRADE_POINT */
+static const long upgrade_point = 0x50440c;
 /* ext4 has no room for a byte there. */
 static const off_t too_far = (off_t)1 << 50;
 
@@ -48,10 +50,13 @@ int main(int count, char** words) {
   const int source = open("/tmp/source", O_RDWR | O_CREAT, 0600);
   if (pwrite(source, "copied", 6, 0) != 6 || unlink("/tmp/source") != 0) return 1;
 
-  if (strcmp(way, "failed") == 0) say("write", pwrite(file, "lost", 4, too_far));
+  if (strcmp(way, "failed") == 0 || strcmp(way, "upgradable") == 0) {
+    say("write", pwrite(file, "lost", 4, too_far));
+  }
   say("ready", access("original", F_OK));
   await(SIGUSR1);
 
+  while (strcmp(way, "upgradable") == 0 && syscall(upgrade_point) >= 0) usleep(50000);
   if (strcmp(way, "unanswered") == 0) say("write", write_letters(file, log));
   if (strcmp(way, "child") == 0) say("write", write_in_a_child(file, log));
   if (strcmp(way, "copy") == 0) say("write", sendfile(file, source, NULL, 6));
