@@ -35,7 +35,8 @@ def etcd(*numbers):
 
 
 def problems(site):
-    return {problem["problem"] for problem in site.json("status")["problems"]}
+    """The test machine's own disk may be nearly full."""
+    return {problem["problem"] for problem in site.json("status")["problems"]} - {"disk-filling"}
 
 
 def test_two_lost_members_are_replaced_and_come_back_as_the_reserve(empty_site):
