@@ -22,6 +22,9 @@ since the file is often read-only, has a copy on each machine, is regenerated by
 | Found new shards with ballots from the clock, as `accept-loss` does | It ends the fencing, but a site whose nodes' disks are only late would start as a new one |
 | The coordinator looks only at the control store's bindings | It races with the names replica that is putting them back. So it asks the replicas too, and a new replica binds nothing before the founding |
 
+**A wrong guess.** The poll at first needed most of the nodes in `site.toml`. A file that listed a node which was yet to be added, or many that were gone for good, then kept
+the names replicas waiting for ever (`test_a_restart_needs_no_coordinator_to_find_an_added_node`). Nodes that own most shards now count too.
+
 **What went.** `site/foreign_names.cc` with its files `last-key` and `key-ids`, and the lone node's `home-N`. What is left of them only opens the data of earlier releases.
 
 **What stayed, and why.** Of the other units that ask about a folder, none asks whose site it is in a way that an ID can answer.

@@ -31,8 +31,9 @@ def is_stamped(site, part):
 
 
 def stop_with_tables(site):
-    eventually(lambda: all((node / "names").exists() and b"ledger-0" in (node / "names").read_bytes()
-                           for node in site.dir.glob("node-*")), "the saving of the tables")
+    tables = [node / "names" for node in site.dir.glob("node-*")]
+    eventually(lambda: all(file.exists() and b"ledger-0" in file.read_bytes() for file in tables),
+               "the saving of the tables")
     site.run("down")
     return site
 

@@ -139,6 +139,26 @@ TEST_F(Identities, ACoordinatorDoesNotOfferAWipedNodeTheIdOfTheFewThatAnswer) {
   EXPECT_FALSE(site.node(2).store().site());
 }
 
+// Its other disks may be on their way, with the shards that this one lacks.
+TEST_F(Identities, ANewPlanCreatesNoShardOnceADiskOfTheEarlierSiteHasReturned) {
+  Images images = power_off(site);
+  std::erase_if(images[0], [](const auto& file) { return !file.first.starts_with("site-"); });
+  control::Item& item = site.control.items.at("shards");
+  coordinator::ShardPlan plan;
+  ASSERT_TRUE(plan.ParseFromString(item.value));
+  plan.set_site_id(plan.site_id() + 2);
+  plan.add_uncreated(shard.value());
+  *plan.add_shards() = site.config_of(shard);
+  item.value = plan.SerializeAsString();
+
+  for (std::size_t node = 0; node < nodes; ++node) {
+    swap_disk(site, node, node == 0 ? images[0] : sim::Disk::Image{});
+  }
+  site.run_for(10s);
+
+  EXPECT_THAT(site.node(0).store().status(), ::testing::IsEmpty());
+}
+
 TEST_F(Identities, DisksThatReturnOneByOneToASiteMadeWithoutThemAreWhole) {
   const Images own = power_off(site);
   const Images fresh = other_sites_disks();
