@@ -1,5 +1,7 @@
 #include "names/node_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <optional>
 #include <set>
@@ -54,6 +56,7 @@ class NodeTable final : public Subscriber {
                         std::bind_front(&NodeTable::on_live_change, this), site_)),
         was_lost_(cached.entries.empty()) {
     for (const Entry& entry : cached.entries) kept_.merge(entry, 0);
+    if (cached.lacked_site) unchecked_ = std::move(cached.entries);
     recall_.set_complete();
     look_later();
   }
@@ -87,6 +90,7 @@ class NodeTable final : public Subscriber {
   void on_live_change(const std::vector<std::string>& names) {
     has_heard_replica_ = true;
     if (live_->complete()) was_lost_ = false;
+    check_old_entries();
     for (const std::string& name : names) {
       const Entry& entry = *live_->find(name);
       kept_.merge(entry, 0);
@@ -98,6 +102,20 @@ class NodeTable final : public Subscriber {
     }
     if (!names.empty()) saver_.save_soon();
     on_change_(names);
+  }
+
+  /// Releases 0.1.0 and 0.2.0 saved no ID with the table. Another site's would be saved under this
+  /// one's, and spread from the first replica that lost its own. A replica has checked its table.
+  void check_old_entries() {
+    std::vector<Entry> live;
+    for (const Entry& entry : unchecked_) {
+      if (const Entry* found = live_->find(entry.name())) live.push_back(*found);
+    }
+    if (live.empty()) return;
+    const std::vector<Entry> old = std::exchange(unchecked_, {});
+    if (share_a_volume(old, live)) return;
+    spdlog::error("this node kept another site's table of names; learning this site's");
+    for (const Entry& entry : old) kept_.erase(entry.name());
   }
 
   /// The server's word is as good as that of another node, which also has it from a replica.
@@ -180,6 +198,8 @@ class NodeTable final : public Subscriber {
   OnChange on_change_;
   SiteIdSource site_;
   Table kept_;
+  /// What a file with no ID held, until a replica has told of one of those names.
+  std::vector<Entry> unchecked_;
   bool stands_in_ = false;
   Feed recall_;
   BeaconWatch beacons_;

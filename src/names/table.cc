@@ -1,5 +1,6 @@
 #include "names/table.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace perdure::names {
@@ -10,7 +11,23 @@ auto age_of(const Entry& entry) {
   return std::tuple(entry.binding(), entry.position().incarnation(), entry.position().nonce());
 }
 
+std::set<std::string> volumes_in(const std::vector<Entry>& entries) {
+  std::set<std::string> volumes;
+  for (const Entry& entry : entries) {
+    volumes.insert(entry.volume());
+    volumes.insert(entry.former_volumes().begin(), entry.former_volumes().end());
+  }
+  volumes.erase("");
+  return volumes;
+}
+
 }  // namespace
+
+bool share_a_volume(const std::vector<Entry>& one, const std::vector<Entry>& other) {
+  const std::set<std::string> volumes = volumes_in(one);
+  return std::ranges::any_of(volumes_in(other),
+                             [&](const std::string& volume) { return volumes.contains(volume); });
+}
 
 Table::Row* Table::absorb(const Entry& entry) {
   const auto [place, is_new] = rows_.try_emplace(entry.name());
@@ -51,6 +68,12 @@ void Table::learn(const Entry& entry) { absorb(entry); }
 
 void Table::forget(Source source) {
   for (auto& [name, row] : rows_) set_witnesses(row, row.witnesses & ~(1U << source));
+}
+
+void Table::erase(const std::string& name) {
+  rows_.erase(name);
+  changed_.erase(name);
+  progressed_.erase(name);
 }
 
 const Entry* Table::find(const std::string& name) const {

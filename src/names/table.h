@@ -20,6 +20,9 @@ namespace perdure::names {
   return std::pair(a.incarnation(), a.commit()) > std::pair(b.incarnation(), b.commit());
 }
 
+/// Counting former volumes. No two sites' entries do.
+[[nodiscard]] bool share_a_volume(const std::vector<Entry>& one, const std::vector<Entry>& other);
+
 /// The latest entry for each name, gathered from several sources in any order. An entry is running
 /// while any source says so of that incarnation.
 class Table {
@@ -39,6 +42,8 @@ class Table {
   void learn(const Entry& entry);
   /// The source no longer vouches for anything.
   void forget(Source source);
+  /// For an entry that was never this site's.
+  void erase(const std::string& name);
 
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] const std::map<std::string, Row>& rows() const { return rows_; }

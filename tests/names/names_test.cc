@@ -588,7 +588,8 @@ class TwoTables : public ::testing::TestWithParam<std::pair<SiteId, SiteId>> {
           control(machine.loop(), data),
           cached{.entries = entries,
                  .save = [](const auto&) { return Result<>{}; },
-                 .site = [site] { return site; }} {
+                 .site = [site] { return site; },
+                 .lacked_site = true} {
       if (machine.host() == "node") {
         table = subscribe_node(machine.loop(), machine.network(), *port, {{"names", 1}}, cached,
                                [](const auto&) {});
@@ -635,6 +636,23 @@ TEST_P(TwoTables, AReplicaRecallsOnlyItsOwnSitesNames) {
   world.clock.run_for(3s);
 
   EXPECT_EQ(!program.replica->entries().empty(), are_one_site);
+}
+
+TEST_P(TwoTables, ANodeKeepsATableThatHadNoIdOnlyIfItIsOfItsSitesVolumes) {
+  std::vector<Entry> bound = one_name();
+  bound[0].set_volume("ours");
+  std::vector<Entry> retired = one_name();
+  retired[0].set_binding(2);
+  retired[0].add_former_volumes(are_one_site ? "ours" : "theirs");
+  names.start<Program>(SiteId{1}, bound);
+  node.start<Program>(SiteId{1}, retired);
+  world.clock.run_for(3s);
+
+  names.cut_power();
+  const Program& emptied = names.start<Program>(SiteId{1}, std::vector<Entry>());
+  world.clock.run_for(3s);
+
+  EXPECT_EQ(emptied.replica->entries().at(0).binding(), are_one_site ? 2 : 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(SameOtherOrNone, TwoTables,

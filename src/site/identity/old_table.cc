@@ -2,11 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <set>
-
 #include "names/bindings.h"
 #include "names/replica/recall.h"
+#include "names/table.h"
 
 namespace perdure::site {
 namespace {
@@ -14,22 +12,6 @@ namespace {
 using Entries = std::vector<names::Entry>;
 
 constexpr Duration retry_pause = 50ms;
-
-std::set<std::string> volumes_in(const Entries& entries) {
-  std::set<std::string> volumes;
-  for (const names::Entry& entry : entries) {
-    volumes.insert(entry.volume());
-    volumes.insert(entry.former_volumes().begin(), entry.former_volumes().end());
-  }
-  volumes.erase("");
-  return volumes;
-}
-
-bool share_a_volume(const Entries& one, const Entries& other) {
-  const std::set<std::string> volumes = volumes_in(one);
-  return std::ranges::any_of(volumes_in(other),
-                             [&](const std::string& volume) { return volumes.contains(volume); });
-}
 
 Entries await_bindings(const Context& context, SiteId site, const Entries& table) {
   Entries recalled;
@@ -66,7 +48,8 @@ Entries await_bindings(const Context& context, SiteId site, const Entries& table
 
 bool is_old_table_foreign(const Context& context, SiteId site, const Entries& table) {
   const Entries ours = await_bindings(context, site, table);
-  return !volumes_in(ours).empty() && !share_a_volume(ours, table);
+  const bool has_volumes = share_a_volume(ours, ours);
+  return has_volumes && !share_a_volume(ours, table);
 }
 
 }  // namespace perdure::site
