@@ -39,3 +39,11 @@ the names replicas waiting for ever (`test_a_restart_needs_no_coordinator_to_fin
 A node's count of starts could move into the manifest. It stayed in a file's name, which can neither tear nor rot: a damaged manifest is simply written again, but a damaged count would refuse a sound site.
 
 **Cost.** A start in place reads one more small file. A new site waits for all its names replicas as well as its nodes, and its names wait for its shards.
+
+**A second reading.** A poll first needed most of the nodes in `site.toml`. A site of eight with four retired and switched off, which 0.2.0 started, then had no name service, and with a read-only file would
+have had none at any start. Now the only ID among nodes that own most shards wins too. A quorum of each shard would not do: another site's lone node is one by itself, but owns nothing while listed nodes are silent.
+The check of an old table waited for etcd on that site, and now takes the word of one node that has the ID. A site of 0.1.0 with half its nodes gone has no ID, and still needs etcd for that.
+A node's old table [went unchecked](bugs/foreign-names.md).
+
+These held, on four machines with a file each, run by an unprivileged user, with the files writable and read-only: an upgrade from a crashed 0.2.0 with one machine dark and no etcd, a restart so,
+a node with an empty disk afterwards, and a wiped etcd. So did a new site started machine by machine in the layout of docs/install.md, without systemd. A ledger's folder that outlived all the other parts was refused by the new site.

@@ -52,3 +52,8 @@ Another renamed the folder of a site of one node and of three, stopped and crash
 With that record deleted and no foreign table, the ledger was refused too, 3 times of 3. With a wait for the node's table, the script passed 3 of 3.
 `test_nor_if_only_the_other_parts_know_better` is as strict for a site that has a record: it also wants the log's word, and reads back a write. It leaves out the other site's retirement of its ledger, which the passing script kept.
 That reader also emptied etcd on four machines, and gave foreign tables to one machine, to all three replicas, and to those and a node. Each foreign table was dropped. The site also served after a move, with and without its replicas' folders. Each start took at most 4 s.
+
+**A fourth fix.** [The site's ID](../site-id.md) replaced all of the above but the check of a replica's table from 0.1.0 or 0.2.0. A node saved its own such table under the site's ID, unchecked.
+A second reader upgraded a site with one node's table from another, whose ledger was retired. All was well until a names replica got an empty disk: it recalled that entry, and the ledger was refused as retired. 0.2.0 had dropped the table.
+A node now compares it with the first replica's, and waits for nothing. `ANodeKeepsATableThatHadNoIdOnlyIfItIsOfItsSitesVolumes` failed before.
+Still open: a replica that is already empty at the upgrade recalls the table before the node can check it.
