@@ -79,8 +79,7 @@ class Context {
   /// For a write whose effect `after_commit` may fail to make. Its reply, and its handle's later
   /// calls, wait for the next batch, so that `Service::confirm` can still change the outcome.
   virtual void answer_later() = 0;
-  /// Replaces the outcome of such a write, or of one whose reply was void. With none, which is
-  /// only for the former, the write counts as not yet run.
+  /// Replaces the outcome of such a write. With none, the write counts as not yet run.
   virtual void overrule(const Holder& holder, std::uint64_t sequence,
                         const std::optional<Outcome>& outcome) = 0;
   /// Stops the server, with nothing in this batch committed or answered. For a failed sync.
@@ -191,9 +190,6 @@ class Service {
   virtual Result<> before_commit() { return {}; }
   /// The batch is synced, and its replies have not left. A failure stops the server.
   virtual Result<> after_commit() { return {}; }
-  /// `after_commit` has found that the batch's outcomes may be wrong. No reply leaves, and callers
-  /// ask again: a read runs afresh, and a write gets its record, which `confirm` may overrule.
-  [[nodiscard]] virtual bool voids_replies() const { return false; }
   /// First in every batch: records what `after_commit` came to, for Context::answer_later.
   virtual void confirm(Context& /*context*/) {}
   /// The batch found the disk full, and is undone. Its calls will come again.

@@ -3,7 +3,7 @@
 namespace perdure::testing {
 namespace {
 
-enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful, mistaken };
+enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful };
 
 /// Writes down what the kit asks of it.
 struct Recorder final : kit::Service {
@@ -14,7 +14,6 @@ struct Recorder final : kit::Service {
   Result<Outcome> perform(const kit::Call& call) override {
     if (call.code() == barrier) call.context.end_batch();
     if (call.code() == halting) call.context.halt({ENOSPC, "a sync failed"});
-    if (call.code() == mistaken) mistake = {call.holder, call.sequence};
     if (call.code() == doubtful) {
       call.context.answer_later();
       unconfirmed = {call.holder, call.sequence};
@@ -32,12 +31,8 @@ struct Recorder final : kit::Service {
     if (apply_fails) return fail(EIO, "cannot apply");
     return trace.ends_with("| ") ? Result<>() : note("|");
   }
-  bool voids_replies() const override { return mistake.has_value(); }
   /// The first try is withdrawn, and the second fails.
   void confirm(kit::Context& context) override {
-    if (const auto wrong = std::exchange(mistake, {})) {
-      context.overrule(wrong->first, wrong->second, calls::refusal(EEXIST));
-    }
     const auto call = std::exchange(unconfirmed, {});
     if (!call) return;
     context.overrule(call->first, call->second,
@@ -58,7 +53,6 @@ struct Recorder final : kit::Service {
   const bool& apply_fails;
   bool chores = false;
   std::optional<std::pair<kit::Holder, std::uint64_t>> unconfirmed;
-  std::optional<std::pair<kit::Holder, std::uint64_t>> mistake;
   int tries = 0;
 };
 
@@ -135,14 +129,6 @@ TEST_F(Hooks, AHeldBackReplyAndItsRepeatsCarryTheOverrulingOutcome) {
   EXPECT_THAT(life.call(checkpoint, make_operation(doubtful, {}, {"a"})), FailsWith(EEXIST));
 
   EXPECT_EQ(trace, "start | a | a | b | ");
-}
-
-TEST_F(Hooks, VoidRepliesAreAskedForAgainAndNoWriteRunsTwice) {
-  const CallId call = start(mistaken, "a");
-  EXPECT_THAT(life.wait(start(plain, "b")), Succeeds());
-  EXPECT_THAT(life.wait(call), FailsWith(EEXIST));
-
-  EXPECT_EQ(trace, "start | a b | ");
 }
 
 TEST_F(Hooks, ChoresRunWithNoFurtherCalls) {

@@ -140,14 +140,10 @@ Result<Engine::Report> Engine::conclude() {
   TRY(service_.after_commit());
   step_ = Step::between_batches;
   if (volume_.backend.has_filled()) executor_.set_full(true);
-  const bool is_void = service_.voids_replies();
-  if (is_void) forget_arrivals();
   for (const Replies::Item& item : replies_.items()) {
     if (item.lacks_room) drop(item.connection);
   }
-  Report whole = report();
-  whole.is_void = is_void;
-  return whole;
+  return report();
 }
 
 Engine::Report Engine::report() {

@@ -50,8 +50,6 @@ class Engine {
     std::optional<Error> overflow;
     /// Until there is room, calls that add data wait or fail.
     bool is_full = false;
-    /// See Service::voids_replies. Likewise, every connection must be closed.
-    bool is_void = false;
   };
 
   /// Commits a new incarnation. The back end and the service must outlive the engine.

@@ -71,12 +71,21 @@ void Executor::note(std::string_view kind, const Holder& holder, std::uint64_t o
 
 void Executor::overrule(const Holder& holder, std::uint64_t sequence,
                         const std::optional<Outcome>& outcome) {
-  volume_.backend.overrule(holder, sequence, outcome);
+  std::optional<Outcome> worded = outcome;
+  if (worded) note_if_full(*worded);
+  volume_.backend.overrule(holder, sequence, worded);
   if (outcome && outcome->error() == 0) {
     return note(audit_kind::corrected, holder, 0, success({static_cast<std::int64_t>(sequence)}));
   }
   note(audit_kind::overruled, holder, 0,
        success({static_cast<std::int64_t>(sequence), outcome ? outcome->error() : 0}));
+}
+
+// A service that writes files of its own may find the disk full before any commit does.
+void Executor::note_if_full(Outcome& outcome) {
+  if (outcome.error() != ENOSPC || volume_.backend.has_room()) return;
+  is_full_ = true;
+  outcome.set_message(disk_is_full(volume_.identity.name()));
 }
 
 Executor::Fate Executor::execute(Arrival& arrival) {
@@ -181,11 +190,7 @@ Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancel
     outcome = refusal(ECANCELED);
   } else if (way == WhenFull::run) {
     outcome = attempt(call);
-    // A service that writes files of its own may find the disk full before any commit does.
-    if (outcome.error() == ENOSPC && !volume_.backend.has_room()) {
-      is_full_ = true;
-      outcome.set_message(disk_is_full(volume_.identity.name()));
-    }
+    note_if_full(outcome);
   } else if (way == WhenFull::fail) {
     outcome = refusal(ENOSPC, disk_is_full(volume_.identity.name()));
   } else {

@@ -102,6 +102,7 @@ class Executor final : public Context {
   [[nodiscard]] bool is_independent(const Call& read);
   [[nodiscard]] bool must_put_off(const Call& call);
   Outcome attempt(const Call& call);
+  void note_if_full(Outcome& outcome);
   Result<Outcome> perform(const Call& call);
   Result<Outcome> attach(const Call& call);
   Result<Outcome> list_holdings(const Call& call);
