@@ -137,6 +137,18 @@ TEST_F(ClonedDisk, AnOldSnapshotOfTheRootIsRefusedUntilARebind) {
   restart();
 }
 
+TEST_F(ClonedDisk, ButChangesOnADiskBelowTheRootDoNotMakeItLookOld) {
+  ASSERT_TRUE(shell("mkdir root/live/below && mount --bind root/snap root/live/below"));
+  serve(scratch_.path() / "root/live");
+  perform(root_, PERDURE_OP_RENAME, {0}, {"f", "g"});
+  leave_unanswered(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0644}, {"below/new"});
+  answer();
+
+  EXPECT_TRUE(try_restart());
+  kill();
+  unmount("live/below");
+}
+
 TEST_F(ClonedDisk, RemovingATwinLeavesTheOthersHandleAndLocksAlone) {
   const Handle live = open("live/f");
   const Handle snap = open("snap/f");

@@ -155,7 +155,7 @@ void Editor::start_sync(Unanswered& edit) {
   const Markers& markers = attempts_.markers();
   if (const Result<int> root = markers.guards(file) ? markers.root().reader() : fail(ENOENT)) {
     edit.marker_sync = syncer_.sync(markers.root(), *root);
-    edit.marked = attempts_.ended();
+    edit.marked = markers.ended();
   }
 }
 

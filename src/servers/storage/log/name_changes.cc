@@ -125,7 +125,7 @@ Result<> NameChanges::find_stand_in(std::size_t index) {
 std::vector<Fd> NameChanges::open_with_marker(std::vector<Inode> unsynced) {
   const Markers& markers = attempts_.markers();
   const auto is_guarded = [&](const Inode& inode) { return markers.guards(inode); };
-  marked_ = std::ranges::any_of(unsynced, is_guarded) ? attempts_.ended() : 0;
+  marked_ = std::ranges::any_of(unsynced, is_guarded) ? markers.ended() : 0;
   if (marked_ != 0) unsynced.push_back(markers.root());
   return open_for_sync(unsynced);
 }

@@ -33,7 +33,6 @@ class Attempts {
   void note_serving() { mark({}); }
   void note_clean_stop() const { witness_->remove(); }
   [[nodiscard]] Markers& markers() { return markers_; }
-  [[nodiscard]] std::int64_t ended() const { return marks_.ended; }
 
   /// Says in an intent what a start may rely on. `file` is the one to be edited, or the folder.
   void prepare(Intent& intent, const Inode& file);

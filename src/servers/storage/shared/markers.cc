@@ -37,6 +37,7 @@ void Markers::Marker::open(const Inode& inode, std::uint32_t new_id) {
   Marks marks;
   if (::getxattr(inode.alias().c_str(), name().c_str(), &marks, sizeof marks) == sizeof marks)
     found = marks;
+  ended = found.value_or(Marks{}).ended;
 }
 
 // Several servers may share a root.
@@ -92,6 +93,7 @@ bool Markers::set(const Inode& file, const Marks& marks, bool has_ended) {
   const bool worked = marker.works.value_or(marker.found.has_value());
   marker.works = ::setxattr(marker.holder->alias().c_str(), marker.name().c_str(), &marks,
                             sizeof marks, 0) == 0;
+  if (*marker.works) marker.ended = marks.ended;
   return *marker.works || !worked;
 }
 

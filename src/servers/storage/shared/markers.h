@@ -53,15 +53,15 @@ class Markers {
   /// The same, whatever the ID.
   [[nodiscard]] std::optional<Marks> found(const Inode& file) const;
 
-  /// Marks::ended as the root has it.
-  [[nodiscard]] std::int64_t ended() const { return on_root_.found.value_or(Marks{}).ended; }
+  /// Marks::ended as the root has it now. Changes on other disks do not raise that.
+  [[nodiscard]] std::int64_t ended() const { return on_root_.ended; }
 
   /// False if a marker that intents rely on could not be set.
   bool set(const Inode& file, const Marks& marks, bool has_ended);
   /// Whether the root is to be synced with this file, and `note_synced` called.
   [[nodiscard]] bool guards(const Inode& file) const;
   [[nodiscard]] const Inode& root() const { return root_; }
-  /// Call it in a transaction, with Marks::ended as it was before that sync.
+  /// Call it in a transaction, with `ended` as it was before that sync.
   void note_synced(std::int64_t ended);
 
  private:
@@ -70,6 +70,7 @@ class Markers {
     std::uint32_t id = 0;
     bool is_ordered = false;
     std::optional<Marks> found;
+    std::int64_t ended = 0;
     /// Whether it could be set, the last time.
     std::optional<bool> works;
 

@@ -36,12 +36,14 @@ void Witness::make() {
   if (!target_ || ::symlinkat(target.c_str(), home_.anchor(), link_name) != 0 || !reset() ||
       ::faccessat(home_.anchor(), link_name, F_OK, 0) != 0 || is_entered() != true) {
     target_ = {};
+    remove();
   }
 }
 
 Witness::Name Witness::begin(const Inode& folder, const std::string& name) {
   if (!std::exchange(is_made_, true)) make();
-  if (target_ && reset() && ::dup3(folder.anchor(), target_.get(), O_CLOEXEC) >= 0) {
+  if (!target_) return {folder.anchor(), name};
+  if (reset() && ::dup3(folder.anchor(), target_.get(), O_CLOEXEC) >= 0) {
     return {home_.anchor(), fmt::format("{}/{}", link_name, name)};
   }
   target_ = {};
