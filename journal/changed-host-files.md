@@ -28,3 +28,5 @@ jobs are 20 ms apart. So a restart gives it a part of one thread at most. Its co
 compiled for itself may differ though its source does not, and is then reported after a failover.
 
 **Tests.** `LoadedFilesTest`, and `test_modules_that_were_upgraded_in_an_outage_are_reported`, which failed without the change.
+
+A second reader found no way for the check to change what a program sees: it logs nothing, and only makes a report.

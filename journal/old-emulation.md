@@ -34,3 +34,10 @@ The 205 guards became 41 names. A name groups the guards of one subject, so it i
 
 Two things had to change with it. A blocked call now carries a version, and keeps it through a second conversion, since a process can sleep through two upgrades.
 And the conversion set every process's resource limits afresh, which only a process of 0.1.0 needs.
+
+## Second reader
+
+Release 0.2.0 ran 20 busy programs: Python with threads, timers, pools and asyncio, shell pipelines, SQLite and `flock` on a mount, `splice`, and queues with a ledger.
+Some had a grant, and some `--parallel`. The site was killed, in some runs with two servers frozen or just after an earlier crash, or it was stopped.
+The new build was killed within 1.5 s of its start, in some runs before its storage server was back, and once more later.
+In eight such runs no process diverged or was parked, and each passed its own check of its files and balances.

@@ -23,3 +23,7 @@ A cancelled `start_dequeue()` still waits for its server, for programs that need
 **Failed attempts.** With a queue shared among threads, the removal stood behind another thread's wait for good. Release 0.2.0 made it on a second handle, but
 opening that is one more call that a failed server holds up. A removal that can be abandoned needs no second handle
 (`test_a_dequeue_is_not_held_up_by_a_later_wait_on_its_queue`).
+
+**Second reader.** For 70 s the queue's server was frozen again and again under a dozen consumers with timeouts of 0 to 0.3 s, and it, the node or both were often killed meanwhile.
+They used threads, children or `--parallel`, and some exited or opened a new handle just after a timeout. In two runs 285 removals were given up.
+Each of 62,580 shared messages arrived once, and each sole consumer got its own in order.
