@@ -15,6 +15,7 @@
 #include "serving/last_run.h"
 #include "serving/opening_beacon.h"
 #include "serving/volume_shards.h"
+#include "site/diagnosis/watchdog.h"
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
 #include "site/monitoring/exporter.h"
@@ -70,6 +71,31 @@ class DataWatch {
  private:
   site::FileWatch database_;
   std::array<site::FileWatch, 2> logs_;
+};
+
+/// Has the stacks logged when a batch hangs on its worker, which the loop's watchdog cannot see.
+class BatchWatch {
+ public:
+  BatchWatch(io::Loop& loop, const kit::Server& server)
+      : server_(server), timer_(loop, [this] { look(); }) {
+    look();
+  }
+
+ private:
+  static constexpr Duration patience = 10s;
+
+  void look() {
+    timer_.set_after(patience / 2);
+    const Duration busy = server_.busy_time();
+    const bool was_hung = std::exchange(is_hung_, busy >= patience);
+    if (!is_hung_ || was_hung) return;
+    spdlog::warn("a batch of calls has taken {} s so far", busy / 1s);
+    site::Watchdog::ask_for_stacks();
+  }
+
+  const kit::Server& server_;
+  io::Timer timer_;
+  bool is_hung_ = false;
 };
 
 /// Tells the name service whether the incarnation before this one may still run.
@@ -140,6 +166,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   if (program.backend->reads_need_commit()) options.probe_period = probe_period;
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
   opening.end();
+  const BatchWatch batches(*context.loop, *server);
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
   context.loop->run();
