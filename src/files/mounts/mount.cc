@@ -39,7 +39,7 @@ std::string path_after(const Place& place, std::size_t size) {
   return place.path.substr(std::min(size + 1, place.path.size()));
 }
 
-/// How a server of release 0.1.0 refuses a path that starts at an open object.
+/// How release 0.1.0 refused a path that starts at an open object. A stored log may hold that.
 bool knows_only_names(const calls::Outcome& outcome) {
   return outcome.error() == EINVAL && outcome.message().starts_with("a path must be relative");
 }
@@ -152,7 +152,7 @@ Result<> Mount::sync(Memo& memo, std::optional<HandleId> handle, Extent extent) 
   if (services_.has(quirk::no_sync_calls) || (!handle && !root_)) return {};
   const auto operation = make_operation(PERDURE_OP_SYNC, {extent == Extent::server ? 1 : 0});
   const auto synced = handle ? ask_file(memo, *handle, operation) : ask_folder(memo, operation);
-  // A server of release 0.1.0 has only its log to offer.
+  // A stored log may hold that answer, from a server of release 0.1.0.
   if (synced || synced.error().code == EOPNOTSUPP) return {};
   return std::unexpected(synced.error());
 }
