@@ -128,5 +128,17 @@ start still answers, or a stray copy would keep a `dequeue(timeout)` on its orig
 
 About one seed in 300 has a true timeout over 5 s late. In those that were read, a replica woke or returned, perhaps with news of a start that had died since, which starts the count over. That was left.
 
-**What the lab fails.** A stalled host gives false timeouts too, and no record shows that. This machine once stood still for 25 s in a run. So a run fails by default
+| False timeouts at `ten`, one run each, disks in memory, a load of 20 to 120 on 32 cores | 0.2.0 | After |
+|---|--:|--:|
+| `late-machines` | 10,109 | 0 |
+| `late-names` | 1,393 | 0 |
+| `late-racks` | 7,100 | 0 |
+| `names-twice` | 1,279 | 0 |
+| `late-servers` | 2,697 | 0 |
+| `late-etcd` | 0 | 0 |
+
+The first two had none on a real disk either, with another seed and a load of over 160. Nor did `names-away` and `flapping-link` at `tiny`. No run shows what
+the signals during a slow opening gain by themselves.
+
+**What the lab fails.** A stalled host gives false timeouts too, and no record shows that. In the run of `names-twice` on 0.2.0 the lab itself took no sample for 30 s, before any fault, and P3 and P13 broke. We take that for a pause of the whole machine. So a run fails by default
 only on those that must be the runtime's: the server was launched over 7 s before, and no call has got through to it. A scenario can forbid all.
