@@ -17,7 +17,7 @@ namespace audit_kind {
 /// The completion of a write, be it a success, a refusal or a cancel. Repeats add no row.
 inline constexpr std::string_view write = "write";
 /// The holder's last write had no effect after all. Results: (its sequence, its error), where an
-/// error of 0 means that it runs again.
+/// error of 0 means that it runs again. In SQLite its own row now has any other.
 inline constexpr std::string_view overruled = "overruled";
 /// A write of the holder's succeeded with other results than were recorded, before any caller saw
 /// them. In SQLite its own row now has the true ones. Results: (its sequence).

@@ -129,6 +129,7 @@ TEST_F(Hooks, AHeldBackReplyAndItsRepeatsCarryTheOverrulingOutcome) {
   EXPECT_THAT(life.call(checkpoint, make_operation(doubtful, {}, {"a"})), FailsWith(EEXIST));
 
   EXPECT_EQ(trace, "start | a | a | b | ");
+  EXPECT_EQ(server.count(fmt::format("audit WHERE kind = 'write' AND error = {}", EEXIST)), 1);
 }
 
 TEST_F(Hooks, ChoresRunWithNoFurtherCalls) {
