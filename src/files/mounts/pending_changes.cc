@@ -30,7 +30,7 @@ PendingWrite::PendingWrite(std::shared_ptr<MountedFile> file, std::size_t size, 
 void PendingWrite::add_kind(Restorer& restorer) {
   restorer.add_kind(pending_write_kind, [&restorer](const SavedFile& outer) -> Result<FileRef> {
     const auto saved = TRY(parse_saved<SavedPendingWrite>(outer.state()));
-    const auto write = std::make_shared<PendingWrite>(
+    auto write = std::make_shared<PendingWrite>(
         nullptr, saved.size(), saved.has_offset() ? Offset(saved.offset()) : std::nullopt,
         saved.moves_cursor());
     if (saved.has_file()) write->file_ = TRY(restore_as<MountedFile>(restorer, saved.file()));
