@@ -11,3 +11,6 @@ settings, unnamed statements and `COMMIT`, still in one round trip. A start ends
 **Rejected.** To refuse the pooler. Nothing tells its mode for sure: an idle pool gives the same session each time. So session mode would have gone too.
 
 **Test.** `tests/e2e/test_pooler.py`. Before the fix it found our settings and statements in the pool's session.
+
+**A second fix.** PostgreSQL searches a session's temporary tables first, unless the path names `pg_temp`. A second reader left one called `entries` in the pool's session, and a confirmed
+transfer's row went there. The path now ends with `pg_temp`. `test_another_clients_temporary_table_does_not_take_the_ledgers_rows` failed before. A session left read-only did no harm.

@@ -74,6 +74,19 @@ def test_ledgers_pay_through_a_pooler_and_leave_nothing_in_its_sessions(empty_si
         assert (left.returncode, left.stdout) == (0, "")
 
 
+def test_another_clients_temporary_table_does_not_take_the_ledgers_rows(empty_site, make_pooler):
+    url = make_pooler("transaction", 1)
+    site = empty_site.up(postgres=url)
+    site.run("ledger", "open", "a", 100)
+    site.run("ledger", "open", "b")
+    left = psql(url, "CREATE TEMP TABLE entries (LIKE ledger_0.entries INCLUDING ALL)")
+    assert left.returncode == 0
+
+    site.run("ledger", "transfer", "a", "b", 1)
+
+    assert psql(url, "SELECT count(*) FROM ledger_0.entries").stdout == "1\n"
+
+
 def test_a_start_ends_only_the_pooled_transaction_that_is_stuck_on_its_fence(
         empty_site, make_pooler, postgres):  # noqa: F811
     url = make_pooler("transaction", 4)

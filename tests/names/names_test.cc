@@ -74,11 +74,12 @@ struct ServerProgram {
 };
 
 struct NodeProgram {
-  NodeProgram(sim::Machine& machine, std::vector<Entry>& cache, std::vector<io::Address> nodes = {})
+  NodeProgram(sim::Machine& machine, std::vector<Entry>& cache,
+              const std::vector<io::Address>& nodes = {})
       : port(machine.network().listen({machine.host(), 1}).value()),
         table(subscribe_node(
             machine.loop(), machine.network(), *port, replica_addresses(), cached_in(cache),
-            [this](const auto&) { ++batches; }, std::move(nodes))) {}
+            [this](const auto&) { ++batches; }, nodes)) {}
 
   int batches = 0;
   std::unique_ptr<io::Port> port;

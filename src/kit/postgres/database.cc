@@ -25,10 +25,12 @@ constexpr const char* kit_schema = R"(
 
 // Setting synchronous_commit to its own value keeps a later reload from changing it. A plan is made
 // once, perhaps while its tables are empty, so the planner is held to their indexes. The session
-// of a machine that has lost power would take up a place for hours, unless it is probed.
+// of a machine that has lost power would take up a place for hours, unless it is probed. A pooled
+// session may have another client's temporary tables, which come first unless the path names them.
 constexpr const char* session_settings = R"(
   SELECT FROM (VALUES
-    ('search_path', quote_ident($1)), ('synchronous_commit', current_setting('synchronous_commit')),
+    ('search_path', quote_ident($1) || ', pg_temp'),
+    ('synchronous_commit', current_setting('synchronous_commit')),
     ('default_transaction_isolation', 'read committed'), ('client_min_messages', 'warning'),
     ('statement_timeout', '0'), ('lock_timeout', '0'), ('plan_cache_mode', 'force_generic_plan'),
     ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
