@@ -37,3 +37,6 @@ replacements had been added after 52 s. A third rack was then lost, and etcd sti
 - A part in reserve goes by its own view. If it alone is cut off from a member for ten minutes, it replaces a sound one, which then becomes the reserve.
 - A member that flaps is not replaced, and a replaced one that can reach none of its old peers never learns of it. It then serves nothing.
 - Two parts that join an even number of voters at once could leave one voter too many, if one of them stalls for over 5 s between reading the list and asking.
+
+**A second reading** found no way to split the cluster. Two running sites of seven racks, which gave a member up after 10 s, took 23 random faults between them: members killed, frozen and wiped, one or two at a time, and crashes of the whole site.
+Every `up` succeeded, and each site ended with the same five voters on every member and two in reserve. No network was cut. By reading, a reserve that can reach only one voter removes the others down to two before it joins.

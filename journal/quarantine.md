@@ -58,3 +58,5 @@ Seeds 1 to 2,000 of the store's random faults pass, with a patience of 0.3 to 1.
 
 On a site in network namespaces, on a busy machine, the flapping node above was emptied and the rebooted one refilled within the 120 s allowed.
 A node that was stopped for 180 ms in each 200 was quarantined after 63 s. That is one run of each.
+
+**A second reading** found no way to lose a copy: a sick member leaves only by a change that adds a sound one. A busy site of six nodes, with a patience of 10 s, quarantined none through three rolling restarts and six crashes of the whole site.

@@ -22,3 +22,6 @@ replica whose last frame has rotted is refilled, where it passed for an old disk
 **Other single copies.** A server's redo log and SQLite's own log also end at the first unsound record. They needed no change: a shard's log has the
 server's position before anyone is told of a write, so a server that lacks it is refused as an old copy.
 `test_a_server_whose_last_write_has_rotted_does_not_serve_without_it` shows that, and passed unchanged. Blobs are checked against their IDs.
+
+**A second reading** found no tear that leaves no blank. Three sites that 0.2.0 had begun then took 68 power cuts on loop disks, under journal writes of 10 B to 300 kB and during their starts: a lone node on ext4 and on XFS, and three nodes on ext4.
+Each start needed no help, found no damage, and had every line that had been shown. Such a cut stops the file system, so tears within a write are left to the simulator.

@@ -13,3 +13,5 @@ could still cause the bug. To link a later SQLite: Debian 12 has none, and an au
 
 **Test.** `WalReset.ACommitAtTheStartOfAnotherConnectionsCheckpointLosesNoLaterOne` commits from inside a plain connection's checkpoint. Without the fix
 it lost two commits. Its first form passed even so: it looked for the racing commit itself, which is copied, and ran `integrity_check`, which found a sound old state.
+
+**A second reading**, with no new test, found no gap. A checkpoint that meets the writer's brief hold of its lock gets `SQLITE_BUSY`, and `Database::checkpoint` does not take that for a failure.
