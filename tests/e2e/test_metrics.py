@@ -166,11 +166,11 @@ def test_another_machine_gets_nothing_until_site_toml_lists_it(tmp_path):
 
         with running(*hosts.on(here, PERDURE, "names", "--site", file),
                      stderr=subprocess.PIPE, text=True) as names:
-            eventually(lambda: "perdure_names_servers" in read_from(here))
+            eventually(lambda: "perdure_build_info" in read_from(here))
             assert read_from(listed) == read_from(stranger) == ""
 
             file.write_text(f'metrics_from = ["{listed}"]\n{described}')
-            assert "perdure_names_servers" in read_from(listed)
+            assert "perdure_build_info" in read_from(listed)
             assert read_from(stranger) == ""
 
             file.write_text(described)

@@ -28,7 +28,7 @@ def test_a_server_restarts_past_a_copy_that_was_never_admitted(lone):
     moved.write_text((lone.dir / "site.toml").read_text().replace(', "storage-0"', "")
                      + SPARE_MACHINE)
     os.kill(original, signal.SIGSTOP)
-    shutil.copytree(lone.dir / "storage-0", lone.dir / "spare/storage-0")
+    shutil.copytree(lone.dir / "storage-0", lone.dir / "spare/storage-0", symlinks=True)
     lone.run("up", "--site", moved)
     # Only the node's fence is left of the copy's start.
     lone.run("down", "--site", moved)
