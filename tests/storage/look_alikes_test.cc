@@ -274,14 +274,14 @@ TEST_F(LookAlike, AChangeThatTheHostBeatIsNotTakenForMadeByThoseAfterIt) {
 TEST_F(LookAlike, WithNoMarksOnlyAChangeFromBeforeTheCrashIsTheServers) {
   for (const bool is_hosts : {false, true}) {
     put("token", "");
-    commit_call(root_, PERDURE_OP_REMOVE, {0}, {"token"});
+    perform(root_, PERDURE_OP_REMOVE, {0}, {"token"});
     if (is_hosts) {
       std::this_thread::sleep_for(2s);  // A reboot takes longer.
       wait_for_file_clock();
-      fs::remove(files() / "token");
-    } else {
-      apply();
     }
+    // Only its time differs. It comes first, so that a slow commit cannot make it late.
+    fs::remove(files() / "token");
+    commit();
     fs::remove(folder() / "attempts");
     EXPECT_EQ(errors_after_restart(), std::vector<int>(is_hosts ? 1 : 0, EIO));
   }

@@ -391,7 +391,7 @@ class MovedAfterAKillInABatch : public MovedFolder {
     for (const std::string_view name : names) append(handles.emplace_back(open(name)), "one");
     for (const Handle& file : handles) perform(file, PERDURE_OP_WRITE, {3}, {"two"});
     commit();
-    EXPECT_TRUE(shell("cp -p server/attempts mark"));
+    EXPECT_TRUE(shell("cp server/attempts mark"));
     wait_for_file_clock();
     apply();
     end();
