@@ -47,6 +47,19 @@ A change elsewhere used to go ahead while the lease was fresh. The holder then w
 
 **Shared locks on host files** keep their guard, since a reader has no server to record for it. The image lists its queries, and repeats them only to settle a doubt: a folder that may have been swapped, a status from the gap, or a missing file.
 
+## What a run under faults found
+
+Eight processes added to four counts under locks: in SQLite, in place, by a rename, and on a second server. The first server was killed, or its disk's power cut, 60 to 200 times a run.
+With no other program, 60 kills and 60 power cuts gave no error and no wrong count. Then the host added one to each count in every gap, which is the worst case, since it writes the very bytes that the holder was about to.
+
+| Lost updates | Cause | Now |
+|---|---|---|
+| by a rename, 2 in about 1,300 kills | The holder was revoked, but the start took the host's equal rename for its own, and answered with success | A revoked holder's unanswered change fails, unless its landing was noted |
+| in place, 3 in 450 kills with three counts | The kill fell after the batch was marked as begun, and before the write | A holder's write is noted just before its system call. New bytes with a time over 5 ms later are another's. This is the one use of a clock in the check |
+| on the second server, 1 in about 860 kills | By reading, a write that had been confirmed before the kill landed after the host's | Open. It is the limit with no fix: the host has read work that was half done |
+
+My first count of the second kind showed nothing, since writes that had landed and then failed their `fsync` hid the shortfall. Logging each value showed it.
+
 ## Costs
 
 Not timed on a quiet machine. Without locks there are none. Under a lock:

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "servers/storage/shared/attempts.h"
+#include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 #include "tests/storage/loop_disk.h"
 
@@ -233,6 +234,56 @@ TEST_F(Holder, OfVeryManyPathsHasSeenTheLaterOnesFolders) {
 
   EXPECT_FALSE(loses_by("true"));
   EXPECT_TRUE(loses_by("echo 6 >late/count"));
+}
+
+/// The server dies amid its change, and the host then does the same work under its lock.
+class OvertakenHolder : public Holder {
+ protected:
+  void SetUp() override {
+    Holder::SetUp();
+    put("count", "5");
+    lock();
+    ASSERT_EQ(cat("count"), "5");
+  }
+  void expect_failure() {
+    restart();
+    EXPECT_TRUE(has_lost());
+    EXPECT_THAT(overruled_, ::testing::ElementsAre(::testing::Property(&kit::Outcome::error, EIO)));
+  }
+};
+
+// A rename that fails as the server dies leaves the same marks as one that is made.
+TEST_F(OvertakenHolder, IsNotToldThatItsRenameWasMade) {
+  write("draft", "6");
+  perform(root_, PERDURE_OP_RENAME, {0}, {"draft", "count"});
+  commit();
+  die_after({"renameat2"}, nullptr, [&] { apply(); });
+  kill();
+  host("echo 6 >count");
+
+  expect_failure();
+}
+
+TEST_F(OvertakenHolder, NorThatItsAppendWas) {
+  perform(open("invoices"), PERDURE_OP_APPEND, {}, {"6\n"});
+  commit();
+  die_before({"pwritev2"}, nullptr, [&] { apply(); });
+  kill();
+  host("echo 6 | tee -a invoices >count");
+
+  expect_failure();
+}
+
+TEST_F(OvertakenHolder, NorThatTheHostsEqualWriteWasItsOwn) {
+  perform(open("count"), PERDURE_OP_WRITE, {0}, {"6"});
+  commit();
+  die_before({"pwritev2"}, nullptr, [&] { apply(); });
+  kill();
+  // The server's own write would have had a time within 5 ms.
+  const auto later = std::filesystem::file_time_type::clock::now() + 20ms;
+  while (std::filesystem::last_write_time(files() / "count") < later) host("printf 6 1<>count");
+
+  expect_failure();
 }
 
 /// Its lock is on another server.

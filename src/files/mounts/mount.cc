@@ -117,7 +117,8 @@ Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operati
   }
 }
 
-Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle, calls::Operation operation) {
+Result<Mount::Reply> Mount::ask_handle(Memo& memo, HandleId handle,
+                                       const calls::Operation& operation) {
   const Key key("ask handle", handle.value(), operation.SerializeAsString());
   return ask_server(memo, key, operation, [&] { return handle; }, nullptr);
 }
@@ -142,8 +143,8 @@ Result<Mount::Reply> Mount::ask_root(Memo& memo, const calls::Operation& operati
 }
 
 Result<const calls::Outcome*> Mount::ask_file(Memo& memo, HandleId handle,
-                                              calls::Operation operation) {
-  const calls::Outcome* outcome = TRY(ask_handle(memo, handle, std::move(operation))).outcome;
+                                              const calls::Operation& operation) {
+  const calls::Outcome* outcome = TRY(ask_handle(memo, handle, operation)).outcome;
   if (outcome->error() != 0) return fail(error_in(*outcome));
   return outcome;
 }

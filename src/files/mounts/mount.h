@@ -35,7 +35,8 @@ class Mount final : public FileSystem {
   [[nodiscard]] std::shared_ptr<MountedFile> make_file(Opening opening, HandleId handle,
                                                        std::uint64_t object);
   /// Makes a call on an open file's own handle, and gives the outcome only if it is a success.
-  Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle, calls::Operation operation);
+  Result<const calls::Outcome*> ask_file(Memo& memo, HandleId handle,
+                                         const calls::Operation& operation);
   enum class Extent : std::uint8_t { file, server };
   /// Puts answered writes on their files' own disks. With no handle it asks on the root, unless the
   /// image has not used this mount.
@@ -101,7 +102,7 @@ class Mount final : public FileSystem {
   Result<Reply> ask_server(Memo& memo, Key key, const calls::Operation& operation,
                            const std::function<Result<HandleId>()>& handle,
                            const std::function<void(HandleId)>& on_start);
-  Result<Reply> ask_handle(Memo& memo, HandleId handle, calls::Operation operation);
+  Result<Reply> ask_handle(Memo& memo, HandleId handle, const calls::Operation& operation);
   /// As Memo::ask takes it.
   [[nodiscard]] std::uint64_t device_changed_by(const calls::Operation& operation) const;
   /// ESTALE while another folder has taken the place of the one that was attached before.

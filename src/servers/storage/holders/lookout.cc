@@ -49,7 +49,7 @@ Result<Found> Lookout::find(const std::string& path) const {
 FileView Lookout::view(const Inode& file) const {
   const std::optional<ObjectId> id = objects_.id_of(file);
   if (!id || !has_intents_(*id)) return {file, {}};
-  return {file, log_.load(*id).value_or(std::vector<Edit>{})};
+  return {file, log_.load(id).value_or(std::vector<Edit>{})};
 }
 
 std::uint64_t Lookout::listing_of(const Inode& folder, const std::string& path) const {

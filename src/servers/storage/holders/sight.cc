@@ -6,20 +6,6 @@
 #include "base/time.h"
 
 namespace perdure::servers::storage {
-namespace {
-
-bool fits_time(const Seen& seen, const Inode& file, const EditTest& may_be_made, bool is_copy) {
-  const Status status = file.status().value_or(Status{});
-  const std::int64_t modified_ns = to_ns(status.stx_mtime);
-  if (allows(seen.modified_ns(), modified_ns, may_be_made)) return true;
-  // A power cut can take back a time, where any program's change would have made a later one.
-  if (file.identity() == seen.identity()) return to_ns(status.stx_ctime) <= seen.changed_ns();
-  // `cp -r` keeps no time, and an archive may keep whole seconds.
-  return is_copy && (was_modified_since_birth(file) ||
-                     Duration(std::abs(modified_ns - seen.modified_ns().versions(0).value())) < 1s);
-}
-
-}  // namespace
 
 bool Sight::has_unfinished_edits() const { return is_changing(seen.size()); }
 
@@ -148,10 +134,20 @@ void Sight::finish_edits(const FileView& view, const EditTest& is_unfinished) {
   for (const std::int64_t index : finished) see_block(view, index);
 }
 
-bool Sight::fits(const Inode& file, const EditTest& may_be_made, bool is_copy) const {
+bool Sight::fits_time(const Inode& file, const EditTest& may_be_made, bool is_copy) const {
+  const Status status = file.status().value_or(Status{});
+  const std::int64_t modified_ns = to_ns(status.stx_mtime);
+  if (allows(seen.modified_ns(), modified_ns, may_be_made)) return true;
+  // A power cut can take back a time, where any program's change would have made a later one.
+  if (file.identity() == seen.identity()) return to_ns(status.stx_ctime) <= seen.changed_ns();
+  // `cp -r` keeps no time, and an archive may keep whole seconds.
+  return is_copy && (was_modified_since_birth(file) ||
+                     Duration(std::abs(modified_ns - seen.modified_ns().versions(0).value())) < 1s);
+}
+
+bool Sight::fits_bytes(const Inode& file, const EditTest& may_be_made) const {
   const FileView view(file, {});
   return spans(seen.size(), view.size(), may_be_made) &&
-         fits_time(seen, file, may_be_made, is_copy) &&
          std::ranges::all_of(blocks, [&](const auto& block) {
            return allows(block.second, hash_of_block(view.block(block.first)), may_be_made);
          });

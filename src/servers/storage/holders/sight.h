@@ -49,9 +49,10 @@ struct Sight {
   [[nodiscard]] bool has_finished_edit(const EditTest& is_unfinished) const;
   void finish_edits(const FileView& view, const EditTest& is_unfinished);
 
-  /// Whether a crash alone can have left the file like this. In a copy, its times are rounded or
-  /// lost.
-  [[nodiscard]] bool fits(const Inode& file, const EditTest& may_be_made, bool is_copy) const;
+  /// Whether a crash alone can have left the file with its size and bytes.
+  [[nodiscard]] bool fits_bytes(const Inode& file, const EditTest& may_be_made) const;
+  /// The same for its time, which a copy may have rounded or lost.
+  [[nodiscard]] bool fits_time(const Inode& file, const EditTest& may_be_made, bool is_copy) const;
 
  private:
   /// Says whether the fact has changed. `last_edit` is the last unfinished edit that gives it this

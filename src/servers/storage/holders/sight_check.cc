@@ -22,7 +22,9 @@ struct Check {
       return false;
     }
     if (seen.has_listing()) return seen.listing() == lookout.listing_of(*found.inode, path);
-    return !sight.has_file() || sight.fits(*found.inode, evidence.may_be_made, evidence.is_copy);
+    return !sight.has_file() ||
+           (sight.fits_time(*found.inode, evidence.may_be_made, evidence.is_copy) &&
+            sight.fits_bytes(*found.inode, evidence.may_have_written));
   }
 
   [[nodiscard]] bool fits_at(const std::optional<std::string>& path) const {

@@ -9,6 +9,8 @@ namespace perdure::servers::storage {
 struct Evidence {
   /// False if the intent with this number is known never to have been tried.
   EditTest may_be_made;
+  /// False if that edit has changed at most its file's time.
+  EditTest may_have_written;
   /// Whether another program is known to have written to a file after the server last could.
   std::function<bool(const Inode& file)> is_written_since;
   /// Whether anything in a folder, or its list of names, has a time in the gap.

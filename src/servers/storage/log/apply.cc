@@ -189,9 +189,10 @@ std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause) {
 }
 
 Result<std::int64_t> write_whole(const Inode& file, std::optional<std::int64_t> offset,
-                                 std::string_view bytes) {
+                                 std::string_view bytes, const std::function<void()>& when_ready) {
   const int writer = TRY(file.writer());
   TRY(reserve_room(file, offset, std::ssize(bytes)));
+  if (when_ready) when_ready();
   const iovec all{const_cast<char*>(bytes.data()), bytes.size()};
   const ssize_t put =
       TEMP_FAILURE_RETRY(::pwritev2(writer, &all, 1, offset.value_or(-1), offset ? 0 : RWF_APPEND));
@@ -222,9 +223,12 @@ Result<> resize(const Intent& intent, int writer) {
   return checked(::fallocate(writer, 0, intent.offset() - 1, 1));
 }
 
-Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode) {
-  if (intent.kind() == Intent::APPEND) return write_whole(inode, std::nullopt, intent.data());
-  if (intent.kind() == Intent::WRITE) return write_whole(inode, intent.offset(), intent.data());
+Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode,
+                                const std::function<void()>& before_write) {
+  if (intent.kind() == Intent::APPEND)
+    return write_whole(inode, std::nullopt, intent.data(), before_write);
+  if (intent.kind() == Intent::WRITE)
+    return write_whole(inode, intent.offset(), intent.data(), before_write);
   TRY(edit_in_place(intent, inode));
   return intent.offset();
 }

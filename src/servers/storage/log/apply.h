@@ -21,9 +21,11 @@ std::unexpected<Error> cannot_change(const Intent& intent, const Error& cause);
 inline constexpr int made_in_part = EINPROGRESS;
 
 /// Gives the offset. With none, it writes at the end in one step, whoever else appends. A write
-/// that finds no room changes no byte, if the file system can reserve it.
+/// that finds no room changes no byte, if the file system can reserve it. `when_ready` is called
+/// between the two steps.
 Result<std::int64_t> write_whole(const Inode& file, std::optional<std::int64_t> offset,
-                                 std::string_view bytes);
+                                 std::string_view bytes,
+                                 const std::function<void()>& when_ready = nullptr);
 
 /// Where these bytes stand by themselves in what has been appended to a file: first, or as whole
 /// lines, or anywhere if they are too many to be a part of another program's by chance.
@@ -33,7 +35,8 @@ Result<std::int64_t> write_whole(const Inode& file, std::optional<std::int64_t> 
 /// For a TRUNCATE or an ALLOCATE. Any thread may call this.
 Result<> resize(const Intent& intent, int writer);
 /// Gives the offset at which a write landed. Does not sync.
-Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode);
+Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode,
+                                const std::function<void()>& before_write = nullptr);
 
 /// A logged change of names, and where it is to be made.
 struct NameChange {

@@ -109,7 +109,9 @@ Result<> Editor::after_commit() {
       start_long(edit);
       continue;
     }
-    const Result<std::int64_t> offset = apply_edit(edit.intent, *edit.file);
+    const Result<std::int64_t> offset = apply_edit(edit.intent, *edit.file, [&] {
+      if (is_under_lock(edit.intent)) attempts_.note_writing(edit.number, kernel_time_ns());
+    });
     TRY(note_outcome(edit, offset));
     if (!offset) {
       failed.insert(edit.id());
@@ -181,6 +183,7 @@ Result<> Editor::redo(const Inode& file, Edits edits,
                       const std::function<bool(const Intent&)>& may_make) {
   EditRedo redo(file, attempts_, edits.back().number);
   std::vector<Unanswered*> entered;
+  attempts_.note_writing(log_.newest());
   attempts_.begin_edits({&file, 1}, edits.back().number);
   for (const Edit& logged : edits) {
     Unanswered& edit = *entered.emplace_back(&enter(applied_, logged.number, logged.intent, file));

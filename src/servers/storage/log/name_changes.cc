@@ -89,8 +89,9 @@ Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
       remove_draft(change.intent, *place);
       unsynced.push_back(place->folder);
     }
-    if (change.verdict != Verdict::made && !may_make(change.intent))
-      change.verdict = Verdict::unknown;
+    // Whoever took its caller's lock may have done the same. Only a new entry is surely ours.
+    const bool is_ours = change.verdict == Verdict::made && makes_entry(change.intent);
+    if (!is_ours && !may_make(change.intent)) change.verdict = Verdict::unknown;
     if (change.verdict == Verdict::unknown) {
       change.made = fail(ENOENT);
     } else if (change.verdict != Verdict::made) {

@@ -23,6 +23,10 @@ Result<> Recovery::judge(bool may_be_old) {
       const Result<Inode> file = parts_.objects.open(id);
       if (file && parts_.attempts.was_never_tried(edit.number, edit.intent, *file))
         untried_.insert(edit.number);
+      if (file && is_write(edit.intent) && is_under_lock(edit.intent) &&
+          parts_.attempts.is_not_their_author(edit.number, edit.intent, *file)) {
+        unwritten_.insert(edit.number);
+      }
       edits_[id].push_back(std::move(edit));
     } else {
       changes.push_back(std::move(edit));

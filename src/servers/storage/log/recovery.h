@@ -42,6 +42,10 @@ class Recovery {
   Result<> judge(bool may_be_old);
   /// False if that intent is known never to have been made.
   [[nodiscard]] bool may_be_made(std::int64_t number) const { return !untried_.contains(number); }
+  /// False too for a write that may have reserved its room, but has written nothing.
+  [[nodiscard]] bool may_have_written(std::int64_t number) const {
+    return may_be_made(number) && !unwritten_.contains(number);
+  }
   /// Whether another program is known to have written to it after the last edit that is logged.
   [[nodiscard]] bool is_written_since(const Inode& file) const;
   Result<Rewritten> redo(kit::Context& context, Known known);
@@ -66,6 +70,7 @@ class Recovery {
   Parts parts_;
   Known known_;
   std::set<std::int64_t> untried_;
+  std::set<std::int64_t> unwritten_;
   std::map<ObjectId, std::vector<Edit>> edits_;
   /// Those of an earlier release.
   std::vector<Edit> old_edits_;

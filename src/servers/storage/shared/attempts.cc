@@ -87,6 +87,10 @@ void Attempts::end_edits(std::span<const Inode> files) {
   mark(files, true);
 }
 
+void Attempts::note_writing(std::int64_t number, std::int64_t time_ns) {
+  if (!write(found_.writing, {number, time_ns})) std::ignore = ::ftruncate(file_.get(), 0);
+}
+
 void Attempts::note_landing(std::int64_t number, std::int64_t offset, const Inode& file,
                             const Status& left) {
   std::ignore =
@@ -155,6 +159,20 @@ bool Attempts::has_changed_since_last_edit(const Inode& file) const {
   const std::int64_t modified_ns = to_ns(status.stx_mtime);
   return marks && marks->time_ns != 0 && marks->editing == 0 && modified_ns > marks->time_ns &&
          modified_ns <= to_ns(status.stx_ctime);
+}
+
+// A write takes its time as it begins. Nothing that can block comes between that and the note, and
+// another program gets the lock only once the server's whole process has been torn down.
+bool Attempts::is_not_their_author(std::int64_t number, const Intent& write,
+                                   const Inode& file) const {
+  constexpr std::int64_t begins_within_ns = 5'000'000;
+  if (!is_exact() || write.is_in_copy() || write.cache_epoch() != file.cache_epoch() ||
+      number < found_.writing.number || landing_of(number, file)) {
+    return false;
+  }
+  const bool has_own_clock = file.device() == device_ || trusted(markers_.found(file));
+  return number > found_.writing.number ||
+         (has_own_clock && file.stamp().modified_ns - begins_within_ns > found_.writing.time_ns);
 }
 
 std::optional<Marks> Attempts::exact_marks(const Intent& change, const Inode& folder) const {

@@ -42,6 +42,8 @@ class Attempts {
   /// Call these around the edits up to this number. One of `files` is on each of their disks.
   void begin_edits(std::span<const Inode> files, std::int64_t last);
   void end_edits(std::span<const Inode> files);
+  /// Call it just before the system call of a lock holder's write. A redo gives no time.
+  void note_writing(std::int64_t number, std::int64_t time_ns = INT64_MAX);
   /// An edit has been applied, at this offset, and has left this time of modification.
   struct Landing {
     std::int64_t number = 0;
@@ -74,6 +76,10 @@ class Attempts {
   [[nodiscard]] bool was_never_tried(std::int64_t number, const Intent& edit,
                                      const Inode& file) const;
   [[nodiscard]] bool has_changed_since_last_edit(const Inode& file) const;
+  /// For a lock holder's write, after a kill: if the file has its bytes, another program wrote
+  /// them.
+  [[nodiscard]] bool is_not_their_author(std::int64_t number, const Intent& write,
+                                         const Inode& file) const;
 
   /// Marks that lack nothing of what has happened in this change's folder.
   [[nodiscard]] std::optional<Marks> exact_marks(const Intent& change, const Inode& folder) const;
@@ -106,9 +112,14 @@ class Attempts {
     /// Not 0 if the markers are behind, since one could not be set.
     std::int64_t lacks_marker = 0;
   };
+  struct Writing {
+    std::int64_t number = 0;
+    std::int64_t time_ns = 0;
+  };
   /// The file's format.
   struct Contents {
     Header header;
+    Writing writing;
     Verdicts verdicts;
     /// hash64 of their identities.
     std::array<std::uint64_t, changes_max> stand_ins{};

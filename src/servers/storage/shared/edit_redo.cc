@@ -106,6 +106,8 @@ EditRedo::Landed EditRedo::finish(const Edit& edit, bool may_make) {
   const Intent& intent = edit.intent;
   if (attempts_.was_never_tried(edit.number, intent, file_)) return make(intent, may_make);
   const auto landing = attempts_.landing_of(edit.number, file_);
+  // Whoever took its caller's lock may have written the same bytes.
+  if (!may_make && !landing) return std::nullopt;
   if (intent.kind() == Intent::WRITE || (intent.kind() == Intent::APPEND && landing)) {
     return finish_write(edit, landing ? landing->offset : intent.offset(), may_make);
   }
