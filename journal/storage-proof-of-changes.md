@@ -14,7 +14,7 @@ made the same one. [Clocks decided that](bugs/equal-removal-taken-for-own.md), a
 
 **The witness.** Nothing that a process stores before or after a system call shows whether a kill let it run. But the call's own path can. Linux sets a link's time of access as it follows it, so
 the server resets that time, and renames to `witness/NAME`. The link leads to one of the server's descriptors, so it dangles for any program that copies the folder. It fails only with `noatime`. Times then decide,
-within 20 ms. They also decide if a journal ends inside the call, and there a reboot separates the two programs.
+within 20 ms. A witness in `/run` would cover those mounts too, and was not built. Times also decide if a journal ends inside the call, and there a reboot separates the two programs.
 
 **A removal** renames the file to a hidden name, marks that, and unlinks it. That needs no witness and no time, which matters since SQLite commits by one.
 

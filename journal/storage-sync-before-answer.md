@@ -35,3 +35,18 @@ rewritten the file hours before the start. So the edit is made only if its place
 - A file's time after the server's last mark was taken for the host's write in the outage. It can also be from before the edit was logged, so the times that the edits found are left out.
 - Answered edits in the log had been what told a moved file from another of the same size and second. The digest of a file's ends is now kept at each answer, and not only at a clean stop.
 - The conformance suite sent a write and one with a gap on the same handle, and expected one batch. A server that holds its answer runs the second later. It now uses two handles.
+
+**Cost.** These are single runs on 32 cores with a load of 100 to 150, so they show only the order of things. They compare whole releases.
+
+| The lab's `slow-disk` at `tiny`, on disks in memory behind its slow drive | 0.2.0 | With this |
+|---|--:|--:|
+| Verdict | passed | passed |
+| A call's median and p99, in ms | 4.6, 24 | 5.9, 30 |
+| The survivors' p99 during the fault, in s | 5.2 | 6.6 |
+| The servers' CPU for a call, in µs | 374 | 552 |
+
+On a real disk, `tools/benchmark/writes.py` made 481 writes of 100 bytes a second from one thread, 1,898 from 16 threads with a file each, and 112 of 1 MiB.
+A handle has one write at a time, so threads that share an open file gain nothing.
+
+**Crashes alone.** Seven processes made every kind of change, one of them through SQLite, and checked their own results. None saw an error or a wrong byte in 498 kills and power cuts of the server, on loop disks:
+117 on ext4, 116 with only the root on ext4, 109 on XFS, and 156 kills with `noatime`.

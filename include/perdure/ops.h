@@ -97,8 +97,8 @@ enum {
   PERDURE_OP_LOCATE = 0x118 | PERDURE_OP_READ_BIT,
   /* (offset, size) -> (). As fallocate(2) with no flags. */
   PERDURE_OP_ALLOCATE = 0x119,
-  /* (1 for all of the server's files) -> (). An answered change is durable in the server's log.
-   * This waits until those to the handle's file are on that file's own disk too. */
+  /* (1 for all of the server's files) -> (). Syncs the handle's file or folder, whoever has
+   * written to it. The server's own changes are synced before they are answered. */
   PERDURE_OP_SYNC = 0x11a | PERDURE_OP_READ_BIT,
 
   /* File locks. LOCK stands for the numbers: an owner that the caller makes up, 1 for flock(2) or 0

@@ -18,3 +18,6 @@ A file is also synced before one of its several names is removed, and after each
 **Second reader.** Cut the power after 15 kinds of sync, and read the file before any server started. They included `fsync`
 through another descriptor, after a child's write, a rename or an unlink, `O_SYNC`, `O_DSYNC`, `sync` and `syncfs`. The bytes were
 there each time, and were missing with no sync.
+
+**Again.** That fix synced a file only if the server had unsynced edits to it. A program synced the host's copy of a file and removed the original, and a power cut took both.
+The call now always syncs its file or folder. `OwnDisk.HasWhatAnotherProgramWroteOnceACallerHasSyncedIt` tests that.
