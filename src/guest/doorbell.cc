@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <utility>
 
@@ -13,6 +14,11 @@ namespace {
 // From Linux 6.6's <linux/seccomp.h>, which Debian 12 lacks.
 constexpr unsigned long set_flags = SECCOMP_IOW(4, __u64);
 constexpr std::uint64_t sync_wake_up = 1;
+
+/// A signal can interrupt it whatever the handler's flags, and the stub would not ring again.
+bool send(int listener, seccomp_notif_resp reply) {
+  return TEMP_FAILURE_RETRY(::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &reply)) == 0;
+}
 
 }  // namespace
 
@@ -40,14 +46,12 @@ void Doorbell::answer(std::uint64_t ring, Cpu cpu) {
     ::ioctl(fd(), set_flags, cpu == Cpu::same ? sync_wake_up : 0);
   }
   // It fails only if the stub is dead or frozen, and the next `listen` tells which.
-  seccomp_notif_resp reply{.id = ring};
-  ::ioctl(fd(), SECCOMP_IOCTL_NOTIF_SEND, &reply);
+  send(fd(), {.id = ring});
 }
 
 bool Doorbell::grant(std::uint64_t wish) {
   // The filter has checked the flags, which are in a register and so cannot have changed.
-  seccomp_notif_resp reply{.id = wish, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
-  return ::ioctl(fd(), SECCOMP_IOCTL_NOTIF_SEND, &reply) == 0;
+  return send(fd(), {.id = wish, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE});
 }
 
 }  // namespace perdure::guest
