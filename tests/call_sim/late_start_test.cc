@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "names/beacon.h"
 #include "tests/call_sim/caller.h"
 #include "tests/control/memory_store.h"
 
@@ -168,6 +169,47 @@ TEST(LateStart, NodesFindAServerWhoseAdmissionNoReplicaLivedToTell) {
   for (NamesHost& replica : site.replicas) replica.machine.cut_power();
   site.expect_all_answered();
   site.expect_right_timeouts();
+}
+
+/// A server that was frozen just after its admission, and signals that when it wakes.
+struct Sleeper {
+  Sleeper(sim::Machine& machine, const std::vector<io::Address>& nodes, const names::Entry& entry)
+      : beacon(machine.loop(), machine.network(), nodes, entry.name(), entry.position().nonce()) {
+    beacon.on_admitted(entry);
+  }
+
+  names::Beacon beacon;
+};
+
+TEST(LateStart, NodesTakeAServersWordOnlyForALaterIncarnationOfTheBoundVolume) {
+  struct Claim {
+    std::uint64_t incarnation;
+    bool is_of_bound_volume;
+    bool is_taken;
+  };
+  for (const auto& [incarnation, is_of_bound_volume, is_taken] :
+       {Claim{1, true, false}, {2, true, false}, {3, false, false}, {3, true, true}}) {
+    SCOPED_TRACE(fmt::format("{}, {}", incarnation, is_of_bound_volume));
+    Site site(1, 4, 4);
+    site.crash_server(false);
+    site.start_server();
+    site.run_for(8s);
+    names::Entry entry = site.nodes[0].table.at(0);
+    ASSERT_EQ(entry.position().incarnation(), 2);
+    for (NamesHost& replica : site.replicas) replica.machine.cut_power();
+
+    entry.set_address("sleeper:1");
+    entry.mutable_position()->set_incarnation(incarnation);
+    entry.mutable_position()->set_nonce(UINT64_MAX);
+    if (!is_of_bound_volume) entry.mutable_volume()->back() ^= 1;
+    sim::Machine sleeper(site.world, "sleeper");
+    sleeper.start<Sleeper>(site.server.habits.nodes, entry);
+    site.run_for(8s);
+
+    for (Site::NodeHost& node : site.nodes) {
+      EXPECT_EQ(node.caller->client().state_of(server_name).address == "sleeper:1", is_taken);
+    }
+  }
 }
 
 TEST(LateStart, SignalsReachEveryNodeOfALargeSiteRoundItsDarkMachines) {
