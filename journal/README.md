@@ -1,0 +1,119 @@
+# The journal
+
+One file for each key design decision: the problem, the options with their numbers, what failed, and why one was chosen.
+[bugs/](bugs) has a note for each cause of a bug, and [runs/](runs) has the records of runs. An entry tells of the code as it was then.
+
+## Processes and the emulated kernel
+
+- [How a system call blocks, and what a mapping of an unpinned file is](blocking-system-calls.md)
+- [Telling of host files that changed during an outage](changed-host-files.md)
+- [Calls that the stub answers: clocks, output and `brk`](clock-reads.md)
+- [Where a computing program's time goes](compute-speed.md)
+- [Fewer trips to the node](dozing.md)
+- [Whose pid, and when a job ends](identity-and-endings.md)
+- [Trapping `cpuid` and `rdtsc` without paying at every switch](instruction-traps.md)
+- [What `--memory` counts](memory-limit.md)
+- [Changing the emulation under old logs](old-emulation.md)
+- [Sockets to the outside](outside-sockets.md)
+- [Making a process repeatable: log its inputs, or checkpoint before each output](parallel-runs.md)
+- [Memory that an image's processes share](shared-memory.md)
+- [Standard input after its command has gone](standard-input.md)
+- [Keeping a slow process off the node's loop](strands.md)
+- [How a program is trapped](stub.md)
+- [What /tmp is](temporary-folders.md)
+- [Upgrading a program, and what to do when the new one fails](upgrading-programs.md)
+
+## Checkpoints and resuming
+
+- [The pause, and what checkpoints cost a busy program](copying-off-the-loop.md)
+- [Writing fewer bytes](fewer-bytes.md)
+- [Mapping, running and holding large files](large-files.md)
+- [The log's share of a resume, and of memory](log-resume.md)
+- [How saved pages are kept](page-store.md)
+- [How a process is laid out in its shard's log](process-log.md)
+- [Working set first, or all at once](restore-on-demand.md)
+- [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
+
+## The store
+
+- [The blob lane](blob-lane.md)
+- [Changing a shard's members](changing-members.md)
+- [The path of a commit](commit-path.md)
+- [Disk space and erasure](disk-space.md)
+- [What a commit costs](log-commit-cost.md)
+- [The log's copies beyond a quorum: at once, or lazily](log-copies.md)
+- [Replicas: four spread, five with two for the log, or four with fixed partners](log-replicas.md)
+- [Slow disks and crowded hosts](overload.md)
+- [The store's files](store-files.md)
+- [The store's protocol: reports instead of requests](store-protocol.md)
+- [Telling a torn last frame from a rotten one](torn-or-rotten.md)
+
+## Calls and the network
+
+- [What a timeout, a dropped call and a lease mean in the wrappers](client-library.md)
+- [The event loop and its links](event-loop.md)
+- [False timeouts](false-timeouts.md)
+- [Links: TLS on a bare socket, with a key exchange](links.md)
+- [Long turns of a node's loop](long-turns.md)
+- [Letting a node's events gather](napping.md)
+- [One record for each call](one-record.md)
+- [A blocking call in one trip](one-trip-calls.md)
+- [Calls go round a cut between two racks](relay.md)
+- [Transport to servers](transport.md)
+- [Where calls wait behind a blocking dequeue](waiting-calls.md)
+
+## Servers and their names
+
+- [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
+- [Jobs whose taker fails](failed-jobs.md)
+- [A very fresh copy of a server's disk](fresh-copies.md)
+- [What a server writes for each commit](kit-commit-cost.md)
+- [Two name replicas for each client](name-replicas.md)
+- [The name service in a restart of the whole site](names-storm.md)
+- [Taking SQLite off a server's usual call](redo-log.md)
+- [Whose data is it?](two-sites.md)
+- [Giving each server's volume a shard](volume-shards.md)
+
+## Files, mounts and locks
+
+- [How file calls block, and how many calls a path costs](file-calls.md)
+- [File locks as leases](file-locks.md)
+- [A lock's holder is checked by what it has seen](holders-read-sets.md)
+- [Joining small writes on mounts](joining-writes.md)
+- [An open thing is its object](open-objects.md)
+- [Batches in the storage server](storage-batches.md)
+- [A storage server beside other programs](storage-beside-other-programs.md)
+- [Exactly once on plain files](storage-intents.md)
+- [The storage server's path](storage-path.md)
+- [Proving who made a change of names](storage-proof-of-changes.md)
+- [A redo that reads no clock](storage-redo.md)
+- [The storage server syncs a file before it answers](storage-sync-before-answer.md)
+- [A write on a mount returns its own outcome](write-outcomes.md)
+
+## Running a site
+
+- [Balance by memory and load, and what a move costs](balance.md)
+- [Replacing lost members of etcd](etcd-reserve.md)
+- [One judgement of health](health.md)
+- [Packages, manuals and tested docs](installing.md)
+- [Draining, rotating the key, and replacing the binary](maintenance.md)
+- [Metrics and the dashboard](monitoring.md)
+- [No code for running parts of an older release](no-mixed-releases.md)
+- [Nodes that flap or crawl](quarantine.md)
+- [One ID for a site](site-id.md)
+- [Starting an etcd member whose folder is empty](starting-etcd.md)
+- [A stolen key must not lead to its successor](stolen-keys.md)
+- [A watchdog, and last words, for every part](watchdog.md)
+- [Saying what is stuck, and keeping events](watching.md)
+
+## Testing, and the example
+
+- [Checking the promises from outside](checker.md)
+- [A thousand nodes, in simulated time](headroom.md)
+- [True faults on one host](lab-faults.md)
+- [What the Spin models found](models.md)
+- [The planner's search](planner-search.md)
+- [Do the fault tests notice anything?](proving-the-tests.md)
+- [A quicker run of the tests](quicker-tests.md)
+- [Running the lab on many hosts](separate-hosts.md)
+- [Slow machines in the lab](slow-machines.md)
