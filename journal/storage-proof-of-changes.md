@@ -30,3 +30,6 @@ It is told of a batch before the commit. If a start finds that, the cache almost
 - An `fsync` of a file need not commit the journal, so it does not cover the marker. The root is synced beside the file, or a plain power cut would look like a snapshot.
 
 **Cost.** For each change of names: two writes to `attempts`, two to the marker, and either a rename or a reset of the witness. None is synced. Making a folder no longer syncs on the loop.
+
+**A second reading** found that `ls -l` or a backup of the server's folder sets the witness's time too. If the server had died just before its call, the host's equal rename then passed for its own.
+A bound on that time would have failed a server that was only slow. So a second link, which no call follows, shows that a program has read them, and times then decide.

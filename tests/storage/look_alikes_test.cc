@@ -261,6 +261,19 @@ INSTANTIATE_TEST_SUITE_P(
                           Setting{Crash::cut_of_all, false},
                           Setting{Crash::cut_but_for_the_journal})));
 
+TEST_F(LookAlike, AListingOfTheServersFolderDoesNotMakeTheHostsRenameItsOwn) {
+  put("job", "");
+  commit_call(root_, PERDURE_OP_RENAME, {0}, {"job", "taken"});
+  die_before({"renameat2"}, nullptr, [&] { apply(); });
+  kill();
+  ASSERT_TRUE(shell("ls -l server >/dev/null"));
+  std::this_thread::sleep_for(20ms);  // An earlier one could be the server's.
+  wait_for_file_clock();
+  fs::rename(files() / "job", files() / "taken");
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
 TEST_F(LookAlike, AChangeThatTheHostBeatIsNotTakenForMadeByThoseAfterIt) {
   for (const char* name : {"first", "second"}) put(name, "");
   perform(root_, PERDURE_OP_REMOVE, {0}, {"first"});

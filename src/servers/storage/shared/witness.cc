@@ -9,6 +9,7 @@ namespace perdure::servers::storage {
 namespace {
 
 constexpr const char* link_name = "witness";
+constexpr const char* control_name = "witness-control";
 /// The time of access that stands for "not entered".
 constexpr time_t reset_s = 1;
 /// Programs that copy the server's folder have no such descriptor.
@@ -18,22 +19,29 @@ constexpr int descriptor_min = 100;
 
 Witness::Witness(Inode home) : home_(std::move(home)), was_entered_(is_entered()) {}
 
-std::optional<bool> Witness::is_entered() const {
+std::optional<bool> Witness::is_read(const char* link) const {
   struct stat status{};
-  if (::fstatat(home_.anchor(), link_name, &status, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
+  if (::fstatat(home_.anchor(), link, &status, AT_SYMLINK_NOFOLLOW) != 0) return std::nullopt;
   return status.st_atim.tv_sec != reset_s;
+}
+
+std::optional<bool> Witness::is_entered() const {
+  const std::optional<bool> was_read = is_read(link_name);
+  return was_read == true && is_read(control_name) != false ? std::nullopt : was_read;
 }
 
 bool Witness::reset() const {
   const std::array<timespec, 2> times{{{.tv_sec = reset_s}, {.tv_nsec = UTIME_OMIT}}};
-  return ::utimensat(home_.anchor(), link_name, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
+  return ::utimensat(home_.anchor(), control_name, times.data(), AT_SYMLINK_NOFOLLOW) == 0 &&
+         ::utimensat(home_.anchor(), link_name, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
 }
 
 void Witness::make() {
   remove();
   target_ = Fd(::fcntl(home_.anchor(), F_DUPFD_CLOEXEC, descriptor_min));
   const std::string target = fmt::format("/proc/self/fd/{}", target_.get());
-  if (!target_ || ::symlinkat(target.c_str(), home_.anchor(), link_name) != 0 || !reset() ||
+  if (!target_ || ::symlinkat(target.c_str(), home_.anchor(), link_name) != 0 ||
+      ::symlinkat("attempts", home_.anchor(), control_name) != 0 || !reset() ||
       ::faccessat(home_.anchor(), link_name, F_OK, 0) != 0 || is_entered() != true) {
     target_ = {};
     remove();
@@ -56,6 +64,8 @@ void Witness::end() {
   if (target_) ::dup3(home_.anchor(), target_.get(), O_CLOEXEC);
 }
 
-void Witness::remove() const { ::unlinkat(home_.anchor(), link_name, 0); }
+void Witness::remove() const {
+  for (const char* link : {link_name, control_name}) ::unlinkat(home_.anchor(), link, 0);
+}
 
 }  // namespace perdure::servers::storage

@@ -9,6 +9,8 @@ namespace perdure::servers::storage {
 /// A kill takes effect as a system call returns, so no note before or after one can tell. But Linux
 /// sets a link's time of access as it follows it. So the call is given a path through the link
 /// `witness` in the server's folder. That does not work on a file system with `noatime`.
+///
+/// `ls -l` or a backup sets that time too. They also read `witness-control`, and no call does.
 class Witness {
  public:
   /// What the *at calls take.
@@ -19,7 +21,7 @@ class Witness {
 
   explicit Witness(Inode home);
 
-  /// As the last incarnation left it. Empty if that had no witness.
+  /// As the last incarnation left it. Empty if that had no witness, or a program has read it.
   [[nodiscard]] std::optional<bool> was_entered() const { return was_entered_; }
   /// Gives another path to this name, for one system call. Call `end` after that.
   Name begin(const Inode& folder, const std::string& name);
@@ -27,6 +29,7 @@ class Witness {
   void remove() const;
 
  private:
+  [[nodiscard]] std::optional<bool> is_read(const char* link) const;
   [[nodiscard]] std::optional<bool> is_entered() const;
   [[nodiscard]] bool reset() const;
   void make();
