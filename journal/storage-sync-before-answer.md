@@ -50,3 +50,14 @@ A handle has one write at a time, so threads that share an open file gain nothin
 
 **Crashes alone.** Seven processes made every kind of change, one of them through SQLite, and checked their own results. None saw an error or a wrong byte in 498 kills and power cuts of the server, on loop disks:
 117 on ext4, 116 with only the root on ext4, 109 on XFS, and 156 kills with `noatime`.
+
+**A second reader's runs** used six processes: four that check random calls against a model, two of them under a lock, and two SQLite writers. The server's folder, its root and a folder below that were on one, two or three loop disks of ext4 or XFS.
+A power cut was a shutdown of those file systems, with or without the journal. About four crashes in ten were followed by a second, 10 to 120 ms into the start.
+
+| Run | Crashes, and second ones | Wrong bytes, `EIO` or lost locks |
+|---|--:|--:|
+| Kills and power cuts alone | 923, 368 | 0 |
+| A kill, and then `cp -a` of the server's folder | 57, 23 | 0 |
+| The root's disk, or the server's own, often nearly full | 165, 67 | 0. Calls failed only for lack of room |
+| The host appends to a log of two durable writers in each outage | 149, 65 | 0. Each line was there once |
+| Release 0.2.0 is killed or loses power under this load, and this one starts | 9, 0 | 0 |

@@ -65,6 +65,16 @@ Result<> StorageTest::start_unadmitted(bool is_rebound) {
   return {};
 }
 
+void StorageTest::die_in_start() {
+  kill();
+  in_batch_ = holds_reply_ = false;
+  program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
+  begin();
+  ASSERT_TRUE(program_->service->start(*this));
+  ASSERT_FALSE(program_->service->awaits_admission());
+  kill();
+}
+
 void StorageTest::restart_forgetting_what_was_applied() {
   std::filesystem::remove(folder() / "attempts");
   restart();

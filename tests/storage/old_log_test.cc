@@ -131,6 +131,21 @@ TEST_F(OldLog, IsRedoneOnceAndThenForgotten) {
   EXPECT_EQ(get("plan"), "");
 }
 
+TEST_F(OldLog, ARedoThatDiedIsNotTakenForAnotherProgramsEdit) {
+  add("plan", "one ");
+  add("plan", "two");
+  lose_bytes("plan", "");
+  fs::remove(folder() / "applied");
+  for (int deaths = 0; deaths < 2; ++deaths) {
+    wait_for_file_clock();
+    die_in_start();
+    ASSERT_EQ(get("plan"), "one two");
+    lose_bytes("plan", "");
+  }
+  restart();
+  EXPECT_EQ(get("plan"), "one two");
+}
+
 class OldLogAndRebind : public OldLog {
  protected:
   void SetUp() override {

@@ -181,6 +181,7 @@ TEST_F(Holder, KeepsWhatItHasSeenThroughRenames) {
   ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"next", "last"}), 0);
 
   EXPECT_FALSE(loses_by("chmod g+w last last/deep"));
+  EXPECT_FALSE(loses_by(move));
   EXPECT_TRUE(loses_by("cp -p state/deep/count last/deep/count"));
 }
 
@@ -284,6 +285,17 @@ TEST_F(OvertakenHolder, NorThatTheHostsEqualWriteWasItsOwn) {
   while (std::filesystem::last_write_time(files() / "count") < later) host("printf 6 1<>count");
 
   expect_failure();
+}
+
+TEST_F(OvertakenHolder, IsNotLetThroughByTheRoomThatItHadReserved) {
+  perform(open("plan"), PERDURE_OP_WRITE, {0}, {std::string(2 * block_bytes, 'x')});
+  commit();
+  die_after({"fallocate"}, nullptr, [&] { apply(); });
+  kill();
+  host("printf theirs >plan");
+
+  expect_failure();
+  EXPECT_EQ(get("plan"), "theirs");
 }
 
 /// Its lock is on another server.
