@@ -71,3 +71,16 @@ Not timed on a quiet machine. Without locks there are none. Under a lock:
 ## Checks
 
 `tests/storage/sights_test.cc` tries 22 changes by the host after a kill, a clean stop and a move, and kills or cuts the power under a holder that makes random calls. `models/lock_gaps.pml` has the rules between two servers.
+
+## A second reading
+
+It found three wrong answers, each of which `tests/storage/unfinished_start_test.cc` showed before its fix.
+
+- A start revoked a holder, marked its write as tried along with the others, and died before its commit. The next start took the host's equal write for the holder's, so an update was lost.
+- An edit that had waited for its disk was made before the holder's sights on that disk were checked.
+- Such an edit was made even for a holder that an earlier start had revoked.
+
+The losers were known only in memory. They now go to the file `losers` before any mark is changed, and count while the log has a change from that time. Committing them first would have split a start into two transactions, which the kit cannot do.
+Two narrower cases were seen by reading, and are limits in the manual: a long file whose edit the server dies inside, and a change on one disk while another is missing.
+
+What held: in 149 outages, by kills and power cuts, the host wrote a row to each of two SQLite databases that durable writers were using. Those got errors, and no committed row of either side was lost or doubled.

@@ -45,6 +45,8 @@ class Sights {
   [[nodiscard]] bool holds_up(const kit::Call& call) const;
   /// A chore: `check` for the disks that have been mounted since.
   std::set<ProcessId> check_late_disks();
+  /// For one that an earlier start has found must not go on.
+  void bar(ProcessId process) { visitors_.bar(process); }
 
   /// Whoever writes to a locked file has very likely had its lock, so that counts as seen.
   void note_locked(ProcessId process, ObjectId id);

@@ -49,6 +49,9 @@ class IntentLog {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// False once that intent has been dropped.
   [[nodiscard]] bool has(std::int64_t number) const;
+  [[nodiscard]] bool has_any_up_to(std::int64_t number) const {
+    return !entries_.empty() && entries_.begin()->first <= number;
+  }
   /// In order. With no object, those of all.
   Result<std::vector<Edit>> load(std::optional<ObjectId> object = {});
 

@@ -75,8 +75,13 @@ Result<std::set<std::int64_t>> NameChanges::judge(std::span<const Edit> changes,
     if (unconfirmed_[index].verdict == Verdict::made) std::ignore = make(index, unsynced);
   }
   TRY(sync_each(open_for_sync(unsynced)));
-  TRY(attempts_.save(verdicts, folders));
+  unsaved_.emplace(verdicts, std::move(folders));
   return never_made;
+}
+
+Result<> NameChanges::save_verdicts() {
+  const auto unsaved = std::exchange(unsaved_, std::nullopt);
+  return unsaved ? attempts_.save(unsaved->first, unsaved->second) : Result<>();
 }
 
 Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {

@@ -24,6 +24,8 @@ class NameChanges {
   using OldJudge = std::function<std::optional<Verdict>(const Edit& change, const Place& place)>;
   /// At a start, before anything is changed. It gives the numbers of those that were never made.
   Result<std::set<std::int64_t>> judge(std::span<const Edit> changes, const OldJudge& judge_old);
+  /// Then this records the verdicts, in place of the marks that they came from.
+  Result<> save_verdicts();
   /// Then this makes those that were not made, if `may_make` allows. The next `confirm` ends them.
   Result<> redo(const std::function<bool(const Intent&)>& may_make);
 
@@ -88,6 +90,8 @@ class NameChanges {
 
   std::vector<Change> unapplied_;
   std::vector<Change> unconfirmed_;
+  /// From `judge` until `save_verdicts`: those, and the folders of their changes.
+  std::optional<std::pair<Attempts::Verdicts, std::vector<Inode>>> unsaved_;
   /// The last names of the changes' paths, in lower case, since some file systems ignore it.
   std::set<std::string> changed_names_;
   std::set<ObjectId> moving_;

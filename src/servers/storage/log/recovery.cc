@@ -48,6 +48,7 @@ bool Recovery::is_written_since(const Inode& file) const {
 
 Result<Recovery::Rewritten> Recovery::redo(kit::Context& context, Known known) {
   known_ = std::move(known);
+  TRY(parts_.names.save_verdicts());
   // A change of names may need a mode that an edit sets.
   TRY(redo_edits());
   return parts_.old_log.redo(
@@ -57,24 +58,25 @@ Result<Recovery::Rewritten> Recovery::redo(kit::Context& context, Known known) {
 
 Result<> Recovery::end_redo() {
   parts_.old_log.strand_the_rest();
-  TRY(look_again());
+  TRY(look_again(nullptr));
   return {};
 }
 
 bool Recovery::may_make(const Intent& intent) const {
   if (!is_under_lock(intent)) return true;
   const ProcessId process = holder_of(intent.caller()).process;
-  if (known_.losers.contains(process)) return false;
+  if (known_.has_lost(process)) return false;
   if (intent.kind() != Intent::REMOVE && intent.kind() != Intent::RENAME) return true;
   const Result<Place> place = parts_.tree.find(intent.path());
   return !place || !place->entry || known_.may_overwrite(process, *place->entry);
 }
 
-Result<> Recovery::redo_edits() {
+Result<> Recovery::redo_edits(const std::function<Result<>()>& before_each) {
   for (auto next = edits_.begin(); next != edits_.end();) {
     const Result<Inode> file = parts_.objects.open(next->first);
     if (!file && is_fault(file.error()))
       return cannot_change(next->second.front().intent, file.error());
+    if (file && before_each) TRY(before_each());
     if (file)
       TRY(parts_.editor.redo(*file, next->second, std::bind_front(&Recovery::may_make, this)));
     next = file ? edits_.erase(next) : std::next(next);
@@ -82,9 +84,9 @@ Result<> Recovery::redo_edits() {
   return {};
 }
 
-Result<bool> Recovery::look_again() {
+Result<bool> Recovery::look_again(const std::function<Result<>()>& check_holders) {
   const std::size_t count = edits_.size();
-  TRY(redo_edits());
+  TRY(redo_edits(check_holders));
   for (auto next = edits_.begin(); next != edits_.end();) {
     const auto& [id, edits] = *next;
     if (parts_.disks.is_on_missing_disk(id)) {

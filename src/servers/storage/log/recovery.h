@@ -29,8 +29,8 @@ class Recovery {
   /// What the parts that started earlier know.
   struct Known {
     std::set<ObjectId> locked;
-    /// The holders of locks that this start has revoked.
-    std::set<ProcessId> losers;
+    /// Whether that holder has lost its locks since it made a call that is in the log.
+    std::function<bool(ProcessId)> has_lost;
     /// Whether that holder may replace or remove this file, for all that it may have missed.
     std::function<Result<>(ProcessId, const Inode&)> may_overwrite;
     /// After a rebind, nobody can say whether the log is as new as the files.
@@ -58,14 +58,15 @@ class Recovery {
   [[nodiscard]] bool has_waiting(ObjectId id) const { return edits_.contains(id); }
   [[nodiscard]] bool holds(const kit::Holder& holder) const;
   /// Hands the editor those that need wait no longer, and says whether there were any.
-  Result<bool> look_again();
+  /// `check_holders` is called before any is made.
+  Result<bool> look_again(const std::function<Result<>()>& check_holders);
   /// Drops those of a process that has ended, or of all.
   void abandon(std::optional<ProcessId> process);
 
  private:
   [[nodiscard]] bool may_make(const Intent& intent) const;
   /// Leaves in `edits_` those whose files are missing.
-  Result<> redo_edits();
+  Result<> redo_edits(const std::function<Result<>()>& before_each = nullptr);
 
   Parts parts_;
   Known known_;

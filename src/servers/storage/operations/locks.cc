@@ -89,7 +89,7 @@ Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritt
                  inode->real_path().value_or("a file"));
   }
   evict(context, losers);
-  if (rewritten == nullptr) losers_ = std::move(losers);
+  losers_.merge(losers);
   return database_.status();
 }
 
@@ -221,7 +221,6 @@ void Locks::after_batch() {
 void Locks::do_chores(kit::Context& context) {
   // A copy of the root knows an open file by its size and time.
   for (const ObjectId id : host_.files()) objects_.note_stamp(id);
-  evict(context, sights_.check_late_disks());
   sights_.follow_host();
   // The host does not say when a lock comes free.
   for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);

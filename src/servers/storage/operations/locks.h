@@ -33,8 +33,8 @@ class Locks {
   Result<std::set<ObjectId>> start(kit::Context& context);
   /// Revokes their leases, and releases their locks.
   void evict(kit::Context& context, const std::set<ProcessId>& processes);
-  /// Those that have lost their locks before the redo.
-  [[nodiscard]] const std::set<ProcessId>& losers() const { return losers_; }
+  /// Those whose locks could not be taken again, since this was last asked.
+  std::set<ProcessId> take_losers() { return std::exchange(losers_, {}); }
   Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
   /// The same for the files whose disks were not mounted until now.
   Result<> retake_postponed(kit::Context& context);
