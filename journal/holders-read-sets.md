@@ -59,6 +59,9 @@ With no other program, 60 kills and 60 power cuts gave no error and no wrong cou
 | on the second server, 1 in about 860 kills | By reading, a write that had been confirmed before the kill landed after the host's | Open. It is the limit with no fix: the host has read work that was half done |
 
 My first count of the second kind showed nothing, since writes that had landed and then failed their `fsync` hid the shortfall. Logging each value showed it.
+After both fixes, 900 kills with the host lost none of the first two kinds, and 300 without it gave no error.
+
+With no other program, 480 power cuts of a server that was stopped first gave no error. In 100 where it ran on for some milliseconds without its disk, two calls got `EIO`, and no count was wrong. Those were not traced; the server probably answered them from the dead disk.
 
 ## Costs
 
