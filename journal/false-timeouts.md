@@ -142,3 +142,7 @@ the signals during a slow opening gain by themselves.
 
 **What the lab fails.** A stalled host gives false timeouts too, and no record shows that. In the run of `names-twice` on 0.2.0 the lab itself took no sample for 30 s, before any fault, and P3 and P13 broke. We take that for a pause of the whole machine. So a run fails by default
 only on those that must be the runtime's: the server was launched over 7 s before, and no call has got through to it. A scenario can forbid all.
+
+**A second reading** asked whether a stale or copied server can get calls by saying that it was admitted. It found no way. A server says so only after a replica has accepted it, and a node takes only a later incarnation
+of the volume that it already knows, with its own binding. A node that has missed a still later start can be led to a replaced one, as it can by a replica that lags, and the same fences stop its calls.
+`LateStart.NodesTakeAServersWordOnlyForALaterIncarnationOfTheBoundVolume` tries an earlier incarnation, a clone and another volume.

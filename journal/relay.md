@@ -54,3 +54,9 @@ We take that for the machine's load, and did not show it.
 
 Commands and the links to the name service are not relayed. A firewall that refuses connections looks like a server that has stopped. A path that passes small packets and loses large ones
 passes its trials. A rack of 30 hosts takes four rounds of trials, and some calls time out meanwhile.
+
+## A second reading
+
+It found no fault, by reading alone. A change of path drops the link and rewinds the outbox, so the server sees only a higher connection number. A scout repeats the present number and carries no call,
+and a probe has no hello. A fence drops a relayed link with the replies that are on their way, as it does a direct one. A relay dials only the numeric address that its own table has for that name,
+and a server that has since taken that port refuses the hello. A pump that ends drops bytes, but the inner TLS link then ends too, so no message arrives in part.

@@ -82,6 +82,9 @@ Before it can be the default:
 - At a site's restart each server waits 250 ms after its shard's election, and only then dials the name service.
 - `tests/check` and the lab have not run with it.
 
+A second reading of `src/volumes` and the `Outlet`, with no new runs, found no way to lose a write or to answer from a replaced server. With no shard, the `Outlet` makes the same calls to the `Front`
+as the server did before, and holds nothing. With one, a held reply always has an open question that will free it, and a refusal or a retirement is answered only once the record that it rests on is committed.
+
 ## Not searched
 
 Accepting a loss, the import of an older site's positions, a change of members during a seeding, and a disk fault during a promotion.

@@ -35,3 +35,10 @@ node's stacks end there, look at the C library's condition variables first.
 **Cost.** One more thread in each part, and two wake-ups a second. It was not measured.
 
 **Not covered.** etcd, which logs its own panics. A server's batch that hangs on its worker is logged, but never aborted, as an author's operation may take any time.
+
+**A second reading** found no way in which it ends a frozen or stalled part, and [one fault](bugs/interrupted-answer-to-a-stub.md) that its signals could bring out.
+
+- A node and two servers ran as if under systemd while their file system was frozen for 80 s, and one server was stopped too. One loop stood still for 79 s. None ended, and the program's file was whole.
+- Stubs start in their own process group with every signal blocked, and `posix_spawn` runs no handler in the child. Three threaded programs saw no signal, mask or `EINTR` while the parts' threads got 3.5 million.
+- The lab's `steady` at `tiny` kept every promise, with no timeout, while its parts were asked for their stacks 989 times.
+- Left: SIGUSR1 itself may land on a thread that waits on FUSE. A unit of one's own with no `Restart=` counts as a supervisor. After a crash the other threads run for up to 10 s, which is safe unless memory was spoiled.
