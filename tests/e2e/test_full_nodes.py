@@ -126,8 +126,9 @@ def test_floods_of_private_files_leave_room_for_a_neighbour_that_is_larger(empty
         def checkpoints():
             return site.wait_for_state("neighbour", "running")["checkpoints"]
 
-        before = checkpoints()
-        eventually(lambda: checkpoints() > before + 3, "its progress")
+        before, lines = checkpoints(), site.run("logs", "neighbour").stdout.count("\n")
+        site.wait_for_lines("neighbour", lines + 51)
+        eventually(lambda: checkpoints() > before + 3, "its checkpoints")
 
 
 def test_floods_that_drop_their_old_output_leave_room_for_a_neighbour(empty_site):
