@@ -22,6 +22,10 @@ Every run of [the check](../../tests/check/README.md) since release 0.1.0, by so
 | 14 | `7616c3a` | 103393 | 600, all | 45 at the start, then 175 to 267 | 880,145 | 108 | 1,854 | 296 | 70, 0, 0 | not noted |
 | 15 | `9c84475` | 621535 | 600, all | 82 to 148 | 1,014,818 | 124 | 1,896 | 379 | 70, 0, 0 | 0 |
 | 16 | `14ee8f6` | 325885 | 600, all | 3 to 287 | 709,225 | 88 | 1,482 | 264 | 70, 0, 0 | 0 |
+| 17 | `4c6ed1b` | 522706 | 600, all | 34 to 155 | 985,434 | 106 | 1,804 | 358 | 67, 2, 1 | 1 |
+| 18 | `4c6ed1b` | 320638 | 90, on two sites: the three new kinds, and a `host_shares` that was [not kept](#for-030) | 52 at the start | 121,617 | 8 | 122 | 66 | 34, 0, 38 | 0 |
+| 19 | `4c6ed1b` | 896138 | 100, on two sites: the two kinds of `fail_in_sync` | 133 at the start | 111,267 | 5 | 175 | 69 | 31, 0, 41 | 0 |
+| 20 | `4c6ed1b`, with a planted defect | 210775 | 25, `server_disks_fail_in_sync`, on one site | 133 at the start | 14,544 | 1 | 21 | 28 | 12, 2, 58 | 1, as intended |
 
 ## What broke
 
@@ -49,6 +53,8 @@ Every run of [the check](../../tests/check/README.md) since release 0.1.0, by so
 | `progress` | 10 | After `disk_fails` under Redis, its queue server refused to start: the database had lost a position that it had confirmed. Two producers waited for 90 s, and the site's final data could not be read | The check's own fault, [since mended](../bugs/check-disk-confirms-a-lost-write.md) |
 | `slow-disk` | 11 | One process that dirties 16 MiB had a checkpoint 31 s old | As in run 2 |
 | `refusals` | 12 | The `rename` of a new folder gave `ENOSPC`, 63 s after the disk had room again. The calls around it succeeded | **New.** A failed write is remembered by inode number, even after its file is gone. A script shows it if a write to an unlinked file fails, and a later folder gets that number: each `rename` of it fails. The record has no inode numbers, so we infer that this was the cause |
+| `host-locks`, `progress` | 17 | In `host_shares` the holder's `fsync` gave `EIO` after its server's first kill. It ended, and the host got both its locks. So `host-appends` was not exercised | **A regression.** The holder only appended to a log that the host appends to as well. The server counted that log among what the holder had seen, and logged that it "loses its locks". No data was lost |
+| `failing-disk`, `progress` | 20 | A ledger confirmed a transfer on a failed disk, and its servers then stayed down | Planted: a preloaded library hid `EIO` from the syncs and writes of one machine's servers. The check's patience was cut to 30 s for it |
 
 ## The cases of 0.1.0's bugs
 
@@ -79,3 +85,15 @@ It was written for 0.1.0. No seed has changed.
 | 4 | A client that is replaced may not have told of its last take | The check lists the messages that are set aside, and compares IDs and bodies instead of a count. One that nobody told of must name that client as its taker |
 
 Beside the original, only `orphans` is less strict: it requeues what the holders that exit had taken, and no killed holder has changed anything since its take.
+
+### For 0.3.0
+
+| Change | Why |
+|---|---|
+| A removal that was given up excuses the overtaking of one message | `dequeue(timeout)` now [ends without its server](../bugs/dequeue-outlasts-its-timeout.md). This is less strict than before, as the promise is |
+| That excuse covers only other processes, must fit every overtaker, and needs a call of 2 s | As first written it also excused the process itself, looked only at the first overtaker, and counted a cancel that the server had answered. Run 17 had nine such removals, and no message was overtaken |
+| An append that has returned must be in the file, and no `ENOSPC` may come late | A write now returns its own outcome. Run 17's record passes this too |
+| `node_disks_fail_in_sync` and `server_disks_fail_in_sync` are new | [Disks fail in the middle of a sync again](../bugs/check-disk-confirms-a-lost-write.md) |
+| `host_takes_lock` is new | A holder must get `EIO` if the host has changed what it read |
+
+After run 17, `host_shares` was rewritten to let a holder that shares a log lose its locks, as the docs then allowed. Run 18 had that. It was put back as it was, since such a program worked in 0.2.0.

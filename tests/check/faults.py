@@ -18,7 +18,8 @@ power_server power_all power_in_recovery stall slow stall_then_power full full_a
 full_then_power wipe_node wipe_two wipe_while_down old_node old_while_down old_server wipe_server
 rebind freeze kill_programs cut_then_power pause disk_fails rot_node old_server_all_restart
 down_while_cut orphans duel old_after_repair amnesia cut_commands checkpoint_then_power
-restart_servers kill_parts slow_cpu nothing""".split()
+restart_servers kill_parts slow_cpu nothing node_disks_fail_in_sync
+server_disks_fail_in_sync""".split()
 
 # The units that are shipped give each start of a part a mount namespace.
 NEW_MOUNT_NAMESPACE = ["unshare", "--mount", "--propagation", "slave"]
@@ -182,6 +183,27 @@ class Faults:
             if machine in self.nodes else machine.fail_disk_between_syncs(), machines)
         self.wait(1, 5)
         self.cycle(machines, 0)
+
+    def fail_in_sync(self, machines):
+        """Each device fails under a sync that waits for it. The parts restart on what is left in
+        their hosts' caches, until the power is cut."""
+        self.settle()
+        caught = together(lambda machine: machine.disk.fail_in_sync(), machines)
+        since = time.time()
+        self.wait(2, 4)
+        self.world.note("failed-disks", since=since,
+                        caught={machine.name: was for machine, was in zip(machines, caught)})
+        self.cycle(machines, 0)
+        self.settle()
+
+    def node_disks_fail_in_sync(self):
+        """First those of two nodes, and then all at once, so that no sound replica hides a loss."""
+        self.fail_in_sync(self.pick(self.nodes, 2))
+        self.fail_in_sync(self.nodes)
+
+    def server_disks_fail_in_sync(self):
+        for _ in range(3):
+            self.fail_in_sync(self.stores)
 
     def fill(self, machines, meanwhile=lambda: None):
         for _ in range(5):

@@ -34,6 +34,8 @@ SPARE_THE_LEDGER = """names_away flap_link power_node power_two power_all power_
 checkpoint_then_power kill_programs kill_parts pause nothing renamed_folder input_from_file upgrade
 failed_upgrade drain rotate_key""".split()
 SERVERS = dict(books=["ledger-0", "queue-0"], pg=["ledger-1"], redis=["queue-1"], files=[])
+NODES = 5
+GIVEN_UP_AFTER = 2  # A removal waits a second for its server, and its cancel another.
 LEASE_SLACK = 1.0  # How late a lease may be seen to end, while nothing is broken.
 # Seconds. tests/check/promises.md explains each.
 CALM_AGE, SLOW_AGE, NEIGHBOUR_PAUSE, STUCK_AFTER = 10, 30, 20, 9
@@ -149,7 +151,7 @@ class Judge:
     """Each method in STEPS checks some promises. A failed check never stops the others."""
 
     STEPS = """chains starts expectations outcomes clocks timeouts recoveries ages absences health
-    copies trials steering upgrades staleness small_sites""".split()
+    copies failed_disks trials steering upgrades staleness small_sites""".split()
     # Each of these needs the final data, and all that the clients of these roles did.
     STEPS_ON_DATA = dict(ledgers="", queues="producer taker", leases="leaser", locks="", appends="",
                          names="filer", streams="", typing="", clerk="")
@@ -259,35 +261,15 @@ class Judge:
     def met_full_disk(self, call):
         return any(kind.startswith("full") for kind in self.faults_during(call.t, call.end, 30))
 
-    def may_tell_of_full_disk(self):
-        """A `write` that was accepted may yet fail. However late, one more `write` to that file
-        may say so, and so may the next `fsync`."""
-        tags = set()
-        for calls in grouped(self.r.of("append") + self.r.of("fsync"),
-                             lambda call: (call.who, call.file)).values():
-            owed = set()
-            for call in sorted(calls, key=lambda call: call.n):
-                if call.op in owed:
-                    tags.add(call.tag)
-                if call.op == "fsync":
-                    owed = set()
-                elif not call.ok:
-                    owed.discard("append")
-                elif self.met_full_disk(call):
-                    owed = {"append", "fsync"}
-        return tags
-
     def outcomes(self):
         excused = {"victim"} | {note["name"] for note in self.r.notes["ended"]}
         for name in {name_of(who)
                      for who in self.r.events} - excused if self.r.notes["collected"] else ():
             self.need("progress", self.r.events[self.r.lives(name)[-1]][-1]["k"] == "done", name,
                       "did not finish")
-        late = self.may_tell_of_full_disk()
         for call in self.r.calls:
             if call.err == "ENOSPC" and call.op != "overwrite":
-                self.need("refusals", self.met_full_disk(call) or call.tag in late,
-                          "no disk was full for", call)
+                self.need("refusals", self.met_full_disk(call), "no disk was full for", call)
             elif call.err:
                 self.need("refusals", call.err in REFUSALS.get(call.op, "").split(),
                           "an unexplained refusal:", call)
@@ -428,6 +410,21 @@ class Judge:
                         "fresh-copy", answer in (None, right),
                         f"a copy of {part} said {answer!r}, after {right!r} was "
                         f"confirmed (payer: {note['payer']})")
+
+    def failed_disks(self):
+        """A failed disk stores nothing, so no change that needs it may be confirmed."""
+        for note in self.r.notes["failed-disks"]:
+            failed = note["caught"]
+            servers = [server for machine in failed for server in SERVERS.get(machine, ())]
+            ops = ["append"] * ("files" in failed) + ["journal"] * (
+                sum(machine not in SERVERS for machine in failed) == NODES)
+            calls = self.r.of(*ops) + [
+                call for call in self.r.of("transfer", "enqueue") if call.srv in servers]
+            confirmed = [
+                call for call in calls
+                if call.ok and note["since"] < call.t and call.end < note["t"]]
+            self.need("failing-disk", not confirmed, "the failed disks of", *failed, "confirmed",
+                      confirmed[:1], counts=sum(failed.values()))
 
     def trials(self):
         for note in self.r.notes["failed-sync"]:
@@ -678,25 +675,45 @@ class Judge:
                 self.oldest_first(where, [takes[number][0] for number in sorted(takes)
                                           if takes[number]])
 
+    def removals_given_up(self, where, dequeues):
+        """Each may hide one message from other processes, until its own next gets one."""
+        return [
+            SimpleNamespace(
+                who=call.who, since=call.t,
+                until=min((own.end for own in dequeues if own.who == call.who and own.t > call.t),
+                          default=math.inf))
+            for call in self.r.of("dequeue", err="ETIMEDOUT", **where)
+            if "removal was given up" in call.why and call.took >= GIVEN_UP_AFTER]
+
     def oldest_first(self, where, dequeues):
-        """`dequeues` are in the order of their messages. A removal that was given up may hide one
-        message from other consumers, until its own process next gets a message from that queue."""
-        hiders = []
-        for call in self.r.of("dequeue", err="ETIMEDOUT", **where):
-            if "removal was given up" in (getattr(call, "why", None) or ""):
-                ends = [own.end for own in dequeues if own.who == call.who and own.t > call.t]
-                hiders.append((min(ends, default=math.inf), call.t))
-        hiders.sort()
-        soonest = itertools.accumulate(reversed(dequeues),
-                                       lambda one, other: one if one.end < other.end else other)
-        for call, newer in zip(dequeues, reversed(list(soonest))):
-            is_in_order = newer.end >= call.t
-            for until, since in [] if is_in_order else hiders:
-                if since <= newer.end and newer.t <= until:
-                    hiders.remove((until, since))
-                    is_in_order = True
-                    break
-            self.need("order", is_in_order, where, newer.val[0], "overtook an older message")
+        """`dequeues` are in the order of their messages. Whenever one was overtaken, a removal must
+        have been hiding it."""
+        removals, hidden = self.removals_given_up(where, dequeues), {}
+
+        def assign(suspects, tried):
+            """Finds a free removal among those, if need be by giving an earlier message another."""
+            for number in suspects:
+                if number not in tried:
+                    tried.add(number)
+                    if number not in hidden or assign(hidden[number], tried):
+                        hidden[number] = suspects
+                        return True
+            return False
+
+        newer = []
+        for call in reversed(dequeues):
+            spells = []  # For each time that it was hidden, the removals that may have done that.
+            for other in itertools.takewhile(lambda other: other.end < call.t, newer):
+                suspects = {
+                    number
+                    for number, removal in enumerate(removals)
+                    if removal.who != other.who and removal.since <= other.end
+                    and other.t <= removal.until}
+                spells.append(spells.pop() & suspects if spells and spells[-1] & suspects
+                              else suspects)
+            self.need("order", all(assign(suspects, set()) for suspects in spells), where,
+                      call.val[0], "was overtaken by a newer message")
+            bisect.insort(newer, call, key=lambda other: other.end)
 
     def leases(self):
         for note in self.r.notes["entries"]:
@@ -768,19 +785,7 @@ class Judge:
 
     def appends(self):
         for name in ("log0", "log1", "log2", "spawned"):
-            text, sure = self.r.files[name], set()
-            for calls in grouped(self.r.of("append", "fsync", file=name),
-                                 lambda call: call.who).values():
-                waiting = []
-                # A write is confirmed by the next fsync, if no error came in between.
-                for call in calls:
-                    if not call.ok:
-                        waiting = []
-                    elif call.op == "append":
-                        waiting.append(call.tag)
-                    else:
-                        sure.update(waiting)
-            sure.update(call.tag for call in self.r.of("spawn", file=name, val=0))
+            text = self.r.files[name]
             lines = [line.partition(" ") for line in text.split("\n")[:-1]]
             self.need("once-files", text.endswith("\n") or not text, name, "ends in a torn write")
             for tag, _, pad in lines:
@@ -789,7 +794,8 @@ class Judge:
                               "has a torn write", tag)
             self.effects(name, [line[0] for line in lines], self.r.of("append", "spawn",
                                                                       file=name), "once-files",
-                         sure=lambda call: call.tag in sure, maybe=lambda call: call.ok)
+                         sure=lambda call: call.ok and (call.op == "append" or call.val == 0),
+                         maybe=lambda call: call.ok)
             self.in_order(name, [line[0] for line in lines])
             for call in self.r.of("tail", file=name, ok=True):
                 start, size, seen = call.val

@@ -18,7 +18,8 @@ CAST = dict(payer=3, producer=2, taker=3, leaser=3, locker=3, filer=3, family=2,
             timer=4, relay=2, chatty=1)
 NAMES = [f"{role}-{i}" for role, count in CAST.items() for i in range(count)]
 MOUNTS = dict(staler="/s=storage-1",
-              **dict.fromkeys(["spender", "writer", "keeper", "sharer", "mapper"], "/x=storage-2"),
+              **dict.fromkeys(["spender", "writer", "keeper", "sharer", "counter", "mapper"],
+                              "/x=storage-2"),
               scribe=None)
 KEPT_BYTES = 4096
 DONE = 99  # The stage of a client that has finished.
@@ -82,8 +83,8 @@ class Load:
                 "run", "--name", name, *options, "--bundle", self.out / "app", "--grant",
                 "ledger-*", "--grant", "queue-*", *["--mount", mount] * bool(mount),
                 *(word for variable in variables for word in ("--env", variable)), "--lock-term",
-                3600 if role in ("holder", "sharer") else 2, "--checkpoint-every", interval, "--",
-                *self.program]))
+                3600 if role in ("holder", "sharer", "counter") else 2, "--checkpoint-every",
+                interval, "--", *self.program]))
 
     def reaches(self, name, stage=DONE, patience=PATIENCE):
         deadline = time.time() + patience

@@ -114,6 +114,18 @@ def serve_old(r):
     vars(first(r, "balance", srv="ledger-0", ok=True)).update(t=note["t"] - 1, end=note["t"] - 0.5)
 
 
+def confirm_on_failed_disk(r):
+    note = r.notes["failed-disks"][0]
+    note["caught"] = dict(books=True)
+    vars(first(r, "transfer", srv="ledger-0", ok=True)).update(t=note["t"] - 1, end=note["t"] - 0.5)
+
+
+def lose_unsynced_append(r):
+    tag = first(r, "append", file="log0", ok=True).tag
+    r.by_op["fsync"] = []
+    file("log0", lambda ls: [line for line in ls if not line.startswith(tag)])(r)
+
+
 def lose_last_write(r):
     tag = first(r, "transfer", at_point=True, open=True).tag
     entries(r).remove(next(entry for entry in entries(r) if entry["memo"] == tag))
@@ -176,6 +188,9 @@ SPOILERS = {
     "a host's edit undone": ("host-edits", notes("host-edit", holds="spoiled")),
     "a host's append overwritten": ("host-appends", notes("host-appends", holds="spoiled")),
     "a lock that the host gets": ("host-locks", notes("host-lock", how="spoiled", got=True)),
+    "a holder that overwrites the host's work":
+    expectation("lock-gaps"),
+    "a write that a failed disk confirms": ("failing-disk", confirm_on_failed_disk),
     "a program that outlives its node": ("no-orphans", notes("orphans", left=99)),
     "an old disk that answers": ("old-copy", serve_old),
     "a disk that is back and refused": ("old-copy", notes("disk-back", answers=[None] * 3)),
@@ -198,6 +213,7 @@ SPOILERS = {
     "a transfer lost": ("once-transfers", lambda r: entries(r).remove(entry(r, bool))),
     "an append twice": ("once-files", file("log0", lambda ls: ls + ls[:1])),
     "confirmed appends lost": ("once-files", file("log0", lambda ls: ls[50:])),
+    "an append lost that had no fsync": ("once-files", lose_unsynced_append),
     "a rename twice": ("once-names", again("pass")),
     "a create with two winners": ("once-names", again("claim")),
     "a transfer twice that a crash caught":

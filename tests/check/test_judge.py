@@ -39,10 +39,19 @@ def test_down_answers_for_each_resume_after_it_began(last_ran, resumed, heard, c
 
 def dequeue(who, asked, ended, message=None, why=None):
     return SimpleNamespace(op="dequeue", who=who, t=asked, end=ended, val=[message], why=why,
-                           err=None if message else "ETIMEDOUT")
+                           err=None if message else "ETIMEDOUT", took=ended - asked)
 
 
 GIVEN_UP = "the removal was given up"
+
+
+def overtaken(timeouts, dequeues):
+    record = Record([dict(k="run", names=[])])
+    record.by_op["dequeue"] = timeouts
+    judge = Judge(record)
+    judge.oldest_first({}, [
+        dequeue(who, asked, asked + 1, number) for number, (who, asked) in enumerate(dequeues, 1)])
+    return len(judge.broken["order"])
 
 
 @pytest.mark.parametrize("timeouts, breaks", [
@@ -52,13 +61,22 @@ GIVEN_UP = "the removal was given up"
     pytest.param([(4, 6, GIVEN_UP), (6, 8, GIVEN_UP)], 0, id="two hide two"),
     pytest.param([(12, 15, GIVEN_UP)], 2, id="it began too late"),
     pytest.param([(0, 2, GIVEN_UP)], 2, id="its message was back by then"),
+    pytest.param([(4, 5.1, GIVEN_UP)], 2, id="its server answered the cancel"),
 ])
 def test_only_a_removal_that_was_given_up_lets_a_message_be_overtaken(timeouts, breaks):
-    record = Record([dict(k="run", names=[])])
-    record.by_op["dequeue"] = [dequeue("a", start, end, why=why) for start, end, why in timeouts]
-    judge = Judge(record)
+    timeouts = [dequeue("a", start, end, why=why) for start, end, why in timeouts]
 
-    judge.oldest_first({}, [dequeue("a", 2, 3, 1), dequeue("a", 20, 21, 2),
-                            dequeue("a", 22, 23, 3), dequeue("b", 10, 11, 4)])
+    assert overtaken(timeouts, [("a", 2), ("a", 20), ("a", 22), ("b", 10)]) == breaks
 
-    assert len(judge.broken["order"]) == breaks
+
+@pytest.mark.parametrize("givers, dequeues, breaks", [
+    pytest.param(dict(a=4), [("a", 20), ("b", 10), ("c", 12)], 0, id="by several others"),
+    pytest.param(dict(a=4), [("a", 20), ("a", 10)], 1, id="by its own process"),
+    pytest.param(dict(a=4), [("b", 30), ("b", 10), ("a", 20)], 1, id="by its own, later"),
+    pytest.param(dict(a=4, b=4), [("a", 30), ("b", 20), ("c", 10)], 0, id="each of two hides one"),
+    pytest.param(dict(a=4, b=14), [("c", 30), ("b", 10), ("a", 20)], 0, id="hidden twice"),
+])
+def test_every_overtaking_needs_a_removal_of_another_process(givers, dequeues, breaks):
+    timeouts = [dequeue(who, at, at + 3, why=GIVEN_UP) for who, at in givers.items()]
+
+    assert overtaken(timeouts, dequeues) == breaks

@@ -21,7 +21,7 @@ failed_sync host_edits host_shares moved_folder clean_stop interrupted_down inte
 input_from_file renamed_folder names_away flap_link server_away stall_server_long stall_nodes_long
 slow_disks full_of_output full_of_messages big_fork big_map upgrade failed_upgrade drain rotate_key
 zeroed_log_start zeroed_log_end foreign_disk disks_mounted_late copied_after_power_cut
-full_under_saver killed_waiter raising_handler replaced_machine_wakes""".split()
+full_under_saver killed_waiter raising_handler replaced_machine_wakes host_takes_lock""".split()
 READER = """
 import hashlib, os, time
 total = hashlib.sha1()
@@ -233,6 +233,27 @@ class Trials(Faults):
         self.load.cue(name)
         self.load.expect(name)
         self.note("host-appends", name=name, lines=lines, holds=self.read_back(case))
+
+    def host_takes_lock(self):
+        """While the server is down, a program of the host takes a holder's lock, and changes what
+        that has read. The file keeps its size and its times."""
+        for power_cut in (False, True):
+            case = self.case()
+            name = self.client("counter", case)
+            self.start(name)
+            self.annex.stop("storage-2")
+            if power_cut:
+                self.cycle([self.annex], 0)
+            with open(self.served / f"{case}.lock") as lock, open(self.served / case, "r+b",
+                                                                  0) as file:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                before = os.fstat(file.fileno())
+                file.write(b"7")
+                os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
+                os.fsync(file.fileno())
+            self.annex.release()
+            self.load.cue(name)
+            self.load.expect(name)
 
     def moved_folder(self):
         """As the runbook moves a server: it is stopped, and its folder is copied."""

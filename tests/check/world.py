@@ -81,16 +81,25 @@ def all_stop(pids):
     return True
 
 
-def control_loop_mount(folder, request, argument=0):
-    """An ioctl on a file system, which must be a loop mount at exactly that folder."""
+def control_loop_mount(folder, *requests, argument=0):
+    """Ioctls on a file system, which must be a loop mount at exactly that folder."""
     fd = os.open(folder, os.O_RDONLY)
     try:
         if os.major(os.fstat(fd).st_dev) != 7 or os.fstat(fd).st_dev == os.stat(
                 folder.parent).st_dev:
             raise RuntimeError(f"{folder} is not a loop mount of ours")
-        fcntl.ioctl(fd, request, struct.pack("I", argument))
+        for request in requests:
+            fcntl.ioctl(fd, request, struct.pack("I", argument))
     finally:
         os.close(fd)
+
+
+def unmount(folder):
+    for _ in range(300):
+        if subprocess.run(["umount", folder], stderr=subprocess.DEVNULL).returncode == 0:
+            return
+        time.sleep(0.05)
+    raise RuntimeError(f"{folder} stays busy")
 
 
 class Disk:
@@ -99,12 +108,16 @@ class Disk:
     def __init__(self, folder, shelf, options):
         self.folder, self.shelf, self.image, self.stalled = folder, shelf, shelf / "now.img", False
         self.options, self.throttled = options, None
+        self.failed = False
         folder.mkdir()
         shelf.mkdir()
         self._format(f"{shelf}.img", f"{3 * DISK_MIB}M", "-O", "^has_journal")
-        sh("mount", "-o", "loop,noinit_itable,discard", f"{shelf}.img", shelf)
+        self._mount_shelf()
         self.blank()
         self.mount()
+
+    def _mount_shelf(self):
+        sh("mount", "-o", "loop,noinit_itable,discard", f"{self.shelf}.img", self.shelf)
 
     @staticmethod
     def _format(image, size, *options):
@@ -123,14 +136,29 @@ class Disk:
     def lose_power(self):
         """Drops all that was not synced."""
         with contextlib.suppress(OSError):  # It has failed already.
-            control_loop_mount(self.folder, SHUTDOWN, NO_LOG_FLUSH)
+            control_loop_mount(self.folder, SHUTDOWN, argument=NO_LOG_FLUSH)
+
+    def fail_in_sync(self):
+        """The device stalls, and then fails all that waits and all that follows, until `unmount`.
+        It keeps each write that it has completed, since its shelf is shut down while frozen. Gives
+        whether a write was waiting at the device, where little but a sync sends one."""
+        device = os.stat(self.folder).st_dev
+        in_flight = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/inflight")
+        self.stall(True)
+        deadline, caught = time.time() + 3, False
+        while not caught and time.time() < deadline:
+            time.sleep(0.02)
+            caught = int(in_flight.read_text().split()[1]) > 0
+        control_loop_mount(self.shelf, SHUTDOWN, THAW, argument=NO_LOG_FLUSH)
+        self.stalled, self.failed = False, True
+        return caught
 
     def unmount(self):
-        for _ in range(300):
-            if subprocess.run(["umount", self.folder], stderr=subprocess.DEVNULL).returncode == 0:
-                return
-            time.sleep(0.05)
-        raise RuntimeError(f"{self.folder} stays busy")
+        unmount(self.folder)
+        if self.failed:
+            unmount(self.shelf)
+            self._mount_shelf()
+            self.failed = False
 
     def stall(self, on):
         if on != self.stalled:

@@ -680,6 +680,19 @@ def sharer():
             os.fsync(log.fileno())
 
 
+def counter():
+    """Reads a count under a lock, and on its cue adds one. The host has changed it meanwhile."""
+    write_file(f"/x/{CASE}", b"0")
+    lock, file = open(f"/x/{CASE}.lock", "wb"), open(f"/x/{CASE}", "r+b", 0)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    count = int(file.read())
+    T.ready()
+    T.expect("lock-gaps", "a write that rests on an old read", "EIO",
+             attempt(lambda: os.pwrite(file.fileno(), b"%d" % (count + 1), 0)))
+    attempt(file.close), attempt(lock.close)
+    T.expect("lock-gaps", "the host's count", "7", attempt(lambda: open(f"/x/{CASE}").read()))
+
+
 def worker():
     """Works in a folder that a mover renames, and replaces with another."""
     os.mkdir(f"/m/{CASE}")
