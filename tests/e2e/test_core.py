@@ -95,7 +95,8 @@ def test_a_core_is_of_one_instant_while_later_checkpoints_are_taken(lone):
         time.sleep(4)
         command.send_signal(signal.SIGCONT)
         said, trouble = command.communicate(timeout=PATIENCE_S)
-    assert trouble == ""
+    # On a busy machine it takes long enough to report its progress.
+    assert re.fullmatch(r"(perdure: \d+ MiB read\n)*", trouble)
     gdb(lone, shlex.split(said.splitlines()[-1]), "dump memory pages churned churned + (8 << 20)")
 
     pages = (lone.work / "pages").read_bytes()
