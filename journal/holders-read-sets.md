@@ -39,6 +39,9 @@ Comparing times of change instead would have let the holder go on with half of i
 **One guard by times stays.** It refuses a blind overwrite of a file whose time of modification is in a gap. Read sets do not need it, but a holder may have learnt its value from a ledger, and holders from 0.2.0 have no read set.
 It exempts the files of logged intents, which were the source of all its false errors.
 
+**Appends see nothing.** At first an append counted as a sight of the size and the last block. The outside check then failed a daemon that held a lock and only appended to a log, as the host did too. 0.2.0 had passed that.
+Such a file may now grow. The server is not told of `O_APPEND`, so the `fstat` of any write-only file counts as part of that, until its holder reads it or writes at an offset.
+
 **Other servers.** The second server cannot know whether the lock was really held when a sight changed, and refusing every change would fail holders that poll for a flag. So it notes when each change came, and the lock's server names its gaps.
 I first meant the lock's server to park the holder's calls until the check was done. A parked call also holds up its process's end, so a killed holder would have kept its lock for good. It refuses the change instead, and the image makes it again.
 Changes by other durable processes are not noted, since none can have the lock in a gap.

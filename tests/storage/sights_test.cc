@@ -171,6 +171,29 @@ TEST_F(Holder, HasSeenOnlyTheBlocksThatItHasRead) {
   EXPECT_TRUE(loses_by("echo b | dd of=table bs=4096 seek=1 conv=notrunc status=none"));
 }
 
+TEST_F(Holder, ThatOnlyAppendsToAFileLetsItGrow) {
+  put("log", "theirs\n");
+  lock();
+  const Handle log = open("log", O_WRONLY | O_CREAT);
+  ASSERT_EQ(call(log, PERDURE_OP_STAT, {0}, {""}).error(), 0);
+  ASSERT_EQ(append(log, "ours\n"), 0);
+
+  EXPECT_FALSE(loses_by("echo theirs >>log"));
+  EXPECT_EQ(call(log, PERDURE_OP_WRITE, {12}, {"over"}).error(), EIO);
+  EXPECT_EQ(append(log, "ours\n"), 0);
+  EXPECT_TRUE(loses_by("rm log"));
+}
+
+TEST_F(Holder, ButNotOnceItHasReadIt) {
+  const Handle log = open("log", O_WRONLY | O_CREAT);
+  lock();
+  ASSERT_EQ(append(log, "1\n"), 0);
+  ASSERT_EQ(cat("log"), "1\n");
+  ASSERT_EQ(append(log, "2\n"), 0);
+
+  EXPECT_TRUE(loses_by("echo 3 >>log"));
+}
+
 TEST_F(Holder, KeepsWhatItHasSeenThroughRenames) {
   put("state/deep/count", "5");
   put("next/deep/count", "6");
@@ -296,6 +319,21 @@ TEST_F(OvertakenHolder, IsNotLetThroughByTheRoomThatItHadReserved) {
 
   expect_failure();
   EXPECT_EQ(get("plan"), "theirs");
+}
+
+TEST_F(OvertakenHolder, LosesByALaterTimeOnTheFileThatItWasWriting) {
+  put("table", std::string(2 * block_bytes, 'a'));
+  const Handle table = open("table");
+  ASSERT_EQ(call(table, PERDURE_OP_STAT, {0}, {""}).error(), 0);
+  perform(table, PERDURE_OP_WRITE, {0}, {"6"});
+  commit();
+  die_before({"pwritev2"}, nullptr, [&] { apply(); });
+  kill();
+  const auto later = std::filesystem::file_time_type::clock::now() + 20ms;
+  while (std::filesystem::last_write_time(files() / "table") < later)
+    host("echo b | dd of=table bs=4096 seek=1 conv=notrunc status=none");
+
+  expect_failure();
 }
 
 /// Its lock is on another server.

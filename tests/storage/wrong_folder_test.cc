@@ -176,6 +176,18 @@ TEST_F(DiskBelowTheRoot, ThatIsLateHasItsLocksTakenAgainOnceItIsMounted) {
   EXPECT_FALSE(shell("flock -n root/disk/plan true"));
 }
 
+TEST_F(DiskBelowTheRoot, ThatAHolderHasReadIsCheckedBeforeItsChangeElsewhereIsMade) {
+  ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  token_ = 1;
+  ASSERT_EQ(read(plan_), "confirmed");
+  perform(open("copy"), PERDURE_OP_WRITE, {0}, {"confirmed"});
+  commit();
+  restart_without_it();
+  run_chores();
+
+  EXPECT_EQ(get("copy"), "");
+}
+
 TEST_F(DiskBelowTheRoot, ThatIsGoneForGoodIsGivenUpOnceItsFolderIsUsed) {
   restart_without_it();
   put("disk/new", "");

@@ -69,6 +69,7 @@ void Sight::forget_file() {
   seen.clear_size();
   seen.clear_modified_ns();
   seen.clear_identity();
+  seen.clear_may_grow();
   for (const std::int64_t index : std::views::keys(blocks)) unsaved_blocks.insert(index);
   blocks.clear();
   changing_blocks.clear();
@@ -79,6 +80,7 @@ void Sight::take_over(const Sight& source) {
   if (source.seen.is_whole_folder()) seen.set_is_whole_folder(true);
   if (!source.has_file()) return;
   if (seen.identity() != source.seen.identity()) forget_file();
+  seen.set_may_grow(source.seen.may_grow() && (!has_file() || seen.may_grow()));
   seen.set_identity(source.seen.identity());
   *seen.mutable_size() = source.seen.size();
   if (is_seen(source.seen.modified_ns())) {

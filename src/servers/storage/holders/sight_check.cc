@@ -15,6 +15,8 @@ struct Check {
     const Seen& seen = sight.seen;
     if (found.entry != seen.entry()) return false;
     if (!found.inode) return true;
+    // Not even a shorter size counts: a power cut takes back the others' unsynced appends.
+    if (seen.may_grow()) return true;
     // The other program may have written the very bytes that the unfinished edit has.
     if (sight.has_unfinished_edits() && evidence.is_written_since(*found.inode)) return false;
     if (seen.is_whole_folder() && found.inode->is_folder() &&

@@ -1,5 +1,6 @@
 #include "servers/storage/holders/sights.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <ranges>
 
 #include "base/time.h"
+#include "servers/storage/operations/request.h"
 #include "servers/storage/shared/attempts.h"
 
 namespace perdure::servers::storage {
@@ -18,6 +20,20 @@ constexpr Duration tick_max = 2s;
 constexpr std::size_t followed_blocks_max = 8192;
 
 std::string folder_of(const std::string& path) { return Path(path).parent_path(); }
+
+/// An append, or what a program does as it opens a file for those.
+bool suits_an_appender(const kit::Call& call) {
+  switch (call.code()) {
+    case PERDURE_OP_APPEND:
+      return true;
+    case PERDURE_OP_OPEN:
+      return (call.number(0) & (O_ACCMODE | O_TRUNC)) == O_WRONLY;
+    case PERDURE_OP_STAT:
+      return call.string(0).empty() && call.object.rights == right_to_write;
+    default:
+      return false;
+  }
+}
 
 }  // namespace
 
@@ -82,8 +98,11 @@ void Sights::after_redo() {
 }
 
 bool Sights::holds_up(const kit::Call& call) const {
-  return !unchecked_.empty() && watches(call) &&
-         std::ranges::count(unchecked_, call.holder.process, &Key::process) > 0;
+  return watches(call) && is_unchecked(call.holder.process);
+}
+
+bool Sights::is_unchecked(ProcessId process) const {
+  return std::ranges::count(unchecked_, process, &Key::process) > 0;
 }
 
 void Sights::note_locked(ProcessId process, ObjectId id) {
@@ -158,7 +177,8 @@ bool Sights::look(const Key& key, const Found& found, const std::function<void(S
     if (sight.looked_ns == 0 || (!sight.has_file() && !sight.seen.has_listing()))
       sight.looked_ns = now_ns;
     more(sight);
-    if (sight.has_differed && !expects_changes_ && !lookout_.is_moving(key.path))
+    if (sight.has_differed && !sight.seen.may_grow() && !expects_changes_ &&
+        !lookout_.is_moving(key.path))
       visitors_.note_change(key.process, {std::min(since_ns, now_ns), now_ns});
   });
 }
@@ -199,8 +219,12 @@ void Sights::note_walk(const kit::Call& call, const Inode& start, std::string_vi
                        const Result<Place>& place) {
   if (!watches(call) || path.empty()) return;
   if (place) {
-    if (const Result<std::string> whole = tree_.path_of(*place))
-      see_entry({*whole, call.holder.process}, Found::of(place->entry));
+    const Result<std::string> whole = tree_.path_of(*place);
+    if (!whole) return;
+    const Key key{*whole, call.holder.process};
+    see_entry(key, Found::of(place->entry));
+    if (call.code() == PERDURE_OP_OPEN && (call.number(0) & (O_TRUNC | O_EXCL)) != 0 && admit(key))
+      table_.update(key, [](Sight& sight) { sight.seen.set_began_empty(true); });
     return;
   }
   const Result<std::string> above = tree_.path_of(start);
@@ -211,8 +235,17 @@ void Sights::note_walk(const kit::Call& call, const Inode& start, std::string_vi
 
 void Sights::see_file(const kit::Call& call, const Inode& file, const FileWork& more) {
   if (!watches(call) || !file.is_file()) return;
-  if (const std::optional<std::string> path = path_of(file))
-    see_file({*path, call.holder.process}, file, more);
+  const std::optional<std::string> path = path_of(file);
+  if (!path) return;
+  const Key key{*path, call.holder.process};
+  const Sight* known = table_.find(key);
+  const bool may_grow =
+      suits_an_appender(call) && (known == nullptr || known->seen.may_grow() ||
+                                  !(known->has_file() || known->seen.began_empty()));
+  see_file(key, file, [&](Sight& sight, const FileView& view) {
+    sight.seen.set_may_grow(may_grow);
+    if (!may_grow) more(sight, view);
+  });
 }
 
 void Sights::see_file(const Key& key, const Inode& file, const FileWork& more) {

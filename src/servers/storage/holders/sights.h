@@ -43,6 +43,7 @@ class Sights {
   void after_redo();
   /// Whether the caller has seen a disk that is not mounted yet, and so cannot be checked.
   [[nodiscard]] bool holds_up(const kit::Call& call) const;
+  [[nodiscard]] bool is_unchecked(ProcessId process) const;
   /// A chore: `check` for the disks that have been mounted since.
   std::set<ProcessId> check_late_disks();
   /// For one that an earlier start has found must not go on.

@@ -42,8 +42,13 @@ bool Recovery::is_written_since(const Inode& file) const {
   const auto came_later = [&](const Edit& edit) {
     return edit.intent.found().modified_ns() == file.stamp().modified_ns;
   };
-  return edits != edits_.end() && std::ranges::none_of(edits->second, came_later) &&
-         parts_.attempts.has_changed_since_last_edit(file);
+  if (edits == edits_.end() || std::ranges::any_of(edits->second, came_later)) return false;
+  const auto writes = [](const Edit& edit) {
+    return is_write(edit.intent) && !edit.intent.is_in_copy();
+  };
+  return parts_.attempts.has_changed_since_last_edit(file) ||
+         (std::ranges::all_of(edits->second, writes) &&
+          parts_.attempts.has_changed_since_write(edits->second.back().number, file));
 }
 
 Result<Recovery::Rewritten> Recovery::redo(kit::Context& context, Known known) {

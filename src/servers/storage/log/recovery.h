@@ -29,7 +29,7 @@ class Recovery {
   /// What the parts that started earlier know.
   struct Known {
     std::set<ObjectId> locked;
-    /// Whether that holder has lost its locks since it made a call that is in the log.
+    /// Whether that holder may have lost its locks since it made a call that is in the log.
     std::function<bool(ProcessId)> has_lost;
     /// Whether that holder may replace or remove this file, for all that it may have missed.
     std::function<Result<>(ProcessId, const Inode&)> may_overwrite;

@@ -12,6 +12,10 @@
 namespace perdure::servers::storage {
 namespace {
 
+/// From the note of a holder's write, and from a batch's mark, until a write takes its time.
+constexpr std::int64_t begins_within_ns = 5'000'000;
+constexpr std::int64_t batch_ns_max = 2'000'000'000;
+
 template <typename Record>
 std::string_view bytes_of(const Record& record) {
   return {reinterpret_cast<const char*>(&record), sizeof record};
@@ -161,11 +165,22 @@ bool Attempts::has_changed_since_last_edit(const Inode& file) const {
          modified_ns <= to_ns(status.stx_ctime);
 }
 
+bool Attempts::has_changed_since_write(std::int64_t number, const Inode& file) const {
+  std::optional<Marks> marks = trusted(markers_.found(file));
+  if (is_exact() && (marks || file.device() == device_)) marks = found_.header.marks;
+  if (!marks || marks->time_ns == 0) return false;
+  const Status status = file.status().value_or(Status{});
+  const std::int64_t modified_ns = to_ns(status.stx_mtime);
+  const bool is_noted = is_exact() && found_.writing.number == number;
+  return modified_ns <= to_ns(status.stx_ctime) &&
+         (modified_ns - batch_ns_max > marks->time_ns ||
+          (is_noted && modified_ns - begins_within_ns > found_.writing.time_ns));
+}
+
 // A write takes its time as it begins. Nothing that can block comes between that and the note, and
 // another program gets the lock only once the server's whole process has been torn down.
 bool Attempts::is_not_their_author(std::int64_t number, const Intent& write,
                                    const Inode& file) const {
-  constexpr std::int64_t begins_within_ns = 5'000'000;
   if (!is_exact() || write.is_in_copy() || write.cache_epoch() != file.cache_epoch() ||
       number < found_.writing.number || landing_of(number, file)) {
     return false;

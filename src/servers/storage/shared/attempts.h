@@ -76,6 +76,8 @@ class Attempts {
   [[nodiscard]] bool was_never_tried(std::int64_t number, const Intent& edit,
                                      const Inode& file) const;
   [[nodiscard]] bool has_changed_since_last_edit(const Inode& file) const;
+  /// The same if the server died amid its edits. Those of this file are writes, up to that number.
+  [[nodiscard]] bool has_changed_since_write(std::int64_t number, const Inode& file) const;
   /// For a lock holder's write, after a kill: if the file has its bytes, another program wrote
   /// them.
   [[nodiscard]] bool is_not_their_author(std::int64_t number, const Intent& write,
