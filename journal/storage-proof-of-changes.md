@@ -33,3 +33,9 @@ It is told of a batch before the commit. If a start finds that, the cache almost
 
 **A second reading** found that `ls -l` or a backup of the server's folder sets the witness's time too. If the server had died just before its call, the host's equal rename then passed for its own.
 A bound on that time would have failed a server that was only slow. So a second link, which no call follows, shows that a program has read them, and times then decide.
+
+## The witness and a dying main thread
+
+In 2 of about 900 kills, a rename that the server had not made was answered with success after the host made the equal one, so the witness had
+said "entered" falsely. A likely cause: the link led through `/proc/self/fd`, which is empty once the main thread has ended, as a probe confirms.
+It now leads through `/proc/thread-self`. The kills were not repeated for callers without a lock, so this is not shown to be the whole cause.

@@ -39,7 +39,9 @@ bool Witness::reset() const {
 void Witness::make() {
   remove();
   target_ = Fd(::fcntl(home_.anchor(), F_DUPFD_CLOEXEC, descriptor_min));
-  const std::string target = fmt::format("/proc/self/fd/{}", target_.get());
+  // At a kill the main thread may end first, and /proc/self then has no descriptors. A call that
+  // had passed the link would fail there, and yet count as entered.
+  const std::string target = fmt::format("/proc/thread-self/fd/{}", target_.get());
   if (!target_ || ::symlinkat(target.c_str(), home_.anchor(), link_name) != 0 ||
       ::symlinkat("attempts", home_.anchor(), control_name) != 0 || !reset() ||
       ::faccessat(home_.anchor(), link_name, F_OK, 0) != 0 || is_entered() != true) {
