@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/file.h"
+#include "volumes/record_log.h"
+
+/// The copies of replicated volumes. models/copies.pml has the rules.
+namespace perdure::kit::copies {
+
+using volumes::Stamp;
+
+/// What a copy had at a record that asked for a comparison.
+struct Digest {
+  /// 0 if there has been none.
+  std::uint64_t index = 0;
+  std::uint64_t hash = 0;
+  friend bool operator==(const Digest&, const Digest&) = default;
+};
+
+/// One member's copy of a volume, in a folder of its own. It needs none of the service's code.
+/// Its calls block, and are for one thread at a time. A server runs on the folder of a whole copy
+/// just as on any other (sqlite/open.h), once the Copy is flushed and destroyed.
+///
+/// A gap in the records, another history, another volume's folder and damage are no failures: the
+/// copy notes that it needs a seeding. A call that fails with ENOSPC has lost nothing, and may be
+/// repeated. After any other failure, open the copy again and go on from its State.
+class Copy {
+ public:
+  enum class Phase {
+    whole,
+    /// It spools the records. Run a Fetch (seeding.h), and then call `on_fetched`.
+    needs_fetch,
+    /// It is whole at the first `flush` that reaches what `set_mark` was given.
+    replaying,
+  };
+
+  struct State {
+    Phase phase = Phase::whole;
+    /// The last record that it has taken, into its data or its spool. It wants the next.
+    Stamp applied;
+    /// What is durable in its data. This counts towards a trim only while it is whole.
+    Stamp flushed;
+    /// Unless it is whole: the last record that is durable in its spool or its data.
+    std::uint64_t spooled = 0;
+    /// Why it is not whole.
+    std::string trouble;
+    Digest digest;
+  };
+
+  /// A missing or empty folder becomes a whole copy of the empty volume, which is merely late.
+  static Result<std::unique_ptr<Copy>> open(const Path& folder, VolumeId volume);
+  /// What is durable in a folder, on which a server may be running.
+  static Result<State> inspect(const Path& folder);
+  virtual ~Copy() = default;
+
+  [[nodiscard]] virtual const State& state() const = 0;
+
+  /// Takes a committed record, which has its own stamp. One that it has already is ignored.
+  virtual Result<> apply(std::string_view record) = 0;
+  /// The log has no records up to this one any more. A copy that lacks them needs a seeding.
+  virtual Result<> require(Stamp trimmed) = 0;
+  /// Makes all that it has taken durable. Call it every few seconds. `apply` calls it when much
+  /// has gathered.
+  virtual Result<> flush() = 0;
+
+  /// It needs a seeding whatever it has, as when its digest is the odd one.
+  virtual Result<> condemn(const std::string& why) = 0;
+  /// For a Fetch: the data must have this record, so that it meets the spool.
+  [[nodiscard]] virtual std::uint64_t fetch_index_min() const = 0;
+  /// A Fetch has succeeded. This replays the spool, or finds that it needs another.
+  virtual Result<> on_fetched() = 0;
+  /// The volume's last committed record, by the owner's word at some time after `on_fetched`.
+  virtual void set_mark(std::uint64_t committed) = 0;
+
+  /// Long work, if any is due: a digest, or the check of what was fetched. Run it on another thread
+  /// while records are applied. A later `flush` takes up its result.
+  using Job = std::function<void()>;
+  [[nodiscard]] virtual Job take_job() = 0;
+};
+
+/// Converts a pinned volume: makes `copy`, a new folder, a whole copy of the stopped server's
+/// `pinned`, whose data it leaves as it is. The log must begin after the stamp that it returns, so
+/// that the other members are seeded.
+Result<Stamp> make_first_copy(const Path& pinned, const Path& copy);
+
+}  // namespace perdure::kit::copies

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/id.h"
+#include "io/loop.h"
+#include "io/network.h"
+
+/// Both ends of "copies/1", by which a copy fetches another's data. Each has its own worker.
+namespace perdure::kit::copies {
+
+/// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
+/// a server may be at work there.
+Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of);
+
+struct Fetch {
+  /// Of a Copy in Phase::needs_fetch, which may go on spooling.
+  Path folder;
+  VolumeId volume;
+  /// Copy::fetch_index_min.
+  std::uint64_t index_min = 0;
+  /// The other members, the standbys first. It is asked again for each round of tries.
+  std::function<std::vector<io::Address>()> sources;
+  /// Why a try has failed. It tries on.
+  std::function<void(const std::string& reason)> on_trouble;
+  /// It may drop the Hold.
+  std::function<void()> on_done;
+};
+
+/// Fetches the chunks that differ, until it has succeeded or the Hold is dropped.
+Hold fetch(io::Loop& loop, io::Network& network, Fetch what);
+
+}  // namespace perdure::kit::copies
