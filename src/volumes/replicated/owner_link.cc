@@ -1,0 +1,116 @@
+#include "volumes/replicated/owner_link.h"
+
+#include <deque>
+
+#include "base/invariant.h"
+#include "volumes/layout.h"
+#include "volumes/replicated/records.pb.h"
+#include "volumes/replicated/stamps.h"
+
+namespace perdure::volumes {
+namespace {
+
+constexpr Duration complaint_after = 2s;
+
+class OwnerLink final : public RecordLog {
+ public:
+  OwnerLink(io::Loop& loop, std::unique_ptr<io::Link> link, const Greeting& greeting, Events events)
+      : loop_(loop),
+        events_(std::move(events)),
+        base_(greeting.base().index()),
+        committed_(base_),
+        link_(std::move(link)) {
+    const auto on_close = [this](const Error&) {
+      events_.on_refused({ECONNRESET, "its node has stopped, or no longer owns its shard"});
+    };
+    link_->start(
+        {.on_message = std::bind_front(&OwnerLink::on_message, this), .on_close = on_close});
+    ToOwner message;
+    *message.mutable_greeting() = greeting;
+    link_->send(message.SerializeAsString());
+  }
+
+  void append(Stamp stamp, std::string record) override {
+    ToOwner message;
+    *message.mutable_stamp() = to_message(stamp);
+    message.set_record(std::move(record));
+    send_with_question(message);
+  }
+
+  [[nodiscard]] std::uint64_t committed() const override { return committed_; }
+
+  // A busy server renews at half the lease, so that its reads never wait.
+  Instant prepare_reply(std::uint64_t /*index*/) override {
+    const Instant now = loop_.now();
+    if (now >= asked_.asked_at + lease / 2) {
+      ToOwner message;
+      send_with_question(message);
+    }
+    return now;
+  }
+
+  [[nodiscard]] bool allows(std::uint64_t index, Instant made_at) const override {
+    return index <= committed_ && made_at < confirmed_.asked_at + lease;
+  }
+
+  [[nodiscard]] std::string trouble() const override {
+    const bool is_waiting =
+        !open_.empty() && loop_.now() - open_.front().asked_at >= complaint_after;
+    return is_waiting ? "its shard has not confirmed it; see `perdure shard list`" : "";
+  }
+
+ private:
+  struct Question {
+    std::uint64_t number = 0;
+    Instant asked_at = Instant::min();
+  };
+
+  void send_with_question(ToOwner& message) {
+    asked_ = {asked_.number + 1, loop_.now()};
+    open_.push_back(asked_);
+    message.set_question(asked_.number);
+    link_->send_encoded([&](std::string& buffer) { message.AppendToString(&buffer); });
+  }
+
+  void on_message(std::string_view bytes) {
+    ToServer message;
+    INVARIANT(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+    committed_ = message.committed();
+    for (; !open_.empty() && open_.front().number <= message.confirmed(); open_.pop_front()) {
+      confirmed_ = open_.front();
+    }
+    // It registers while it waits for its first lease, without which it answers nothing.
+    if (committed_ > base_ && !std::exchange(has_started_, true)) events_.on_started();
+    if (message.wants_digests()) events_.on_compare();
+    events_.on_progress();
+  }
+
+  io::Loop& loop_;
+  Events events_;
+  std::uint64_t base_;
+  std::uint64_t committed_;
+  bool has_started_ = false;
+  /// The latest that was asked, and that was confirmed. Those between are in `open_`.
+  Question asked_;
+  Question confirmed_;
+  std::deque<Question> open_;
+  std::unique_ptr<io::Link> link_;
+};
+
+}  // namespace
+
+OpenRecordLog link_to_owner(io::Loop& loop, io::Network& network, Appointment appointment,
+                            io::Address address) {
+  return [&loop, &network, appointment = std::move(appointment), address = std::move(address)](
+             const RecordLog::Start& start, RecordLog::Events events) {
+    Greeting greeting;
+    greeting.set_ticket(appointment.ticket);
+    greeting.set_address(address.text());
+    *greeting.mutable_position() = start.position;
+    *greeting.mutable_base() = to_message(start.base);
+    return std::make_unique<OwnerLink>(loop, network.dial(appointment.owner, records_service),
+                                       greeting, std::move(events));
+  };
+}
+
+}  // namespace perdure::volumes
