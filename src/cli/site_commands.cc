@@ -82,6 +82,8 @@ struct UpOptions {
   std::string postgres;
   std::string redis;
   bool audit = false;
+  bool pinned = false;
+  bool replicated = false;
   bool no_wait = false;
   int timeout_s = 60;
 };
@@ -89,7 +91,7 @@ struct UpOptions {
 Result<site::Shape> shape_for(const UpOptions& options) {
   const bool is_sized = options.nodes || options.racks || options.storage || options.queue ||
                         options.ledger || options.audit || !options.postgres.empty() ||
-                        !options.redis.empty();
+                        !options.redis.empty() || options.pinned || options.replicated;
   if (!is_sized && options.selection.location.is_personal()) return site::personal_shape;
   const int nodes = options.nodes.value_or(options.racks.value_or(1));
   if (options.racks > nodes) {
@@ -101,14 +103,22 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   }
   if (!options.postgres.empty()) TRY(check_url(Kind::ledger, options.postgres));
   if (!options.redis.empty()) TRY(check_url(Kind::queue, options.redis));
+  const int racks = options.racks.value_or(std::min(nodes, usual_racks));
+  if (options.replicated && std::cmp_less(racks, site::replication_racks_min)) {
+    return fail(EINVAL, "--replicated needs --racks {} or more", site::replication_racks_min);
+  }
+  std::optional<std::vector<std::string>> pinned;
+  if (options.pinned) pinned.emplace(1, "*");
+  if (options.replicated) pinned.emplace();
   return site::Shape{.nodes = nodes,
-                     .racks = options.racks.value_or(std::min(nodes, usual_racks)),
+                     .racks = racks,
                      .storage = options.storage.value_or(1),
                      .queue = options.queue.value_or(1),
                      .ledger = options.ledger.value_or(1),
                      .audit = options.audit,
                      .postgres = options.postgres,
-                     .redis = options.redis};
+                     .redis = options.redis,
+                     .pinned = pinned};
 }
 
 /// Repeating the sizes is fine, but they cannot change a site.
@@ -134,6 +144,13 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
       continue;
     return fail(EEXIST, "no {} has that URL; give it in the [{}] table of {}", name_of(kind),
                 database_of(kind), site.file.string());
+  }
+  const auto differs = [&](const site::Part& part) {
+    return site.check_can_replicate(part) && site.creates_replicated(part) != options.replicated;
+  };
+  if ((options.pinned || options.replicated) && std::ranges::any_of(site.parts, differs)) {
+    return fail(EEXIST, "the site exists; set pinned = {} in {}, for the servers that it adds",
+                options.pinned, site.file.string());
   }
   if (options.audit && !site.audit) {
     return fail(EEXIST, "the site exists; set audit = true in {}", site.file.string());
@@ -320,6 +337,14 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);
   add_database_option(command, Kind::ledger, options->postgres, typed).group("For a new site");
   add_database_option(command, Kind::queue, options->redis, typed).group("For a new site");
+  CLI::Option* pinned = command.add_flag(
+      "--pinned", options->pinned, "Each server keeps its data on one machine, and stays there");
+  pinned->group("For a new site");
+  command
+      .add_flag("--replicated", options->replicated,
+                "Fail if there are too few racks to replicate the servers")
+      ->excludes(pinned)
+      ->group("For a new site");
   // This is site.toml's `audit`. It gains a row for every effect on every server, against which a
   // run can be checked. It is off because nothing trims the table. Turn it on for tests and trials.
   // Its cost was not measured: the figures in journal/kit-commit-cost.md are without it. See

@@ -23,7 +23,8 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
             .key_file = file.parent_path() / "key",
             .audit = shape.audit,
             .personal = shape.personal,
-            .shard_count = shape.nodes * coordinator::shards_per_node};
+            .shard_count = shape.nodes * coordinator::shards_per_node,
+            .pinned = shape.pinned};
   int next_machine = 0;
   const auto deal = [&](Kind kind, int count) {
     for (int number = 0; number < count; ++number) {

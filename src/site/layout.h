@@ -17,6 +17,8 @@ struct Shape {
   /// For all the servers of a kind: see Part::database.
   std::string postgres;
   std::string redis;
+  /// See Site::pinned.
+  std::optional<std::vector<std::string>> pinned;
 };
 
 inline const Shape personal_shape{.queue = 0, .ledger = 0, .personal = true};

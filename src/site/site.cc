@@ -1,5 +1,7 @@
 #include "site/site.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <array>
 #include <set>
@@ -61,6 +63,38 @@ std::vector<coordinator::NodePlace> Site::node_places() const {
         {NodeId{node.number}, node.machine->name, node.machine->rack, node.address.host});
   }
   return places;
+}
+
+std::size_t Site::rack_count() const {
+  std::set<std::string_view> racks;
+  for (const Part& part : parts) {
+    if (part.kind == Kind::node) racks.insert(part.machine->rack);
+  }
+  return racks.size();
+}
+
+Result<> Site::check_can_replicate(const Part& server) const {
+  if (!is_server(server.kind)) {
+    return fail(EINVAL, "{} is not a storage, queue or ledger server", server.name);
+  }
+  if (!server.root.empty()) {
+    return fail(EINVAL, "{} serves the host's folder {}, which cannot be replicated", server.name,
+                server.root.string());
+  }
+  if (!server.database.empty()) {
+    return fail(EINVAL, "{} keeps its data in an external database; replicate that instead",
+                server.name);
+  }
+  if (rack_count() >= replication_racks_min) return {};
+  return fail(EINVAL, "a replicated server needs nodes in {} racks, and {} has them in {}",
+              replication_racks_min, file.string(), rack_count());
+}
+
+bool Site::creates_replicated(const Part& server) const {
+  const auto names_it = [&](const std::string& pattern) {
+    return ::fnmatch(pattern.c_str(), server.name.c_str(), 0) == 0;
+  };
+  return pinned && std::ranges::none_of(*pinned, names_it) && check_can_replicate(server);
 }
 
 std::optional<Path> Site::url_file_of(const Part& part) const {

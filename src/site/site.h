@@ -30,6 +30,9 @@ inline std::string_view database_of(Kind kind) {
 
 inline constexpr std::string_view url_file_prefix = "file:";
 
+/// With fewer, the loss of one rack could leave a shard without a quorum.
+inline constexpr std::size_t replication_racks_min = 3;
+
 struct Machine {
   std::string name;
   std::string rack;
@@ -81,6 +84,8 @@ struct Site {
   /// not been tuned. Give a new site one for each node if it must restart with some machines dark.
   /// See journal/volume-shards.md.
   std::size_t volume_shards = 0;
+  /// Patterns for the servers that are created pinned. Unset if site.toml does not say.
+  std::optional<std::vector<std::string>> pinned;
   /// How many of the etcd parts wait to replace a member that is lost.
   std::size_t etcd_reserve = 0;
   coordinator::Patience patience;
@@ -98,6 +103,13 @@ struct Site {
   [[nodiscard]] std::vector<io::Address> addresses_of(Kind kind) const;
   [[nodiscard]] std::map<NodeId, io::Address> node_addresses() const;
   [[nodiscard]] std::vector<coordinator::NodePlace> node_places() const;
+  /// Those with a node.
+  [[nodiscard]] std::size_t rack_count() const;
+  /// Why that server's data cannot be replicated, or nothing.
+  [[nodiscard]] Result<> check_can_replicate(const Part& server) const;
+  /// Whether a volume that is created for that server now is replicated. One that exists stays as
+  /// it is.
+  [[nodiscard]] bool creates_replicated(const Part& server) const;
   /// The file that holds the URL of the part's database, if one does.
   [[nodiscard]] std::optional<Path> url_file_of(const Part& part) const;
   /// The site's own files on this machine, which no process may see. The folders of

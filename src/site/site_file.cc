@@ -1,6 +1,7 @@
 #include "site/site_file.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <toml++/toml.h>
 #include <unistd.h>
 
@@ -69,9 +70,10 @@ class Reader {
           fmt::format("this Perdure reads version {}, not {}; run the release that the file is for",
                       format_version, version));
     }
-    TRY(allow_only(top, {"version", "id", "former_ids", "key", "audit", "personal", "shards",
-                         "volume_shards", "repair_after_s", "balance_after_s", "quarantine_after_s",
-                         "etcd_reserve", "metrics_from", "machine", "roots", "postgres", "redis"}));
+    TRY(allow_only(
+        top, {"version", "id", "former_ids", "key", "audit", "personal", "shards", "volume_shards",
+              "repair_after_s", "balance_after_s", "quarantine_after_s", "etcd_reserve", "pinned",
+              "metrics_from", "machine", "roots", "postgres", "redis"}));
     TRY(read_ids(top));
     site_.key_file = TRY(path(top, "key", "key"));
     site_.audit = TRY(field<bool>(top, "audit", false));
@@ -96,6 +98,7 @@ class Reader {
     }
     TRY(check_roles());
     TRY(read_etcd_reserve(top));
+    if (const toml::node* pinned = top.get("pinned")) TRY(read_pinned(*pinned));
     const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
     site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
     if (TRY(field<std::int64_t>(top, "volume_shards", 0)) != 0) {
@@ -160,6 +163,31 @@ class Reader {
     }
     site_.etcd_reserve = reserve;
     return {};
+  }
+
+  Result<> read_pinned(const toml::node& node) {
+    const char* cause = R"('pinned' must be true, false, or a list of servers, as ["storage-*"])";
+    std::vector<std::string>& patterns = site_.pinned.emplace();
+    if (node.value_exact<bool>() == true) patterns.emplace_back("*");
+    if (!node.is_boolean() && !node.is_array()) return wrong(node.source(), cause);
+    if (const toml::array* list = node.as_array()) {
+      for (const toml::node& item : *list) {
+        if (!item.is_string()) return wrong(item.source(), cause);
+        const std::string& pattern = patterns.emplace_back(item.value_or(""));
+        const auto is_named = [&](const Part& part) {
+          return is_server(part.kind) && ::fnmatch(pattern.c_str(), part.name.c_str(), 0) == 0;
+        };
+        if (pattern == "*" || std::ranges::any_of(site_.parts, is_named)) continue;
+        return wrong(item.source(), fmt::format("'{}' names no server here", pattern));
+      }
+    }
+    if (!node.is_boolean() || !patterns.empty() || site_.rack_count() >= replication_racks_min) {
+      return {};
+    }
+    return wrong(node.source(),
+                 fmt::format("replicated servers need nodes in {} racks, and this site has them in "
+                             "{}; add racks, or leave 'pinned' out",
+                             replication_racks_min, site_.rack_count()));
   }
 
   [[nodiscard]] Result<Path> path(const toml::table& table, std::string_view key,
@@ -381,6 +409,13 @@ std::string quote(const std::string& text) {
   return out.str();
 }
 
+std::string format_pinned(std::vector<std::string> patterns) {
+  if (patterns.empty()) return "false";
+  if (patterns.front() == "*") return "true";
+  std::ranges::transform(patterns, patterns.begin(), quote);
+  return fmt::format("[{}]", fmt::join(patterns, ", "));
+}
+
 }  // namespace
 
 Result<Site> parse_site(std::string_view text, const Path& file) { return Reader(file).read(text); }
@@ -416,6 +451,7 @@ std::string format_site(const Site& site) {
   if (site.personal) text += "personal = true  # `perdure run` starts this site when needed.\n";
   text += fmt::format("shards = {}  # Fixed for the life of the site.\n", site.shard_count);
   if (site.volume_shards > 0) text += fmt::format("volume_shards = {}\n", site.volume_shards);
+  if (site.pinned) text += fmt::format("pinned = {}\n", format_pinned(*site.pinned));
   if (site.etcd_reserve > 0) {
     text += fmt::format("etcd_reserve = {}  # So many etcd parts wait to replace a lost one.\n",
                         site.etcd_reserve);

@@ -79,6 +79,10 @@ TEST(SiteFile, EachMistakeIsNamedWithItsLine) {
       {"version = 1", "version = 2", "site.toml:1: this Perdure reads version 1, not 2"},
       {"version = 1", "version = 1\nmetrics_from = [\"host\"]",
        "site.toml:2: 'metrics_from' must list"},
+      {"version = 1", "version = 1\npinned = 'all'", "site.toml:2: 'pinned' must be true, false"},
+      {"version = 1", "version = 1\npinned = ['node-*']", "site.toml:2: 'node-*' names no server"},
+      {"version = 1", "version = 1\npinned = false",
+       ":2: replicated servers need nodes in 3 racks"},
       {"rack =", "Rack =", "site.toml:6: unknown key 'Rack'"},
       {"version", "verison", "site.toml:1: unknown key 'verison'"},
       {"version = 1", "", "site.toml:1: begin the file with version = 1"},
@@ -139,6 +143,28 @@ TEST(Layout, SpreadsEachKindOfControlPartOverThreeRacks) {
     for (const Part& part : site.parts_of(kind)) racks.insert(part.machine->rack);
     EXPECT_EQ(racks.size(), 3) << name_of(kind);
   }
+}
+
+std::set<std::string> replicated_in(const Shape& shape) {
+  const Site site = parse_site(format_site(lay_out(shape, file, 12000)), file).value();
+  std::set<std::string> names;
+  for (const Part& part : site.parts) {
+    if (site.creates_replicated(part)) names.insert(part.name);
+  }
+  return names;
+}
+
+TEST(Layout, ASettingADatabaseOrTooFewRacksKeepAServerPinned) {
+  using Patterns = std::vector<std::string>;
+  using ::testing::ElementsAre;
+
+  EXPECT_THAT(replicated_in({.nodes = 3, .racks = 3, .pinned = Patterns{}}),
+              ElementsAre("ledger-0", "queue-0", "storage-0"));
+  EXPECT_THAT(replicated_in({.nodes = 3, .racks = 3, .pinned = Patterns{"*"}}), ElementsAre());
+  EXPECT_THAT(
+      replicated_in({.nodes = 3, .racks = 3, .redis = "redis://a", .pinned = Patterns{"st*"}}),
+      ElementsAre("ledger-0"));
+  EXPECT_THAT(replicated_in({.nodes = 4, .racks = 2, .pinned = Patterns{"st*"}}), ElementsAre());
 }
 
 TEST(Layout, APersonalSiteHasNoEtcdAndServesTheRoot) {
