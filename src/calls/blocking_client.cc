@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
 #include "calls/channel.h"
 #include "calls/protocol.h"
 
@@ -14,6 +16,16 @@ constexpr Duration watch_period = 50ms;
 /// By then the name service has heard of a running server's position, and has saved it.
 constexpr Duration names_lag_max = 2500ms;
 
+/// Whether the write only opens or closes a handle, or makes a queue as any use would.
+bool only_opens(const Operation& operation) {
+  if (operation.code() == PERDURE_OP_OPEN_QUEUE || operation.code() == PERDURE_OP_CLOSE)
+    return true;
+  return operation.code() == PERDURE_OP_OPEN && operation.numbers_size() > 0 &&
+         (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
+}
+
+}  // namespace
+
 Result<Outcome> unless_refused(Outcome outcome) {
   if (outcome.error() == 0) return outcome;
   const std::string reason = outcome.message().empty()
@@ -23,25 +35,19 @@ Result<Outcome> unless_refused(Outcome outcome) {
               outcome.effect_unknown() ? "; the change may or may not have been made" : "");
 }
 
-/// Whether all that the write leaves on its server is a handle, or a queue that any use would make.
-bool only_opens(const Operation& operation) {
-  if (operation.code() == PERDURE_OP_OPEN_QUEUE) return true;
-  return operation.code() == PERDURE_OP_OPEN && operation.numbers_size() > 0 &&
-         (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
-}
-
-}  // namespace
-
 BlockingClient::BlockingClient(net::Loop& loop, Client& client, std::string name, Duration patience)
     : loop_(loop), client_(client), patience_(patience) {
   const auto confused = [this](auto&&...) {
-    finish(fail(EPROTO, "the server's records disagree with this client's calls"));
+    give_up(fail(EPROTO, "the server's records disagree with this client's calls"));
   };
-  session_ = client.open_session(
-      {.process = process_, .name = std::move(name), .shard = no_shard},
-      {.on_outcome = [this](CallId, Outcome outcome) { finish(std::move(outcome)); },
-       .on_mismatch = confused,
-       .on_fenced = confused});
+  session_ = client.open_session({.process = process_, .name = std::move(name), .shard = no_shard},
+                                 {.on_outcome =
+                                      [this](CallId call, Outcome outcome) {
+                                        outcomes_.emplace(call, std::move(outcome));
+                                        loop_.stop();
+                                      },
+                                  .on_mismatch = confused,
+                                  .on_fenced = confused});
 }
 
 BlockingClient::~BlockingClient() { std::ignore = end(); }
@@ -57,44 +63,78 @@ Result<HandleId> BlockingClient::attach(const std::string& server, std::string_v
 }
 
 Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation) {
-  const auto found = handles_.find(handle);
-  if (found == handles_.end()) return fail(EBADF, "the handle is not open");
-  Handle& open = found->second;
-  if (string_bytes(operation) > PERDURE_BYTES_MAX) {
-    return fail(EMSGSIZE, "a call holds at most {} bytes", +PERDURE_BYTES_MAX);
-  }
-  const bool is_write = !is_read(operation);
-  const bool is_change = is_write && !only_opens(operation);
-  if (is_change && !has_changed_any_) TRY(find_saver(open.server));
-  has_changed_any_ |= is_change;
-  if (is_write) {
-    ++open.sequence;
-    written_to_.insert(open.server);
-  }
-  Request request;
-  request.set_handle(handle.value());
-  request.set_sequence(open.sequence);
-  *request.mutable_capability() = open.capability;
-  *request.mutable_operation() = std::move(operation);
-  if (!is_write) return read(open.server, request);
-  Outcome outcome = TRY(exchange(open.server, std::move(request)));
-  session_->settle(open.server, handle, open.sequence, false);
-  const bool has_succeeded = outcome.error() == 0;
-  if (!is_change || !has_succeeded) {
-    Sighting& saved = saved_[open.server];
-    saved.set_commit(saved.commit() + 1);
-  }
-  if (is_change || !has_succeeded) TRY(save_position(open.server, is_change && has_succeeded));
-  return outcome;
+  std::vector<Call> calls;
+  calls.push_back({handle, std::move(operation)});
+  return std::move(TRY(outcomes_of(std::move(calls))).front());
 }
 
-Result<Outcome> BlockingClient::read(const std::string& server, const Request& request) {
+Result<std::vector<Outcome>> BlockingClient::outcomes_of(std::vector<Call> calls) {
+  if (calls.empty()) return {};
+  std::vector<bool> is_change;
+  for (const auto& [handle, operation] : calls) {
+    if (!handles_.contains(handle)) return fail(EBADF, "the handle is not open");
+    if (string_bytes(operation) > PERDURE_BYTES_MAX) {
+      return fail(EMSGSIZE, "a call holds at most {} bytes", +PERDURE_BYTES_MAX);
+    }
+    is_change.push_back(!is_read(operation) && !only_opens(operation));
+  }
+  const std::string server = handles_.at(calls.front().handle).server;
+  if (std::ranges::count(is_change, true) > 0 && !has_changed_any_) {
+    TRY(find_saver(server));
+    has_changed_any_ = true;
+  }
+
+  struct Write {
+    std::size_t index;
+    std::uint64_t sequence;
+    bool closes;
+  };
+  std::vector<Write> writes;
+  std::vector<Request> requests;
+  for (auto& [handle, operation] : calls) {
+    Handle& open = handles_.at(handle);
+    INVARIANT(open.server == server);
+    if (!is_read(operation)) {
+      writes.push_back({requests.size(), ++open.sequence, operation.code() == PERDURE_OP_CLOSE});
+    }
+    Request& request = requests.emplace_back();
+    request.set_handle(handle.value());
+    request.set_sequence(open.sequence);
+    *request.mutable_capability() = open.capability;
+    *request.mutable_operation() = std::move(operation);
+  }
+  if (writes.empty()) return read(server, requests);
+
+  // A read that is sent again must not find a later write of its handle done.
+  INVARIANT(writes.size() == calls.size());
+  written_to_.insert(server);
+  std::vector<Outcome> outcomes = TRY(exchange(server, std::move(requests)));
+  bool has_changed = false;
+  bool was_refused = false;
+  for (const auto& [index, sequence, closes] : writes) {
+    session_->settle(server, calls[index].handle, sequence, closes);
+    if (closes) handles_.erase(calls[index].handle);
+    const bool has_succeeded = outcomes[index].error() == 0;
+    was_refused |= !has_succeeded;
+    has_changed |= is_change[index] && has_succeeded;
+    if (is_change[index] && has_succeeded) continue;
+    Sighting& saved = saved_[server];
+    saved.set_commit(saved.commit() + 1);
+  }
+  if (has_changed || was_refused) TRY(save_position(server, has_changed));
+  return outcomes;
+}
+
+Result<std::vector<Outcome>> BlockingClient::read(const std::string& server,
+                                                  const std::vector<Request>& requests) {
   while (true) {
-    Outcome outcome = TRY(exchange(server, request));
-    const std::uint64_t answerer = client_.last_seen(server).incarnation();
+    std::uint64_t answerer = client_.last_seen(server).incarnation();
+    std::vector<Outcome> outcomes = TRY(exchange(server, requests));
+    // Of several, the first may have been answered by the incarnation that was known before.
+    if (requests.size() == 1) answerer = client_.last_seen(server).incarnation();
     TRY(save_position(server, false));
     // A copy that has the original's position may have had writes since, before this read began.
-    if (client_.last_seen(server).incarnation() == answerer) return outcome;
+    if (client_.last_seen(server).incarnation() == answerer) return outcomes;
   }
 }
 
@@ -171,7 +211,10 @@ Result<Outcome> BlockingClient::call(HandleId handle, Operation operation) {
 }
 
 Result<HandleId> BlockingClient::open(HandleId handle, Operation operation) {
-  const Outcome outcome = TRY(call(handle, std::move(operation)));
+  return take_opened(handle, TRY(call(handle, std::move(operation))));
+}
+
+Result<HandleId> BlockingClient::take_opened(HandleId handle, const Outcome& outcome) {
   if (!outcome.has_opened()) return fail(EINVAL, "the operation opened no handle");
   return adopt(handles_.at(handle).server, outcome.opened());
 }
@@ -201,43 +244,47 @@ Result<Outcome> BlockingClient::exchange_without_handle(const std::string& serve
                                                         Operation operation) {
   Request request;
   *request.mutable_operation() = std::move(operation);
-  return unless_refused(TRY(exchange(server, std::move(request))));
+  return unless_refused(TRY(exchange(server, {request})).front());
 }
 
-Result<Outcome> BlockingClient::exchange(const std::string& server, Request request) {
+Result<std::vector<Outcome>> BlockingClient::exchange(const std::string& server,
+                                                      std::vector<Request> requests) {
   if (broken_) return std::unexpected(*broken_);
   // All that it has reported is in a shard's log, which each admission is checked against.
   if (saver_) client_.channel_to(server).never_condemn();
-  request.set_process(process_.bytes());
-  watch(server, loop_.now(), !is_read(request.operation()));
-  last_call_ = last_call_.next();
-  session_->send(last_call_, server, std::make_shared<const Request>(std::move(request)));
-  while (!result_) loop_.run();
-  return *std::exchange(result_, std::nullopt);
+  watch(server, loop_.now(), !std::ranges::all_of(requests, is_read, &Request::operation));
+  for (Request& request : requests) {
+    request.set_process(process_.bytes());
+    last_call_ = last_call_.next();
+    session_->send(last_call_, server, std::make_shared<const Request>(std::move(request)));
+  }
+  while (outcomes_.size() < requests.size() && !broken_) loop_.run();
+  watch_ = {};
+  if (broken_) return std::unexpected(*broken_);
+  std::vector<Outcome> outcomes;
+  for (auto& [call, outcome] : std::exchange(outcomes_, {})) outcomes.push_back(std::move(outcome));
+  return outcomes;
 }
 
 void BlockingClient::watch(const std::string& server, Instant since, bool is_write) {
   watch_ = loop_.after(watch_period, [this, &server, since, is_write] {
     const Client::ServerState state = client_.state_of(server);
     if (!state.known) {
-      finish(fail(ENOENT, "no server is named {}; `perdure status` lists them", server));
+      give_up(fail(ENOENT, "no server is named {}; `perdure status` lists them", server));
     } else if (state.trouble.empty()) {
       watch(server, loop_.now(), is_write);
     } else if (loop_.now() - since < patience_) {
       watch(server, since, is_write);
     } else {
-      finish(fail(ETIMEDOUT, "{} is out of reach ({}){}; see `perdure status`", server,
-                  state.trouble, is_write ? ", so the change may or may not have been made" : ""));
+      give_up(fail(ETIMEDOUT, "{} is out of reach ({}){}; see `perdure status`", server,
+                   state.trouble, is_write ? ", so the change may or may not have been made" : ""));
     }
   });
 }
 
-void BlockingClient::finish(Result<Outcome> result) {
-  if (!result) {
-    broken_ = result.error();
-    session_.reset();
-  }
-  result_ = std::move(result);
+void BlockingClient::give_up(std::unexpected<Error> failure) {
+  broken_ = std::move(failure).error();
+  session_.reset();
   watch_ = {};
   loop_.stop();
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "calls/client.h"
@@ -13,7 +14,7 @@
 
 namespace perdure::calls {
 
-/// One call at a time, for command-line tools. It runs the loop while it waits.
+/// Calls for command-line tools. It runs the loop while it waits.
 ///
 /// It is a process with one life and no log. Each write still runs at most once, across lost
 /// connections and server restarts. A server's refusal comes back as an Error.
@@ -42,6 +43,15 @@ class BlockingClient {
   Result<Outcome> outcome_of(HandleId handle, Operation operation);
   /// For an operation that opens a handle.
   Result<HandleId> open(HandleId handle, Operation operation);
+  struct Call {
+    HandleId handle;
+    Operation operation;
+  };
+  /// Sends them all to their one server before it waits for any. They are all reads or all
+  /// writes, and each handle's run in order. A refusal is an Outcome, and stops no other call.
+  Result<std::vector<Outcome>> outcomes_of(std::vector<Call> calls);
+  /// The handle that such an outcome, of a call on `handle`, has opened.
+  Result<HandleId> take_opened(HandleId handle, const Outcome& outcome);
   /// Asks that the call under way end with ECANCELED. For a timer or a signal on the loop.
   void cancel();
   /// Closes every handle, and frees the servers' records of this process.
@@ -54,8 +64,9 @@ class BlockingClient {
     std::uint64_t sequence = 0;
   };
 
-  Result<Outcome> read(const std::string& server, const Request& request);
-  Result<Outcome> exchange(const std::string& server, Request request);
+  Result<std::vector<Outcome>> read(const std::string& server,
+                                    const std::vector<Request>& requests);
+  Result<std::vector<Outcome>> exchange(const std::string& server, std::vector<Request> requests);
   Result<Outcome> exchange_without_handle(const std::string& server, Operation operation);
   Result<> find_saver(const std::string& server);
   Result<> save_position(const std::string& server, bool is_change);
@@ -63,7 +74,7 @@ class BlockingClient {
   std::optional<std::uint64_t> save(const std::string& server, const Sighting& seen,
                                     Duration patience);
   void watch(const std::string& server, Instant since, bool is_write);
-  void finish(Result<Outcome> result);
+  void give_up(std::unexpected<Error> failure);
   HandleId adopt(std::string server, Capability capability);
 
   net::Loop& loop_;
@@ -75,7 +86,8 @@ class BlockingClient {
   std::set<std::string> written_to_;
   HandleId last_handle_;
   CallId last_call_;
-  std::optional<Result<Outcome>> result_;
+  /// Of the calls under way.
+  std::map<CallId, Outcome> outcomes_;
   /// Why a call was given up, after which sequence numbers cannot be trusted.
   std::optional<Error> broken_;
   Hold watch_;
@@ -85,5 +97,8 @@ class BlockingClient {
   bool names_may_split_ = true;
   bool has_changed_any_ = false;
 };
+
+/// A refusal as an Error.
+Result<Outcome> unless_refused(Outcome outcome);
 
 }  // namespace perdure::calls

@@ -55,6 +55,24 @@ TEST_F(Blocking, CarriesOnAcrossARestartAndLeavesOnlyItsData) {
   EXPECT_EQ(count_rows(folder.path(), "kit_fences"), 0);
 }
 
+TEST_F(Blocking, MoreCallsThanItsCreditRunOnceEachAndInOrder) {
+  calls::BlockingClient tool(loop, *client, "tool");
+  const HandleId jobs = open_jobs(tool);
+  std::vector<calls::BlockingClient::Call> calls;
+  for (int number = 0; number < 1000; ++number) {
+    calls.push_back({jobs, make_operation(PERDURE_OP_ENQUEUE, {}, {std::to_string(number)})});
+  }
+  calls.resize(2001, {jobs, make_operation(PERDURE_OP_DEQUEUE)});
+  start_server();
+
+  const std::vector<Outcome> outcomes = tool.outcomes_of(calls).value();
+
+  for (int number = 0; number < 1000; ++number) {
+    ASSERT_THAT(outcomes.at(1000 + number), HasString(std::to_string(number)));
+  }
+  EXPECT_THAT(outcomes.back(), FailsWith(EAGAIN));
+}
+
 /// A node that is slow to save a position: `meanwhile` happens first.
 struct BlockingWithNode : Blocking {
   BlockingWithNode() { tool.save_positions_on(*network, {{node->address()}}); }

@@ -140,6 +140,11 @@ Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings s
   return calls_.open(root_, calls::make_operation(code, numbers, strings));
 }
 
+Result<std::vector<calls::Outcome>> Connection::outcomes_of(Calls calls) {
+  const WaitNotice notice(context_, awaited_);
+  return calls_.outcomes_of(std::move(calls));
+}
+
 CLI::App& add_client_command(CLI::App& group, site::Kind kind, const Help& help,
                              std::function<Result<>(Connection&)> action,
                              std::function<bool()> means_all) {

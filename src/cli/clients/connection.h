@@ -25,6 +25,12 @@ class Connection {
                               Strings strings = {});
   /// For an operation on the root that opens a handle.
   Result<HandleId> open(std::uint32_t code, Numbers numbers, Strings strings);
+  // As in calls::BlockingClient, for many calls at once.
+  using Calls = std::vector<calls::BlockingClient::Call>;
+  Result<std::vector<calls::Outcome>> outcomes_of(Calls calls);
+  Result<HandleId> take_opened(const calls::Outcome& outcome) {
+    return calls_.take_opened(root_, outcome);
+  }
 
  private:
   const site::Context& context_;
