@@ -14,7 +14,11 @@ mtype = {
   know_untried,       /* But not one that is known never to have been tried. */
   confirm_elsewhere,  /* Each change on another server first asks the lock's server. */
   refuse_after_gap,   /* That server refuses a change until the other has checked its gap. */
-  check_visitors      /* The other server's own start checks its visitors too. */
+  check_visitors,     /* The other server's own start checks its visitors too. */
+  borrow_locks,       /* It takes a change only if the incarnation that confirmed it still runs. */
+  keep_loan,          /* It then holds the lock itself until it has made the change. */
+  await_loans,        /* A start of the lock's server waits for that to end. */
+  send_back           /* No start makes a logged change that rests on the other server. */
 };
 
 hidden byte no_lost_update, no_false_error;
@@ -34,6 +38,9 @@ bool is_logged, is_tried, is_made, is_answered;
 /* By each server; and the gaps of server 0, and how many the holder has had checked. */
 bool is_revoked[2];
 byte gaps, checked_gaps;
+/* `gaps` at the write's confirmation, and whether server 1 holds the lock. */
+byte proof;
+bool is_lent;
 
 /* The value that it writes must follow from the count as it is then. */
 inline make_write() {
@@ -48,6 +55,8 @@ inline make_write() {
   fi
 }
 
+#define may_start_first (!is_up[0] && !(is_lent && keeps(await_loans)))
+
 active proctype servers() {
   bit s;
   bool may_be_new;
@@ -57,7 +66,7 @@ end_idle:
   :: atomic {
        crashes < CRASHES -> select (s : 0 .. 1);
        if
-       :: is_up[s] -> is_up[s] = false; crashes++;
+       :: is_up[s] -> is_up[s] = false; crashes++; is_lent = is_lent && s == 0;
           if
           :: s == source && !is_sight_committed -> sight = NONE
           :: else
@@ -67,10 +76,14 @@ end_idle:
        s = 0
      }
   :: atomic {
-       !is_up[0] || !is_up[1] ->
+       may_start_first || !is_up[1] ->
        if
-       :: !is_up[0] -> s = 0; gaps++
+       :: may_start_first -> s = 0; gaps++; is_revoked[0] = is_revoked[0] || is_lent
        :: !is_up[1] -> s = 1
+       fi;
+       if
+       :: s == target && !is_made && source + target > 0 && keeps(send_back) -> is_logged = false
+       :: else
        fi;
        if
        :: s == target && is_logged && !keeps(check_before_redo) -> is_tried = true; make_write()
@@ -91,7 +104,10 @@ end_idle:
        is_up[s] = true; s = 0; may_be_new = false
      }
   :: atomic { is_up[source] && sight != NONE && !is_sight_committed -> is_sight_committed = true }
-  :: atomic { is_up[target] && is_logged && !is_revoked[target] -> is_tried = true; make_write() }
+  :: atomic {
+       is_up[target] && is_logged && !is_revoked[target] -> is_tried = true; make_write();
+       is_lent = false
+     }
   :: atomic {
        is_up[target] && is_logged && is_made -> is_logged = false; is_answered = true;
        sight = (source == target -> count : sight)
@@ -99,19 +115,11 @@ end_idle:
   od
 }
 
-/*
- * The limits that docs/design/locks.md states are left out. The host does not come between a
- * confirmation and a write that a running server could take, nor after a write has been logged that
- * rests on another server's file.
- */
-#define is_amid_write (sent != NONE && !is_answered && !is_made && \
-  ((target == 1 && (is_up[1] || source == 0)) || (is_logged && source != target)))
-
 active proctype host() {
 end_idle:
   do
   :: atomic {
-       !is_up[0] && host_adds < ADDS && !is_amid_write -> count++; host_adds++;
+       !is_up[0] && host_adds < ADDS && !is_lent -> count++; host_adds++;
        has_noted_change = has_noted_change || source == 1 && is_up[1] && sight != NONE
      }
   od
@@ -139,7 +147,7 @@ active proctype holder() {
        :: target == 1 && keeps(confirm_elsewhere) && !is_up[0] -> goto again
        :: target == 1 && keeps(confirm_elsewhere) && is_up[0] && source == 1 &&
           checked_gaps < gaps -> goto check_gap
-       :: else -> sent = seen + 1
+       :: else -> sent = seen + 1; proof = gaps
        fi
      }
      atomic {
@@ -148,12 +156,15 @@ active proctype holder() {
        :: is_revoked[target] -> goto failed
        :: !is_revoked[target] && target == 0 && source == 1 && checked_gaps < gaps &&
           keeps(refuse_after_gap) -> sent = NONE; goto check_gap
-       :: else -> is_logged = true
+       :: !is_revoked[target] && target == 1 && keeps(confirm_elsewhere) && keeps(borrow_locks) &&
+          (!is_up[0] || proof != gaps) -> goto again
+       :: else -> is_logged = true; is_lent = target == 1 && is_up[0] && keeps(keep_loan)
        fi
      }
      if
      :: is_answered -> goto done
      :: is_revoked[target] -> goto failed
+     :: !is_logged && !is_answered -> goto again
      fi;
 check_gap:
      atomic {

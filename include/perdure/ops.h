@@ -112,7 +112,7 @@ enum {
   /* (LOCK, pid or 0) -> (), once it could be had. It takes no place among its handle's calls.
    * With a pid, EDEADLK if this wait for a lock of fcntl(2) would close a circle of such waits. */
   PERDURE_OP_AWAIT_LOCK = 0x112 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT,
-  /* Sent by the runtime. () -> (), if the caller may go on under its locks. */
+  /* Sent by the runtime. () -> (; a proof), if the caller may go on under its locks. */
   PERDURE_OP_CONFIRM_LOCKS = 0x113 | PERDURE_OP_READ_BIT,
   /* Sent by the runtime. (two times in ns since 1970) -> (). ENOLCK if between those another
    * program may have changed what the caller has seen here under its locks on other servers. */

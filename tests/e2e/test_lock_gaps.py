@@ -5,11 +5,13 @@ tests/storage/sights_test.cc has the many ways to change a file. These need the 
 
 import contextlib
 import fcntl
+import os
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import Site, eventually
+from conftest import Site, eventually, kill_and_wait
 
 # It reads a count under the lock. At a signal it writes the next, by the system call that is named.
 HOLDER = """
@@ -123,3 +125,68 @@ def test_a_change_that_waits_through_the_gap_is_checked_too(empty_site: Site) ->
 
     site.wait_for_lines("holder", 2)
     assert site.run("logs", "holder").stdout.split()[1] == "EIO"
+
+
+@contextlib.contextmanager
+def call_under_way(site: Site) -> Iterator[None]:
+    """The holder's locks are confirmed, and its change waits at storage-1, which is frozen."""
+    def has_sent() -> bool:
+        calls = site.json("inspect", "holder")["calls"]
+        return any(call["target"] == "storage-1" for call in calls)
+
+    site.wait_for_state("holder", "running")
+    eventually(lambda: not has_sent())
+    server = site.parts()["storage-1"]["pid"]
+    os.kill(server, signal.SIGSTOP)
+    site.run("kill", "--signal", "USR1", "holder")
+    eventually(has_sent)
+    yield
+    os.kill(server, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("source", [0, 1])
+def test_a_change_under_way_to_another_server_does_not_land_after_the_hosts(
+        empty_site: Site, source: int) -> None:
+    site = empty_site
+    start_holder(site, source, 1, "write")
+    locks_server = site.parts()["storage-0"]["pid"]
+
+    with call_under_way(site), open(files(site, 0) / "lock") as lock:
+        kill_and_wait([locks_server])
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        (files(site, source) / "count").write_text("6")
+        (files(site, 1) / "invoices").write_text("6 ")
+    site.run("up")
+
+    site.wait_for_lines("holder", 2)
+    assert site.run("logs", "holder").stdout.split()[1] == "EIO"
+    assert (files(site, 1) / "invoices").read_text() == "6 "
+
+
+# Two threads write at one cursor. The second waits for the first, which is sent back.
+WRITERS = """
+import fcntl, os, signal, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+fcntl.flock(os.open("/0/lock", os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX)
+output = os.open("/1/out", os.O_WRONLY | os.O_CREAT)
+threads = [threading.Thread(target=os.write, args=(output, word)) for word in (b"a ", b"b ")]
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+for thread in threads:
+    thread.start()
+"""
+
+
+def test_a_mere_crash_only_delays_it(empty_site: Site) -> None:
+    site = empty_site.up(nodes=1, storage=2)
+    site.run("run", "--detach", "--name", "holder", "--mount", "/0=storage-0", "--mount",
+             "/1=storage-1", "--", "/usr/bin/python3", "-Sc", WRITERS)
+    site.wait_for_lines("holder", 1)
+    locks_server = site.parts()["storage-0"]["pid"]
+
+    with call_under_way(site):
+        kill_and_wait([locks_server])
+    site.run("up")
+
+    site.run("wait", "holder")
+    assert sorted((files(site, 1) / "out").read_text().split()) == ["a", "b"]

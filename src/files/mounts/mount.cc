@@ -100,14 +100,15 @@ std::uint64_t Mount::device_changed_by(const calls::Operation& operation) const 
 Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operation& operation,
                                        const std::function<Result<HandleId>()>& handle,
                                        const std::function<void(HandleId)>& on_start) {
-  for (bool was_refused = false;; was_refused = true, key = Key("again", key.value())) {
+  for (std::uint32_t refusals = 0;; ++refusals, key = Key("again", key.value())) {
     const auto start = [&]() -> Result<CallId> {
       const bool is_change = changes_something(operation);
-      if (was_refused) TRY(locks_.check_gaps(memo, key));
-      if (is_change) TRY(locks_.confirm_others(memo));
+      if (refusals > 0) TRY(locks_.check_gaps(memo, key));
+      ServerLocks::Confirmation others;
+      if (is_change) others = TRY(locks_.confirm_others(memo, refusals, key));
       const HandleId used = TRY(handle());
       const CallId call =
-          TRY(is_change ? locks_.change(used, operation) : locks_.call(used, operation));
+          TRY(is_change ? locks_.change(used, operation, others) : locks_.call(used, operation));
       if (on_start) on_start(used);
       return call;
     };

@@ -68,7 +68,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   [[nodiscard]] ServerLocks& locks() const { return mount_.locks(); }
 
  private:
-  Result<CallId> start_write(calls::Operation write);
+  Result<CallId> start_write(calls::Operation write, const ServerLocks::Confirmation& others);
   /// For one that its server has refused after a gap.
   Result<> write_again(Memo& memo, const std::shared_ptr<PendingWrite>& write);
   Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override;

@@ -60,6 +60,11 @@ void PendingWrite::finish(const calls::Outcome& outcome) {
 
 bool PendingWrite::is_refused() const { return ServerLocks::is_refusal(error_); }
 
+void PendingWrite::move_to(std::uint64_t offset) {
+  offset_ = offset;
+  operation_.set_numbers(0, static_cast<std::int64_t>(offset));
+}
+
 void PendingWrite::restart(std::shared_ptr<MountedFile> file) {
   file_ = std::move(file);
   error_ = 0;

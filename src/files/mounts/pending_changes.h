@@ -48,6 +48,8 @@ class PendingWrite final : public File {
   [[nodiscard]] const calls::Operation& operation() const { return operation_; }
   [[nodiscard]] bool is_refused() const;
   [[nodiscard]] std::uint32_t refusals() const { return refusals_; }
+  [[nodiscard]] bool is_at_cursor() const { return moves_cursor_ && offset_; }
+  void move_to(std::uint64_t offset);
   /// It has been sent again.
   void restart(std::shared_ptr<MountedFile> file);
   void give_up(int error) { error_ = error; }

@@ -155,29 +155,34 @@ bool ServerLocks::has_any_elsewhere() const {
       all_, [&](const auto& one) { return &one.second != this && one.second.holds_any(); });
 }
 
-bool ServerLocks::may_be_refused() const {
+bool ServerLocks::has_visited_others() const {
   return any_holder() != nullptr && std::ranges::any_of(all_, [&](const auto& one) {
            return &one.second != this && one.second.is_visited_;
          });
 }
 
-Result<CallId> ServerLocks::change(HandleId handle, calls::Operation operation) {
-  if (may_be_refused()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
+Result<CallId> ServerLocks::change(HandleId handle, calls::Operation operation,
+                                   const Confirmation& others) {
+  for (const std::string& proof : others.proofs) {
+    operation.mutable_locks()->add_proofs(proof);
+    operation.mutable_locks()->set_refusals(others.refusals);
+  }
+  if (has_visited_others()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
   return call(handle, std::move(operation));
 }
 
-Result<> ServerLocks::check_gaps(Memo& memo, Key round) {
+Result<std::string> ServerLocks::check_gaps(Memo& memo, Key round) {
   while (const Owner* holder = any_holder()) {
     const Key key("check gaps", round.value(), holder->handle.value(), holder->token,
                   services_.outside.time.resumes().count, checked_gap_ns_);
     const auto confirm = [&] {
       calls::Operation operation = make_operation(PERDURE_OP_CONFIRM_LOCKS);
       operation.set_lease_token(holder->token);
-      if (may_be_refused()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
+      if (has_visited_others()) operation.mutable_locks()->set_checked_gap_ns(checked_gap_ns_);
       return services_.outside.calls.call(holder->handle, operation);
     };
     const calls::Outcome& outcome = TRY(memo.ask(key, confirm))->outcome;
-    if (outcome.error() == 0) break;
+    if (outcome.error() == 0) return outcome.strings().empty() ? "" : outcome.strings(0);
     if (!is_refusal(outcome.error()) || outcome.numbers_size() < 2) return await_letting_go();
     for (auto& [server, other] : all_) {
       if (&other != this && other.is_visited_ && !TRY(other.has_no_change_in(memo, outcome)))
@@ -227,10 +232,11 @@ const std::string& ServerLocks::server() const {
   return std::ranges::find(all_, this, [](const auto& one) { return &one.second; })->first;
 }
 
-Result<> ServerLocks::confirm_for_elsewhere(Memo& memo) {
+Result<std::string> ServerLocks::confirm_for_elsewhere(Memo& memo, Key round) {
   if (!needs_confirming()) return {};
-  if (services_.has(quirk::unchecked_sights)) return confirm_unless_fresh(memo);
-  return check_gaps(memo, Key("elsewhere"));
+  if (!services_.has(quirk::unchecked_sights)) return check_gaps(memo, round);
+  TRY(confirm_unless_fresh(memo));
+  return {};
 }
 
 Result<> ServerLocks::confirm_unless_fresh(Memo& memo) {
@@ -253,7 +259,7 @@ Result<> ServerLocks::confirm_unless_fresh(Memo& memo) {
 
 // A taker does not let go until the changes that its lock guards have ended. So one that still
 // waits here by then is none of them.
-Result<> ServerLocks::await_letting_go() {
+std::unexpected<Error> ServerLocks::await_letting_go() {
   for (auto& [id, owner] : owners_) {
     if (owner.has_left || owner.held.empty()) continue;
     if (owner.taker == services_.author.thread) return fail(EIO);
@@ -269,11 +275,16 @@ Duration ServerLocks::awaited_until() const {
   return holder == nullptr ? Duration{} : holder->awaited_until;
 }
 
-Result<> ServerLocks::confirm_others(Memo& memo) {
+Result<ServerLocks::Confirmation> ServerLocks::confirm_others(Memo& memo, std::uint32_t refusals,
+                                                              Key change) {
+  const Key round = refusals == 0 ? Key("elsewhere") : Key("elsewhere", change.value(), refusals);
+  Confirmation confirmation{.refusals = refusals};
   for (auto& [server, other] : all_) {
-    if (&other != this) TRY(other.confirm_for_elsewhere(memo));
+    if (&other == this) continue;
+    std::string proof = TRY(other.confirm_for_elsewhere(memo, round));
+    if (!proof.empty()) confirmation.proofs.push_back(std::move(proof));
   }
-  return {};
+  return confirmation;
 }
 
 void ServerLocks::tidy() {

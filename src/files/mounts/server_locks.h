@@ -27,6 +27,13 @@ using LockOwner = Id<struct LockOwnerTag>;
 /// the host could take its locks, they are asked whether any of that was changed meanwhile.
 class ServerLocks {
  public:
+  /// What the servers of the image's other locks have just said, for one attempt at a change.
+  struct Confirmation {
+    std::vector<std::string> proofs;
+    /// Of the earlier attempts.
+    std::uint32_t refusals = 0;
+  };
+
   /// `device` is that of the server's mounts.
   ServerLocks(Services& services, const PendingChanges& changes,
               std::map<std::string, ServerLocks>& all, std::uint64_t device)
@@ -60,13 +67,14 @@ class ServerLocks {
   /// while a change there is abandoned.
   Result<CallId> call(HandleId handle, calls::Operation operation);
   /// The same for one that changes something. If `may_be_refused`, it can end with `is_refusal`,
-  /// and is then to be made again after `check_gaps`.
-  Result<CallId> change(HandleId handle, calls::Operation operation);
-  [[nodiscard]] bool may_be_refused() const;
+  /// and is then to be made again after `check_gaps` and `confirm_others`.
+  Result<CallId> change(HandleId handle, calls::Operation operation, const Confirmation& others);
+  [[nodiscard]] bool may_be_refused() const { return has_visited_others() || has_any_elsewhere(); }
   [[nodiscard]] static bool is_refusal(int error) { return error == ERESTART; }
   /// Fails with EIO if the locks are lost, or if another server has seen a change in one of their
-  /// gaps. One system call asks afresh for each `round`.
-  Result<> check_gaps(Memo& memo, Key round);
+  /// gaps. One system call asks afresh for each `round`. It gives the server's proof, or nothing if
+  /// no lock is held.
+  Result<std::string> check_gaps(Memo& memo, Key round);
   void stamp(calls::Operation& operation) const { operation.set_lease_token(token()); }
   /// Before a write under quirk::writes_behind: fails with EIO if the locks are lost. It
   /// asks the server only after a resume or a refusal.
@@ -74,12 +82,14 @@ class ServerLocks {
   /// Before a change on another server, which cannot check the token: `check_gaps`, for the locks
   /// that are still open.
   /// A thread that did not take a lost lock first waits a while for the one that did to let go.
-  Result<> confirm_for_elsewhere(Memo& memo);
+  Result<std::string> confirm_for_elsewhere(Memo& memo, Key round = Key("elsewhere"));
   /// The running time at which that wait ends, or 0.
   [[nodiscard]] Duration awaited_until() const;
   [[nodiscard]] bool needs_confirming() const;
-  /// Before a change on this server: does that for each of the others.
-  Result<> confirm_others(Memo& memo);
+  /// Before a change on this server: does that for each of the others. After a refusal it asks
+  /// afresh for each `change`.
+  Result<Confirmation> confirm_others(Memo& memo, std::uint32_t refusals = 0,
+                                      Key change = Key("change"));
   /// To be called when a call may have been refused for its token.
   void doubt() { confirmed_in_.reset(); }
 
@@ -115,12 +125,14 @@ class ServerLocks {
   /// One that holds something and has not left, or null.
   [[nodiscard]] const Owner* any_holder() const;
   [[nodiscard]] bool has_any_elsewhere() const;
+  /// Under the locks that it holds here.
+  [[nodiscard]] bool has_visited_others() const;
   /// Asks this server, for a gap of another.
   Result<bool> has_no_change_in(Memo& memo, const calls::Outcome& refusal);
   /// `confirm_for_elsewhere` under quirk::unchecked_sights.
   Result<> confirm_unless_fresh(Memo& memo);
   /// Blocks, or fails with EIO.
-  Result<> await_letting_go();
+  std::unexpected<Error> await_letting_go();
   [[nodiscard]] const std::string& server() const;
   Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
   /// True once it holds nothing on the server.

@@ -195,7 +195,8 @@ Result<> Editor::redo(const Inode& file, Edits edits,
     }
     TRY(note_outcome(edit,
                      landed ? Result<std::int64_t>(**landed) : std::unexpected(landed.error())));
-    if (!landed && may_be_made) edit.correction = unknown_effect();
+    if (!landed && may_be_made && landed.error().code != ERESTART)
+      edit.correction = unknown_effect();
   }
   attempts_.end_edits({&file, 1});
   for (Unanswered* edit : entered) start_sync(*edit);

@@ -18,6 +18,10 @@ inline bool makes_entry(const Intent& intent) {
          intent.kind() == Intent::SYMLINK;
 }
 inline bool is_under_lock(const Intent& intent) { return intent.caller().has_locked_at_ns(); }
+/// Whether a start that finds it not made must leave that to a new call.
+inline bool must_be_sent_back(const Intent& intent) {
+  return intent.caller().rests_on_other_servers();
+}
 /// Whether it may make its file shorter.
 inline bool cuts(const Intent& intent) {
   return intent.kind() == Intent::TRUNCATE &&

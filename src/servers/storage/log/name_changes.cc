@@ -100,7 +100,7 @@ Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
     if (change.verdict == Verdict::unknown) {
       change.made = fail(ENOENT);
     } else if (change.verdict != Verdict::made) {
-      change.made = make(index, unsynced);
+      change.made = must_be_sent_back(change.intent) ? fail(ERESTART) : make(index, unsynced);
     }
     if (change.made && change.intent.kind() == Intent::CREATE) change.made = find_stand_in(index);
     TRY(check_no_fault(change.intent, change.made));
@@ -174,7 +174,7 @@ void NameChanges::confirm(const Change& change, kit::Context& context) {
 
   undo_records(intent);
   const Error& cause = change.made.error();
-  const bool is_certain = change.verdict == Verdict::never_made ||
+  const bool is_certain = change.verdict == Verdict::never_made || cause.code == ERESTART ||
                           (change.verdict == Verdict::not_made && lacks_room(cause));
   if (intent.kind() == Intent::CREATE && cause.code == EEXIST &&
       (is_certain || intent.flags() == 0)) {

@@ -36,6 +36,7 @@ Result<std::set<ObjectId>> Locks::start(kit::Context& context) {
   });
   std::set<ObjectId> locked;
   database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
+  if (!locked.empty()) lender_.await_old_loans();
   TRY(retake(context, nullptr));
   return locked;
 }
@@ -165,6 +166,19 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
   return is_locked();
 }
 
+Result<kit::Outcome> Locks::confirm(const kit::Call& call) {
+  LockLender::Files files;
+  database_.each<ObjectId, int>(
+      "SELECT DISTINCT object, whole_file FROM locks WHERE process = ?",
+      [&](ObjectId id, int whole_file) {
+        files.push_back(host_.descriptor({id, whole_file != 0}));
+      },
+      call.holder.process);
+  kit::Outcome outcome = kit::success();
+  outcome.add_strings(lender_.offer(call.holder.process, std::move(files)));
+  return outcome;
+}
+
 Result<kit::Outcome> Locks::check_gap(const kit::Call& call) {
   const Period gap{call.number(0), call.number(1)};
   TRY(sights_.check_visitor(call.holder.process, gap,
@@ -175,6 +189,7 @@ Result<kit::Outcome> Locks::check_gap(const kit::Call& call) {
 Result<std::optional<kit::Outcome>> Locks::screen(const kit::Call& call) {
   TRY(sights_.note_call(call));
   const calls::Operation::Locks& locks = call.operation.locks();
+  if (!borrower_.borrow(call)) return fail(ERESTART, "the caller's locks must be confirmed again");
   if (!locks.has_checked_gap_ns()) return std::nullopt;
   const std::optional<Period> gap = gaps_.gap_after(call.holder.process, locks.checked_gap_ns());
   if (!gap) return std::nullopt;
@@ -324,6 +339,7 @@ void Locks::forget_if_unlocked(ProcessId process) {
   if (database_.value<int>("SELECT 1 FROM locks WHERE process = ? LIMIT 1", process)) return;
   sights_.forget(process);
   gaps_.forget(process);
+  lender_.withdraw(process);
 }
 
 void Locks::release_all() {

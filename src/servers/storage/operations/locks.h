@@ -7,6 +7,7 @@
 #include "base/lock_ranges.h"
 #include "kit/service.h"
 #include "servers/storage/holders/lock_gaps.h"
+#include "servers/storage/holders/lock_loans.h"
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/lock_waits.h"
 #include "servers/storage/shared/host_locks.h"
@@ -23,8 +24,13 @@ namespace perdure::servers::storage {
 class Locks {
  public:
   Locks(kit::sqlite::Database& database, Objects& objects, Sights& sights, LockGaps& gaps,
-        const MountPoints& disks)
-      : database_(database), objects_(objects), sights_(sights), gaps_(gaps), disks_(disks) {}
+        const MountPoints& disks, const Path& sign_of_loans)
+      : database_(database),
+        objects_(objects),
+        sights_(sights),
+        gaps_(gaps),
+        disks_(disks),
+        lender_(sign_of_loans) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
   /// another program has taken one, or if the file of one cannot be found.
@@ -43,6 +49,7 @@ class Locks {
   Result<kit::Outcome> lock(const kit::Call& call);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
+  Result<kit::Outcome> confirm(const kit::Call& call);
   Result<kit::Outcome> check_gap(const kit::Call& call);
 
   /// Call it before each operation. It gives the answer to one that must not run: see
@@ -55,6 +62,10 @@ class Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
+  /// The same for the locks of other servers.
+  void give_back_loans(const std::function<bool(ProcessId)>& is_still_changing) {
+    borrower_.give_back(is_still_changing);
+  }
   [[nodiscard]] bool has_chores() const { return !awaited_.empty() || sights_.has_holders(); }
   void do_chores(kit::Context& context);
 
@@ -96,6 +107,8 @@ class Locks {
   LockGaps& gaps_;
   const MountPoints& disks_;
   HostLocks host_;
+  LockLender lender_;
+  LockBorrower borrower_;
   LockWaits waits_;
   /// The files on which the host may hold more than the table says.
   std::set<HostLocks::Key> touched_;

@@ -20,6 +20,8 @@ void name_caller(const kit::Call& call, Intent& intent) {
   caller.set_sequence(call.sequence);
   caller.set_opens(call.code() == PERDURE_OP_OPEN);
   if (holds_lock(call)) caller.set_locked_at_ns(call.context.wall_time().count());
+  const calls::Operation::Locks& locks = call.operation.locks();
+  caller.set_rests_on_other_servers(locks.has_checked_gap_ns() || !locks.proofs().empty());
 }
 
 }  // namespace

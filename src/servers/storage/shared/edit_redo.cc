@@ -37,11 +37,13 @@ bool is_part_of(std::string_view present, std::string_view written) {
                     [](char found, char wanted) { return found == wanted || found == 0; });
 }
 
-bool write_fits_a_crash(const Intent& write, std::int64_t offset, const Inode& file) {
+bool write_fits_a_crash(const Intent& write, std::int64_t offset, const Inode& file,
+                        bool may_be_short = false) {
   const std::int64_t size_before = write.kind() == Intent::APPEND ? offset : write.found().size();
-  const Result<std::string> bytes = file.peek(offset, write.data().size());
+  Result<std::string> bytes = file.peek(offset, write.data().size());
   const std::size_t replaced = replaced_by(write);
-  if (file.stamp().size < size_before) return false;
+  if (file.stamp().size < size_before && !may_be_short) return false;
+  if (may_be_short && bytes && bytes->size() < replaced) bytes->resize(replaced);
   // The server may be allowed only to write to it.
   if (!bytes) return write.kind() == Intent::WRITE || file.stamp().size == offset;
   if (bytes->size() < replaced) return false;
@@ -124,9 +126,14 @@ EditRedo::Landed EditRedo::finish_write(const Edit& edit, std::int64_t offset, b
   const Intent& write = edit.intent;
   if (file_.peek(offset, write.data().size()) == write.data()) return refresh(write, offset);
   const auto landing = attempts_.landing_of(edit.number, file_);
-  if (write_fits_a_crash(write, offset, file_) && !(landing && is_overtaken_)) {
+  const bool is_append = write.kind() == Intent::APPEND;
+  if (write_fits_a_crash(write, offset, file_, may_be_short_ && !is_append) &&
+      !(landing && is_overtaken_)) {
     if (!may_make) return std::nullopt;
-    if (write.kind() == Intent::APPEND) floor_ = offset + std::ssize(write.data());
+    // A torn append has had its place since before the crash, and a new call would get another.
+    if (must_be_sent_back(write) && (!is_append || file_.stamp().size <= offset))
+      return send_back();
+    if (is_append) floor_ = offset + std::ssize(write.data());
     return TRY(write_whole(file_, offset, write.data()));
   }
   // No crash has taken it from that cache, so another program saw it, and has replaced it.
@@ -141,8 +148,8 @@ EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
   const std::string& bytes = append.data();
   const std::int64_t from = std::max(floor_, append.offset());
   const std::int64_t rest = file_.stamp().size - from;
-  if (rest < 0) return std::nullopt;
-  if (rest == 0) return make(append, may_make);
+  if (rest < 0 && !may_be_short_) return std::nullopt;
+  if (rest <= 0) return make(append, may_make);
 
   const Result<std::string> present =
       file_.peek(from, std::min<std::size_t>(rest, search_bytes_max + bytes.size()));
@@ -158,9 +165,15 @@ EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
 
 EditRedo::Landed EditRedo::make(const Intent& edit, bool may_make) {
   if (!may_make) return std::nullopt;
+  if (must_be_sent_back(edit)) return send_back();
   const std::int64_t offset = TRY(apply_edit(edit, file_));
   if (edit.kind() == Intent::APPEND) floor_ = offset + std::ssize(edit.data());
   return offset;
+}
+
+EditRedo::Landed EditRedo::send_back() {
+  may_be_short_ = true;
+  return fail(ERESTART);
 }
 
 // After a failed write, Linux may keep the page as if it were on the disk, and tells only one

@@ -25,12 +25,14 @@ class EditRedo {
   EditRedo(const Inode& file, const Attempts& attempts, std::int64_t last);
 
   /// Call it for each in order. Without `may_make`, it only finds out whether the edit is there.
+  /// ERESTART for one that is missing and `must_be_sent_back`.
   Landed finish(const Edit& edit, bool may_make);
 
  private:
   Landed finish_write(const Edit& edit, std::int64_t offset, bool may_make);
   Landed finish_append(const Edit& edit, bool may_make);
   Landed make(const Intent& edit, bool may_make);
+  Landed send_back();
   /// For bytes that the file has.
   Landed refresh(const Intent& write, std::int64_t offset);
 
@@ -38,6 +40,8 @@ class EditRedo {
   const Attempts& attempts_;
   /// Another program is known to have written to the file after the last edit.
   bool is_overtaken_ = false;
+  /// An earlier edit was sent back, so the file may be shorter than later ones found it.
+  bool may_be_short_ = false;
   /// The end of the last append.
   std::int64_t floor_ = 0;
 };

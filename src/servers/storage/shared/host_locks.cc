@@ -70,7 +70,7 @@ Result<HostLocks::Held*> HostLocks::held_on(Key key, const Inode& inode) {
     if (!file) file = inode.reopen(access);
   }
   if (!file) return fail(ENOLCK, "cannot open the file to lock it: {}", file.error().message);
-  return &(files_[key] = {std::move(*file)});
+  return &(files_[key] = {std::make_shared<const Fd>(std::move(*file))});
 }
 
 Result<> HostLocks::add(Key key, const Inode& inode, const LockRange& range) {
@@ -79,11 +79,11 @@ Result<> HostLocks::add(Key key, const Inode& inode, const LockRange& range) {
   const LockRanges before = strongest(held.ranges, wanted);
   held.ranges.push_back(wanted);
   for (const LockRange& stretch : strongest(held.ranges, wanted)) {
-    const Result<> taken = set(held.file, key.second, stretch);
+    const Result<> taken = set(*held.file, key.second, stretch);
     if (taken) continue;
     held.ranges.pop_back();
     // This also takes back a shared lock of flock(2), which Linux gives up before it tries.
-    for (const LockRange& old : before) std::ignore = set(held.file, key.second, old);
+    for (const LockRange& old : before) std::ignore = set(*held.file, key.second, old);
     return taken;
   }
   return {};
@@ -98,7 +98,7 @@ Result<std::optional<LockRange>> HostLocks::find_conflict(Key key, const Inode& 
     return std::nullopt;
   }
   struct flock lock = to_host(range);
-  if (::fcntl(TRY(held_on(key, inode))->file.get(), F_OFD_GETLK, &lock) != 0 ||
+  if (::fcntl(TRY(held_on(key, inode))->file->get(), F_OFD_GETLK, &lock) != 0 ||
       lock.l_type == F_UNLCK) {
     return std::nullopt;
   }
@@ -113,6 +113,11 @@ std::vector<ObjectId> HostLocks::files() const {
   return ids;
 }
 
+std::weak_ptr<const Fd> HostLocks::descriptor(Key key) const {
+  const auto found = files_.find(key);
+  return found == files_.end() ? nullptr : found->second.file;
+}
+
 void HostLocks::keep_only(Key key, const std::vector<LockRange>& ranges) {
   const auto found = files_.find(key);
   if (found == files_.end()) return;
@@ -120,7 +125,7 @@ void HostLocks::keep_only(Key key, const std::vector<LockRange>& ranges) {
   held.ranges.clear();
   for (const LockRange& range : ranges) held.ranges.push_back(widened(key.second, range));
   for (const LockRange& stretch : strongest(held.ranges, {})) {
-    std::ignore = set(held.file, key.second, stretch);
+    std::ignore = set(*held.file, key.second, stretch);
   }
   if (ranges.empty()) files_.erase(found);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "base/lock_ranges.h"
@@ -24,10 +25,12 @@ class HostLocks {
   void keep_only(Key key, const std::vector<LockRange>& ranges);
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
   [[nodiscard]] std::vector<ObjectId> files() const;
+  /// The descriptor that has that file's locks, if it has any.
+  [[nodiscard]] std::weak_ptr<const Fd> descriptor(Key key) const;
 
  private:
   struct Held {
-    Fd file;
+    std::shared_ptr<const Fd> file;
     /// What the locks on `file` were made from. They may overlap.
     std::vector<LockRange> ranges;
   };

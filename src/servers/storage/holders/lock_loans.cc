@@ -1,0 +1,219 @@
+#include "servers/storage/holders/lock_loans.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+
+#include "base/hash.h"
+#include "base/random.h"
+#include "base/threads.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+/// SCM_MAX_FD. A holder's further locks are known to stand when its change is logged, and no later.
+constexpr std::size_t descriptors_max = 253;
+// These two double with each refusal, so that a slow host or a wrong clock only costs time.
+/// How long a borrower's other callers wait for a frozen lender.
+constexpr Duration lender_patience = 50ms;
+/// No descriptor can come from another host, so its proof counts only while it is this fresh.
+constexpr Duration distant_proof_age_max = 250ms;
+constexpr Duration wait_max = 1s;
+
+Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+std::uint64_t this_host() {
+  static const std::uint64_t host = []() -> std::uint64_t {
+    struct stat network{};
+    const Result<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
+    if (!boot || ::stat("/proc/self/ns/net", &network) != 0) return 0;
+    return hash64(fmt::format("{} {} {}", *boot, network.st_ino, ::geteuid()));
+  }();
+  return host;
+}
+
+/// It is abstract, and so ends with its process.
+sockaddr_un address_of(std::uint64_t lender) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "perdure-locks-{:016x}", lender);
+  return address;
+}
+
+Fd new_socket() { return Fd(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
+
+void limit_waits(const Fd& socket, Duration patience) {
+  const timeval time{patience / 1s, patience % 1s / 1us};
+  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
+    ::setsockopt(socket.get(), SOL_SOCKET, option, &time, sizeof time);
+}
+
+bool leads_to_own_user(const Fd& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == ::geteuid();
+}
+
+/// One byte, and room for descriptors.
+struct Parcel {
+  char byte = 0;
+  iovec part{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(descriptors_max * sizeof(int))> control{};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+};
+
+void send_descriptors(const Fd& socket, std::span<const int> numbers) {
+  Parcel parcel;
+  parcel.message.msg_controllen = CMSG_SPACE(numbers.size_bytes());
+  cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
+  *header = {CMSG_LEN(numbers.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(header), numbers.data(), numbers.size_bytes());
+  ::sendmsg(socket.get(), &parcel.message, MSG_NOSIGNAL);
+}
+
+Result<std::vector<Fd>> receive_descriptors(const Fd& socket) {
+  Parcel parcel;
+  if (::recvmsg(socket.get(), &parcel.message, MSG_CMSG_CLOEXEC) < 0) return fail(errno);
+  const cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
+  if (header == nullptr) return fail(ENOLCK);
+  std::vector<int> numbers((header->cmsg_len - CMSG_LEN(0)) / sizeof(int));
+  std::memcpy(numbers.data(), CMSG_DATA(header), numbers.size() * sizeof(int));
+  std::vector<Fd> files(numbers.begin(), numbers.end());
+  if ((parcel.message.msg_flags & MSG_CTRUNC) != 0) return fail(EMFILE);
+  return files;
+}
+
+}  // namespace
+
+LockLender::~LockLender() {
+  if (listener_) ::shutdown(listener_.get(), SHUT_RDWR);
+}
+
+void LockLender::await_old_loans() const {
+  const Result<Fd> sign = open_file(sign_, O_RDWR);
+  if (!sign || ::flock(sign->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
+  spdlog::info("waiting for another storage server to finish a change under this one's locks");
+  std::ignore = TEMP_FAILURE_RETRY(::flock(sign->get(), LOCK_EX));
+}
+
+std::string LockLender::offer(ProcessId holder, Files files) {
+  LockProof proof;
+  proof.set_confirmed_ns(wall_time().count());
+  if (!listener_ && !listen()) return proof.SerializeAsString();
+  std::uint64_t& ticket = tickets_[holder];
+  if (ticket == 0) ticket = ++last_ticket_;
+  proof.set_host(this_host());
+  proof.set_lender(name_);
+  proof.set_ticket(ticket);
+  files.resize(std::min(files.size(), descriptors_max - signs_.size()));
+  const std::lock_guard guard(mutex_);
+  offers_[ticket] = std::move(files);
+  return proof.SerializeAsString();
+}
+
+void LockLender::withdraw(ProcessId holder) {
+  const auto ticket = tickets_.extract(holder);
+  if (!ticket) return;
+  const std::lock_guard guard(mutex_);
+  offers_.erase(ticket.mapped());
+}
+
+Result<> LockLender::listen() {
+  for (Fd& sign : signs_) {
+    sign = TRY(open_file(sign_, O_RDONLY));
+    if (::flock(sign.get(), LOCK_SH | LOCK_NB) != 0) return fail(errno);
+  }
+  name_ = hash64(random_bytes(sizeof name_));
+  const sockaddr_un address = address_of(name_);
+  Fd socket = new_socket();
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return fail(errno);
+  }
+  listener_ = std::move(socket);
+  thread_ = std::jthread([this] { serve(); });
+  return {};
+}
+
+void LockLender::serve() {
+  block_signals();
+  ::pthread_setname_np(::pthread_self(), "lend");
+  while (true) {
+    const Fd borrower(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (borrower) {
+      lend(borrower);
+    } else if (errno == EINVAL) {
+      return;  // It has been shut down.
+    } else {
+      std::this_thread::sleep_for(lender_patience);
+    }
+  }
+}
+
+void LockLender::lend(const Fd& borrower) {
+  std::uint64_t ticket = 0;
+  limit_waits(borrower, lender_patience);
+  if (!leads_to_own_user(borrower) ||
+      ::recv(borrower.get(), &ticket, sizeof ticket, 0) != sizeof ticket) {
+    return;
+  }
+  std::vector<std::shared_ptr<const Fd>> open;
+  {
+    const std::lock_guard guard(mutex_);
+    const auto offer = offers_.find(ticket);
+    if (offer == offers_.end()) return;
+    for (const auto& file : offer->second) open.push_back(file.lock());
+  }
+  std::vector<int> numbers{signs_.front().get()};
+  for (const auto& file : open) {
+    if (file) numbers.push_back(file->get());
+  }
+  numbers.push_back(signs_.back().get());
+  send_descriptors(borrower, numbers);
+}
+
+bool LockBorrower::borrow(const kit::Call& call) {
+  const calls::Operation::Locks& locks = call.operation.locks();
+  const std::int64_t times = std::int64_t{1} << std::min(locks.refusals(), 34U);
+  return std::ranges::all_of(locks.proofs(), [&](const std::string& bytes) {
+    LockProof proof;
+    if (!proof.ParseFromString(bytes)) return false;
+    if (proof.host() == 0 || proof.host() != this_host())
+      return Duration(proof.confirmed_ns()) > wall_time() - distant_proof_age_max * times;
+    const std::tuple key{call.holder.process, proof.lender(), proof.ticket()};
+    if (loans_.contains(key)) return true;
+    if (silent_.contains(proof.lender())) return false;
+    Result<std::vector<Fd>> files = ask(proof, std::min(lender_patience * times, wait_max));
+    if (files) loans_[key] = std::move(*files);
+    if (!files && files.error().code == EAGAIN) silent_.insert(proof.lender());
+    return files.has_value();
+  });
+}
+
+Result<std::vector<Fd>> LockBorrower::ask(const LockProof& proof, Duration patience) {
+  const Fd socket = new_socket();
+  limit_waits(socket, patience);
+  const sockaddr_un address = address_of(proof.lender());
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return fail(errno);
+  if (!leads_to_own_user(socket)) return fail(EPERM);
+  const std::uint64_t ticket = proof.ticket();
+  if (::send(socket.get(), &ticket, sizeof ticket, MSG_NOSIGNAL) < 0) return fail(errno);
+  return receive_descriptors(socket);
+}
+
+void LockBorrower::give_back(const std::function<bool(ProcessId)>& is_still_changing) {
+  silent_.clear();
+  std::erase_if(loans_, [&](const auto& loan) { return !is_still_changing(get<0>(loan.first)); });
+}
+
+}  // namespace perdure::servers::storage

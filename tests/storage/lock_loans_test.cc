@@ -1,0 +1,158 @@
+// The fixture's server makes a change for the holder of a lock on another, of which only the lender
+// runs here.
+
+#include "servers/storage/holders/lock_loans.h"
+
+#include <sys/file.h>
+
+#include <future>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+using servers::storage::LockLender;
+using servers::storage::LockProof;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Property;
+
+class LockLoans : public StorageTest {
+ protected:
+  void SetUp() override {
+    serve();
+    put("count", "5");
+    count_ = open("count");
+    ASSERT_TRUE(shell("touch lock sign"));
+    lender_.emplace(sign());
+    lock_ = std::make_shared<const Fd>(open_file(scratch_.path() / "lock", O_RDONLY).value());
+    ASSERT_EQ(::flock(lock_->get(), LOCK_EX), 0);
+    locks_.set_span(1);
+    locks_.set_has_any_elsewhere(true);
+    locks_.add_proofs(lender_->offer(holder_.process, {lock_}));
+  }
+
+  [[nodiscard]] Path sign() const { return scratch_.path() / "sign"; }
+  void kill_lender() {
+    lender_.reset();
+    lock_.reset();
+  }
+  [[nodiscard]] bool can_host_lock() const {
+    const Fd file = open_file(scratch_.path() / "lock", O_RDONLY).value();
+    return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0;
+  }
+  void expect_sent_back() {
+    EXPECT_THAT(std::exchange(overruled_, {}),
+                ElementsAre(Property(&kit::Outcome::error, ERESTART)));
+  }
+
+  Handle count_;
+  std::shared_ptr<const Fd> lock_;
+  std::optional<LockLender> lender_;
+};
+
+TEST_F(LockLoans, AChangeThatArrivesAfterTheLendersDeathIsSentBack) {
+  kill_lender();
+
+  EXPECT_EQ(call(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), ERESTART);
+  EXPECT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"count"}), ERESTART);
+  EXPECT_EQ(get("count"), "5");
+}
+
+TEST_F(LockLoans, SoIsOneFromBeforeARevocationThoughItsCallerHasLockedAgain) {
+  lender_->withdraw(holder_.process);
+  std::ignore = lender_->offer(holder_.process, {lock_});
+
+  EXPECT_EQ(call(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), ERESTART);
+}
+
+TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
+  ASSERT_EQ(perform(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+  kill_lender();
+  auto is_free_for_next_start = std::async(std::launch::async, [&] {
+    LockLender(sign()).await_old_loans();
+    return can_host_lock();
+  });
+  commit();
+  EXPECT_FALSE(can_host_lock());
+
+  apply();
+
+  EXPECT_EQ(get("count"), "6");
+  EXPECT_TRUE(is_free_for_next_start.get());
+}
+
+TEST_F(LockLoans, ARollbackGivesTheLockBack) {
+  ASSERT_EQ(perform(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+  kill_lender();
+
+  roll_back();
+
+  EXPECT_TRUE(can_host_lock());
+}
+
+TEST_F(LockLoans, AProofFromAnotherHostMustBeFreshUnlessItsClockKeepsFailingIt) {
+  LockProof proof;
+  proof.set_confirmed_ns(
+      Duration((std::chrono::system_clock::now() - 1h).time_since_epoch()).count());
+  locks_.set_proofs(0, proof.SerializeAsString());
+  EXPECT_EQ(call(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), ERESTART);
+
+  locks_.set_refusals(15);
+  EXPECT_EQ(call(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+}
+
+TEST_F(LockLoans, AStartSendsBackWhatItHasLoggedAndNotMade) {
+  perform(count_, PERDURE_OP_WRITE, {0}, {"6"});
+  commit();
+  restart();
+  expect_sent_back();
+
+  perform(root_, PERDURE_OP_RENAME, {0}, {"count", "old"});
+  commit();
+  restart();
+  expect_sent_back();
+  EXPECT_EQ(get("count"), "5");
+}
+
+TEST_F(LockLoans, SoDoesThatOfTheLocksServerIfTheHolderHasReadElsewhere) {
+  locks_.Clear();
+  ASSERT_EQ(call(open("lock"), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  token_ = 1;
+  locks_.set_checked_gap_ns(0);
+  perform(count_, PERDURE_OP_APPEND, {}, {"6"});
+  commit();
+
+  restart();
+
+  expect_sent_back();
+  EXPECT_EQ(get("count"), "5");
+}
+
+TEST_F(LockLoans, AStartKeepsAnAppendThatWasMade) {
+  leave_unanswered(count_, PERDURE_OP_APPEND, {}, {"6"});
+
+  restart_forgetting_what_was_applied();
+
+  EXPECT_THAT(overruled_, IsEmpty());
+  EXPECT_EQ(get("count"), "56");
+}
+
+TEST_F(LockLoans, AnAppendThatAPowerCutTookDoesNotFailThoseBehindIt) {
+  perform(count_, PERDURE_OP_APPEND, {}, {"6"});
+  locks_.Clear();
+  holder_.process = ProcessId::random();
+  leave_unanswered(count_, PERDURE_OP_APPEND, {}, {"7"});
+  kill();
+  lose_bytes("count", "5");
+
+  restart_forgetting_what_was_applied();
+
+  EXPECT_THAT(overruled_, ElementsAre(Property(&kit::Outcome::error, ERESTART),
+                                      Property(&kit::Outcome::error, 0)));
+  EXPECT_EQ(get("count"), "57");
+}
+
+}  // namespace
+}  // namespace perdure::testing
