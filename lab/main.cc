@@ -25,6 +25,7 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;
   std::optional<double> mix_s;
   bool databases = false;
+  bool pinned = true;
   std::string next_perdure;
   std::string out;
 };
@@ -67,6 +68,7 @@ Result<std::vector<Plan>> plans_for(const RunOptions& options) {
   for (const std::string& scenario : options.scenarios) {
     const std::uint64_t seed = options.seed.value_or(workload.seed) + plans.size();
     plans.push_back(TRY(choose_plan(workload, options.scale, scenario, seed, options.mix_s)));
+    plans.back().pinned = options.pinned;
   }
   return plans;
 }
@@ -126,6 +128,7 @@ void add_plan_options(CLI::App& command, RunOptions& options) {
       ->allow_extra_args(false)
       ->default_str(options.scenarios.front());
   command.add_option("--seed", options.seed, "In place of the file's seed");
+  command.add_flag("--pinned,!--replicated", options.pinned, "Pin every server to one machine");
   command.add_option("--mix-for", options.mix_s, "In place of the length of the scenario's mix")
       ->type_name("SECONDS")
       ->check(CLI::Range(0, 604'800));

@@ -50,8 +50,8 @@ Result<Agenda> make_agenda(const Series& series, std::size_t number) {
 std::string Series::terms() const {
   std::string all = fmt::format("{} {} {} {}", key, workload, real_cuts, fmt::join(hosts, ","));
   for (const Plan& plan : plans) {
-    all += fmt::format(" {} {} {} {}", plan.scale_name, plan.scenario_name, plan.seed,
-                       plan.scenario.mix.for_s);
+    all += fmt::format(" {} {} {} {} {}", plan.pinned, plan.scale_name, plan.scenario_name,
+                       plan.seed, plan.scenario.mix.for_s);
   }
   return fmt::format("{:x}", hash64(all));
 }

@@ -48,9 +48,12 @@ inline constexpr std::string_view watched = "watched";
 inline constexpr std::string_view drained = "drained";
 /// Reached after that cut. All but the nodes then start.
 inline constexpr std::string_view back = "back";
-/// It begins once the servers serve. They are copied, and the nodes then start.
+/// It begins once the pinned servers serve. They are copied, and the nodes then start.
 inline constexpr std::string_view serving = "serving";
 inline constexpr std::string_view copied = "copied";
+/// It begins once the replicated servers serve. They are then stopped, and copied in the next.
+inline constexpr std::string_view recovered = "recovered";
+inline constexpr std::string_view stopped = "stopped";
 /// Reached with the whole record sent. It begins once the journals have been read.
 inline constexpr std::string_view sent = "sent";
 /// Reached with nothing left running.

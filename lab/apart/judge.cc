@@ -59,7 +59,7 @@ class Judge : Overseer {
     std::vector<Console::Place> places;
     places.reserve(agenda_.addresses.size());
     for (const std::string& address : agenda_.addresses) places.push_back({address, "elsewhere"});
-    TRY(console_.write_site_file(agenda_.script.layout, places));
+    TRY(console_.write_site_file(agenda_.script.layout, places, plan_));
     TRY(console_.use_key(series_.key));
     TRY(await_all(stage::joined, operator_limit));
     say("{} is {}: starting {} machines on {} hosts", agenda_.name, plan_.scenario_name,
@@ -158,6 +158,11 @@ class Judge : Overseer {
     begin(stage::copied);
     say("reading the journals");
     tolerate(console_.save_journals());
+    if (!run_.replicated.empty()) tolerate(console_.await_servers(stage_limit));
+    TRY(await_all(stage::recovered));
+    begin(stage::recovered);
+    TRY(await_all(stage::stopped));
+    begin(stage::stopped);
     say("waiting for the rest of the record");
     TRY(await_all(stage::sent));
     begin(stage::sent);

@@ -44,7 +44,7 @@ class Member : Narrator {
         parts_(agenda.parts_on({host})),
         began_(real_time()),
         sitting_(console.folder() / sitting_folder(host, began_ - judge.local(0))),
-        site_(rig, layout_, console),
+        site_(rig, layout_, console, agenda.plan),
         injector_(rig, site_, layout_, run_) {}
 
   ~Member() {
@@ -185,7 +185,7 @@ class Member : Narrator {
       if (is_last) run_.resume_from = struck;
     } else if (number == 0) {
       run_.resume_from = struck;
-    } else if (is_last) {
+    } else if (is_last && agenda_.cues[number].action == Action::power_on) {
       run_.return_from = struck;
     }
   }
@@ -218,15 +218,16 @@ class Member : Narrator {
   /// Any server that was copied since the last time goes as a file that the checker can take in.
   Result<> send_record(bool disks_destroyed) {
     const Path copies = console_.folder() / "servers";
-    TRY(in_parallel(those_of(parts_, is_server), [&](const std::string& server) -> Result<> {
-      for (int disk = 0; fs::exists(server_copy(console_.folder(), server, disk)); ++disk) {
-        const bool is_last = !fs::exists(server_copy(console_.folder(), server, disk + 1));
-        TRY(check::write_disk_file(server_copy(console_.folder(), server, disk), server,
-                                   disks_destroyed || !is_last,
-                                   next_server_copy(sitting_, server)));
-      }
-      return {};
-    }));
+    TRY(in_parallel(
+        those_of(all_parts(layout_), is_server), [&](const std::string& server) -> Result<> {
+          for (int disk = 0; fs::exists(server_copy(console_.folder(), server, disk)); ++disk) {
+            const bool is_last = !fs::exists(server_copy(console_.folder(), server, disk + 1));
+            TRY(check::write_disk_file(server_copy(console_.folder(), server, disk), server,
+                                       disks_destroyed || !is_last,
+                                       next_server_copy(sitting_, server)));
+          }
+          return {};
+        }));
     fs::remove_all(copies);
 
     const ClockFit clock = judge_.clock(began_);
@@ -261,6 +262,10 @@ class Member : Narrator {
     TRY(rig_.unpause(machines_));
     TRY(meet(agenda_.mark(stage::copied)));
     tolerate(site_.start(those_of(parts_, is_node)));
+    TRY(meet(agenda_.mark(stage::recovered)));
+    tolerate(site_.stop_replicated(parts_));
+    TRY(meet(agenda_.mark(stage::stopped)));
+    tolerate(site_.save_replicated(machines_));
     TRY(send_record(false));
     TRY(meet(agenda_.mark(stage::sent)));
     TRY(rig_.cut_power(machines_));

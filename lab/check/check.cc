@@ -88,6 +88,7 @@ Result<Verdict> check_run(const Path& folder) {
   verdict.result = {{"scenario", run.scenario},
                     {"scale", run.scale},
                     {"seed", run.seed},
+                    {"servers", run.replicated.empty() ? "pinned" : "replicated"},
                     {"verdict", whole ? word : "inconclusive"},
                     {"violations", whole ? Json(findings.total()) : Json()}};
   verdict.result.update(figures_of(history, measurements));

@@ -228,6 +228,8 @@ struct Plan {
   Scenario scenario;
   /// Each ledger has a PostgreSQL, and each queue server a Redis, on its own machine.
   bool databases = false;
+  /// Every server stays on one machine, where by default it would be replicated.
+  bool pinned = false;
   /// What replace_binary installs. If it is empty, a fresh copy of the same program.
   std::string next_perdure;
   bool operator==(const Plan&) const = default;

@@ -68,6 +68,8 @@ void add_usage(const UsageSample& sample, Time hosts, UsageSample& total) {
   total.packets += sample.packets;
   total.nodes += sample.nodes;
   total.nodes_written_bytes += sample.nodes_written_bytes;
+  total.servers_written_bytes += sample.servers_written_bytes;
+  total.sent_bytes += sample.sent_bytes;
 }
 
 void keep_earlier(std::optional<Time> time, std::optional<Time>& earliest) {

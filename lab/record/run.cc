@@ -6,10 +6,11 @@
 namespace perdure::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineRecord, name, rack, servers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts, hosted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes, servers_cpu_s, lab_cpu_s,
-                                   hosts_cpu_s, sleeps, packets, nodes, nodes_written_bytes)
+                                   hosts_cpu_s, sleeps, packets, nodes, nodes_written_bytes,
+                                   servers_written_bytes, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrivalSample, part, time, connections, segments, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
@@ -20,11 +21,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkp
                                    timeout_s, lease_term_s, cpu_burst_ms, deadline_s, caveats,
                                    machines, faults, launches, usage, checkpoints, load, steady,
                                    clock_error, trace_shifts, clock_shift, hosts, footprints,
-                                   arrivals, stalls, upgrades)
+                                   arrivals, stalls, upgrades, replicated)
 
 namespace {
 
-constexpr int run_version = 5;
+constexpr int run_version = 6;
 
 }  // namespace
 

@@ -5,7 +5,7 @@
 //   run.json                   the Run below, from the fault injector
 //   trace/                     what the processes traced, from the Recorder
 //   servers/NAME/0, 1, ...     a server's folder as each of its disks ended, the final one last.
-//   From a
+//                              A replicated server has only the copy that served last. From a
 //                              separate host it is one file, which holds what the checker reads.
 //   journals/PROCESS/STREAM    from `perdure journal 'plan-*' --into journals`
 //   journals.jsonl             what that command printed
@@ -15,6 +15,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,7 +39,7 @@ inline constexpr Time second = 1000 * millisecond;
 struct MachineRecord {
   std::string name;
   std::string rack;
-  /// The servers that it runs, such as "queue-3".
+  /// The servers that site.toml lists on it, such as "queue-3".
   std::vector<std::string> servers;
 };
 
@@ -51,10 +52,12 @@ struct FaultRecord {
   Time start = 0;
   /// When it was undone, or `start` for a step that takes no time.
   Time end = never;
-  /// Victims that are whole machines, with their processes and servers.
+  /// Victims that are whole machines, with their processes and pinned servers.
   std::vector<std::string> machines;
   /// Victims that are single parts, such as "ledger-1" or "names-0".
   std::vector<std::string> parts;
+  /// The replicated servers that ran on those machines then, each with its machine.
+  std::map<std::string, std::string> hosted;
 };
 
 /// A server was started again, after a power cut or a restart.
@@ -66,7 +69,7 @@ struct LaunchRecord {
 /// What the host has charged so far. The figures use those taken inside Run::steady.
 struct UsageSample {
   Time time = 0;
-  /// User and system time of all nodes, and of all the processes that they run.
+  /// User and system time of all nodes, and of all the processes that they run, but for servers.
   double cpu_s = 0;
   /// Their proportional set sizes added up, or 0 if not measured this time.
   std::uint64_t pss_bytes = 0;
@@ -80,7 +83,11 @@ struct UsageSample {
   /// Sent by the nodes' machines.
   std::uint64_t packets = 0;
   std::uint64_t nodes = 0;
+  /// With the copies that they keep of servers which run elsewhere.
   std::uint64_t nodes_written_bytes = 0;
+  std::uint64_t servers_written_bytes = 0;
+  /// By the nodes' machines, to other machines.
+  std::uint64_t sent_bytes = 0;
 };
 
 /// What has come in on the connections that a part has accepted and still holds.
@@ -143,6 +150,8 @@ struct Run {
   std::size_t names_replicas = 0;
   /// Ledgers and queues kept their data in database servers.
   bool has_databases = false;
+  /// The other servers are pinned.
+  std::set<std::string> replicated;
   bool forbids_false_timeouts = false;
   double checkpoint_interval_s = 5;
   double timeout_s = 2;

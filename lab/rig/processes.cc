@@ -60,18 +60,21 @@ void add_usage(pid_t pid, Usage& usage) {
   }
 }
 
-std::uint64_t packets_sent(pid_t pid) {
+void add_sent(pid_t pid, FamilyUsage& usage) {
   // Each device's line has its name, eight figures of what came in, and then bytes and packets.
-  constexpr int words_before = 10;
-  std::uint64_t total = 0;
+  constexpr int figures_before = 8;
   std::istringstream lines(proc_file(pid, "net/dev"));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
-    std::string word;
-    for (int i = 0; i < words_before; ++i) words >> word;
-    if (std::uint64_t packets = 0; words >> packets) total += packets;
+    std::string device;
+    std::getline(words >> std::ws, device, ':');
+    std::uint64_t bytes = 0;
+    std::uint64_t packets = 0;
+    for (int i = 0; i < figures_before; ++i) words >> bytes;
+    if (!(words >> bytes >> packets)) continue;
+    usage.packets += packets;
+    if (device != "lo") usage.sent_bytes += bytes;
   }
-  return total;
 }
 
 }  // namespace
@@ -92,14 +95,23 @@ std::vector<pid_t> ProcessTree::descendants(std::span<const pid_t> roots) const 
   return found;
 }
 
-FamilyUsage ProcessTree::usage(pid_t head) const {
+FamilyUsage ProcessTree::usage(pid_t head, const std::unordered_set<pid_t>& left_out) const {
   FamilyUsage usage;
   add_usage(head, usage.head);
-  for (const pid_t pid : descendants({&head, 1})) add_usage(pid, usage.descendants);
+  for (const pid_t pid : descendants({&head, 1})) {
+    if (!left_out.contains(pid)) add_usage(pid, usage.descendants);
+  }
   std::error_code gone;
   usage.network = std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", head), gone);
-  usage.packets = packets_sent(head);
+  add_sent(head, usage);
   return usage;
+}
+
+std::vector<std::string> command_line_of(pid_t pid) {
+  std::vector<std::string> words;
+  std::istringstream line(proc_file(pid, "cmdline"));
+  for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
+  return words;
 }
 
 Duration own_cpu() {

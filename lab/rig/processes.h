@@ -4,6 +4,7 @@
 
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "lab/rig/rig.h"
@@ -17,11 +18,14 @@ class ProcessTree {
 
   /// Parents come before their children. The roots themselves are left out.
   [[nodiscard]] std::vector<pid_t> descendants(std::span<const pid_t> roots) const;
-  [[nodiscard]] FamilyUsage usage(pid_t head) const;
+  [[nodiscard]] FamilyUsage usage(pid_t head, const std::unordered_set<pid_t>& left_out) const;
 
  private:
   std::unordered_multimap<pid_t, pid_t> children_;
 };
+
+/// Empty if it has ended.
+std::vector<std::string> command_line_of(pid_t pid);
 
 /// Of this process, and of the children that it has waited for.
 Duration own_cpu();

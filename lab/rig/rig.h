@@ -50,6 +50,8 @@ struct FamilyUsage {
   /// Names the head's network stack, which has sent `packets` for all its users.
   std::string network;
   std::uint64_t packets = 0;
+  /// What that has sent other than on loopback.
+  std::uint64_t sent_bytes = 0;
 };
 
 /// What has come in on the open TCP connections to one port.
@@ -150,7 +152,11 @@ class Rig {
   /// From now on, the machines of each island reach only each other. Replaces the last call.
   virtual Result<Instant> isolate(const std::vector<Victims>& islands) = 0;
 
-  /// For each of `pids`, in order. One that has ended has used nothing.
+  /// Every process of these machines, each after the place of its machine.
+  [[nodiscard]] virtual std::vector<std::pair<int, int>> processes(
+      const Victims& machines) const = 0;
+  /// For each of `pids`, in order. One that has ended has used nothing. None counts among
+  /// the descendants of another.
   [[nodiscard]] virtual std::vector<FamilyUsage> usage(std::span<const int> pids) const = 0;
 };
 

@@ -58,7 +58,7 @@ Result<> Caretaker::restart(const Victims& machines) {
     const Time launched = real_time();
     TRY(site_.start(layout_[machine].parts));
 
-    const Parts servers = those_of(layout_[machine].parts, is_server);
+    const Parts servers = those_of(site_.without_replicated(layout_[machine].parts), is_server);
     if (servers.empty()) return {};
     const std::scoped_lock lock(record);
     run_.faults.push_back({.kind = std::string(name_of(Action::restart_servers)),

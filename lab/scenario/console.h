@@ -39,7 +39,7 @@ class Console {
 
   /// `places` has one for each machine. Those that share a host get different ports.
   Result<> write_site_file(const Layout& layout, const std::vector<Place>& places,
-                           bool databases = false) const;
+                           const Plan& plan) const;
   /// In place of one that `perdure up` would make.
   Result<> use_key(std::string_view key) const { return replace_file(folder_ / "key", key); }
 
@@ -50,6 +50,9 @@ class Console {
   Result<> save_journals() const;
   /// Until every server has registered with names.
   Result<> await_servers(Duration limit) const;
+  /// For each server that is on one of these machines now: the folder that it serves from.
+  [[nodiscard]] Result<std::map<std::string, Path>> serving_folders(
+      const std::set<std::string>& machines) const;
   /// For any thread. Fails if the site does not answer in time.
   [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes, Duration limit) const;
 

@@ -26,7 +26,7 @@ class Director : Overseer {
         folder_(folder),
         parts_(all_parts(script.layout)),
         machines_(machines_of(script.layout, parts_)),
-        site_(rig, script.layout, console_, plan.databases),
+        site_(rig, script.layout, console_, plan),
         injector_(rig, site_, script.layout, run_),
         caretaker_(site_, console_, script.layout, run_,
                    plan.next_perdure.empty() ? programs / "perdure" : Path(plan.next_perdure)) {}
@@ -37,6 +37,12 @@ class Director : Overseer {
       TRY(console_.install(console_.programs() / "perdure"));
       if (plan_.next_perdure.empty())
         note_caveat("without --next-perdure, the new binary is a copy of the old");
+    }
+    const auto is_set_apart = [&](const MachineLayout& machine) {
+      return machine.parts.size() == 1 && run_.replicated.contains(*machine.parts.begin());
+    };
+    if (std::ranges::any_of(script_.layout, is_set_apart)) {
+      note_caveat("a replicated server has no disk or link of its own to strike; see --pinned");
     }
     TRY(start_recorder());
     TRY(start_load());
@@ -115,7 +121,8 @@ class Director : Overseer {
     }
     const bool rack_loss = is_rack_loss(plan_.scenario);
     run_.resume_from = rack_loss ? times.front() : times.back();
-    if (rack_loss && times.size() > 1) run_.return_from = times.back();
+    if (rack_loss && script_.cues.back().action == Action::power_on)
+      run_.return_from = times.back();
 
     watch_resume([&] {
       if (script_.restarts_the_site()) run_.arrivals = site_.sample_arrivals(machines_);
@@ -146,6 +153,7 @@ class Director : Overseer {
 
   /// The final data is what survives one more power cut. Servers start again before it is read,
   /// since they may have work to redo. Nodes start only afterwards, so that no process adds to it.
+  /// But a replicated server needs them, and is read once it has served and been stopped.
   Result<> collect() {
     say("cutting the power a last time, and collecting the data");
     TRY(rig_.cut_power(machines_));
@@ -159,6 +167,10 @@ class Director : Overseer {
     TRY(rig_.unpause(machines_));
     tolerate(site_.bring_up(those_of(parts_, is_node)));
     tolerate(console_.save_journals());
+    if (!run_.replicated.empty())
+      tolerate(console_.await_servers(Duration(from_seconds(deadline_s))));
+    tolerate(site_.stop_replicated(parts_));
+    tolerate(site_.save_replicated(machines_));
     TRY(rig_.cut_power(machines_));
     return {};
   }

@@ -19,6 +19,12 @@ Parts without_exceptions(const Cue& cue) {
                   [&](const std::string& part) { return !cue.exceptions.contains(part); });
 }
 
+bool halts_machines(Action action) {
+  return action == Action::power_cut || action == Action::pause || action == Action::cut_off ||
+         action == Action::fill_disk || action == Action::fail_syncs ||
+         action == Action::stall_disk;
+}
+
 Speed speed_after(const Cue& cue, Speed speed) {
   const Severity& severity = cue.severity;
   if (cue.action == Action::restore_speed) return {};
@@ -43,9 +49,11 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
   const bool gets_ready = cue.action == Action::power_on || cue.action == Action::power_cut ||
                           cue.action == Action::pause;
   if (!gets_ready || cue.victims.empty()) TRY(await_turn());
+  const Victims machines = machines_of(layout_, cue.victims);
+  hosted_.clear();
+  if (halts_machines(cue.action)) hosted_ = site_.hosted_on(machines);
   const Time now = real_time();
   if (cue.victims.empty()) return now;
-  const Victims machines = machines_of(layout_, cue.victims);
   switch (cue.action) {
     case Action::power_cut: {
       const Time struck = to_real_time(TRY(rig_.cut_power(machines, await_turn)));
@@ -78,13 +86,16 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
       return restarted(cue, now, TRY(site_.prepare_databases(cue.victims)));
     case Action::stop_servers:
       for (const std::string& part : cue.victims) {
-        run_.faults.push_back(
-            {.kind = std::string(name_of(cue.action)), .start = now, .parts = {part}});
+        run_.faults.push_back({.kind = std::string(name_of(cue.action)),
+                               .start = now,
+                               .parts = {part},
+                               .hosted = hosted_by({part})});
       }
       TRY(site_.crash(cue.victims));
+      TRY(site_.stop_replicated(cue.victims));
       return now;
     case Action::start_servers:
-      return start_stopped(cue.victims);
+      return start(TRY(site_.prepare_launch(cue.victims)), cue.victims);
     case Action::back_up_disk:
       TRY(on_each(machines, &Machine::keep_old_disk));
       return real_time();
@@ -134,13 +145,18 @@ Result<Time> Injector::power_on(const Cue& cue, const Victims& machines,
                                 const AwaitTurn& await_turn) {
   const Parts on_time = without_exceptions(cue);
   if (!cue.is_late_launch) TRY(site_.switch_on(machines));
-  const Operator::Launch launch = TRY(site_.prepare_launch(on_time));
+  const Operator::Launch launch = TRY(site_.prepare_launch(on_time, cue.exceptions));
   TRY(await_turn());
   const Time launched = start(launch, on_time);
+  for (const std::string& server : site_.replicated_among(cue.exceptions)) {
+    run_.faults.push_back(
+        {.kind = std::string(name_of(Action::stop_servers)), .start = launched, .parts = {server}});
+  }
   return cue.is_late_launch ? launched : end_faults(Action::power_cut, machines, launched);
 }
 
 Result<Time> Injector::restart(const Cue& cue, const Operator::Launch& launch) {
+  hosted_ = hosted_by(cue.victims);
   const Time began = real_time();
   TRY(site_.crash(cue.victims));
   return restarted(cue, began, launch);
@@ -152,18 +168,13 @@ Time Injector::restarted(const Cue& cue, Time began, const Operator::Launch& lau
   run_.faults.push_back({.kind = std::string(name_of(cue.action)),
                          .start = began,
                          .end = launched,
-                         .parts = {parts.begin(), parts.end()}});
+                         .parts = {parts.begin(), parts.end()},
+                         .hosted = hosted_});
   return launched;
 }
 
-Result<Time> Injector::start_stopped(const Parts& parts) {
-  const Time launched = start(TRY(site_.prepare_launch(parts)), parts);
-  for (FaultRecord& fault : run_.faults) {
-    if (fault.end == never && fault.parts.size() == 1 && parts.contains(fault.parts[0])) {
-      fault.end = launched;
-    }
-  }
-  return launched;
+std::map<std::string, std::string> Injector::hosted_by(const Parts& parts) const {
+  return site_.hosted_on(machines_of(layout_, those_of(parts, is_node)));
 }
 
 /// A part may stop when its disk fails it. So `perdure up` follows, as it would from an operator.
@@ -213,6 +224,11 @@ Time Injector::start(const Operator::Launch& launch, const Parts& parts) {
   for (const auto& job : launch) job->start();
   for (const std::string& server : those_of(parts, is_server))
     run_.launches.push_back({server, now});
+  for (FaultRecord& fault : run_.faults) {
+    if (fault.end == never && fault.parts.size() == 1 && parts.contains(fault.parts[0])) {
+      fault.end = now;
+    }
+  }
   return now;
 }
 
@@ -232,6 +248,7 @@ Result<> Injector::replace_disk(Action action, int index) {
 Time Injector::begin_fault(Action kind, const Victims& machines, Time start, Time end) {
   FaultRecord& fault = run_.faults.emplace_back(std::string(name_of(kind)), start, end);
   for (const int machine : machines) fault.machines.push_back(layout_[machine].name);
+  fault.hosted = hosted_;
   return start;
 }
 
@@ -246,6 +263,9 @@ Time Injector::end_faults(Action kind, const Victims& machines, Time end) {
       FaultRecord ended{fault.kind, fault.start, end};
       std::ranges::copy_if(fault.machines, std::back_inserter(ended.machines), is_back);
       std::erase_if(fault.machines, is_back);
+      ended.hosted = fault.hosted;
+      std::erase_if(ended.hosted, [&](const auto& server) { return !is_back(server.second); });
+      std::erase_if(fault.hosted, [&](const auto& server) { return is_back(server.second); });
       if (!ended.machines.empty()) faults.push_back(std::move(ended));
       if (fault.machines.empty()) continue;
     }

@@ -19,7 +19,8 @@ class Injector {
   Result<Time> power_on(const Cue& cue, const Victims& machines, const AwaitTurn& await_turn);
   Result<Time> restart(const Cue& cue, const Operator::Launch& launch);
   Time restarted(const Cue& cue, Time began, const Operator::Launch& launch);
-  Result<Time> start_stopped(const Parts& parts);
+  /// For the nodes among these parts.
+  [[nodiscard]] std::map<std::string, std::string> hosted_by(const Parts& parts) const;
   Result<Time> mend(const Cue& cue, const Victims& machines);
   Result<> corrupt(const Cue& cue, int machine);
   Result<> change_speed(const Cue& cue, const Victims& machines);
@@ -36,6 +37,8 @@ class Injector {
   Operator& site_;
   const Layout& layout_;
   Run& run_;
+  /// For FaultRecord::hosted: as it was just before the cue under way.
+  std::map<std::string, std::string> hosted_;
 };
 
 }  // namespace perdure::lab

@@ -10,6 +10,7 @@ namespace perdure::lab {
 namespace {
 
 constexpr int servers_per_names_replica = 250;
+constexpr int replication_racks_min = 3;
 
 }  // namespace
 
@@ -93,6 +94,14 @@ Parts all_parts(const Layout& layout) {
   for (const MachineLayout& machine : layout)
     parts.insert(machine.parts.begin(), machine.parts.end());
   return parts;
+}
+
+Parts replicated_servers(const Plan& plan, const Layout& layout) {
+  const int racks = std::min(plan.scale.racks, plan.scale.machines);
+  if (plan.pinned || racks < replication_racks_min) return {};
+  return those_of(all_parts(layout), [&](const std::string& part) {
+    return is_server(part) && !(plan.databases && may_have_database(part));
+  });
 }
 
 std::vector<int> machines_of(const Layout& layout, const Parts& parts) {

@@ -40,6 +40,8 @@ Result<std::vector<int>> share_out(const Layout& layout, int hosts);
 Layout set_apart(Layout layout, const Parts& parts);
 
 Parts all_parts(const Layout& layout);
+/// The servers that the site must replicate.
+Parts replicated_servers(const Plan& plan, const Layout& layout);
 /// Places in `layout` of the machines that run any of `parts`.
 std::vector<int> machines_of(const Layout& layout, const Parts& parts);
 

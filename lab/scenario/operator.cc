@@ -1,5 +1,6 @@
 #include "lab/scenario/operator.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
@@ -38,12 +39,14 @@ json published(const Path& folder) {
   return record.is_object() ? record : json::object();
 }
 
-/// Files come and go meanwhile, so a failure means only that there is nothing to count.
+/// A node's copies of the servers are left out. Files come and go meanwhile, so a failure means
+/// only that there is nothing to count.
 std::uint64_t room_taken_by(const Path& folder) {
   std::uint64_t bytes = 0;
   std::error_code gone;
   for (std::filesystem::recursive_directory_iterator entry(folder, gone), end; entry != end;
        entry.increment(gone)) {
+    if (entry->path() == folder / "copies") entry.disable_recursion_pending();
     struct stat status{};
     if (::lstat(entry->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
   }
@@ -56,13 +59,47 @@ Result<> start_and_wait(const Operator::Launch& launch) {
   return {};
 }
 
+Result<> copy_folder(const Path& from, const Path& to) {
+  TRY(run_command({{"cp", "--archive", "--no-target-directory", from, to}}, {}, command_limit));
+  return {};
+}
+
+/// Runs `second` if `first` succeeds.
+Command in_turn(const Command& first, const Command& second) {
+  Command both{
+      {"bash", "-c", R"("${@:1:$0}" && exec "${@:$0+1}")", std::to_string(first.words.size())}};
+  std::ranges::copy(first.words, std::back_inserter(both.words));
+  std::ranges::copy(second.words, std::back_inserter(both.words));
+  return both;
+}
+
 }  // namespace
 
-Operator::Operator(Rig& rig, const Layout& layout, const Console& console, bool databases)
-    : rig_(rig), layout_(layout), console_(console), has_databases_(databases) {
+Operator::Operator(Rig& rig, const Layout& layout, const Console& console, const Plan& plan)
+    : rig_(rig),
+      layout_(layout),
+      console_(console),
+      plan_(plan),
+      replicated_(replicated_servers(plan, layout)) {
   for (int index = 0; index < std::ssize(layout); ++index) {
     for (const std::string& part : layout[index].parts) machine_of_[part] = index;
   }
+}
+
+Parts Operator::replicated_among(const Parts& parts) const {
+  return those_of(parts, [&](const std::string& part) { return replicated_.contains(part); });
+}
+
+Parts Operator::without_replicated(const Parts& parts) const {
+  return those_of(parts, [&](const std::string& part) { return !replicated_.contains(part); });
+}
+
+std::map<std::string, std::string> Operator::hosted_on(const Victims& machines) const {
+  std::map<std::string, std::string> hosted;
+  for (const auto& [server, child] : children_on(machines)) {
+    hosted[server] = layout_[child.machine].name;
+  }
+  return hosted;
 }
 
 Result<> Operator::write_site_file(const std::vector<Path>& trace_sockets, bool is_apart) const {
@@ -71,7 +108,7 @@ Result<> Operator::write_site_file(const std::vector<Path>& trace_sockets, bool 
     const Machine& machine = rig_.machine(index);
     places.push_back({machine.host(), machine.folder(), trace_sockets[index], is_apart});
   }
-  return console_.write_site_file(layout_, places, has_databases_);
+  return console_.write_site_file(layout_, places, plan_);
 }
 
 Result<> Operator::switch_on(const Victims& machines) {
@@ -108,7 +145,8 @@ Result<> Operator::recover_servers(const Parts& parts) {
   Launch vigils;
   for (const int machine : machines_of(layout_, those_of(parts, is_server))) {
     Command vigil{{"sh", "-c", recovery_script, "sh"}};
-    for (const std::string& server : those_of(layout_[machine].parts, is_server)) {
+    for (const std::string& server :
+         those_of(without_replicated(layout_[machine].parts), is_server)) {
       vigil.words.push_back(address_of(server));
     }
     vigils.push_back(TRY(prepare(machine, vigil)));
@@ -116,8 +154,13 @@ Result<> Operator::recover_servers(const Parts& parts) {
   return start_and_wait(vigils);
 }
 
-Result<Operator::Launch> Operator::prepare_launch(const Parts& parts) {
-  Launch launch = TRY(prepare_up(parts, false));
+Result<Operator::Launch> Operator::prepare_launch(const Parts& parts, const Parts& late) {
+  for (const std::string& part : parts) {
+    // A later fault may have made the stop fail, which leaves the server running.
+    if (const auto stop = held_back_.extract(part))
+      std::ignore = stop.mapped()->wait(command_limit);
+  }
+  Launch launch = TRY(prepare_up(parts, false, replicated_among(late)));
   std::erase_if(unbound_, [](const auto& entry) { return entry.second && entry.second->wait(0s); });
   for (auto& [server, rebind] : unbound_) {
     if (!parts.contains(server)) continue;
@@ -128,22 +171,31 @@ Result<Operator::Launch> Operator::prepare_launch(const Parts& parts) {
   return launch;
 }
 
-Result<Operator::Launch> Operator::prepare_up(const Parts& parts, bool wait) {
-  Launch launch = has_databases_ ? TRY(prepare_databases(parts)) : Launch();
+Result<Operator::Launch> Operator::prepare_up(const Parts& parts, bool wait, const Parts& late) {
+  Launch launch = plan_.databases ? TRY(prepare_databases(parts)) : Launch();
   for (const int machine : machines_of(layout_, parts)) {
-    std::vector<std::string> words{"up", "--machine", layout_[machine].name, "--only"};
-    std::ranges::set_intersection(layout_[machine].parts, parts, std::back_inserter(words));
-    if (!wait) words.emplace_back("--no-wait");
-    launch.push_back(TRY(prepare(machine, console_.perdure(words))));
+    Command up = command_for("up", machine, parts);
+    if (!wait) up.words.emplace_back("--no-wait");
+    const Parts held = those_of(late, [&](auto& part) { return machine_of_.at(part) == machine; });
+    launch.push_back(
+        TRY(prepare(machine, held.empty() ? up : in_turn(up, command_for("down", machine, held)))));
+    for (const std::string& server : held) held_back_[server] = launch.back();
   }
   return launch;
 }
 
+Command Operator::command_for(const std::string& verb, int machine, const Parts& parts) const {
+  std::vector<std::string> words{verb, "--machine", layout_[machine].name, "--only"};
+  std::ranges::set_intersection(layout_[machine].parts, parts, std::back_inserter(words));
+  return console_.perdure(words);
+}
+
 Result<Operator::Launch> Operator::prepare_swap(const Parts& servers) {
   Launch launch;
-  for (const int machine : machines_of(layout_, servers)) {
+  const Parts pinned = without_replicated(servers);
+  for (const int machine : machines_of(layout_, pinned)) {
     std::vector<std::string> ring;
-    std::ranges::set_intersection(layout_[machine].parts, servers, std::back_inserter(ring));
+    std::ranges::set_intersection(layout_[machine].parts, pinned, std::back_inserter(ring));
     for (std::size_t i = 0; i < ring.size(); ++i) {
       const std::string& server = ring[i];
       const Command serve{{console_.program(), "serve", server.substr(0, server.find('-')),
@@ -161,7 +213,16 @@ Result<> Operator::stop(int machine) {
 }
 
 Result<> Operator::crash(const Parts& parts) {
-  return in_parallel(parts, [&](const std::string& part) -> Result<> {
+  // One that is between two starts has no process to kill.
+  if (!replicated_among(parts).empty()) {
+    TRY(in_parallel(children_on(machines_of(layout_, all_parts(layout_))), [&](const auto& entry) {
+      const auto& [server, child] = entry;
+      if (!parts.contains(server)) return Result<>();
+      const Result<> crashed = rig_.machine(child.machine).crash(child.pid);
+      return !crashed && crashed.error().code == ESRCH ? Result<>() : crashed;
+    }));
+  }
+  return in_parallel(without_replicated(parts), [&](const std::string& part) -> Result<> {
     // One that was launched a moment ago has yet to publish its pid. One that never does is dead.
     for (int tries = 0; tries < 100; ++tries) {
       Result<> crashed = rig_.machine(machine_of_.at(part)).crash(pid_of(part));
@@ -170,6 +231,15 @@ Result<> Operator::crash(const Parts& parts) {
     }
     return {};
   });
+}
+
+Result<> Operator::stop_replicated(const Parts& parts) {
+  const Parts servers = replicated_among(parts);
+  Launch stops;
+  for (const int machine : machines_of(layout_, servers)) {
+    stops.push_back(TRY(prepare(machine, command_for("down", machine, servers))));
+  }
+  return start_and_wait(stops);
 }
 
 Result<Operator::Launch> Operator::prepare_databases(const Parts& parts) {
@@ -183,28 +253,43 @@ Result<Operator::Launch> Operator::prepare_databases(const Parts& parts) {
 }
 
 Result<> Operator::kill_databases(const Parts& parts) {
-  if (!has_databases_) return fail(EINVAL, "restart_databases needs `perdure-lab run --databases`");
+  if (!plan_.databases)
+    return fail(EINVAL, "restart_databases needs `perdure-lab run --databases`");
   return in_parallel(parts, [&](const std::string& server) {
     return Database(console_.programs(), folder_of(server)).kill();
   });
 }
 
 void Operator::note_replaced_disk(int machine) {
-  for (const std::string& server : those_of(layout_[machine].parts, is_server)) {
+  for (const std::string& server :
+       those_of(without_replicated(layout_[machine].parts), is_server)) {
     unbound_[server] = nullptr;
   }
 }
 
 Result<> Operator::save_servers(int machine, const Path& disk) {
-  for (const std::string& server : those_of(layout_[machine].parts, is_server)) {
+  for (const std::string& server :
+       those_of(without_replicated(layout_[machine].parts), is_server)) {
     const Path copy = next_server_copy(console_.folder(), server);
     TRY(make_folders(copy));
     if (!std::filesystem::exists(disk / server)) continue;
-    TRY(run_command({{"cp", "--archive", "--no-target-directory", disk / server, copy}}, {},
-                    command_limit));
-    if (has_databases_) TRY(Database(console_.programs(), copy).turn_into_file(server));
+    TRY(copy_folder(disk / server, copy));
+    if (plan_.databases) TRY(Database(console_.programs(), copy).turn_into_file(server));
   }
   return {};
+}
+
+Result<> Operator::save_replicated(const Victims& machines) {
+  if (replicated_.empty()) return {};
+  std::set<std::string> names;
+  for (const int machine : machines) names.insert(layout_[machine].name);
+  return in_parallel(TRY(console_.serving_folders(names)), [&](const auto& entry) -> Result<> {
+    const auto& [server, folder] = entry;
+    if (!replicated_.contains(server)) return {};
+    const Path copy = next_server_copy(console_.folder(), server);
+    TRY(make_folders(copy));
+    return copy_folder(folder, copy);
+  });
 }
 
 Result<> Operator::gather_leaders(const Parts& parts) {
@@ -224,18 +309,26 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
   const Time began = real_time();
   UsageSample sample;
   std::set<std::string> networks;
-  for (const FamilyUsage& node : usage_of(those_of(parts, is_node))) {
+  const Parts nodes = those_of(parts, is_node);
+  std::vector<FamilyUsage> usages = usage_with_children(nodes);
+  for (const FamilyUsage& node : std::span(usages).first(nodes.size())) {
     sample.cpu_s += seconds(node.head.cpu + node.descendants.cpu);
     sample.pss_bytes += node.head.memory_bytes + node.descendants.memory_bytes;
     sample.sleeps += node.head.sleeps + node.descendants.sleeps;
-    if (networks.insert(node.network).second) sample.packets += node.packets;
+    if (networks.insert(node.network).second) {
+      sample.packets += node.packets;
+      sample.sent_bytes += node.sent_bytes;
+    }
     sample.nodes += 1;
     sample.nodes_written_bytes += node.head.written_bytes;
   }
   sample.time = std::midpoint(began, real_time());
   sample.lab_cpu_s = seconds(own_cpu());
   sample.hosts_cpu_s = seconds(host_cpu());
-  for (const FamilyUsage& server : usage_of(those_of(parts, is_server))) {
+  std::ranges::copy(rig_.usage(pids_of(those_of(without_replicated(parts), is_server))),
+                    std::back_inserter(usages));
+  for (const FamilyUsage& server : std::span(usages).subspan(nodes.size())) {
+    sample.servers_written_bytes += server.head.written_bytes;
     sample.servers_cpu_s += seconds(server.head.cpu);
     sample.sleeps += server.head.sleeps;
   }
@@ -258,9 +351,9 @@ std::vector<ArrivalSample> Operator::sample_arrivals(const Victims& machines) co
 std::optional<FootprintSample> Operator::sample_footprint(int machine, Time due) const {
   // To read a slow disk would hold up the step that mends it.
   if (rig_.machine(machine).speed().disk != DiskSpeed{}) return std::nullopt;
-  const Parts& parts = layout_[machine].parts;
+  const Parts parts = without_replicated(layout_[machine].parts);
   FootprintSample sample{.time = due};
-  for (const FamilyUsage& part : usage_of(parts)) {
+  for (const FamilyUsage& part : usage_with_children(parts)) {
     if (part.head.processes == 0) return std::nullopt;
     sample.memory_bytes += part.head.memory_bytes;
     sample.descriptors += part.head.descriptors;
@@ -272,10 +365,11 @@ std::optional<FootprintSample> Operator::sample_footprint(int machine, Time due)
 }
 
 Parts Operator::dead_parts(const Parts& parts) const {
-  const std::vector<FamilyUsage> usages = usage_of(parts);
+  const Parts own = without_replicated(parts);
+  const std::vector<FamilyUsage> usages = rig_.usage(pids_of(own));
   Parts dead;
   auto usage = usages.begin();
-  for (const std::string& part : parts) {
+  for (const std::string& part : own) {
     if ((usage++)->head.processes == 0) dead.insert(part);
   }
   return dead;
@@ -300,9 +394,30 @@ int Operator::pid_of(const std::string& part) const {
   return published(folder_of(part)).value("pid", 0);
 }
 
-std::vector<FamilyUsage> Operator::usage_of(const Parts& parts) const {
+std::multimap<std::string, Operator::Child> Operator::children_on(const Victims& machines) const {
+  std::multimap<std::string, Child> children;
+  if (replicated_.empty() || machines.empty()) return children;
+  for (const auto& [machine, pid] : rig_.processes(machines)) {
+    const std::vector<std::string> words = command_line_of(pid);
+    const auto option = std::ranges::find(words, "--name");
+    if (words.end() - option < 2 || words.size() < 3 || words[1] != "serve" || words[2] != "copy")
+      continue;
+    children.emplace(option[1], Child{machine, pid});
+  }
+  return children;
+}
+
+std::vector<int> Operator::pids_of(const Parts& parts) const {
   std::vector<int> pids;
   for (const std::string& part : parts) pids.push_back(pid_of(part));
+  return pids;
+}
+
+std::vector<FamilyUsage> Operator::usage_with_children(const Parts& parts) const {
+  std::vector<int> pids = pids_of(parts);
+  for (const auto& [server, child] : children_on(machines_of(layout_, those_of(parts, is_node)))) {
+    pids.push_back(child.pid);
+  }
   return rig_.usage(pids);
 }
 

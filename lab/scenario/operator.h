@@ -15,33 +15,45 @@ class Operator {
   /// Commands that stand ready on their machines.
   using Launch = std::vector<std::shared_ptr<Job>>;
 
-  Operator(Rig& rig, const Layout& layout, const Console& console, bool databases = false);
+  Operator(Rig& rig, const Layout& layout, const Console& console, const Plan& plan);
+
+  [[nodiscard]] Parts replicated_among(const Parts& parts) const;
+  /// Those that have a process of their own, on the machine that lists them.
+  [[nodiscard]] Parts without_replicated(const Parts& parts) const;
+  /// The replicated servers that run on these machines now, each with the name of its machine.
+  [[nodiscard]] std::map<std::string, std::string> hosted_on(const Victims& machines) const;
 
   /// `trace_sockets` has one for each machine.
   Result<> write_site_file(const std::vector<Path>& trace_sockets, bool is_apart = false) const;
   Result<> switch_on(const Victims& machines);
   /// Starts the parts, and waits until they listen.
   Result<> start(const Parts& parts);
-  /// Starts all but the nodes of these machines' parts, and waits until the servers have opened
-  /// their data. Without nodes they cannot register.
+  /// Starts all but the nodes of these machines' parts, and waits until the pinned servers have
+  /// opened their data. Without nodes they cannot register.
   Result<> recover_servers(const Parts& parts);
   /// Starts the parts, and waits until they serve.
   Result<> bring_up(const Parts& parts);
-  /// The same, left for the caller to start. It also rebinds the servers whose disk was replaced.
-  Result<Launch> prepare_launch(const Parts& parts);
-  /// Each server is to start at the address that the next one on its machine has now.
+  /// The same, left for the caller to start. It also rebinds the pinned servers whose disk was
+  /// replaced. The nodes would start the replicated ones among `late`, so it stops those.
+  Result<Launch> prepare_launch(const Parts& parts, const Parts& late = {});
+  /// Each pinned server is to start at the address that the next one on its machine has now.
   Result<Launch> prepare_swap(const Parts& servers);
   /// Stops the machine's parts in good order.
   Result<> stop(int machine);
+  /// A replicated server is started again by its node.
   Result<> crash(const Parts& parts);
+  /// Stops the replicated servers among `parts` in good order, until they are launched.
+  Result<> stop_replicated(const Parts& parts);
   /// Starts, on fresh ports, those of the parts' databases that are not running.
   Result<Launch> prepare_databases(const Parts& parts);
   Result<> kill_databases(const Parts& parts);
   /// The machine, which is off, has another disk now.
   void note_replaced_disk(int machine);
 
-  /// Copies the folders of the machine's servers, from the disk at `disk`.
+  /// Copies the folders of the machine's pinned servers, from the disk at `disk`.
   Result<> save_servers(int machine, const Path& disk);
+  /// The same for the replicated servers that were stopped on these machines.
+  Result<> save_replicated(const Victims& machines);
 
   /// Call once the site runs without its understudies. Does the share of `parts` in making
   /// etcd-0 and coordinator-0 lead, and starts the understudies among them.
@@ -57,23 +69,36 @@ class Operator {
   [[nodiscard]] Parts dead_parts(const Parts& parts) const;
 
  private:
+  struct Child {
+    int machine = 0;
+    int pid = 0;
+  };
+
+  /// The replicated servers that the nodes of these machines run now.
+  [[nodiscard]] std::multimap<std::string, Child> children_on(const Victims& machines) const;
+  [[nodiscard]] std::vector<int> pids_of(const Parts& parts) const;
+  /// Then come the servers that the nodes among them run.
+  [[nodiscard]] std::vector<FamilyUsage> usage_with_children(const Parts& parts) const;
+  [[nodiscard]] Command command_for(const std::string& verb, int machine, const Parts& parts) const;
   [[nodiscard]] Path log_of(const std::string& name) const;
   [[nodiscard]] Path folder_of(const std::string& part) const;
   // As the part last published them, or 0.
   [[nodiscard]] std::string address_of(const std::string& part) const;
   [[nodiscard]] std::string port_of(const std::string& part) const;
   [[nodiscard]] int pid_of(const std::string& part) const;
-  [[nodiscard]] std::vector<FamilyUsage> usage_of(const Parts& parts) const;
   Result<std::shared_ptr<Job>> prepare(int machine, const Command& command);
-  Result<Launch> prepare_up(const Parts& parts, bool wait);
+  Result<Launch> prepare_up(const Parts& parts, bool wait, const Parts& late = {});
 
   Rig& rig_;
   const Layout& layout_;
   const Console& console_;
-  const bool has_databases_;
+  const Plan& plan_;
+  const Parts replicated_;
   std::map<std::string, int> machine_of_;
   /// Servers whose disk was replaced, each with its latest rebind, if any.
   std::map<std::string, std::shared_ptr<Job>> unbound_;
+  /// Replicated servers that are late, each with the command that stops it.
+  std::map<std::string, std::shared_ptr<Job>> held_back_;
 };
 
 }  // namespace perdure::lab

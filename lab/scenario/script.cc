@@ -324,9 +324,11 @@ bool aims_at_leaders(const Scenario& scenario) {
 
 bool is_rack_loss(const Scenario& scenario) {
   const std::vector<Step>& steps = scenario.steps;
+  const auto is_followed_only_by = [&](Action action) {
+    return std::ranges::count(steps, action, &Step::action) + 1 == std::ssize(steps);
+  };
   return !steps.empty() && steps[0].action == Action::power_cut && steps[0].what == Target::rack &&
-         std::all_of(steps.begin() + 1, steps.end(),
-                     [](const Step& step) { return step.action == Action::power_on; });
+         (is_followed_only_by(Action::power_on) || is_followed_only_by(Action::wipe_disk));
 }
 
 }  // namespace perdure::lab

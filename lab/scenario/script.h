@@ -45,7 +45,7 @@ Script write_script(const Plan& plan);
 bool aims_at_leaders(const Scenario& scenario);
 
 /// Whether the time to resume runs from the first cue, and not from the last: racks lose their
-/// power, and all that follows is its return.
+/// power, and all that follows is its return, or else the loss of their disks.
 bool is_rack_loss(const Scenario& scenario);
 
 }  // namespace perdure::lab

@@ -43,6 +43,7 @@ Run blank_record(const Plan& plan, const Layout& layout) {
           .processes = static_cast<std::uint32_t>(plan.scale.processes),
           .names_replicas = those_of(all_parts(layout), is_naming).size(),
           .has_databases = plan.databases,
+          .replicated = replicated_servers(plan, layout),
           .forbids_false_timeouts = plan.scenario.forbids_false_timeouts,
           .checkpoint_interval_s = plan.process.checkpoint_interval_s,
           .timeout_s = plan.calls.timeout_s,

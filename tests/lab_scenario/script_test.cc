@@ -64,7 +64,7 @@ TEST(Mix, TheSeedAloneDecidesIt) {
   EXPECT_GE(faults("tiny", "random", 1).scenario.measure_s, 3600);
 }
 
-TEST(Mix, HarmsOneDiskAtATimeAndLeavesTheSiteWhole) {
+TEST(Mix, HarmsOneRacksDisksAtATimeAndLeavesTheSiteWhole) {
   const std::set harms{Action::wipe_disk, Action::restore_old_disk, Action::corrupt_blobs,
                        Action::corrupt_logs};
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
@@ -76,7 +76,11 @@ TEST(Mix, HarmsOneDiskAtATimeAndLeavesTheSiteWhole) {
       for (const Cue& cue : script.cues) {
         EXPECT_THAT(cue.victims, ::testing::Not(IsEmpty())) << name_of(cue.action);
         if (!harms.contains(cue.action)) continue;
-        EXPECT_THAT(machines_of(script.layout, cue.victims), SizeIs(1));
+        std::set<std::string> racks;
+        for (const int machine : machines_of(script.layout, cue.victims)) {
+          racks.insert(script.layout[machine].rack);
+        }
+        EXPECT_THAT(racks, SizeIs(1));
         EXPECT_GT(cue.at_s - std::exchange(last_harm_s, cue.at_s), 20);
       }
     }
@@ -163,7 +167,9 @@ TEST(Script, HalfOfTheClocksStepBackwards) {
 }
 
 TEST(Script, OnlyARackLossIsTimedFromItsCut) {
-  EXPECT_TRUE(is_rack_loss(reference("rack-loss").scenario));
+  for (const auto* loss : {"rack-loss", "rack-gone", "two-racks"}) {
+    EXPECT_TRUE(is_rack_loss(reference(loss).scenario)) << loss;
+  }
   for (const auto* other : {"steady", "site-restart", "storm", "dark-rack", "hiccup"}) {
     EXPECT_FALSE(is_rack_loss(reference(other).scenario)) << other;
   }

@@ -32,11 +32,14 @@ void add_probes(const Process& process, const Life& life, Time until, std::vecto
   }
 }
 
-Time all_answered(const History& history, std::span<const Probe> probes, Time time) {
+Time all_answered(const History& history, std::span<const Probe> probes, Time time,
+                  Counted counted) {
   for (Time previous = 0; time != previous && time != never;) {
     previous = time;
     for (const Probe& probe : probes) {
-      if (probe.answered > time && !history.faults.was_down(probe.server, previous, previous)) {
+      if (probe.answered <= time) continue;
+      if (counted == Counted::all_servers ||
+          !history.faults.was_down(probe.server, previous, previous)) {
         time = probe.answered;
       }
     }

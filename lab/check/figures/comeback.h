@@ -15,13 +15,17 @@ struct Probe {
   Time answered = never;
 };
 
+/// Whose calls and probes a clock waits for.
+enum class Counted : std::uint8_t { running_servers, all_servers };
+
 /// When the journal write that follows this life's resume was acknowledged.
 [[nodiscard]] Time ready_time(const Life& life);
 
 /// An error is no answer, so a stale handle counts once the handle that replaced it has answered.
 void add_probes(const Process& process, const Life& life, Time until, std::vector<Probe>& probes);
 
-/// The first time from `time` on when every probe of a server that is then running has answered.
-[[nodiscard]] Time all_answered(const History& history, std::span<const Probe> probes, Time time);
+/// The first time from `time` on when every probe of a server that then counts has answered.
+[[nodiscard]] Time all_answered(const History& history, std::span<const Probe> probes, Time time,
+                                Counted counted = Counted::running_servers);
 
 }  // namespace perdure::lab::check

@@ -127,10 +127,11 @@ std::optional<double> cpu_us_per_call(const History& history, std::span<const Ti
   return per_call(history.run, timings, &UsageSample::cpu_s, 1e6, burst_s);
 }
 
-std::optional<double> node_mb_per_s(const Run& run) {
+/// How fast a running total grew, divided among the nodes.
+std::optional<double> mb_per_node_per_s(const Run& run, std::uint64_t UsageSample::* total) {
   const std::vector<UsageSample> usage = steady_usage(run);
   if (usage.size() < 2 || usage.back().nodes == 0) return std::nullopt;
-  const auto bytes = usage.back().nodes_written_bytes - usage.front().nodes_written_bytes;
+  const auto bytes = usage.back().*total - usage.front().*total;
   return static_cast<double>(bytes) / 1e6 / static_cast<double>(usage.back().nodes) /
          to_seconds(usage.back().time - usage.front().time);
 }
@@ -219,6 +220,16 @@ Json noise_of(const Run& run, std::vector<double> latencies) {
           {"call_max_ms", rounded(quantile(latencies, 1))}};
 }
 
+/// Between two writes of the load, for whatever reason.
+std::size_t server_restarts(const History& history) {
+  std::size_t restarts = 0;
+  for (const auto& [server, volume] : history.final_volumes) {
+    const std::vector<Row>& rows = volume->disk->rows;
+    if (!rows.empty()) restarts += rows.back().incarnation - rows.front().incarnation;
+  }
+  return restarts;
+}
+
 struct Counts {
   std::uint64_t calls = 0;
   std::uint64_t timeouts = 0;
@@ -259,36 +270,44 @@ Json figures_of(const History& history, const Measurements& measurements) {
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
   const Time calm_from = measurements.resume ? measurements.resume->probed : run.steady.from;
-  return {{"resume_s", total_of(measurements.resume)},
-          {"rack_return_s", total_of(measurements.rack_return)},
-          {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
-          {"call_p50_ms", rounded(quantile(latencies, 0.5))},
-          {"call_p99_ms", rounded(quantile(latencies, 0.99))},
-          {"survivor_p99_ms", rounded(survivor_p99_ms(history, measurements))},
-          {"cpu_us_per_call", rounded(cpu_us_per_call(history, measurements.timings))},
-          {"servers_cpu_us_per_call",
-           rounded(per_call(run, measurements.timings, &UsageSample::servers_cpu_s, 1e6))},
-          {"sleeps_per_call", rounded(per_call(run, measurements.timings, &UsageSample::sleeps))},
-          {"packets_per_call", rounded(per_call(run, measurements.timings, &UsageSample::packets))},
-          {"node_mb_per_s", rounded(node_mb_per_s(run))},
-          {"added_kib_per_process", rounded(added_kib_per_process(history))},
-          {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
-          {"false_timeouts", counts.false_timeouts},
-          {"timeouts", counts.timeouts},
-          {"failovers", counts.failovers},
-          {"restores", counts.restores},
-          {"calls", counts.calls},
-          {"errors", counts.errors},
-          {"resume", details_of(measurements.resume)},
-          {"rack_return", details_of(measurements.rack_return)},
-          {"moves", moves_of(history)},
-          {"noise", noise_of(run, latencies)},
-          {"calls_in_flight", rounded(in_flight(measurements.timings, run.steady))},
-          {"processes_per_machine", processes_per_machine(history)},
-          {"cpu_cores", cpu_cores(run)},
-          {"slow_windows", slow_windows_of(history, calm_from)},
-          {"stalls", stalls_of(run)},
-          {"arrivals", arrivals_of(run)}};
+  const auto nodes_us = cpu_us_per_call(history, measurements.timings);
+  const auto servers_us = per_call(run, measurements.timings, &UsageSample::servers_cpu_s, 1e6);
+  return {
+      {"resume_s", total_of(measurements.resume)},
+      {"full_service_s", total_of(measurements.full_service)},
+      {"rack_return_s", total_of(measurements.rack_return)},
+      {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
+      {"call_p50_ms", rounded(quantile(latencies, 0.5))},
+      {"call_p99_ms", rounded(quantile(latencies, 0.99))},
+      {"survivor_p99_ms", rounded(survivor_p99_ms(history, measurements))},
+      {"cpu_us_per_call", rounded(nodes_us)},
+      {"servers_cpu_us_per_call", rounded(servers_us)},
+      {"total_cpu_us_per_call", nodes_us && servers_us ? rounded(*nodes_us + *servers_us) : Json()},
+      {"sleeps_per_call", rounded(per_call(run, measurements.timings, &UsageSample::sleeps))},
+      {"packets_per_call", rounded(per_call(run, measurements.timings, &UsageSample::packets))},
+      {"node_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::nodes_written_bytes))},
+      {"servers_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::servers_written_bytes))},
+      {"sent_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::sent_bytes))},
+      {"added_kib_per_process", rounded(added_kib_per_process(history))},
+      {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
+      {"false_timeouts", counts.false_timeouts},
+      {"timeouts", counts.timeouts},
+      {"failovers", counts.failovers},
+      {"server_restarts", server_restarts(history)},
+      {"restores", counts.restores},
+      {"calls", counts.calls},
+      {"errors", counts.errors},
+      {"resume", details_of(measurements.resume)},
+      {"full_service", details_of(measurements.full_service)},
+      {"rack_return", details_of(measurements.rack_return)},
+      {"moves", moves_of(history)},
+      {"noise", noise_of(run, latencies)},
+      {"calls_in_flight", rounded(in_flight(measurements.timings, run.steady))},
+      {"processes_per_machine", processes_per_machine(history)},
+      {"cpu_cores", cpu_cores(run)},
+      {"slow_windows", slow_windows_of(history, calm_from)},
+      {"stalls", stalls_of(run)},
+      {"arrivals", arrivals_of(run)}};
 }
 
 }  // namespace perdure::lab::check

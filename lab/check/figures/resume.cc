@@ -65,7 +65,7 @@ Time last_launch(const Run& run, Span span) {
 
 /// Counts the processes that went down in `span`. `probes` may already hold some.
 Recovery time_recovery(const History& history, std::span<const Timing> timings, Time from,
-                       Span span, std::vector<Probe> probes) {
+                       Span span, std::vector<Probe> probes, Counted counted) {
   Recovery recovery{.from = from, .restored = from, .caught_up = from, .ready = from};
   for (const Process& process : history.processes) {
     const Life* life = recovered_life(history, process, span);
@@ -77,8 +77,8 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
     recovery.ready = std::max(recovery.ready, came_back ? ready_time(*life) : never);
     add_probes(process, *life, history.run.load.until, probes);
   }
-  recovery.probed =
-      all_answered(history, probes, std::max(recovery.ready, last_launch(history.run, span)));
+  recovery.probed = all_answered(history, probes,
+                                 std::max(recovery.ready, last_launch(history.run, span)), counted);
   const Span load = history.run.load;
   const Time good_from = first_good_stretch(due_in(timings, load), recovery.probed);
   (good_from <= load.until - stretch ? recovery.settled : recovery.unsettled_until) = good_from;
@@ -91,6 +91,19 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
     recovery.trouble = "the load never again ran for 30 s with 95% success and p99 within 50 ms";
   }
   return recovery;
+}
+
+std::optional<Recovery> time_from_fault(const History& history, std::span<const Timing> timings,
+                                        Counted counted) {
+  const Run& run = history.run;
+  if (!run.resume_from) return std::nullopt;
+  // Processes may move again when machines come back. That is the return's time, not this one's.
+  Span span{history.faults.first_start(),
+            std::min(run.load.until, run.return_from.value_or(never))};
+  for (const FaultRecord& fault : run.faults) {
+    if (fault.end > *run.resume_from + stretch) span.until = std::min(span.until, fault.end);
+  }
+  return time_recovery(history, timings, *run.resume_from, span, {}, counted);
 }
 
 }  // namespace
@@ -116,15 +129,12 @@ Time first_good_stretch(std::span<const Timing> timings, Time from) {
 }
 
 std::optional<Recovery> time_resume(const History& history, std::span<const Timing> timings) {
-  const Run& run = history.run;
-  if (!run.resume_from) return std::nullopt;
-  // Processes may move again when machines come back. That is the return's time, not this one's.
-  Span span{history.faults.first_start(),
-            std::min(run.load.until, run.return_from.value_or(never))};
-  for (const FaultRecord& fault : run.faults) {
-    if (fault.end > *run.resume_from + stretch) span.until = std::min(span.until, fault.end);
-  }
-  return time_recovery(history, timings, *run.resume_from, span, {});
+  return time_from_fault(history, timings, Counted::running_servers);
+}
+
+std::optional<Recovery> time_full_service(const History& history, std::vector<Timing> timings) {
+  for (Timing& timing : timings) timing.server_running = true;
+  return time_from_fault(history, timings, Counted::all_servers);
 }
 
 std::optional<Recovery> time_return(const History& history, std::span<const Timing> timings) {
@@ -142,7 +152,8 @@ std::optional<Recovery> time_return(const History& history, std::span<const Timi
   }
   const Time answered =
       all_answered(history, waiting, std::max(from, last_launch(history.run, span)));
-  Recovery recovery = time_recovery(history, timings, from, span, std::move(waiting));
+  Recovery recovery =
+      time_recovery(history, timings, from, span, std::move(waiting), Counted::running_servers);
   recovery.answered = answered;
   return recovery;
 }

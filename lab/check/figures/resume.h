@@ -34,6 +34,9 @@ struct Recovery {
 /// Each is empty if the run has no such clock.
 [[nodiscard]] std::optional<Recovery> time_resume(const History& history,
                                                   std::span<const Timing> timings);
+/// The same clock and conditions, with every server counted as running.
+[[nodiscard]] std::optional<Recovery> time_full_service(const History& history,
+                                                        std::vector<Timing> timings);
 [[nodiscard]] std::optional<Recovery> time_return(const History& history,
                                                   std::span<const Timing> timings);
 

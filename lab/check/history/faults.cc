@@ -44,6 +44,9 @@ bool is_slowdown(const FaultRecord& fault) {
 }
 
 Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_end_(run.load.from) {
+  for (const std::string& name : run.replicated) {
+    if (const auto server = parse_server(name)) replicated_.insert(*server);
+  }
   for (const LaunchRecord& launch : run.launches) {
     launches_.emplace(launch.server, launch.time);
     last_end_ = std::max(last_end_, launch.time);
@@ -55,9 +58,16 @@ Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_en
       last_end_ = std::max(last_end_, fault.end == never ? fault.start : fault.end);
     }
     for (const std::string& part : fault.parts) add_to_server(fault, part);
+    for (const std::string& server : run.replicated) {
+      if (fault.hosted.contains(server) || fault.machines.size() == run.machines.size()) {
+        add_to_hosted(fault, server);
+      }
+    }
     for (std::size_t i = 0; i < run.machines.size(); ++i) {
       if (std::ranges::count(fault.machines, run.machines[i].name) == 0) continue;
-      for (const std::string& server : run.machines[i].servers) add_to_server(fault, server);
+      for (const std::string& server : run.machines[i].servers) {
+        if (!run.replicated.contains(server)) add_to_server(fault, server);
+      }
       if (kills(fault) || silences(fault)) {
         harms_[i].push_back({{fault.start, fault.end}, fault.kind == "power_cut"});
       }
@@ -81,6 +91,19 @@ void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
       if (launch->second >= fault.start) launched = std::min(launched, launch->second);
     }
     outages_[*server].push_back({{fault.start, launched == never ? fault.end : launched}, true});
+  }
+}
+
+void Faults::add_to_hosted(const FaultRecord& fault, const std::string& name) {
+  const auto server = parse_server(name);
+  if (!server) return;
+  if (fault.kind == "stall_disk") {
+    stalls_[*server].push_back({fault.start, fault.end});
+  } else if (kills(fault) || silences(fault)) {
+    outages_[*server].push_back({.span = {fault.start, fault.end},
+                                 .crash = kills(fault),
+                                 .full = fault.kind == "fill_disk",
+                                 .fails_over = true});
   }
 }
 
@@ -130,13 +153,32 @@ bool Faults::was_harmed(std::uint32_t machine, Time from, Time until) const {
                              [&](const Harm& harm) { return touches(harm.span, from, until); });
 }
 
-std::size_t Faults::racks_harmed(Time from, Time until) const {
+std::set<std::string_view> Faults::harmed_racks(Time from, Time until) const {
   std::set<std::string_view> racks;
   for (std::uint32_t machine = 0; machine < harms_.size(); ++machine) {
     if (is_for_a_server(run_.machines[machine])) continue;
     if (was_harmed(machine, from, until)) racks.insert(run_.machines[machine].rack);
   }
-  return racks.size();
+  return racks;
+}
+
+std::size_t Faults::racks_harmed(Time from, Time until) const {
+  return harmed_racks(from, until).size();
+}
+
+bool Faults::may_lack_quorum(Time from, Time until) const {
+  std::set<std::string_view> racks = harmed_racks(from, until);
+  std::size_t nodes = 0;
+  for (const FaultRecord& fault : run_.faults) {
+    if (!touches({fault.start, fault.end}, from, until)) continue;
+    nodes +=
+        std::ranges::count_if(fault.parts, [](auto& part) { return part.starts_with("node-"); });
+    if (fault.kind != "stall_disk") continue;
+    for (const MachineRecord& machine : run_.machines) {
+      if (std::ranges::count(fault.machines, machine.name) > 0) racks.insert(machine.rack);
+    }
+  }
+  return racks.size() + nodes > 1;
 }
 
 bool Faults::calm(Time from, Time until) const {

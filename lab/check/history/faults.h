@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -16,7 +17,7 @@ namespace perdure::lab::check {
 [[nodiscard]] bool is_slowdown(const FaultRecord& fault);
 
 /// What the injected faults meant for each server and machine. A slowdown is no outage and no harm,
-/// and moves no deadline: only `slowed` and `was_stalled` know of it.
+/// and moves no deadline: only `slowed`, `was_stalled` and `may_lack_quorum` know of it.
 class Faults {
  public:
   struct Outage {
@@ -25,6 +26,9 @@ class Faults {
     bool crash = false;
     /// Its disk was full.
     bool full = false;
+    /// It is replicated, and the fault struck only where it ran. So another copy is to serve long
+    /// before the span ends.
+    bool fails_over = false;
   };
 
   explicit Faults(const Run& run);
@@ -37,7 +41,10 @@ class Faults {
   /// When a server that was launched then could first be admitted: at once, unless every names
   /// replica had been stopped.
   [[nodiscard]] Time admissible_from(Time launch) const;
-  /// When its disk was wiped or replaced by an old one.
+  [[nodiscard]] bool is_replicated(trace::ServerId server) const {
+    return replicated_.contains(server);
+  }
+  /// When its disk was wiped or replaced by an old one. A replicated server has no such excuse.
   [[nodiscard]] std::span<const Time> disk_losses(trace::ServerId server) const;
 
   /// The first power cut on a machine after `from`.
@@ -45,6 +52,8 @@ class Faults {
   [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
+  /// Two racks or more were harmed, or had a stalled disk.
+  [[nodiscard]] bool may_lack_quorum(Time from, Time until) const;
 
   /// No fault but a slowdown touches this span.
   [[nodiscard]] bool calm(Time from, Time until) const;
@@ -63,9 +72,12 @@ class Faults {
     bool power_cut = false;
   };
 
+  [[nodiscard]] std::set<std::string_view> harmed_racks(Time from, Time until) const;
   void add_to_server(const FaultRecord& fault, const std::string& name);
+  void add_to_hosted(const FaultRecord& fault, const std::string& name);
 
   const Run& run_;
+  std::set<trace::ServerId> replicated_;
   std::map<trace::ServerId, std::vector<Outage>> outages_;
   std::map<trace::ServerId, std::vector<Time>> disk_losses_;
   std::map<trace::ServerId, std::vector<Span>> stalls_;

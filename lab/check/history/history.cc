@@ -70,6 +70,8 @@ bool History::is_false_timeout(const Process& process, const Report& timeout) co
   const trace::Issue& issue = *timeout.call->issue;
   const Time until = timeout.node->seen;
   const Time from = until - from_seconds(run.timeout_s);
+  // The record does not say which racks have its copies.
+  if (faults.is_replicated(issue.server) && faults.may_lack_quorum(from, until)) return false;
   return issue.op != trace::Op::dequeue_wait && !faults.was_down(issue.server, from, until) &&
          !faults.was_stalled(issue.server, from, until) &&
          !faults.was_harmed(process.lives[timeout.node->life].traced->machine, from, until);

@@ -31,7 +31,7 @@ Time unhindered_from(const History& history, const Process& process, const Call&
   Time from = call.issued();
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
     if (outage.span.from > call.answered()) continue;
-    const Time back = outage.span.until;
+    const Time back = outage.fails_over ? outage.span.from : outage.span.until;
     from = std::max(from, outage.crash ? history.faults.admissible_from(back) : back);
   }
   for (const Life& life : process.lives) {

@@ -36,6 +36,7 @@ void check_allowance(const Process& process, const Report& timeout, Time allowan
 Time longest_wait_for_server(const History& history, const Process& process, const Call& call) {
   Time longest = 0;
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
+    if (outage.fails_over) continue;
     for (const Life& life : process.lives) {
       const Time from = std::max({call.issued(), life.caught_up, outage.span.from});
       const Time until =

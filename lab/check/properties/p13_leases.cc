@@ -17,15 +17,42 @@ constexpr Time term_slack = 100 * millisecond;
 /// A term runs on the server's running time, of which a crash may lose up to this much, if the
 /// server was still committing.
 constexpr Time restart_grace = 1 * second;
+/// From the start of a fault until its last victim has stopped.
+constexpr Time strike_time = 1 * second;
 
 /// From just before each outage until the server was seen to serve again.
 std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volume& volume) {
   std::vector<Span> spans;
   for (const Faults::Outage& outage : outages) {
-    const auto back =
-        std::ranges::lower_bound(volume.effects, outage.span.until, {}, &Effect::earliest);
+    const Time end = outage.fails_over ? outage.span.from + strike_time : outage.span.until;
+    const auto back = std::ranges::lower_bound(volume.effects, end, {}, &Effect::earliest);
     spans.push_back(
         {outage.span.from - restart_grace, back == volume.effects.end() ? never : back->latest});
+  }
+  return spans;
+}
+
+/// A replicated server also starts afresh when its shard is handed over, which is no fault.
+std::vector<Span> changes_of_incarnation(const Volume& volume) {
+  std::vector<Span> spans;
+  for (std::size_t i = 1; i < volume.effects.size(); ++i) {
+    const Effect& last = volume.effects[i - 1];
+    const Effect& next = volume.effects[i];
+    if (last.row->incarnation != next.row->incarnation)
+      spans.push_back({last.earliest - restart_grace, next.latest});
+  }
+  return spans;
+}
+
+/// A server's running time stands still while its shard has no quorum. That takes faults in two
+/// racks, and shows in a write that waits through them.
+std::vector<Span> waits_for_quorum(const History& history, const Volume& volume) {
+  std::vector<Span> spans;
+  for (const Effect& effect : volume.effects) {
+    if (effect.latest - effect.earliest > term_slack &&
+        history.faults.may_lack_quorum(effect.earliest, effect.latest)) {
+      spans.push_back({effect.earliest - restart_grace, effect.latest});
+    }
   }
   return spans;
 }
@@ -90,6 +117,10 @@ std::vector<Span> last_hangs(const History& history, const Volume& volume) {
 std::vector<Span> not_serving(const History& history, const Volume& volume) {
   std::vector<Span> spans = downtimes(history.faults.outages(volume.disk->server), volume);
   std::ranges::copy(last_hangs(history, volume), std::back_inserter(spans));
+  std::ranges::copy(waits_for_quorum(history, volume), std::back_inserter(spans));
+  if (history.faults.is_replicated(volume.disk->server)) {
+    std::ranges::copy(changes_of_incarnation(volume), std::back_inserter(spans));
+  }
   std::ranges::sort(spans, {}, &Span::from);
   std::vector<Span> joined;
   for (const Span span : spans) {
