@@ -30,7 +30,6 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .nodes = site.node_addresses(),
           .names = site.addresses_of(site::Kind::names),
           .shard_count = site.shard_count,
-          .volume_shards = site.volume_shards,
           .folder = part.dir(),
           .is_old_copy = vintage == site::Vintage::old,
           .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),

@@ -16,6 +16,7 @@
 #include "site/monitoring/targets.h"
 #include "site/site_file.h"
 #include "site/site_watch.h"
+#include "volumes/import.h"
 #include "volumes/retirement.h"
 
 namespace perdure::cli {
@@ -43,11 +44,11 @@ class RollWatch {
   Hold timer_;
 };
 
-/// Empty if the site has no volume shards.
 names::RetireVolumes retire_through_shards(const site::Context& context) {
-  const auto layout = serving::volume_layout(context.site);
-  if (!layout) return nullptr;
-  return [&context, layout](const names::Entry& entry, Task done) {
+  return [&context](const names::Entry& entry, Task done) {
+    // Every node that this part began with may have been replaced.
+    const auto layout =
+        serving::volume_layout(site::read_site(context.site.file).value_or(context.site));
     auto retirement = std::make_unique<volumes::Retirement>(
         *context.loop, *context.network, layout, volumes::former_volumes_of(entry),
         volumes::Retirement::Mode::retire, std::move(done));
@@ -121,13 +122,18 @@ Result<int> run_coordinator(const site::PartContext& context) {
   const auto control = context.control_store();
   site::stamp_folder(context.part, site.id);
   site::FoundingCheck founding(context, *control);
+  std::optional<volumes::Import> import;
+  const auto begin_import = [&](const auto& nodes, volumes::Import::Done done) {
+    import.emplace(*context.loop, *context.network, nodes, volumes::Layout::after(site.shard_count),
+                   std::move(done));
+  };
   coordinator::Coordinator coordinator(
       *context.loop, *context.network, *control,
       {.roll = {site.node_places(), site.node_addresses()},
        .shard_count = site.shard_count,
-       .volume_shards = site.volume_shards,
        .patience = site.patience,
-       .may_found = std::bind_front(&site::FoundingCheck::check, &founding)});
+       .may_found = std::bind_front(&site::FoundingCheck::check, &founding),
+       .import = begin_import});
   const RollWatch watch(context, [&](const site::Site& now) {
     coordinator.set_roll({now.node_places(), now.node_addresses()});
   });

@@ -23,6 +23,7 @@ constexpr Duration owner_patience = 60s;
 struct Options {
   site::Location location;
   std::vector<std::uint64_t> shards;
+  bool all = false;
   bool json = false;
   bool yes = false;
 };
@@ -62,16 +63,17 @@ Result<int> list(const Options& options) {
     const coordinator::Nodes members = coordinator::members_of(shard.config());
     std::vector<std::string> names;
     std::ranges::transform(members, std::back_inserter(names), name_of);
-    const bool is_of_volumes = number >= survey.recorded_count;
-    Json& entries = lists[is_of_volumes ? "volume_shards" : "shards"];
-    entries.push_back({{"shard", number},
-                       {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
-                       {"members", names},
-                       {"state", state_of(shard, survey, terrain)}});
+    const bool is_of_volumes = survey.is_volume_shard(number);
+    const std::string state = state_of(shard, survey, terrain);
+    if (is_of_volumes && state == "ok" && !options.all) continue;
+    lists["shards"].push_back({{"shard", number},
+                               {"kind", is_of_volumes ? "volumes" : "processes"},
+                               {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
+                               {"members", names},
+                               {"state", state}});
     rows.push_back({fmt::format("{}{}", number, is_of_volumes ? " (volumes)" : ""),
                     shard.owner ? name_of(*shard.owner) : "-",
-                    members.empty() ? "-" : site::list_nodes(members),
-                    state_of(shard, survey, terrain)});
+                    members.empty() ? "-" : site::list_nodes(members), state});
   }
   options.json ? print_json(lists) : print_table(rows);
   return 0;
@@ -112,7 +114,8 @@ void print_loss(const Survey& survey, const std::vector<std::uint64_t>& shards) 
 Result<std::vector<std::uint64_t>> choose_shards(const Options& options, const Survey& earlier,
                                                  const Survey& survey) {
   const auto is_stuck = [&](std::uint64_t number) {
-    return site::lacks_quorum(earlier.shards[number]) && site::lacks_quorum(survey.shards[number]);
+    return number < earlier.shards.size() && site::lacks_quorum(earlier.shards[number]) &&
+           site::lacks_quorum(survey.shards[number]);
   };
   for (const std::uint64_t number : options.shards) {
     if (number >= survey.shards.size()) {
@@ -162,10 +165,20 @@ Result<> carry_on(Shards& nodes, const Survey& survey, const store::SiteMark& si
 Result<int> accept_loss(const Options& options) {
   const site::Context context = TRY(open_site(options.location));
   Shards nodes(context);
-  const Survey earlier = TRY(nodes.survey());
+  const auto look = [&]() -> Result<Survey> {
+    Survey survey = TRY(nodes.survey());
+    // An upgraded site that has lost all its volume shards looks like one that never had any.
+    const auto is_unseen = [&](std::uint64_t number) { return number >= survey.shards.size(); };
+    if (std::ranges::any_of(options.shards, is_unseen)) {
+      survey.volume_shards = store::volume_shard_count(survey.recorded_count);
+      survey.shards.resize(survey.recorded_count + survey.volume_shards);
+    }
+    return survey;
+  };
+  const Survey earlier = TRY(look());
   TRY(choose_shards(options, earlier, earlier));
   context.run_for(second_look);
-  const Survey survey = TRY(nodes.survey());
+  const Survey survey = TRY(look());
   const std::vector<std::uint64_t> shards = TRY(choose_shards(options, earlier, survey));
   print_loss(survey, shards);
   if (!options.yes) {
@@ -180,7 +193,8 @@ Result<int> accept_loss(const Options& options) {
 
   TRY(carry_on(nodes, survey, site_to_join(context, survey), shards));
   for (const Instant deadline = context.loop->now() + owner_patience;; context.run_for(50ms)) {
-    const Survey now = TRY(nodes.survey());
+    Survey now = TRY(look());
+    now.shards.resize(survey.shards.size());
     const auto waits = std::ranges::find_if(shards, [&](auto n) { return !now.shards[n].owner; });
     if (waits == shards.end()) break;
     if (context.loop->now() < deadline) continue;
@@ -201,13 +215,15 @@ Result<int> accept_loss(const Options& options) {
 void add_shard_commands(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& group = add_group(
-      app, {"shard", "Look after the shards that hold the processes", "perdure shard list"});
+      app,
+      {"shard", "Look after the shards that hold processes and volumes", "perdure shard list"});
 
   CLI::App& lister =
       add_command(group,
                   {"list", "List each shard's owner and members, and what it waits for",
                    "perdure shard list --json"},
                   [options] { return list(*options); });
+  lister.add_flag("--all", options->all, "Also list the volume shards that are ok");
   lister.add_flag("--json", options->json, "Print one JSON object");
   add_site_options(lister, options->location);
 

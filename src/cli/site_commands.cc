@@ -254,6 +254,10 @@ nlohmann::ordered_json to_json(const site::Status& status,
             {"trouble", shards.trouble},
             {"degraded", shards.degraded},
             {"repair", shards.repair}}},
+          {"volume_shards",
+           {{"count", shards.volumes.count},
+            {"owned", shards.volumes.owned},
+            {"degraded", shards.volumes.degraded}}},
           {"problems", health::json_of(found.problems)}};
 }
 
@@ -284,6 +288,10 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
   const site::ShardHealth& shards = status.shards;
   fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
   if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);
+  if (shards.volumes.owned < shards.volumes.count) {
+    fmt::print("{} of {} volume shards have no owner.\n",
+               shards.volumes.count - shards.volumes.owned, shards.volumes.count);
+  }
   for (const site::PartStatus& one : status.parts) {
     if (!is_retired(one.part, status)) continue;
     fmt::print("{0} is retired, and holds no replicas until `perdure node retire --undo {0}`.\n",

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/back_off.h"
 #include "base/site_id.h"
@@ -24,9 +25,22 @@ bool all_answered(const NodeAdmin::Replies& replies, const store::ShardConfig& c
 }
 
 Result<> check_all_answered(const Survey& survey) {
-  if (survey.silent.empty()) return {};
+  const std::optional<NodeId> missing = survey.first_missing();
+  if (!missing) return {};
   return fail(EAGAIN, "shards are created only once every node has answered, and node-{} has not",
-              survey.silent.begin()->value());
+              missing->value());
+}
+
+/// Adds those from `first` on to the plan.
+void plan_shards(ShardPlan& plan, std::vector<NodePlace> places, std::size_t first) {
+  const std::size_t count = plan.shard_count();
+  for (store::ShardConfig& config :
+       place_shards(std::move(places), count, store::volume_shard_count(count))) {
+    if (config.shard() < first) continue;
+    plan.add_uncreated(config.shard());
+    *plan.add_shards() = std::move(config);
+  }
+  plan.set_has_volume_shards(true);
 }
 
 void log_changes(const store::Quarantine& before, const store::Quarantine& after) {
@@ -99,7 +113,7 @@ void Coordinator::end_round(const Result<>& outcome) {
   const std::string trouble = outcome ? "" : outcome.error().message;
   if (std::exchange(last_trouble_, trouble) != trouble && !outcome) spdlog::info("{}", trouble);
   // A new site waits for its first rounds, so they follow each other closely.
-  const bool is_idle = all_created_ || (outcome && !is_elected_);
+  const bool is_idle = (all_created_ && has_volume_shards_) || (outcome && !is_elected_);
   const Duration pause = back_off(loop_.now() - started_at_, pause_min, options_.survey_every);
   timer_ = loop_.after(is_idle ? options_.survey_every : pause, [this] { begin_round(); });
 }
@@ -130,8 +144,15 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
   }
   exclusions_ = stored.exclusions();
   all_created_ = stored.plan.uncreated().empty();
+  has_volume_shards_ |= all_created_ && stored.plan.has_volume_shards();
   if (!all_created_) return create(std::move(stored), survey);
-  tend(survey, replies, std::move(stored));
+  std::string obstacle;
+  if (!stored.plan.has_volume_shards()) {
+    const Result<> begun = add_volume_shards(stored, survey);
+    if (begun) return {};
+    obstacle = "the site has no volume shards yet: " + begun.error().message;
+  }
+  tend(survey, replies, std::move(stored), std::move(obstacle));
   return {};
 }
 
@@ -146,11 +167,7 @@ Result<> Coordinator::make_plan(const Survey& survey) {
     spdlog::warn("the control store has lost the plan of the shards; going by what the nodes hold");
   } else {
     TRY(check_all_answered(survey));
-    for (store::ShardConfig& config :
-         place_shards(options_.roll.places, options_.shard_count, options_.volume_shards)) {
-      stored.plan.add_uncreated(config.shard());
-      *stored.plan.add_shards() = std::move(config);
-    }
+    plan_shards(stored.plan, options_.roll.places, 0);
   }
   if (stored.plan.uncreated().empty() || !options_.may_found) {
     write(std::move(stored));
@@ -159,6 +176,38 @@ Result<> Coordinator::make_plan(const Survey& survey) {
   options_.may_found(lifetime_.guard([this, stored = std::move(stored)](const Result<>& is_new) {
     is_new ? write(stored) : end_round(is_new);
   }));
+  return {};
+}
+
+Result<> Coordinator::add_volume_shards(StoredPlan stored, const Survey& survey) {
+  const std::size_t count = options_.shard_count;
+  if (has_volume_shards_ ||
+      std::ranges::any_of(std::views::drop(survey.shards, count), &ShardView::used)) {
+    stored.plan.set_has_volume_shards(true);
+    write(std::move(stored));
+    return {};
+  }
+  TRY(check_all_answered(survey));
+  // Otherwise the disks that have a position may not be among those that answer.
+  for (std::size_t shard = 0; shard < count; ++shard) {
+    if (!survey.shards[shard].owner) return fail(EAGAIN, "shard {} has no owner", shard);
+  }
+  if (!options_.import) return fail(ENOTSUP, "this coordinator cannot import positions");
+  Roll roll = options_.roll;
+  const auto is_retired = [&](NodeId node) { return exclusions_.retired.contains(node); };
+  std::erase_if(roll.places, [&](const NodePlace& place) { return is_retired(place.id); });
+  std::erase_if(roll.addresses, [&](const auto& one) { return survey.silent.contains(one.first); });
+  if (roll.places.empty()) return fail(EAGAIN, "every node is retired");
+  options_.import(roll.addresses,
+                  lifetime_.guard([this, stored = std::move(stored),
+                                   places = roll.places](Result<FirstRecords> records) mutable {
+                    if (!records) return end_round(std::unexpected(records.error()));
+                    plan_shards(stored.plan, std::move(places), options_.shard_count);
+                    for (store::ShardConfig& config : *stored.plan.mutable_shards()) {
+                      config.set_first_record((*records)[ShardId{config.shard()}]);
+                    }
+                    write(std::move(stored));
+                  }));
   return {};
 }
 
@@ -172,8 +221,8 @@ Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
     // A member that still lacks a shard that is in use must learn it from the others.
     if (shard < survey.shards.size() && survey.shards[shard].used) {
       created.insert(shard);
-    } else if (survey.silent.empty() && !is_earlier_site) {
-      sent.push_back(stored.plan.shards().at(shard));
+    } else if (!survey.first_missing() && !is_earlier_site) {
+      sent.push_back(stored.plan.shards().at(shard - stored.plan.shards(0).shard()));
     }
   }
   if (created.empty()) TRY(check_all_answered(survey));
@@ -218,7 +267,8 @@ void Coordinator::write(StoredPlan stored) {
   }));
 }
 
-void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan stored) {
+void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan stored,
+                       std::string obstacle) {
   const Coordinator::Roll& roll = options_.roll;
   Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, exclusions_.retired),
                                             loop_.now(), exclusions_.quarantined);
@@ -229,8 +279,9 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan 
       (*advice.requests[node].mutable_addresses())[unknown] = address->second.text();
     }
   }
+  if (obstacle.empty()) obstacle = std::move(advice.obstacle);
   if (!survey.strangers.empty()) {
-    advice.obstacle =
+    obstacle =
         fmt::format("node-{} holds another site's store; give it its own folder, or an empty one",
                     survey.strangers.begin()->value());
   }
@@ -238,7 +289,7 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan 
   survey.announce_exclusions(exclusions_, advice.requests);
   stored.set_quarantined(advice.quarantined);
   nodes_.ask_again(advice.requests, node_patience,
-                   [this, stored, obstacle = std::move(advice.obstacle)](const Replies&) {
+                   [this, stored, obstacle = std::move(obstacle)](const Replies&) {
                      if (stored.exclusions() != exclusions_) {
                        log_changes(exclusions_.quarantined, stored.quarantined());
                        return write(stored);

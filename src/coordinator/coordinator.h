@@ -17,7 +17,7 @@ namespace perdure::coordinator {
 /// Creating a shard lets its replicas start empty, which would be wrong for a node that has lost
 /// its disk, and the control store may have been wiped or rolled back too. So each round first
 /// hears from the nodes, then reads which shards are still uncreated, and creates one only if every
-/// node of the site has answered and none has seen it used. It writes only to those same
+/// unretired node has answered and none has seen it used. It writes only to those same
 /// connections, so a late request cannot reach a node that has restarted since it answered.
 class Coordinator {
  public:
@@ -27,17 +27,20 @@ class Coordinator {
     std::map<NodeId, io::Address> addresses;
   };
 
+  using FirstRecords = std::map<ShardId, std::string>;
+
   struct Options {
     Roll roll;
     std::size_t shard_count = 0;
-    /// It counts only for a new site.
-    std::size_t volume_shards = 0;
     Patience patience;
     /// The pause between surveys of a site that has been created.
     Duration survey_every = 1s;
     /// Optional. Asked whether the site is new, if there is no plan and no node has used a shard.
     /// It must not answer inside the call.
     std::function<void(control::Done<void>)> may_found;
+    /// Optional. Asks these nodes for the first record of each volume shard, in a site of an
+    /// earlier release. It must not answer inside the call.
+    std::function<void(const std::map<NodeId, io::Address>&, control::Done<FirstRecords>)> import;
   };
 
   Coordinator(io::Loop& loop, io::Network& network, control::Store& control, Options options);
@@ -54,10 +57,11 @@ class Coordinator {
   void on_replies(const Replies& replies);
   Result<> on_plan(StoredPlan stored, const Replies& replies);
   Result<> make_plan(const Survey& survey);
+  Result<> add_volume_shards(StoredPlan stored, const Survey& survey);
   Result<> create(StoredPlan stored, const Survey& survey);
   void record(StoredPlan stored, const std::set<std::uint64_t>& created);
   void write(StoredPlan stored);
-  void tend(const Survey& survey, const Replies& replies, StoredPlan stored);
+  void tend(const Survey& survey, const Replies& replies, StoredPlan stored, std::string obstacle);
 
   io::Loop& loop_;
   control::Store& control_;
@@ -70,6 +74,7 @@ class Coordinator {
   Instant elected_at_;
   /// What the plan said when it was last read.
   bool all_created_ = false;
+  bool has_volume_shards_ = false;
   store::Exclusions exclusions_;
   bool control_answers_ = false;
   std::string last_trouble_;

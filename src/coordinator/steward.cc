@@ -67,7 +67,8 @@ class Steward::Round {
     }
     if (!is_calm()) return std::move(advice_);
     // Not before the site is calm, as it takes long for a large one.
-    if (std::exchange(steward_.places_, terrain_.places()) != terrain_.places()) {
+    if (std::exchange(steward_.places_, terrain_.places()) != terrain_.places() ||
+        steward_.ideal_.size() != survey_.shards.size()) {
       steward_.ideal_ = place_shards(terrain_.places(), survey_.shards.size());
     }
     is_ideal_in_reach_ = is_ideal_in_reach();

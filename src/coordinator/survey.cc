@@ -62,6 +62,7 @@ std::vector<NodeId> ShardView::lacking_tombstones() const {
 
 Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     : site(commonest_site(replies)), shards(shard_count), recorded_count(shard_count) {
+  bool has_replicas = false;
   for (const auto& [node, reply] : replies) {
     const bool has_mark = reply && reply->has_site();
     if (has_mark && !store::are_of_one_site(site, reply->site())) strangers.insert(node);
@@ -82,11 +83,16 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
         failing.insert(node);
       }
       const store::ShardConfig& config = status.config();
+      has_replicas = true;
       if (config.shard_count() != shard_count) recorded_count = config.shard_count();
       volume_shards = std::max<std::size_t>(volume_shards, config.volume_shards());
       shards.resize(shard_count + volume_shards);
       if (config.shard() < shards.size()) add_replica(shards[config.shard()], node, status);
     }
+  }
+  if (!has_replicas) {
+    volume_shards = store::volume_shard_count(shard_count);
+    shards.resize(shard_count + volume_shards);
   }
   for (const auto& [witness, known] : exclusions_of) {
     for (const NodeId node : known.drained) {
@@ -97,6 +103,13 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     std::erase_if(view.replicas,
                   [&](const auto& entry) { return entry.second.era() < view.status.era(); });
   }
+}
+
+std::optional<NodeId> Survey::first_missing() const {
+  for (const NodeId node : silent) {
+    if (!exclusions.retired.contains(node)) return node;
+  }
+  return std::nullopt;
 }
 
 void Survey::announce_site(std::uint64_t planned_id, NodeAdmin::Requests& requests) const {

@@ -38,6 +38,13 @@ struct Survey {
     return answered.contains(node) && !failing.contains(node);
   }
 
+  [[nodiscard]] bool awaits_import() const { return volume_shards == 0; }
+  [[nodiscard]] bool is_volume_shard(std::size_t number) const {
+    return number + volume_shards >= shards.size();
+  }
+  /// A node that is silent and not retired. No shard is created without it.
+  [[nodiscard]] std::optional<NodeId> first_missing() const;
+
   /// Adds to `requests` what tells each node these exclusions, unless it knows.
   void announce_exclusions(const store::Exclusions& wanted, NodeAdmin::Requests& requests) const;
   /// Whether every node that answered goes by it, and most have it on their disks.
@@ -67,7 +74,8 @@ struct Survey {
   std::size_t saving_exclusions = 0;
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count;
-  /// How many of `shards`, at the end, are volume shards. 0 until some node holds a replica.
+  /// How many of `shards`, at the end, are volume shards. 0 in an earlier release's site until its
+  /// import.
   std::size_t volume_shards = 0;
   /// Some process has yet to resume.
   bool recovering = false;

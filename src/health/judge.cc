@@ -143,20 +143,31 @@ class Judge {
   void judge_shards() {
     const site::ShardHealth shards = site::judge_shards(stores_, site_);
     const std::size_t unowned = shards.count - shards.owned;
+    const site::ShardHealth::Volumes& volumes = shards.volumes;
+    // The volume shards share their nodes, so they are named only when they alone are affected.
+    const auto count_of = [](std::size_t of_processes, std::size_t of_volumes) {
+      return of_processes > 0 ? counted(of_processes, "shard")
+                              : counted(of_volumes, "volume shard");
+    };
     if (shards.recorded_count != shards.count) {
       add("shard-count", true, "site.toml has the wrong count of shards", {{"", shards.trouble}},
           "Put it back.");
-    } else if (shards.without_quorum > 0) {
-      add("no-quorum", true, counted(shards.without_quorum, "shard") + " with no quorum",
+    } else if (shards.without_quorum + volumes.without_quorum > 0) {
+      add("no-quorum", true,
+          count_of(shards.without_quorum, volumes.without_quorum) + " with no quorum",
           {{"", shards.trouble}},
           "Start the missing nodes or, if their disks are lost for good, see "
           "`perdure shard accept-loss`.");
     } else if (unowned > 0) {
       add("recovering", true, "Recovering " + counted(unowned, "shard"), {{"", shards.trouble}},
           "Their processes run again once they have an owner.");
+    } else if (volumes.owned < volumes.count) {
+      add("recovering", true, "Recovering " + count_of(0, volumes.count - volumes.owned),
+          {{"", shards.trouble}}, "Their servers answer again once they have an owner.");
     }
-    if (shards.degraded > 0) {
-      add("replicas-away", false, counted(shards.degraded, "shard") + " short of a replica",
+    if (shards.degraded + volumes.degraded > 0) {
+      add("replicas-away", false,
+          count_of(shards.degraded, volumes.degraded) + " short of a replica",
           {{"", shards.repair}}, "Another loss could stop them.");
     }
     Causes behind;

@@ -25,7 +25,6 @@ struct Options {
   std::map<NodeId, io::Address> nodes;
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
-  std::uint64_t volume_shards = 0;
   Path folder;
   /// These two are as in store::Options.
   bool is_old_copy = false;
@@ -117,6 +116,7 @@ class Node final : public store::Owner {
   std::optional<Witness> witness_;
   std::optional<calls::Relay> relay_;
   std::optional<volumes::ShardService> volume_shards_;
+  Hold offering_import_;
   std::vector<Task> awaiting_quiet_;
   Hold tick_;
   Hold quiescing_;

@@ -5,26 +5,27 @@
 namespace perdure::serving {
 namespace {
 
-/// Those that a new site places on that machine.
-std::set<ShardId> shards_at_home(const volumes::Layout& layout, const site::Site& site,
-                                 const site::Machine& machine) {
+std::function<bool(VolumeId)> volumes_at_home(const std::shared_ptr<const volumes::Layout>& layout,
+                                              const site::Site& site,
+                                              const site::Machine& machine) {
   std::set<NodeId> nodes;
   for (const coordinator::NodePlace& place : site.node_places()) {
     if (place.machine == machine.name) nodes.insert(place.id);
   }
   std::set<ShardId> shards;
-  for (std::uint64_t number = 0; number < layout.count; ++number) {
-    const ShardId shard{layout.first_shard + number};
-    if (nodes.contains(layout.homes[layout.first_home_of(shard)].first)) shards.insert(shard);
+  for (std::uint64_t number = 0; number < layout->count; ++number) {
+    const ShardId shard{layout->first_shard + number};
+    if (nodes.contains(layout->homes[layout->first_home_of(shard)].first)) shards.insert(shard);
   }
-  return shards;
+  return [layout, shards = std::move(shards)](VolumeId volume) {
+    return shards.empty() || shards.contains(layout->shard_of(volume));
+  };
 }
 
 }  // namespace
 
 std::shared_ptr<const volumes::Layout> volume_layout(const site::Site& site) {
-  if (site.volume_shards == 0) return nullptr;
-  volumes::Layout layout{.first_shard = site.shard_count, .count = site.volume_shards};
+  volumes::Layout layout = volumes::Layout::after(site.shard_count);
   const std::map<NodeId, io::Address> addresses = site.node_addresses();
   for (const NodeId node : coordinator::homes_in_turn(site.node_places())) {
     layout.homes.emplace_back(node, addresses.at(node));
@@ -32,19 +33,20 @@ std::shared_ptr<const volumes::Layout> volume_layout(const site::Site& site) {
   return std::make_shared<const volumes::Layout>(std::move(layout));
 }
 
+std::function<bool(VolumeId)> volumes_at_home(const site::Site& site,
+                                              const site::Machine& machine) {
+  return volumes_at_home(volume_layout(site), site, machine);
+}
+
 void use_volume_shards(const site::Context& context, const site::Part& part,
                        kit::ServerOptions& options) {
   const auto layout = volume_layout(context.site);
-  if (!layout) return;
   options.open_position_log = [&context, layout](volumes::Start start,
                                                  volumes::PositionLog::Events events) {
     return std::make_unique<volumes::PositionLog>(*context.loop, *context.network, layout,
                                                   std::move(start), std::move(events));
   };
-  options.suits_volume =
-      [layout, local = shards_at_home(*layout, context.site, *part.machine)](VolumeId volume) {
-        return local.empty() || local.contains(layout->shard_of(volume));
-      };
+  options.suits_volume = volumes_at_home(layout, context.site, *part.machine);
 }
 
 }  // namespace perdure::serving

@@ -8,10 +8,13 @@
 
 namespace perdure::serving {
 
-/// Null if the site has no volume shards.
 [[nodiscard]] std::shared_ptr<const volumes::Layout> volume_layout(const site::Site& site);
 
-/// Has that server log its positions, if the site has volume shards.
+/// Takes the IDs whose shard a new site places on that machine, or any if there are none.
+[[nodiscard]] std::function<bool(VolumeId)> volumes_at_home(const site::Site& site,
+                                                            const site::Machine& machine);
+
+/// Has that server log its positions.
 void use_volume_shards(const site::Context& context, const site::Part& part,
                        kit::ServerOptions& options);
 

@@ -104,34 +104,42 @@ std::string why_waiting(const ShardView& shard, const Survey& survey) {
   return away.empty() ? reason : fmt::format("{}; no answer from {}", reason, list_nodes(away));
 }
 
+std::string why_import_waits(const Survey& survey) {
+  const std::optional<NodeId> missing = survey.first_missing();
+  return fmt::format(
+      "the first start after the upgrade adds volume shards, which needs {}",
+      missing ? fmt::format("node-{}: start it, or retire it if it is gone", missing->value())
+              : "a coordinator, most of etcd, and an owner for every shard");
+}
+
 ShardHealth judge_shards(const Survey& survey, const Site& site) {
-  const bool is_founded = std::ranges::any_of(survey.shards, &ShardView::used);
-  const std::size_t volume_shards = is_founded ? survey.volume_shards : site.volume_shards;
-  ShardHealth health{.count = site.shard_count + site.volume_shards,
-                     .recorded_count = survey.recorded_count + volume_shards,
+  ShardHealth health{.count = site.shard_count,
+                     .recorded_count = survey.recorded_count,
+                     .volumes = {.count = store::volume_shard_count(site.shard_count)},
                      .drained = survey.drained,
                      .retired = survey.exclusions.retired,
                      .quarantined = survey.exclusions.quarantined};
   if (survey.recorded_count != site.shard_count) {
     health.trouble =
         coordinator::wrong_shard_count(survey.recorded_count, site.shard_count).message;
-  } else if (volume_shards != site.volume_shards) {
-    health.trouble = fmt::format(
-        "this site was made with volume_shards = {}, and that cannot change; put it in site.toml",
-        volume_shards);
   }
   const coordinator::Terrain terrain = terrain_of(survey, site);
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
     const ShardView& shard = survey.shards[number];
-    if (shard.used && lacks_quorum(shard)) ++health.without_quorum;
+    const bool of_volumes = survey.is_volume_shard(number);
+    if (shard.used && lacks_quorum(shard)) {
+      ++(of_volumes ? health.volumes.without_quorum : health.without_quorum);
+    }
     if (shard.owner) {
-      ++health.owned;
+      ++(of_volumes ? health.volumes.owned : health.owned);
       for (const std::uint64_t node : shard.status.ailing()) {
         if (survey.answered.contains(NodeId{node})) ++health.behind[NodeId{node}];
       }
       const Nodes away = members_away(shard, survey);
       const std::string flaw = flaw_in_members(shard, terrain);
-      if ((!away.empty() || !flaw.empty()) && health.degraded++ == 0) {
+      if (away.empty() && flaw.empty()) continue;
+      ++(of_volumes ? health.volumes.degraded : health.degraded);
+      if (health.repair.empty()) {
         health.repair = away.empty() ? fmt::format("shard-{} {}", number, flaw)
                                      : outlook(shard, away.front(), survey, site);
       }
@@ -140,6 +148,7 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
           fmt::format("shard {} has no owner ({})", number, why_waiting(shard, survey));
     }
   }
+  if (health.trouble.empty() && survey.awaits_import()) health.trouble = why_import_waits(survey);
   if (health.trouble.empty()) health.trouble = first_disk_trouble(survey);
   return health;
 }

@@ -9,7 +9,19 @@
 
 namespace perdure::site {
 
+/// The counts are of the processes' shards, but for those in `volumes`.
 struct ShardHealth {
+  struct Volumes {
+    std::size_t count = 0;
+    std::size_t owned = 0;
+    std::size_t without_quorum = 0;
+    std::size_t degraded = 0;
+  };
+
+  [[nodiscard]] bool are_all_owned() const {
+    return owned == count && volumes.owned == volumes.count;
+  }
+
   std::size_t count = 0;
   /// What the nodes say the count is. site.toml may have been edited since.
   std::size_t recorded_count = 0;
@@ -22,6 +34,7 @@ struct ShardHealth {
   /// first one's replica.
   std::size_t degraded = 0;
   std::string repair;
+  Volumes volumes;
   /// How many replicas each running node has that do not keep up with their owners.
   std::map<NodeId, std::size_t> behind;
   std::set<NodeId> drained;
@@ -30,6 +43,9 @@ struct ShardHealth {
 };
 
 ShardHealth judge_shards(const coordinator::Survey& survey, const Site& site);
+
+/// For a site of an earlier release, whose servers wait until it has volume shards.
+std::string why_import_waits(const coordinator::Survey& survey);
 
 /// Where the site's replicas may be, by site.toml and by the nodes' word on who is retired.
 coordinator::Terrain terrain_of(const coordinator::Survey& survey, const Site& site);

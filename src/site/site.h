@@ -79,11 +79,6 @@ struct Site {
   /// `run` made it, and starts it when it is needed.
   bool personal = false;
   std::size_t shard_count = 0;
-  /// With these, a server's start waits only for one shard's replicas, and not for every shard.
-  /// They are off because an older site cannot yet be given them, and their cost for each write has
-  /// not been tuned. Give a new site one for each node if it must restart with some machines dark.
-  /// See journal/volume-shards.md.
-  std::size_t volume_shards = 0;
   /// Patterns for the servers that are created pinned. Unset if site.toml does not say.
   std::optional<std::vector<std::string>> pinned;
   /// How many of the etcd parts wait to replace a member that is lost.

@@ -101,9 +101,6 @@ class Reader {
     if (const toml::node* pinned = top.get("pinned")) TRY(read_pinned(*pinned));
     const std::int64_t usual_shards = counts_[Kind::node] * coordinator::shards_per_node;
     site_.shard_count = TRY(number(top, "shards", shards_max, usual_shards));
-    if (TRY(field<std::int64_t>(top, "volume_shards", 0)) != 0) {
-      site_.volume_shards = TRY(number(top, "volume_shards", shards_max));
-    }
     auto& [repair, calm, quarantine] = site_.patience;
     repair = 1s * TRY(number(top, "repair_after_s", patience_s_max, repair / 1s));
     calm = 1s * TRY(number(top, "balance_after_s", patience_s_max, calm / 1s));
@@ -450,7 +447,6 @@ std::string format_site(const Site& site) {
                                  format_ids(site), path(site.key_file), site.audit);
   if (site.personal) text += "personal = true  # `perdure run` starts this site when needed.\n";
   text += fmt::format("shards = {}  # Fixed for the life of the site.\n", site.shard_count);
-  if (site.volume_shards > 0) text += fmt::format("volume_shards = {}\n", site.volume_shards);
   if (site.pinned) text += fmt::format("pinned = {}\n", format_pinned(*site.pinned));
   if (site.etcd_reserve > 0) {
     text += fmt::format("etcd_reserve = {}  # So many etcd parts wait to replace a lost one.\n",

@@ -178,7 +178,7 @@ class Vigil {
 
   void watch_names() {
     const auto serves = [](const Starter::Member& member) { return is_server(member.part.kind); };
-    const bool may_register = options_.await == Await::ready || shards_.owned == shards_.count;
+    const bool may_register = options_.await == Await::ready || shards_.are_all_owned();
     if (!may_register || std::ranges::none_of(starter_.members(), serves) || !expects_names())
       return;
     names_ = names::subscribe(*context_.loop, *context_.network,
@@ -205,6 +205,10 @@ class Vigil {
     if (nodes_ && shards_.owned < shards_.count) {
       return fmt::format("{} of {} shards are owned; {}", shards_.owned, shards_.count,
                          shards_.trouble);
+    }
+    if (nodes_ && !shards_.are_all_owned()) {
+      return fmt::format("{} of {} volume shards are owned; {}", shards_.volumes.owned,
+                         shards_.volumes.count, shards_.trouble);
     }
     for (const auto& member : starter_.members()) {
       if (!names_ || !is_server(member.part.kind)) continue;

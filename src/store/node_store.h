@@ -70,6 +70,9 @@ class NodeStore final : public Store {
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;
+  Result<> draw_on_reserve(std::uint64_t bytes, const std::function<Result<>()>& write) override {
+    return room_.drawing_on_reserve(bytes, write);
+  }
   [[nodiscard]] Fences* fences() override { return &fences_; }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
   [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }

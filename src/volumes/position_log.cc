@@ -16,10 +16,8 @@ PositionLog::PositionLog(io::Loop& loop, io::Network& network, std::shared_ptr<c
       events_(std::move(events)),
       asked_{.commit = start_.position.commit()},
       link_(loop, network, std::move(layout), start_.volume,
-            {.on_owner =
-                 [this] {
-                   if (!has_started_ || !open_.empty()) ask();
-                 },
+            // After an accepted loss, the new owner lacks even what an idle server has logged.
+            {.on_owner = [this] { ask(); },
              .on_reply = std::bind_front(&PositionLog::on_reply, this)}) {
   complaint_.set_after(complaint_period);
 }

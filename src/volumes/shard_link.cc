@@ -35,7 +35,6 @@ void ShardLink::send(Request request) {
 }
 
 void ShardLink::send_to(Node& node, Request request) const {
-  request.set_shard(shard_.value());
   request.set_volume(volume_.bytes());
   node.link->send(request.SerializeAsString());
 }
@@ -97,6 +96,7 @@ void ShardLink::on_message(NodeId id, std::string_view bytes) {
 
 void ShardLink::on_standing(NodeId id, const Standing& standing) {
   nodes_.at(id).standing = standing;
+  if (standing.shard() != 0) shard_ = ShardId{standing.shard()};
   choose_owner();
   const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == id;
   if (is_owner) members_.clear();

@@ -28,7 +28,7 @@ class ShardLink {
   ShardLink(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
             VolumeId volume, Events events);
 
-  /// Fills in the shard and the volume. With no owner the request is dropped.
+  /// Fills in the volume. With no owner the request is dropped.
   void send(Request request);
   /// Why requests may be waiting, in words.
   [[nodiscard]] std::string trouble() const;

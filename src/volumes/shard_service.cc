@@ -9,7 +9,12 @@ namespace perdure::volumes {
 class ShardService::Adoption final : public store::Adoption {
  public:
   Adoption(ShardService& service, ShardId shard, Ballot ballot)
-      : service_(service), shard_(shard), ballot_(ballot), elected_at_(service.loop_.now()) {}
+      : service_(service), shard_(shard), ballot_(ballot), elected_at_(service.loop_.now()) {
+    for (const store::ShardStatus& status : service.store_.status()) {
+      const std::string& first = status.config().first_record();
+      if (status.config().shard() == shard.value() && !first.empty()) contents_.read({}, first);
+    }
+  }
 
   void read(store::LogIndex index, std::string_view payload) override {
     contents_.read(index, payload);
@@ -48,7 +53,7 @@ const std::optional<Layout>& ShardService::layout() {
   for (const store::ShardStatus& status : store_.status()) {
     const store::ShardConfig& config = status.config();
     if (config.shard_count() == 0) continue;
-    layout_ = Layout{.first_shard = config.shard_count(), .count = config.volume_shards()};
+    layout_ = Layout::after(config.shard_count());
   }
   return layout_;
 }
@@ -84,16 +89,12 @@ void ShardService::accept(std::unique_ptr<io::Link> link) {
 }
 
 void ShardService::serve(Caller& caller, const Request& request) {
-  const ShardId shard{request.shard()};
-  // Another shard would know nothing of the volume, and so admit any copy.
-  if (layout() &&
-      (layout_->count == 0 || layout_->shard_of(*VolumeId::parse(request.volume())) != shard)) {
+  if (!layout()) {
     Reply reply;
-    reply.mutable_standing()->set_trouble(fmt::format(
-        "this site was made with shards = {} and volume_shards = {}; put those in site.toml",
-        layout_->first_shard, layout_->count));
+    reply.mutable_standing();
     return caller.link->send(reply.SerializeAsString());
   }
+  const ShardId shard = layout_->shard_of(*VolumeId::parse(request.volume()));
   if (request.kind() == Request::WATCH) {
     caller.watches = shard;
     return caller.link->send(standing_in(shard));
@@ -110,6 +111,7 @@ void ShardService::serve(Caller& caller, const Request& request) {
 std::string ShardService::standing_in(ShardId shard) const {
   Reply reply;
   Standing& standing = *reply.mutable_standing();
+  standing.set_shard(shard.value());
   for (const store::ShardStatus& status : store_.status()) {
     if (status.config().shard() != shard.value() || status.removed()) continue;
     standing.set_trouble(status.trouble());

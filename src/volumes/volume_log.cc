@@ -26,6 +26,12 @@ bool covers(const names::Position& passed, const names::Position& logged) {
 
 }  // namespace
 
+Record empty_record() {
+  Record record;
+  record.set_version(record_version);
+  return record;
+}
+
 void Contents::read(store::LogIndex index, std::string_view payload) {
   if (!soundness) return;
   Record record;
@@ -103,8 +109,7 @@ void VolumeLog::retire(State& state, Respond respond) {
 
 void VolumeLog::append(State& state) {
   const bool is_summary = records_until_summary_-- == 0;
-  Record record;
-  record.set_version(record_version);
+  Record record = empty_record();
   if (is_summary) {
     for (const auto& [id, each] : states_) *record.add_volumes() = each.volume;
   } else {

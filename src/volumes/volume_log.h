@@ -11,6 +11,9 @@
 
 namespace perdure::volumes {
 
+/// It has only its version.
+[[nodiscard]] Record empty_record();
+
 /// What a volume shard's log says, as far as it has been read.
 struct Contents {
   void read(store::LogIndex index, std::string_view payload);

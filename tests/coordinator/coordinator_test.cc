@@ -103,7 +103,7 @@ class Creation : public ::testing::Test {
 TEST_F(Creation, EveryMemberIsToldBeforeAShardIsRecorded) {
   ASSERT_TRUE(all_get_recorded());
 
-  for (const NodeProgram* node : nodes) EXPECT_EQ(node->created.size(), shard_count);
+  for (const NodeProgram* node : nodes) EXPECT_EQ(node->created.size(), shard_count + 1);
 }
 
 TEST_F(Creation, ANodeThatLosesItsDiskIsNeverToldToStartEmptyAgain) {
@@ -130,14 +130,14 @@ TEST_F(Creation, AStalledCoordinatorCannotReachANodeThatHasSinceLostItsDisk) {
   wipe(0);
   world.clock.run_for(3min);
 
-  EXPECT_EQ(nodes[1]->created.size(), shard_count);
+  EXPECT_EQ(nodes[1]->created.size(), shard_count + 1);
   EXPECT_TRUE(nodes[0]->created.empty());
 }
 
 TEST_F(Creation, AShardInUseIsNotCreatedAgainEvenIfThatWasNeverRecorded) {
   ASSERT_TRUE(world.clock.run_until([&] { return !nodes[0]->created.empty(); }, 1min));
   first.kill();
-  ASSERT_EQ(uncreated(), shard_count);
+  ASSERT_EQ(uncreated(), shard_count + 1);
   nodes[0]->owns = true;
   wipe(1);
 
@@ -185,7 +185,7 @@ TEST_F(Creation, ASnapshotFromBeforeTheCreationAuthorisesNoShardAgain) {
 
   control.items = snapshot;
   world.clock.run_for(10min);
-  ASSERT_EQ(uncreated(), shard_count);
+  ASSERT_EQ(uncreated(), shard_count + 1);
   world.fabric.heal();
 
   EXPECT_TRUE(all_get_recorded());

@@ -1,4 +1,4 @@
-"""A site with volume shards, whose servers depend only on their own replicas."""
+"""A server depends only on the replicas of its volume's shard."""
 
 import itertools
 import shutil
@@ -7,20 +7,12 @@ from conftest import eventually
 from payments import open_accounts, paying
 
 
-def found(site, nodes):
-    site.run("up", "--nodes", nodes, "--only", "names-0")
-    site.run("down")
-    file = site.dir / "site.toml"
-    file.write_text(f"volume_shards = {nodes}\n{file.read_text()}")
-    return site.up()
-
-
 def log_of(site, part):
     return (site.dir / part / "log").read_text()
 
 
 def test_payments_are_made_once_through_a_crash_of_everything(empty_site):
-    site = found(empty_site, 4)
+    site = empty_site.up(nodes=4)
 
     with paying(site, 300):
         site.kill()
@@ -28,11 +20,11 @@ def test_payments_are_made_once_through_a_crash_of_everything(empty_site):
 
 
 def test_a_server_starts_though_a_shard_of_processes_has_no_quorum(empty_site):
-    site = open_accounts(found(empty_site, 8))
-    listing = site.json("shard", "list")
+    site = open_accounts(empty_site.up(nodes=8))
+    listing = site.json("shard", "list", "--all")
     # The ledger is on the third machine, and so is the home of its shard.
-    [own] = [set(shard["members"]) for shard in listing["volume_shards"]
-             if shard["members"][0] == "node-2"]
+    [own] = [set(shard["members"]) for shard in listing["shards"]
+             if shard["kind"] == "volumes" and shard["members"][0] == "node-2"]
     dark = next(pair for shard in listing["shards"]
                 for pair in itertools.combinations(shard["members"], 2) if not set(pair) <= own)
     site.kill()
@@ -43,11 +35,11 @@ def test_a_server_starts_though_a_shard_of_processes_has_no_quorum(empty_site):
 
     eventually(lambda: site.parts()["ledger-0"]["state"] == "running", "the ledger")
     site.run("ledger", "transfer", "customer", "carrier", 5)
-    assert site.json("status")["shards"]["owned"] < 72
+    assert site.json("status")["shards"]["owned"] < 64
 
 
 def test_a_copy_that_lacks_a_transfer_is_refused_until_it_is_rebound(empty_site):
-    site = open_accounts(found(empty_site, 4))
+    site = open_accounts(empty_site.up(nodes=4))
     folder, copy, original = site.dir / "ledger-0", site.work / "copy", site.work / "original"
     site.run("down", "--only", "ledger-0")
     shutil.copytree(folder, copy)
@@ -69,14 +61,3 @@ def test_a_copy_that_lacks_a_transfer_is_refused_until_it_is_rebound(empty_site)
     original.rename(folder)
     site.refusal("up")
     assert "has been retired, or replaced by a rebind" in log_of(site, "ledger-0")
-
-
-def test_the_count_cannot_be_changed(empty_site):
-    site = found(empty_site, 1)
-    site.run("down")
-    file = site.dir / "site.toml"
-    file.write_text(file.read_text().replace("volume_shards = 1\n", ""))
-
-    site.refusal("up")
-
-    assert "made with volume_shards = 1" in log_of(site, "node-0")

@@ -7,8 +7,10 @@ namespace {
 
 constexpr std::size_t key_bytes = 32;
 
-void make_volume(Identity& identity) {
-  identity.set_volume(VolumeId::random().bytes());
+void make_volume(Identity& identity, const std::function<bool(VolumeId)>& suits = nullptr) {
+  VolumeId volume = VolumeId::random();
+  while (suits && !suits(volume)) volume = VolumeId::random();
+  identity.set_volume(volume.bytes());
   identity.set_key(random_bytes(key_bytes));
   identity.clear_name();
   identity.clear_stale_because();
@@ -98,18 +100,16 @@ Result<> choose_volume(Backend& backend, const std::function<bool(VolumeId)>& su
   Identity identity = backend.identity().value_or(Identity());
   TRY(backend.status());
   if (identity.volume().empty()) {
-    do {
-      make_volume(identity);
-    } while (!suits(*VolumeId::parse(identity.volume())));
+    make_volume(identity, suits);
     backend.save(identity);
   }
   return backend.commit();
 }
 
-Result<VolumeId> renew_volume(Backend& backend) {
+Result<VolumeId> renew_volume(Backend& backend, const std::function<bool(VolumeId)>& suits) {
   backend.begin();
   Identity identity = backend.identity().value_or(Identity());
-  make_volume(identity);
+  make_volume(identity, suits);
   backend.save(identity);
   TRY(backend.commit());
   return *VolumeId::parse(identity.volume());

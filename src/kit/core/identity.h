@@ -50,6 +50,7 @@ Error condemn_volume(Backend& backend, const std::string& evidence);
 Result<> choose_volume(Backend& backend, const std::function<bool(VolumeId)>& suits);
 
 /// Commits a new volume ID and key.
-Result<VolumeId> renew_volume(Backend& backend);
+Result<VolumeId> renew_volume(Backend& backend,
+                              const std::function<bool(VolumeId)>& suits = nullptr);
 
 }  // namespace perdure::kit

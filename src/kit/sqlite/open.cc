@@ -47,10 +47,10 @@ Result<Program> open_program(const Path& folder, std::string kind,
   return Program{std::move(kind), std::move(backend), make_service(shared)};
 }
 
-Result<VolumeId> renew_volume(const Path& folder) {
+Result<VolumeId> renew_volume(const Path& folder, const std::function<bool(VolumeId)>& suits) {
   auto room = TRY(DatabaseRoom::open(folder));
   const auto backend = TRY(make_backend(TRY(open_database(folder, *room))));
-  return kit::renew_volume(*backend);
+  return kit::renew_volume(*backend, suits);
 }
 
 }  // namespace perdure::kit::sqlite

@@ -20,6 +20,7 @@ Result<Program> open_program(const Path& folder, std::string kind, const MakeSer
 
 /// An operator's rebind, on a server that is not running. The folder keeps its data, and gets a new
 /// volume ID and key. Its next start lets go of all that the old handles held.
-Result<VolumeId> renew_volume(const Path& folder);
+Result<VolumeId> renew_volume(const Path& folder,
+                              const std::function<bool(VolumeId)>& suits = nullptr);
 
 }  // namespace perdure::kit::sqlite

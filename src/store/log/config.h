@@ -19,6 +19,12 @@ using Nodes = std::vector<NodeId>;
 
 constexpr std::size_t quorum_of(std::size_t members) { return members / 2 + 1; }
 
+/// One for every eight shards of processes, and so one for each node of a usual site. It follows
+/// from a count that can never change, so it needs no setting, and an upgraded site has the same.
+constexpr std::uint64_t volume_shard_count(std::uint64_t shard_count) {
+  return (shard_count + 7) / 8;
+}
+
 [[nodiscard]] bool same_config(const ShardConfig& a, const ShardConfig& b);
 
 /// The members, and then the newcomer if there is one.

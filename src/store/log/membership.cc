@@ -36,6 +36,7 @@ Entry opening_of_era(const Log& log, NodeId self, Duration wall_time) {
   alone.set_shard(log.shard().value());
   alone.set_shard_count(log.config().shard_count());
   alone.set_volume_shards(log.config().volume_shards());
+  alone.set_first_record(log.config().first_record());
   alone.set_version(log.config().version() + 1);
   alone.add_members(self.value());
   return Entry::of_config(ballot, alone);
