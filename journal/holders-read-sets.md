@@ -59,7 +59,7 @@ With no other program, 60 kills and 60 power cuts gave no error and no wrong cou
 |---|---|---|
 | by a rename, 2 in about 1,300 kills | The holder was revoked, but the start took the host's equal rename for its own, and answered with success | A revoked holder's unanswered change fails, unless its landing was noted |
 | in place, 3 in 450 kills with three counts | The kill fell after the batch was marked as begun, and before the write | A holder's write is noted just before its system call. New bytes with a time over 5 ms later are another's. This is the one use of a clock in the check |
-| on the second server, 1 in about 860 kills | By reading, a write that had been confirmed before the kill landed after the host's | Open. It is the limit with no fix: the host has read work that was half done |
+| on the second server, 1 in about 860 kills | By reading, a write that had been confirmed before the kill landed after the host's | That server now [borrows the lock](lending-locks.md) |
 
 My first count of the second kind showed nothing, since writes that had landed and then failed their `fsync` hid the shortfall. Logging each value showed it.
 After both fixes, 900 kills with the host lost none of the first two kinds, and 300 without it gave no error.
