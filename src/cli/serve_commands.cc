@@ -10,6 +10,7 @@
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
+#include "serving/creation.h"
 #include "serving/serve.h"
 #include "site/diagnosis/last_words.h"
 #include "site/part_folder.h"
@@ -122,6 +123,7 @@ Result<> serve(const Options& options, Kind kind) {
   if (!part.database.empty()) {
     return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
+  if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
   return serving::serve(context, *context.port, part,
                         [&] { return open_in_folder(context.site, part); });
 }

@@ -11,11 +11,14 @@
 #include "cli/commands.h"
 #include "cli/databases.h"
 #include "cli/output.h"
+#include "cli/replicated/listing.h"
+#include "cli/replicated/stopping.h"
 #include "cli/watching/resume_progress.h"
 #include "health/examiner.h"
 #include "site/layout.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
+#include "site/server_marks.h"
 #include "site/start.h"
 #include "site/status.h"
 #include "site/stop.h"
@@ -158,6 +161,26 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
   return {};
 }
 
+std::size_t count_nodes(const std::vector<site::Part>& parts) {
+  return std::ranges::count(parts, Kind::node, &site::Part::kind);
+}
+
+bool is_running_node(const site::Part& part) {
+  return part.kind == Kind::node && site::holder_of(part);
+}
+
+/// The replicated servers that `--except` names, if they would start only because `parts` do.
+std::vector<site::Part> servers_to_hold_back(const site::Site& site, const Selection& selection,
+                                             const std::vector<site::Part>& parts) {
+  if (selection.except.empty() || count_nodes(parts) < count_nodes(site.parts) ||
+      std::ranges::any_of(parts, is_running_node)) {
+    return {};
+  }
+  std::vector<site::Part> held = select_parts(site, {.only = selection.except}).value();
+  std::erase_if(held, std::not_fn(site::is_marked_replicated));
+  return held;
+}
+
 Result<int> up(const UpOptions& options) {
   const Selection& selection = options.selection;
   const bool may_make = selection.location.file.empty() && selection.machine.empty();
@@ -184,6 +207,11 @@ Result<int> up(const UpOptions& options) {
   const site::Await await = options.no_wait                             ? site::Await::nothing
                             : !selection.machine.empty() || is_one_host ? site::Await::started
                                                                         : site::Await::ready;
+  const auto hold_back = [held = servers_to_hold_back(site, selection, parts)](
+                             const site::Context& context) -> Result<> {
+    TRY(stop_replicated(context, held));
+    return {};
+  };
   const Instant began = std::chrono::steady_clock::now();
   Progress progress;
   const std::size_t launched =
@@ -191,6 +219,7 @@ Result<int> up(const UpOptions& options) {
                             {.await = await,
                              .patience = std::chrono::seconds(options.timeout_s),
                              .on_progress = std::bind_front(&Progress::show, &progress),
+                             .on_launched = hold_back,
                              .explain = health::ask_why_waiting}));
   progress.show("");
   const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();
@@ -206,8 +235,19 @@ Result<int> down(const Selection& selection) {
   const std::vector<site::Part> parts = TRY(select_parts(context.site, selection));
   Progress progress;
   const site::Scope scope = selection.names_parts() ? site::Scope::named : site::Scope::this_host;
-  const std::size_t stopped =
+  const bool stops_site = count_nodes(parts) == count_nodes(context.site.parts);
+  const bool was_running = std::ranges::any_of(parts, is_running_node);
+  std::size_t stopped =
       TRY(site::stop_parts(context, parts, scope, std::bind_front(&Progress::show, &progress)));
+  // Replicated servers end with the last node, and move away from a machine that is stopped.
+  if (stops_site && was_running) {
+    stopped += std::ranges::count_if(parts, [](const site::Part& part) {
+      return is_marked_replicated(part) && !read_mark(part, site::Mark::stopped);
+    });
+  } else if (!selection.only.empty() || (selection.machine.empty() && count_nodes(parts) == 0)) {
+    progress.show("stopping replicated servers");
+    stopped += TRY(stop_replicated(context, parts));
+  }
   progress.show("");
   fmt::print("Stopped {} of the {} parts in {}.\n", stopped, context.site.parts.size(),
              context.site.file.string());
@@ -230,13 +270,16 @@ nlohmann::ordered_json to_json(const site::Status& status,
                                const health::Examiner::Findings& found) {
   using Json = nlohmann::ordered_json;
   Json parts = Json::array();
-  for (const auto& [part, pid, address, state, version, ending] : status.parts) {
+  // These end with their nodes. So a script that signals each part in turn must meet them first.
+  std::vector<site::PartStatus> listed = status.parts;
+  std::ranges::stable_partition(listed, [](const auto& one) { return one.replicated.has_value(); });
+  for (const auto& [part, pid, address, state, version, ending, folder, replicated] : listed) {
     parts.push_back({{"kind", name_of(part.kind)},
                      {"name", part.name},
                      {"machine", part.machine->name},
                      {"rack", part.machine->rack},
                      {"pid", pid ? Json(*pid) : Json()},
-                     {"dir", part.dir().string()},
+                     {"dir", folder.string()},
                      {"address", address.empty() ? Json() : Json(address)},
                      {"state", state},
                      {"version", version.empty() ? Json() : Json(version)},
@@ -244,7 +287,8 @@ nlohmann::ordered_json to_json(const site::Status& status,
                      {"drained", is_drained(part, status)},
                      {"quarantined", is_quarantined(part, status)},
                      {"retired", is_retired(part, status)},
-                     {"reserve", found.in_reserve.contains(part.name)}});
+                     {"reserve", found.in_reserve.contains(part.name)},
+                     {"replicated", replicated ? json_of(*replicated) : Json()}});
   }
   const site::ShardHealth& shards = status.shards;
   return {{"parts", parts},
@@ -276,7 +320,8 @@ void print_endings(const site::Status& status) {
 void print_status(const site::Status& status, const health::Examiner::Findings& found) {
   const health::Problems& problems = found.problems;
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
-  for (const auto& [part, pid, address, state, version, ending] : status.parts) {
+  for (const auto& [part, pid, address, state, version, ending, folder, replicated] :
+       status.parts) {
     rows.push_back({part.name,
                     fmt::format("{}{}{}{}", state, is_drained(part, status) ? ",drained" : "",
                                 is_quarantined(part, status) ? ",quarantined" : "",
@@ -285,6 +330,7 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
                     address.empty() ? "-" : address, version.empty() ? "-" : version});
   }
   print_table(rows);
+  print_copies(status);
   const site::ShardHealth& shards = status.shards;
   fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
   if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);

@@ -1,5 +1,7 @@
 #include "health/alerting.h"
 
+#include "health/copies.h"
+
 namespace perdure::health {
 namespace {
 
@@ -7,11 +9,16 @@ namespace {
 constexpr Duration fresh_for = 1s;
 constexpr Duration links_kept_for = 5min;
 
+void add_findings(const Examiner::Findings& found, metrics::Page& page) {
+  report(found.problems, page);
+  report(found.replicated, page);
+}
+
 }  // namespace
 
 void Alerting::report(metrics::Page page, std::function<void(const metrics::Page&)> done) {
   if (context_.loop->now() - examined_at_ < fresh_for) {
-    health::report(latest_, page);
+    add_findings(latest_, page);
     return done(page);
   }
   if (std::optional<site::Site> edited = site_file_.look()) {
@@ -22,9 +29,9 @@ void Alerting::report(metrics::Page page, std::function<void(const metrics::Page
   idle_timer_ = context_.loop->after(links_kept_for, [this] { examiner_.reset(); });
   examiner_->examine([this, page = std::move(page),
                       done = std::move(done)](const Examiner::Findings& found) mutable {
-    latest_ = found.problems;
+    latest_ = found;
     examined_at_ = context_.loop->now();
-    health::report(latest_, page);
+    add_findings(latest_, page);
     done(page);
   });
 }

@@ -12,7 +12,7 @@ class Alerting {
   explicit Alerting(const site::PartContext& context)
       : context_(context), site_file_(context.site.file), site_(context.site) {}
 
-  /// Adds the problems to the page, and passes it on.
+  /// Adds the problems and the servers' copies to the page, and passes it on.
   void report(metrics::Page page, std::function<void(const metrics::Page&)> done);
 
  private:
@@ -20,7 +20,7 @@ class Alerting {
   site::SiteWatch site_file_;
   site::Site site_;
   std::optional<Examiner> examiner_;
-  Problems latest_;
+  Examiner::Findings latest_;
   Instant examined_at_;
   Hold idle_timer_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "health/copies.h"
 #include "site/etcd/member.h"
 #include "site/part_folder.h"
 
@@ -55,6 +56,7 @@ void Examiner::begin_round() {
   }
   if (nodes != asked_nodes_) nodes_.set_nodes(asked_nodes_ = std::move(nodes));
   ask_stores(false);
+  ask_for_copies();
   names_deadline_ = context_.loop->after(names_patience, [this] {
     ask_servers();
     advance();
@@ -90,6 +92,31 @@ void Examiner::ask_stores(bool is_second_look) {
     stores_ = std::move(survey);
     advance();
   });
+}
+
+void Examiner::ask_for_copies() {
+  replicated_.reset();
+  std::vector<io::Address> nodes;
+  nodes.reserve(asked_nodes_.size());
+  for (const auto& [node, address] : asked_nodes_) nodes.push_back(address);
+  copies_survey_.emplace(*context_.loop, *context_.network, nodes, Probe::patience,
+                         [this](const std::vector<volumes::VolumeStatus>& statuses) {
+                           replicated_ = site::join_statuses(statuses);
+                           advance();
+                         });
+}
+
+void Examiner::explain_silences() {
+  for (Reading& one : readings_) {
+    const auto found = replicated_->find(one.part);
+    if (one.page || found == replicated_->end()) continue;
+    const site::ReplicatedServer& server = found->second;
+    if (server.is_stopped) {
+      one.page = fail(ENOTCONN, "it is not running");
+    } else if (!server.trouble.empty()) {
+      one.page = fail(ENOTCONN, "{}", server.trouble);
+    }
+  }
 }
 
 void Examiner::ask_servers() {
@@ -165,9 +192,12 @@ void Examiner::advance() {
     if (!table_->complete() && std::ranges::any_of(readings_, may_answer)) return;
     ask_servers();
   }
-  if (!awaited_.empty() || !stores_) return;
+  if (!awaited_.empty() || !stores_ || !replicated_) return;
   etcd_deadline_ = {};
+  explain_silences();
   Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
+  findings.replicated = *replicated_;
+  judge_copies(findings.replicated, findings.problems);
   for (const Reading& one : readings_) {
     if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
   }

@@ -9,6 +9,8 @@
 #include "health/probe.h"
 #include "names/subscriber.h"
 #include "site/context.h"
+#include "site/replicated_servers.h"
+#include "volumes/replicated/inquiry.h"
 
 namespace perdure::health {
 
@@ -21,6 +23,7 @@ class Examiner {
     std::set<NodeId> drained;
     /// The names of etcd's members in reserve.
     std::set<std::string> in_reserve;
+    site::ReplicatedServers replicated;
   };
   using Done = std::function<void(const Findings&)>;
 
@@ -36,7 +39,10 @@ class Examiner {
  private:
   void begin_round();
   void ask_stores(bool is_second_look);
+  void ask_for_copies();
   void ask_servers();
+  /// Says why each replicated server that is silent is so.
+  void explain_silences();
   void ask(const std::string& name, site::Kind kind, Result<io::Address> address);
   void ask_etcd(const site::Part& member);
   void ask_if_in_reserve(const site::Part& member, std::size_t at);
@@ -63,6 +69,8 @@ class Examiner {
   /// The places in `readings_` that are still to be filled.
   std::set<std::size_t> awaited_;
   std::optional<coordinator::Survey> stores_;
+  std::optional<volumes::Survey> copies_survey_;
+  std::optional<site::ReplicatedServers> replicated_;
   bool has_asked_servers_ = false;
   /// Whether the table had a word on each of them.
   bool knew_names_ = false;

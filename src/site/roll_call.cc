@@ -8,6 +8,7 @@
 #include "site/etcd/admission.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
+#include "site/server_marks.h"
 
 namespace perdure::site {
 namespace {
@@ -24,7 +25,7 @@ Attendee locate(const Part& part) {
   if (const auto pid = holder_of(part)) {
     const auto published = io::Address::parse(published_address(part, *pid).value_or(""));
     attendee.address = published.value_or(part.address);
-  } else if (is_here(part)) {
+  } else if (is_here(part) && !is_marked_replicated(part)) {
     attendee.reply = stopped();
   } else {
     attendee.reply = fail(ENOTCONN, "no names replica says where it is");

@@ -13,7 +13,9 @@
 #include "site/etcd/membership.h"
 #include "site/launch.h"
 #include "site/part_folder.h"
+#include "site/replicated_servers.h"
 #include "site/roll_call.h"
+#include "site/server_marks.h"
 #include "site/shard_health.h"
 #include "site/site_disk.h"
 #include "site/twin.h"
@@ -37,6 +39,8 @@ class Starter {
     /// Once it has started.
     std::optional<std::string> address;
     bool is_new_etcd = part.kind == Kind::etcd && !has_log(part);
+    /// It is a replicated server, whose own part has nothing more to do.
+    bool is_left_to_nodes = is_marked_replicated(part) && !read_mark(part, Mark::stopped);
   };
 
   Starter(const Site& site, std::vector<Part> parts) : site_(site) {
@@ -64,7 +68,25 @@ class Starter {
   }
 
   [[nodiscard]] const std::vector<Member>& members() const { return members_; }
-  [[nodiscard]] std::size_t launches() const { return launched_.size(); }
+
+  /// Replicated servers count if they start because every node does.
+  [[nodiscard]] std::size_t launches() const {
+    const auto is_launched = [&](const Part& part) { return launched_.contains(part.name); };
+    const bool starts_site = std::ranges::all_of(site_.parts_of(Kind::node), is_launched);
+    return std::ranges::count_if(members_, [&](const Member& member) {
+      return is_launched(member.part) || (starts_site && member.is_left_to_nodes);
+    });
+  }
+
+  /// Has the part of each replicated server run after all, once, if its marks are out of date.
+  void check_marks(const ReplicatedServers& servers, bool are_all_listed) {
+    for (Member& member : members_) {
+      if (!member.is_left_to_nodes || launched_.contains(member.part.name)) continue;
+      const auto found = servers.find(member.part.name);
+      member.is_left_to_nodes =
+          found == servers.end() ? !are_all_listed : !found->second.is_stopped;
+    }
+  }
 
   /// Whether the part runs, or is about to.
   [[nodiscard]] bool expects(const Part& part) const {
@@ -74,12 +96,16 @@ class Starter {
 
  private:
   Result<> look_at(Member& member) {
+    if (member.is_left_to_nodes) return {};
     const auto ending = member.launched ? member.launched->ending() : std::nullopt;
     const auto holder = holder_of(member.part);
     if (ending) {
       // A member of etcd exits so when it learns that it was replaced, and then starts afresh.
       const bool was_replaced = member.part.kind == Kind::etcd && member.launched->has_succeeded();
+      member.is_left_to_nodes =
+          member.launched->has_succeeded() && is_marked_replicated(member.part);
       member.launched.reset();
+      if (member.is_left_to_nodes) return {};
       // If another holds the folder, ours has only lost a race with another starter's.
       if (!holder && !was_replaced) return fail(ECHILD, "{} {}", member.part.name, *ending);
     }
@@ -118,6 +144,7 @@ class Vigil {
     watch_names();
     return await([this]() -> Result<std::string> {
       if (nodes_) TRY(survey_shards(*nodes_));
+      survey_replicated();
       const std::string awaited = first_unready();
       const bool waits_for_etcd =
           awaited.empty() && waited() < std::min(new_etcd_patience, options_.patience);
@@ -146,7 +173,9 @@ class Vigil {
   /// A part listens before it reads its folder, and answers only once it has accepted that.
   std::string first_starting() {
     std::vector<Attendee> silent;
-    for (const auto& [part, launched, address, is_new_etcd] : starter_.members()) {
+    for (const auto& [part, launched, address, is_new_etcd, is_left_to_nodes] :
+         starter_.members()) {
+      if (is_left_to_nodes) continue;
       if (!address) return fmt::format("{} is starting", part.name);
       if (launched && !is_server(part.kind) && part.kind != Kind::etcd &&
           !answered_.contains(part.name)) {
@@ -198,9 +227,31 @@ class Vigil {
     return {};
   }
 
+  void survey_replicated() {
+    if (!names_ || std::ranges::none_of(starter_.members(), &Starter::Member::is_left_to_nodes))
+      return;
+    replicated_ = survey_servers(context_, context_.site.addresses_of(Kind::node), node_patience);
+    starter_.check_marks(replicated_, shards_.are_all_owned() && waited() >= explain_after);
+  }
+
+  /// Empty if that replicated server is ready, or if the nodes that it needs are not expected.
+  [[nodiscard]] std::string why_unready(const Part& part) const {
+    const auto found = replicated_.find(part.name);
+    if (!nodes_ && (found == replicated_.end() || !found->second.node)) return "";
+    if (found == replicated_.end()) return fmt::format("no node has {}", part.name);
+    const ReplicatedServer& server = found->second;
+    const names::Entry* entry = names_->find(part.name);
+    if (server.serves() && entry != nullptr && entry->running() &&
+        entry->address() == server.address)
+      return "";
+    return fmt::format("{} is not registered{}{}", part.name, server.trouble.empty() ? "" : ": ",
+                       server.trouble);
+  }
+
   [[nodiscard]] std::string first_unready() const {
     for (const auto& member : starter_.members()) {
-      if (!member.address) return fmt::format("{} is starting", member.part.name);
+      if (!member.address && !member.is_left_to_nodes)
+        return fmt::format("{} is starting", member.part.name);
     }
     if (nodes_ && shards_.owned < shards_.count) {
       return fmt::format("{} of {} shards are owned; {}", shards_.owned, shards_.count,
@@ -212,6 +263,10 @@ class Vigil {
     }
     for (const auto& member : starter_.members()) {
       if (!names_ || !is_server(member.part.kind)) continue;
+      if (member.is_left_to_nodes) {
+        if (std::string why = why_unready(member.part); !why.empty()) return why;
+        continue;
+      }
       const names::Entry* entry = names_->find(member.part.name);
       // A new name needs etcd, which may be on a machine that is started later.
       if (entry == nullptr && options_.await == Await::started) continue;
@@ -245,6 +300,7 @@ class Vigil {
   std::optional<coordinator::NodeAdmin> nodes_;
   std::unique_ptr<names::Subscriber> names_;
   ShardHealth shards_;
+  ReplicatedServers replicated_;
   std::set<std::string> answered_;
   Instant began_ = context_.loop->now();
 };
@@ -291,6 +347,8 @@ Result<> launch_and_await(const Site& site, Starter& starter, const StartOptions
   TRY(starter.look());
   if (options.await == Await::nothing) return {};
   const Context context = TRY(Context::open(site));
+  starter.await_folders(options.patience);
+  if (options.on_launched) TRY(options.on_launched(context));
   TRY(Vigil(context, starter, options).wait());
   return options.await == Await::started ? check_key_is_current(context, starter) : Result<>();
 }

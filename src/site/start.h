@@ -24,6 +24,8 @@ struct StartOptions {
   Duration patience = 60s;
   /// Optional: told now and then what is still awaited.
   std::function<void(const std::string&)> on_progress;
+  /// Optional: called once the parts are launched, before any is awaited.
+  std::function<Result<>(const Context&)> on_launched;
   /// Optional: why the server at that address is not registered, or nothing.
   std::function<std::string(const Context&, const Part&, const io::Address&)> explain;
 };
@@ -31,6 +33,8 @@ struct StartOptions {
 /// Launches those of `parts` that are not running, all at once, and gives their count. It makes the
 /// site's key if that is missing. If a part dies, this fails with the part's own words and leaves
 /// the others running. Several callers may start the same parts at once.
+///
+/// The nodes run a replicated server. Its part is launched only to create it, or if it was stopped.
 Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options);
 

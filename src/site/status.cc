@@ -7,6 +7,7 @@
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/roll_call.h"
+#include "site/server_marks.h"
 
 namespace perdure::site {
 namespace {
@@ -19,7 +20,9 @@ PartStatus inspect(const Part& part, bool is_here) {
   PartStatus status{.part = part,
                     .pid = holder.value_or(std::nullopt),
                     .address = part.address.port == 0 ? "" : part.address.text(),
-                    .state = is_here && holder ? "stopped" : "unknown"};
+                    .state = is_here && holder ? "stopped" : "unknown",
+                    .folder = part.dir()};
+  if (is_marked_replicated(part)) status.replicated.emplace();
   if (status.state == "stopped" && !status.pid) status.ending = explain_last_ending(part);
   if (!status.pid) return status;
   const auto address = published_address(part, *status.pid);
@@ -71,7 +74,45 @@ void ask_nodes(const Context& context, Status& status) {
   context.loop->run();
 }
 
-/// Only the name service knows of the servers on other machines.
+/// `owner` is its shard's, if there is one.
+void describe_replicated(const ReplicatedServer& server, const PartStatus* owner, PartStatus& one) {
+  one = {.part = one.part,
+         .address = server.address,
+         .state = server.is_stopped || owner == nullptr ? "stopped"
+                  : server.serves()                     ? "running"
+                                                        : "starting",
+         .ending = server.serves() ? "" : server.ending,
+         .folder = one.folder,
+         .replicated = server};
+  if (owner == nullptr) return;
+  one.part.machine = owner->part.machine;
+  for (const ReplicatedServer::Copy& copy : server.copies) {
+    if (copy.node == server.node) one.folder = copy.folder;
+  }
+  if (!owner->pid || server.pid == 0) return;
+  one.pid = server.pid;
+  one.version = owner->version;
+  if (is_frozen(server.pid)) one.state = "frozen";
+}
+
+void ask_for_replicated(const Context& context, Status& status) {
+  std::map<NodeId, const PartStatus*> nodes;
+  std::vector<io::Address> addresses;
+  for (const PartStatus& one : status.parts) {
+    if (one.part.kind != Kind::node || one.state != "running") continue;
+    nodes.emplace(one.part.number, &one);
+    addresses.push_back(one.part.address);
+  }
+  const ReplicatedServers servers = survey_servers(context, addresses, patience);
+  for (PartStatus& one : status.parts) {
+    const auto found = servers.find(one.part.name);
+    if (found == servers.end() || !is_server(one.part.kind)) continue;
+    const ReplicatedServer& server = found->second;
+    describe_replicated(server, server.node ? nodes[*server.node] : nullptr, one);
+  }
+}
+
+/// Only the name service knows of the pinned servers on other machines.
 void ask_names(const Context& context, Status& status) {
   const auto is_wanted = [](const PartStatus& one) {
     return is_server(one.part.kind) && one.state == "unknown";
@@ -97,6 +138,7 @@ void ask_names(const Context& context, Status& status) {
 Status read_status(const Context& context) {
   Status status{.parts = inspect_all(context.site)};
   ask_nodes(context, status);
+  ask_for_replicated(context, status);
   ask_names(context, status);
   return status;
 }

@@ -6,11 +6,13 @@
 #include <vector>
 
 #include "site/context.h"
+#include "site/replicated_servers.h"
 #include "site/shard_health.h"
 
 namespace perdure::site {
 
 struct PartStatus {
+  /// A replicated server has the machine that it runs on now.
   Part part;
   /// Only for a part on this machine.
   std::optional<pid_t> pid;
@@ -24,6 +26,10 @@ struct PartStatus {
   std::string version;
   /// For one that is stopped here: how its last run ended, unless it was told to stop.
   std::string ending;
+  /// Its own, or that of the copy which serves.
+  Path folder;
+  /// For a replicated server. It is blank if no node reports on that.
+  std::optional<ReplicatedServer> replicated;
 };
 
 struct Status {

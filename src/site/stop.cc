@@ -12,7 +12,9 @@
 #include "coordinator/node_admin.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
+#include "site/replicated_servers.h"
 #include "site/roll_call.h"
+#include "site/server_marks.h"
 
 namespace perdure::site {
 namespace {
@@ -85,6 +87,7 @@ Result<Search> search_folders(const std::vector<Part>& parts, Scope scope) {
 
 /// A part may run from another folder, or a server on another machine, than site.toml says.
 void ask_absent(const Context& context, Search& search, Scope scope) {
+  std::erase_if(search.absent, [](const Part* part) { return is_marked_replicated(*part); });
   if (search.absent.empty()) return;
   std::set<std::string> absent;
   for (const Part* part : search.absent) absent.insert(part->name);
@@ -96,8 +99,11 @@ void ask_absent(const Context& context, Search& search, Scope scope) {
            (scope == Scope::this_host && !local.contains(one.address.host));
   });
   call_roll(context, attendees, {}, hold_patience);
+  std::erase_if(attendees, std::not_fn(&Attendee::is_there));
+  if (attendees.empty()) return;
+  const ReplicatedServers replicated = survey_servers(context);
   for (const Attendee& one : attendees) {
-    if (!one.is_there()) continue;
+    if (replicated.contains(one.part.name)) continue;
     search.obstacles.push_back(fmt::format("{}: it runs at {}, but not from {} on this machine",
                                            one.part.name, one.address.text(),
                                            one.part.dir().string()));

@@ -19,7 +19,8 @@ enum class Scope : std::uint8_t {
 /// waits until they are gone. It gives their count, or fails and names those that may run on. If
 /// no node is to be left, elections are held off first, so that nothing fails over.
 ///
-/// A part that does not answer is killed, which loses nothing that was committed.
+/// A part that does not answer is killed, which loses nothing that was committed. A replicated
+/// server is left to the nodes.
 Result<std::size_t> stop_parts(const Context& context, const std::vector<Part>& parts, Scope scope,
                                const std::function<void(const std::string&)>& on_progress);
 

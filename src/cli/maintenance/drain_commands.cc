@@ -9,6 +9,7 @@
 #include "cli/maintenance/drain_check.h"
 #include "cli/output.h"
 #include "cli/shards.h"
+#include "site/replicated_servers.h"
 #include "site/shard_health.h"
 #include "store/log/config.h"
 
@@ -177,11 +178,12 @@ class Drainer {
   Progress progress_;
 };
 
-void mention_servers(const std::set<NodeId>& nodes, const site::Site& site) {
+void mention_servers(const std::set<NodeId>& nodes, const site::Context& context) {
   constexpr std::size_t named_max = 8;
+  const site::ReplicatedServers replicated = site::survey_servers(context);
   std::vector<std::string> servers;
-  for (const site::Part& part : parts_beside(nodes, site)) {
-    if (is_server(part.kind)) servers.push_back(part.name);
+  for (const site::Part& part : parts_beside(nodes, context.site)) {
+    if (is_server(part.kind) && !replicated.contains(part.name)) servers.push_back(part.name);
   }
   if (servers.empty()) return;
   if (const std::size_t count = servers.size(); count > named_max) {
@@ -199,7 +201,7 @@ Result<int> drain(const Options& options) {
       TRY(Drainer(context, nodes, std::chrono::seconds(options.timeout_s)).drain(options.yes));
   fmt::print("Drained {}: {} shards moved. No process runs there until `perdure undrain`.\n",
              fmt::join(options.names, ", "), moved);
-  mention_servers(nodes, context.site);
+  mention_servers(nodes, context);
   return 0;
 }
 

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "site/context.h"
+
+namespace perdure::cli {
+
+/// Has the nodes stop the replicated servers among `parts` until the next `up` that includes them,
+/// and gives the count of those that were not stopped already.
+Result<std::size_t> stop_replicated(const site::Context& context,
+                                    const std::vector<site::Part>& parts);
+
+}  // namespace perdure::cli

@@ -1,0 +1,163 @@
+#include "serving/creation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "names/subscriber.h"
+#include "serving/volume_requests.h"
+#include "serving/volume_shards.h"
+#include "site/monitoring/exporter.h"
+#include "site/server_marks.h"
+#include "volumes/retirement.h"
+
+namespace perdure::serving {
+namespace {
+
+using site::Mark;
+
+/// Most waits are over by then.
+constexpr Duration complain_after = 2s;
+
+class Creation {
+ public:
+  explicit Creation(const site::PartContext& context)
+      : context_(context),
+        part_(context.part),
+        table_(names::subscribe(*context.loop, *context.network,
+                                context.site.addresses_of(site::Kind::names),
+                                [this](const auto&) { context_.loop->stop(); })),
+        exporter_(context, *context.port, part_, {.report = [this](metrics::Page& page) {
+                    page.gauge("perdure_server_ready", "0 while it waits for its volume.", 0,
+                               awaited_);
+                  }}) {
+    for (const int number : {SIGTERM, SIGINT}) {
+      signals_.push_back(context.loop->on_signal(number, [this] {
+        is_told_to_stop_ = true;
+        context_.loop->stop();
+      }));
+    }
+  }
+
+  Result<Mode> run() {
+    const Result<Mode> mode = settle();
+    return is_told_to_stop_ ? Mode::done : mode;
+  }
+
+ private:
+  Result<Mode> settle() {
+    while (entry() == nullptr && !table_->complete()) TRY(pause("it waits for the name service"));
+    if (entry() == nullptr) {
+      if (!is_to_be_replicated()) return Mode::pinned;
+      TRY(create());
+    }
+    const std::optional<VolumeId> bound = VolumeId::parse(entry()->volume());
+    const std::optional<VolumeId> drawn = read_mark(part_, Mark::creating);
+    if (drawn && drawn != bound) TRY(abandon(*drawn));
+    if (!bound) {
+      return fail(ESTALE,
+                  "{0} has been retired. Take it out of site.toml, or let it serve afresh with "
+                  "`perdure server rebind {0}`",
+                  part_.name);
+    }
+    // A rebind binds the name first.
+    if (drawn == bound) TRY(shard_of(*bound).create());
+    const auto status = TRY(shard_of(*bound).describe());
+    if (status && status->volume().replication().settings().is_stopped()) {
+      TRY(shard_of(*bound).set_stopped(false));
+    }
+    TRY(status ? set_mark(part_, Mark::replicated, *bound) : clear_mark(part_, Mark::replicated));
+    TRY(clear_mark(part_, Mark::creating));
+    TRY(clear_mark(part_, Mark::stopped));
+    if (!status) return Mode::pinned;
+    spdlog::info("{} is replicated, so the nodes run it. `perdure status --json` names its log",
+                 part_.name);
+    return Mode::done;
+  }
+
+  [[nodiscard]] const names::Entry* entry() const { return table_->find(part_.name); }
+
+  /// Files that were put in a new storage server's folder are the host's.
+  [[nodiscard]] bool is_to_be_replicated() const {
+    std::error_code ignored;
+    return read_mark(part_, Mark::creating) || read_mark(part_, Mark::replicated) ||
+           (context_.site.creates_replicated(part_) && !exists(part_.dir() / "files", ignored));
+  }
+
+  /// Returns once the name is bound. The volume's server does that by registering, so the name
+  /// service judges it as it does any new server.
+  Result<> create() {
+    std::optional<VolumeId> volume = read_mark(part_, Mark::replicated);
+    if (!volume) {
+      volume = read_mark(part_, Mark::creating).value_or(draw_volume(context_.site, part_));
+      TRY(set_mark(part_, Mark::creating, *volume));
+      TRY(shard_of(*volume).create());
+    }
+    while (entry() == nullptr) {
+      const auto status = TRY(shard_of(*volume).describe());
+      if (entry() != nullptr) break;
+      if (!status) {
+        return fail(ESTALE,
+                    "{0} was replicated, but this site's nodes do not have its volume. Put their "
+                    "folders back, or let it start empty with `perdure server rebind {0}`",
+                    part_.name);
+      }
+      TRY(pause(status->trouble().empty() ? "it waits for the name service" : status->trouble()));
+    }
+    return {};
+  }
+
+  /// Another volume has the name.
+  Result<> abandon(VolumeId volume) {
+    bool is_done = false;
+    const volumes::Retirement retirement(
+        *context_.loop, *context_.network, volume_layout(context_.site), {volume},
+        volumes::Retirement::Mode::retire, [&] { is_done = true; });
+    while (!is_done) TRY(pause(retirement.trouble()));
+    return clear_mark(part_, Mark::creating);
+  }
+
+  VolumeRequests shard_of(VolumeId volume) {
+    return {context_, part_, volume, std::bind_front(&Creation::note, this)};
+  }
+
+  Result<> note(const std::string& awaited) {
+    if (is_told_to_stop_) return fail(ECANCELED, "it was told to stop");
+    awaited_ = awaited;
+    if (context_.loop->now() - began_ >= complain_after && logged_ != awaited) {
+      spdlog::warn("{} waits: {}", part_.name, logged_ = awaited);
+    }
+    return {};
+  }
+
+  Result<> pause(const std::string& awaited) {
+    TRY(note(awaited));
+    context_.run_for(250ms);
+    return {};
+  }
+
+  const site::PartContext& context_;
+  const site::Part& part_;
+  const Instant began_ = context_.loop->now();
+  std::string awaited_;
+  std::string logged_;
+  bool is_told_to_stop_ = false;
+  std::unique_ptr<names::Subscriber> table_;
+  site::Exporter exporter_;
+  std::vector<Hold> signals_;
+};
+
+}  // namespace
+
+VolumeId draw_volume(const site::Site& site, const site::Part& server) {
+  const auto is_at_home = volumes_at_home(site, *server.machine);
+  for (;;) {
+    if (const VolumeId volume = VolumeId::random(); is_at_home(volume)) return volume;
+  }
+}
+
+Result<Mode> settle_mode(const site::PartContext& context) {
+  return may_be_replicated(context.site, context.part) ? Creation(context).run() : Mode::pinned;
+}
+
+}  // namespace perdure::serving

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "site/context.h"
+#include "volumes/volumes.pb.h"
+
+namespace perdure::serving {
+
+/// Told every so often what is awaited. An error ends the wait.
+using Waiter = std::function<Result<>(const std::string& awaited)>;
+
+/// Gives up this long from now.
+[[nodiscard]] Waiter wait_up_to(Duration patience);
+
+/// A command's requests to the shard of one server's volume. Each runs the loop until it has its
+/// answer, and can be repeated.
+class VolumeRequests {
+ public:
+  VolumeRequests(const site::Context& context, const site::Part& server, VolumeId volume,
+                 Waiter waiter)
+      : context_(context), server_(server), volume_(volume), waiter_(std::move(waiter)) {}
+
+  /// Nothing if the volume is pinned, retired or unknown.
+  Result<std::optional<volumes::VolumeStatus>> describe() const;
+  /// `request` may have a conversion's source.
+  Result<volumes::Reply> create(volumes::Request request = {}) const;
+  /// A stop returns once the server has ended.
+  Result<> set_stopped(bool is_stopped) const;
+
+ private:
+  Result<volumes::Reply> ask(volumes::Request::Kind kind, volumes::Request request) const;
+
+  const site::Context& context_;
+  const site::Part& server_;
+  VolumeId volume_;
+  Waiter waiter_;
+};
+
+}  // namespace perdure::serving

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "site/site.h"
+
+// A replicated server's data is with the nodes. Its own folder holds only these marks, which spare
+// a restart the question of what the server is. One that is lost is made again.
+
+namespace perdure::site {
+
+enum class Mark : std::uint8_t {
+  /// Its volume has been drawn, and may have been created. The name is not yet known to mean it.
+  creating,
+  replicated,
+  /// `down` has stopped it, so `up` must tell its shard.
+  stopped,
+};
+
+/// The volume that the mark is about, if the folder has it.
+[[nodiscard]] std::optional<VolumeId> read_mark(const Part& server, Mark mark);
+Result<> set_mark(const Part& server, Mark mark, VolumeId volume);
+Result<> clear_mark(const Part& server, Mark mark);
+
+/// Whether its folder has a database, as only a pinned server's does.
+[[nodiscard]] bool has_own_data(const Part& server);
+/// By its folder on this machine alone.
+[[nodiscard]] bool is_marked_replicated(const Part& part);
+/// Whether only the site can say what this server is.
+[[nodiscard]] bool may_be_replicated(const Site& site, const Part& part);
+
+}  // namespace perdure::site
