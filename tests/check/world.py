@@ -406,6 +406,7 @@ class World:
         (self.site / "key").touch(0o600)
         (self.site / "key").write_text(secrets.token_hex(32) + "\n")
         text = 'version = 1\nkey = "key"\nshards = 10\nrepair_after_s = 8\nbalance_after_s = 5\n'
+        text += "pinned = true\n"
         for m in self.machines.values():
             if m.name not in ("pg", "redis"):
                 text += (f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.number % 5}"\n'
@@ -517,7 +518,7 @@ class SmallSite(World):
     def describe(self):
         (self.site / "site.toml").touch(0o600)
         (self.site /
-         "site.toml").write_text('version = 1\nkey = "key"\nshards = 6\n' +
+         "site.toml").write_text('version = 1\nkey = "key"\nshards = 6\npinned = true\n' +
                                  "".join(f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.rack}"\n'
                                          f'host = "{m.host}"\nport = 11000\ndir = "{m.name}"\n'
                                          f'parts = {m.parts}\n' for m in self.machines.values()))
