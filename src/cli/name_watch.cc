@@ -1,0 +1,64 @@
+#include "cli/name_watch.h"
+
+#include <algorithm>
+
+#include "site/part_folder.h"
+#include "site/ports.h"
+#include "site/roll_call.h"
+
+namespace perdure::cli {
+
+using site::Kind;
+
+NameWatch::NameWatch(const site::Context& context, std::string name)
+    : context_(context),
+      name_(std::move(name)),
+      table_(names::subscribe(*context.loop, *context.network,
+                              context.site.addresses_of(Kind::names), [](const auto&) {})) {}
+
+Result<names::Entry> NameWatch::await_entry() const {
+  return persist(context_, [&]() -> Result<names::Entry> {
+    if (is_switched_off() || (table_->is_current() && !table_->may_be_behind())) return entry();
+    return fail(ETIMEDOUT, "no names replica says whether {} is running; start one, and try again",
+                name_);
+  });
+}
+
+Result<> NameWatch::await_retirement(const names::Entry& before) const {
+  return persist(context_, [&]() -> Result<> {
+    const names::Entry now = entry();
+    if (!is_switched_off() && (now.binding() == 0 || !now.volume().empty())) {
+      return fail(ETIMEDOUT,
+                  "the retirement of {} is saved, but no names replica has taken it up, so it "
+                  "may still serve; see `perdure status`, and repeat this",
+                  name_);
+    }
+    if (!answers(before)) return {};
+    return fail(ETIMEDOUT, "the retirement of {} is saved, but it still serves at {}; stop it",
+                name_, before.address());
+  });
+}
+
+bool NameWatch::answers(const names::Entry& entry) const {
+  const auto address = io::Address::parse(entry.address());
+  if (!address) return false;
+  site::Attendee server{.part = {.name = name_}, .address = *address};
+  site::call_roll(context_, {&server, 1}, {}, names_patience);
+  return server.reply.has_value();
+}
+
+bool NameWatch::is_switched_off() const {
+  return std::ranges::all_of(context_.site.parts, [&](const site::Part& part) {
+    const bool matters = part.kind == Kind::names || part.name == name_;
+    return site::is_local(part.machine->host) && !(matters && site::holder_of(part));
+  });
+}
+
+names::Entry NameWatch::entry() const {
+  const names::Entry* found = table_->find(name_);
+  names::Entry entry = found != nullptr ? *found : names::Entry{};
+  entry.set_name(name_);
+  return entry;
+}
+
+}  // namespace perdure::cli
