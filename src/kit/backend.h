@@ -13,6 +13,8 @@
 
 namespace perdure::kit {
 
+class Replication;
+
 /// The kit's own progress, saved with every transaction that changes anything.
 struct Progress {
   /// One higher for each completed write, and for each other event that an audit would list.
@@ -66,6 +68,9 @@ class Backend {
   virtual Result<> commit() = 0;
   virtual void roll_back() = 0;
 
+  /// Null unless its folder is a copy of a replicated volume.
+  [[nodiscard]] virtual Replication* replication() { return nullptr; }
+
   /// Whether even a read's reply must wait for `commit`, which checks something on its behalf.
   [[nodiscard]] virtual bool reads_need_commit() const { return true; }
   /// Optional, just before `commit`. If it is true, `write_staged` may then do all the waiting on
@@ -75,6 +80,8 @@ class Backend {
 
   /// Brackets one operation, so that it can be undone alone.
   virtual void begin_operation() = 0;
+  /// A failure of the operation alone, which is then to be undone.
+  virtual Result<> check_operation() { return {}; }
   virtual void end_operation(bool keep) = 0;
 
   // Housekeeping between transactions, which no reply should wait for. It fails as `commit` does.

@@ -13,6 +13,7 @@
 #include "kit/service.h"
 #include "names/registrar.h"
 #include "volumes/position_log.h"
+#include "volumes/record_log.h"
 
 namespace perdure::metrics {
 class Page;
@@ -29,6 +30,9 @@ struct Program {
   std::unique_ptr<Service> service;
   /// The numeric address of the database that has its data, if that asks for no password.
   std::optional<io::Address> open_database = {};
+  /// An eventfd of the service, or -1. Each write has a batch run, whose `confirm` can wake
+  /// waiters.
+  int bell = -1;
 };
 
 using Register =
@@ -54,6 +58,8 @@ struct ServerOptions {
   Register register_server;
   /// Optional, for a site with volume shards: where its positions are logged.
   volumes::OpenPositionLog open_position_log;
+  /// In its place, if the folder is a copy of a replicated volume: where its batches are logged.
+  volumes::OpenRecordLog open_record_log;
   /// Optional: a new folder draws volume IDs until this takes one.
   std::function<bool(VolumeId)> suits_volume;
   /// Optional: the name service has accepted this incarnation.

@@ -46,6 +46,8 @@ class RecordLog {
     std::function<void(const std::string& reason)> on_waiting;
     /// `committed` may have risen, or `allows` become true.
     std::function<void()> on_progress;
+    /// A trim waits for this copy, so the server is to flush.
+    std::function<void()> on_flush;
     /// An operator wants the copies compared. The server then appends a record that asks for that.
     std::function<void()> on_compare;
     /// This incarnation is over.
@@ -58,6 +60,8 @@ class RecordLog {
   virtual void append(Stamp stamp, std::string record) = 0;
   /// The index of the last record that is known to be committed.
   [[nodiscard]] virtual std::uint64_t committed() const = 0;
+  /// The server's copy has the records up to this one on its disk.
+  virtual void note_flushed(std::uint64_t /*index*/) {}
 
   /// Asks for whatever lease a reply needs that is made now, on the records up to `index`. Returns
   /// the time.

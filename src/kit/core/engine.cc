@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "kit/replication.h"
 
 namespace perdure::kit {
 namespace {
@@ -45,6 +46,11 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
                                               const Start& start) {
   backend.begin();
   auto next = TRY(next_incarnation(backend, start.name, start.kind, start.nonce));
+  // A replicated volume has its ID before its first start.
+  if (const Replication* copy = backend.replication(); copy != nullptr && next.first_of_volume) {
+    next.identity.set_volume(copy->volume().bytes());
+    backend.save(next.identity);
+  }
   std::unique_ptr<Engine> engine(new Engine(backend, service, std::move(next.identity), start));
   Volume& volume = engine->volume_;
   volume.history.note(
@@ -162,6 +168,8 @@ Engine::Report Engine::report() {
   if (!behind_since_) behind_since_ = now - std::exchange(flush_advance_, {});
   if (*behind_since_ + *within <= now) {
     report.wants_upkeep = true;
+    // A copy's digest takes a later flush as well.
+    if (volume_.backend.replication() != nullptr) bring_forward(report.due, now + chores_period);
   } else {
     bring_forward(report.due, *behind_since_ + *within);
   }

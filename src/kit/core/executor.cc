@@ -249,7 +249,9 @@ Outcome Executor::attempt(const Call& call) {
   volume_.backend.begin_operation();
   Result<Outcome> result = perform(call);
   if (result) {
-    if (auto fits = check_size(*result); !fits) result = std::unexpected(std::move(fits).error());
+    Result<> is_sound = check_size(*result);
+    if (is_sound) is_sound = volume_.backend.check_operation();
+    if (!is_sound) result = std::unexpected(std::move(is_sound).error());
   }
   Outcome outcome =
       result ? std::move(*result) : refusal(result.error().code, result.error().message);

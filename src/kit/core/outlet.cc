@@ -10,20 +10,31 @@ constexpr std::size_t held_bytes_max = 16 << 20;
 }  // namespace
 
 void Outlet::add(Replies& replies) {
-  if (log_ == nullptr) return pass(replies, synced_);
+  if (log_ == nullptr && records_ == nullptr) return pass(replies, synced_);
   if (replies.items().empty()) return;
-  const Instant made_at = log_->prepare_reply(synced_);
-  if (held_.empty() && log_->allows(synced_, made_at)) return pass(replies, synced_);
+  const Basis basis = prepare();
+  if (held_.empty() && allows(basis)) return pass(replies, synced_);
   held_bytes_ += replies.size_bytes();
-  held_.push_back({std::exchange(replies, {}), synced_, made_at});
+  held_.push_back({std::exchange(replies, {}), basis});
+}
+
+Outlet::Basis Outlet::prepare() {
+  if (records_ == nullptr) return {synced_, 0, log_->prepare_reply(synced_)};
+  const std::uint64_t record = records_->last_sent();
+  return {synced_, record, records_->log().prepare_reply(record)};
+}
+
+bool Outlet::allows(const Basis& basis) const {
+  return records_ == nullptr ? log_->allows(basis.position, basis.made_at)
+                             : records_->log().allows(basis.record, basis.made_at);
 }
 
 void Outlet::send(Front::Haste haste) {
   for (; !held_.empty(); held_.pop_front()) {
-    auto& [replies, position, made_at] = held_.front();
-    if (!log_->allows(position, made_at)) break;
+    auto& [replies, basis] = held_.front();
+    if (!allows(basis)) break;
     held_bytes_ -= replies.size_bytes();
-    pass(replies, position);
+    pass(replies, basis.position);
   }
   front_.send(haste);
 }

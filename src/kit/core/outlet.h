@@ -3,18 +3,24 @@
 #include <deque>
 
 #include "kit/core/front.h"
+#include "kit/core/record_sender.h"
 #include "volumes/position_log.h"
 
 namespace perdure::kit {
 
 /// Replies on their way to the Front. They leave in order, once the volume's shard has committed
-/// the position that they depend on and has confirmed this incarnation. Later batches run
-/// meanwhile.
+/// the position or the records that they depend on, and has confirmed this incarnation. Later
+/// batches run meanwhile.
 class Outlet {
  public:
-  /// Without a `log`, nothing waits. It alone advances `lineage`, which every message shows.
-  Outlet(Front& front, Lineage& lineage, volumes::PositionLog* log)
-      : front_(front), lineage_(lineage), log_(log), synced_(lineage.current().commit()) {}
+  /// With neither a `log` nor `records`, nothing waits. It alone advances `lineage`, which every
+  /// message shows.
+  Outlet(Front& front, Lineage& lineage, volumes::PositionLog* log, RecordSender* records)
+      : front_(front),
+        lineage_(lineage),
+        log_(log),
+        records_(records),
+        synced_(lineage.current().commit()) {}
 
   /// Empties `replies`, which depend on no more than the last position that was synced.
   void add(Replies& replies);
@@ -25,17 +31,26 @@ class Outlet {
   [[nodiscard]] bool is_full() const;
 
  private:
-  struct Held {
-    Replies replies;
+  /// What some replies depend on.
+  struct Basis {
     std::uint64_t position = 0;
+    std::uint64_t record = 0;
     Instant made_at;
   };
+  struct Held {
+    Replies replies;
+    Basis basis;
+  };
 
+  /// For replies that are made now.
+  Basis prepare();
+  [[nodiscard]] bool allows(const Basis& basis) const;
   void pass(Replies& replies, std::uint64_t position);
 
   Front& front_;
   Lineage& lineage_;
   volumes::PositionLog* log_;
+  RecordSender* records_;
   std::uint64_t synced_;
   std::deque<Held> held_;
   std::size_t held_bytes_ = 0;

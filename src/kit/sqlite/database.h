@@ -17,6 +17,7 @@
 #include "base/lifetime.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "kit/sqlite/objects.h"
 #include "kit/sqlite/statement_queue.h"
 
 struct sqlite3;
@@ -25,11 +26,16 @@ struct sqlite3_stmt;
 
 namespace perdure::kit::sqlite {
 
+class ObjectStore;
+
 /// One SQLite connection in WAL mode, for one thread at a time. It caches prepared statements.
 ///
 /// A statement's failure is sticky: later ones do nothing and find no rows, and the transaction
 /// cannot commit. So an operation checks for no errors, and must not rely on a constraint to
 /// refuse its input.
+///
+/// On a replicated volume, or with `objects`, every changing statement is logged and may be run
+/// again. One that uses a clock or randomness then fails its operation: repeatable.h.
 ///
 /// Arguments and columns may be integers (unsigned ones keep their bits), IDs and strings.
 class Database {
@@ -37,8 +43,10 @@ class Database {
   enum class Mode { read_only, read_write };
   enum class Log { reused, emptied };
 
-  /// What a statement needs of the deferred ones.
-  enum class Access { stale_read, read, change };
+  /// What a statement needs of the deferred ones. Each is first compiled, which needs the schema.
+  enum class Access { schema, stale_read, read, change };
+  /// Returns whether changes are to be added to the deferred statements, as well as run.
+  using Prologue = std::function<bool(Access, std::string_view sql)>;
 
   /// It has all that its redo log has. If that is anything, a reader gets a copy in memory, and a
   /// writer, which must be the only one, commits it.
@@ -76,12 +84,20 @@ class Database {
   /// Tickets mean nothing after that.
   void on_undo(std::function<void()> forget) { forgetters_.push_back(std::move(forget)); }
 
+  /// A service that has any asks for them before its first change.
+  [[nodiscard]] Objects& objects();
+
   /// Calls `visit(Columns...)` for each row. A string_view column lasts until it returns, and it
   /// must not run the same statement.
   template <typename... Columns, typename Visit, typename... Args>
   void each(std::string_view sql, Visit visit, const Args&... args) {
-    sqlite3_stmt* statement = prepare(sql);
+    const Prepared prepared = prepare(sql);
+    sqlite3_stmt* statement = prepared.statement;
     if (statement == nullptr) return;
+    if (prepared.is_logged) {
+      (deferred_.add_argument(stored(args)), ...);
+      deferred_.add_text(sql);
+    }
     [[maybe_unused]] int index = 0;
     (bind(statement, ++index, stored(args)), ...);
     const auto visit_row = [&]<int... places>(std::integer_sequence<int, places...>) {
@@ -115,14 +131,15 @@ class Database {
   }
 
   [[nodiscard]] std::int64_t last_row_id() const;
+  [[nodiscard]] bool has_table(std::string_view name);
 
   /// The first failure since the last `roll_back`. ENOSPC means a full disk.
   Result<> status() const;
   /// Fails as a statement would, because a stored value makes no sense.
   void report_damage();
   /// Finds a damaged page now, and not only when a statement reads it. It reads every page, so it
-  /// leaves a large database alone.
-  void check_pages();
+  /// leaves a larger database alone.
+  void check_pages(std::int64_t bytes_max = 32 << 20);
 
   /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
   /// `schema` makes the oldest version that is read, and each migration the next from the last.
@@ -133,10 +150,20 @@ class Database {
 
   [[nodiscard]] const Path& file() const { return file_; }
   [[nodiscard]] StatementQueue& deferred() { return deferred_; }
-  void before_statements(std::function<void(Access)> prepare) { prologue_ = std::move(prepare); }
-  /// Runs StatementFields, with no such preparation. It adds their texts to `texts`.
-  void run_encoded(std::string_view fields, std::vector<std::string_view>& texts);
+  [[nodiscard]] ObjectStore& object_store() { return *objects_; }
+  [[nodiscard]] bool has_objects() const { return has_objects_; }
+  void before_statements(Prologue prologue) { prologue_ = std::move(prologue); }
+  /// Runs the statements among StatementFields, with no such preparation. It adds their texts to
+  /// `texts`. `is_skipped`, if any, is asked for each in turn.
+  void run_encoded(std::string_view fields, std::vector<std::string_view>& texts,
+                   const std::function<bool()>& is_skipped = nullptr);
+  /// Of all that the query finds, in whatever order.
+  [[nodiscard]] std::uint64_t hash_rows(std::string_view query);
+  /// Statements ask it now and then, and fail if it is true.
+  void give_up_when(std::function<bool()> condition);
   void fail_with(Error error) { failure_ = std::move(error); }
+  /// If the folder is a copy of a replicated volume, it is also marked as needing a seeding.
+  void fail_as_damaged(std::string message);
   void roll_back();
   void note_undo();
   /// The log is long enough for one; and so long that calls had better wait for one.
@@ -146,6 +173,8 @@ class Database {
   [[nodiscard]] std::function<Result<>()> checkpoint_apart();
   /// Moves the log's pages into the main file, between transactions.
   Result<> checkpoint(Log log = Log::reused);
+  /// Between transactions, with nothing deferred.
+  void vacuum();
   [[nodiscard]] bool has_logged_pages() const { return log_pages_ > 0; }
   /// Takes now the space that the log's index can come to need. A commit that failed to get it
   /// would be durable already, and would stop the server.
@@ -158,8 +187,20 @@ class Database {
   /// Moves the main file on, so that no later log fits a copy of it as it is now. Such a mix would
   /// hold the latest commit, and pass for current, beside old copies of the folder's other files.
   Result<> leave_backups_behind();
+  /// Makes durable whatever an earlier writer has left in the two logs.
+  Result<> sync_logs() const;
+  /// For a reader. Begins a transaction that sees just what the main file has, and keeps that file
+  /// as it is. Returns its size, or fails with EBUSY if a writer or an older reader is in the way.
+  Result<std::uint64_t> freeze_main_file();
+  /// Whole pages of that, each checked.
+  Result<std::string> read_main_file(std::uint64_t offset, std::size_t size);
 
  private:
+  struct Prepared {
+    sqlite3_stmt* statement = nullptr;
+    bool is_logged = false;
+  };
+
   Database(sqlite3* connection, Path file);
 
   static Result<std::unique_ptr<Database>> connect(const Path& file, Mode mode);
@@ -172,7 +213,7 @@ class Database {
   sqlite3_file* main_file();
   sqlite3_stmt* compile(std::string_view sql);
   /// The same, once the deferred statements that it could see have run.
-  sqlite3_stmt* prepare(std::string_view sql);
+  Prepared prepare(std::string_view sql);
   /// Resets the statement when it returns false.
   bool step(sqlite3_stmt* statement);
   void check(int code);
@@ -215,8 +256,11 @@ class Database {
   int log_pages_ = 0;
   StatementQueue deferred_;
   bool ignores_deferred_ = false;
-  std::function<void(Access)> prologue_;
+  Prologue prologue_;
   std::vector<std::function<void()>> forgetters_;
+  std::function<bool()> gives_up_;
+  std::unique_ptr<ObjectStore> objects_;
+  bool has_objects_ = false;
 };
 
 }  // namespace perdure::kit::sqlite

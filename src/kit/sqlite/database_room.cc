@@ -69,7 +69,7 @@ Result<> DatabaseRoom::tidy(Database& database) {
     return database.status();
   }
   if (needed > level_.disk.free_bytes) reserve_.release(needed - level_.disk.free_bytes);
-  database.script("VACUUM");
+  database.vacuum();
   TRY(database.checkpoint(Database::Log::emptied));
   look();
   return {};

@@ -15,7 +15,7 @@ namespace perdure::kit::sqlite {
 using MakeService = std::function<std::unique_ptr<Service>(Database&)>;
 
 /// Opens the folder's database, making both if they are new. The caller sees to it that no other
-/// server uses the folder.
+/// server uses the folder. If that is a copy of a replicated volume, the server needs a RecordLog.
 Result<Program> open_program(const Path& folder, std::string kind, const MakeService& make_service);
 
 /// An operator's rebind, on a server that is not running. The folder keeps its data, and gets a new

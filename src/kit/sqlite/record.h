@@ -12,26 +12,45 @@ namespace perdure::kit::sqlite {
 
 using volumes::Stamp;
 
-/// One batch of a replicated volume. It is stored as its hash, its index and the hash of the record
-/// before, of 8 little-endian bytes each, and then a protobuf message. The hash covers all that
-/// follows it.
+/// What one batch has changed in a replicated volume, as a protobuf message.
+struct Changes {
+  /// Field 1: the StatementFields of its statements, with the texts that they use.
+  std::string_view fields;
+  /// Field 2: how many statements those are.
+  std::uint64_t statements = 0;
+  /// Field 3, packed: the statements that it has superseded, counted back from its last, which is
+  /// 0. They may be in earlier batches.
+  std::vector<std::uint64_t> superseded;
+  /// Field 4: each copy is to take a digest of its data as this batch leaves it.
+  bool asks_for_digest = false;
+  /// Field 5: the StatementFields of its edits.
+  std::string_view edits;
+
+  /// The result views `bytes`.
+  static Result<Changes> decode(std::string_view bytes);
+  /// `texts` goes before `fields`.
+  [[nodiscard]] std::string encode(std::string_view texts) const;
+};
+
+/// A record of a replicated volume's log: a batch's Changes or, if those are large, a part of them.
+/// A batch counts only once its last part has come.
+///
+/// It is stored as its hash, its index and the hash of the record before, of 8 little-endian bytes
+/// each, then a byte of flags, and then the part. The hash covers all that follows it.
 struct Record {
+  static constexpr std::size_t part_bytes_max = 2 << 20;
+
   Stamp stamp;
   Stamp previous;
-  /// Field 1: StatementFields, with every text that they use. It is a view of the encoded record.
-  std::string_view fields;
-  /// Field 2: how many statements and edits those are.
-  std::uint64_t count = 0;
-  /// Field 3, packed: the statements that it has superseded, counted back from its last, which is
-  /// 0. They may be in earlier records.
-  std::vector<std::uint64_t> superseded;
-  /// Field 4: each copy is to take a digest of its data as this record leaves it.
-  bool asks_for_digest = false;
+  /// The flags 1 and 2.
+  bool is_first_part = true;
+  bool is_last_part = true;
+  std::string_view part;
 
-  /// Fails with EBADMSG.
+  /// The result views `bytes`. It fails with EBADMSG.
   static Result<Record> decode(std::string_view bytes);
-  /// Sets `stamp`. `texts` goes before `fields`.
-  [[nodiscard]] std::string encode(std::string_view texts);
+  /// Sets `stamp`.
+  [[nodiscard]] std::string encode();
 };
 
 }  // namespace perdure::kit::sqlite

@@ -1,7 +1,9 @@
 #include "kit/sqlite/statement_queue.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <protozero/pbf_builder.hpp>
+#include <span>
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -32,8 +34,18 @@ Ticket StatementQueue::add(const char* sql) {
       std::ranges::find(texts_, sql, &std::string_view::data) - texts_.begin();
   if (number == texts_.size()) texts_.emplace_back(sql);
   Writer(bytes_).add_uint64(StatementField::run, number);
-  statements_.push_back({.end = bytes_.size()});
+  statements_.push_back({.end = bytes_.size(), .text = static_cast<std::uint32_t>(number)});
   return Ticket{first_ticket_ + size() - 1};
+}
+
+void StatementQueue::add_text(std::string_view sql) {
+  Writer(bytes_).add_bytes(StatementField::run_text, sql.data(), sql.size());
+  statements_.push_back({.end = bytes_.size()});
+}
+
+std::optional<std::uint32_t> StatementQueue::text_of(std::size_t index) const {
+  const std::uint32_t text = statements_[index].text;
+  return text == never ? std::nullopt : std::optional(text);
 }
 
 void StatementQueue::supersede(Ticket earlier) {
@@ -41,6 +53,7 @@ void StatementQueue::supersede(Ticket earlier) {
   const std::uint64_t index = earlier.value() - first_ticket_;
   if (index >= size() || statements_[index].moot_from != never) return;
   statements_[index].moot_from = size();
+  moot_.push_back(index);
   moot_weight_ += weight_of(index, index + 1);
 }
 
@@ -63,17 +76,35 @@ std::string StatementQueue::encode_texts(std::size_t first) const {
   return fields;
 }
 
+std::string StatementQueue::encode_texts_used(std::size_t first) const {
+  boost::container::small_vector<std::string_view, 64> used;
+  for (const Statement& statement : std::span(statements_).subspan(first)) {
+    if (statement.text == never) continue;
+    if (statement.text >= used.size()) used.resize(statement.text + 1, "");
+    used[statement.text] = texts_[statement.text];
+  }
+  std::string fields;
+  for (const std::string_view text : used) {
+    Writer(fields).add_bytes(StatementField::sql, text.data(), text.size());
+  }
+  return fields;
+}
+
+std::vector<std::uint64_t> StatementQueue::superseded_since(std::size_t first) const {
+  std::vector<std::uint64_t> distances;
+  for (auto index = moot_.rbegin(); index != moot_.rend() && !is_moot(*index, first); ++index) {
+    distances.push_back(size() - 1 - *index);
+  }
+  return distances;
+}
+
 void StatementQueue::truncate(std::size_t size) {
+  for (; !moot_.empty() && !is_moot(moot_.back(), size); moot_.pop_back()) {
+    moot_weight_ -= weight_of(moot_.back(), moot_.back() + 1);
+    statements_[moot_.back()].moot_from = never;
+  }
   bytes_.resize(bytes(0, size).size());
   statements_.resize(size);
-  moot_weight_ = 0;
-  for (std::size_t index = 0; index < size; ++index) {
-    if (is_moot(index, size)) {
-      moot_weight_ += weight_of(index, index + 1);
-    } else {
-      statements_[index].moot_from = never;
-    }
-  }
 }
 
 void StatementQueue::clear() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,9 +28,13 @@ enum class StatementField : std::uint32_t {
   number = 3,
   text = 4,
   blob = 5,
+  /// A statement's text. It runs that, as `run` does.
+  run_text = 6,
+  /// No statement, but an edit of an object: edit.h.
+  edit = 7,
 };
 
-/// The deferred statements that SQLite has not committed, encoded as in the redo log.
+/// The statements that SQLite has not committed, encoded as in a log.
 class StatementQueue {
  public:
   void add_argument(std::int64_t number);
@@ -37,6 +42,8 @@ class StatementQueue {
   void add_argument(Blob blob);
   /// With the arguments since the last. `sql` is known by its address.
   Ticket add(const char* sql);
+  /// The same for one that is not deferred, whose text may not last.
+  void add_text(std::string_view sql);
   /// Those that have been added since make that one moot.
   void supersede(Ticket earlier);
 
@@ -48,8 +55,14 @@ class StatementQueue {
     return statements_[index].moot_from <= end;
   }
   [[nodiscard]] const std::vector<std::string_view>& texts() const { return texts_; }
+  /// Its number among those, unless it came by `add_text`.
+  [[nodiscard]] std::optional<std::uint32_t> text_of(std::size_t index) const;
   /// The `sql` fields from the one numbered `first`.
   [[nodiscard]] std::string encode_texts(std::size_t first) const;
+  /// Those that the statements from `first` on need. The others are empty.
+  [[nodiscard]] std::string encode_texts_used(std::size_t first) const;
+  /// What those statements have superseded, counted back from the last.
+  [[nodiscard]] std::vector<std::uint64_t> superseded_since(std::size_t first) const;
 
   /// Roughly the bytes that all of them would change in the database, and the same without the
   /// moot ones.
@@ -69,6 +82,7 @@ class StatementQueue {
     std::size_t end = 0;
     /// The queue's size when it was superseded.
     std::uint32_t moot_from = never;
+    std::uint32_t text = never;
   };
 
   [[nodiscard]] std::size_t weight_of(std::size_t first, std::size_t end) const;
@@ -76,6 +90,8 @@ class StatementQueue {
   std::string bytes_;
   std::vector<Statement> statements_;
   std::vector<std::string_view> texts_;
+  /// The superseded statements, in the order in which that happened.
+  std::vector<std::uint32_t> moot_;
   std::size_t moot_weight_ = 0;
   /// Of the first statement.
   std::uint64_t first_ticket_ = 1;

@@ -1,9 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "kit/sqlite/database.h"
 #include "kit/sqlite/redo_log.h"
+
+namespace perdure::kit::copies {
+class Primary;
+}
 
 namespace perdure::kit::sqlite {
 
@@ -11,22 +16,25 @@ namespace perdure::kit::sqlite {
 /// log, and touches no SQLite. A **flush** then commits many such batches at once.
 ///
 /// Any other statement first has the deferred ones run, in a transaction that stays open until the
-/// flush. If it changes anything itself, its batch is committed by a flush.
+/// flush. If it changes anything itself, its batch is committed by a flush, unless the database has
+/// objects or is a Primary's. Then it is logged like the deferred ones.
+///
+/// A Primary's records take the place of the redo log.
 class WriteBehind {
  public:
   /// The kit's version in the table `versions`, from which on a database may have a redo log.
   static constexpr std::int64_t format = 2;
   static constexpr const char* schema = "CREATE TABLE kit_redo (id INTEGER PRIMARY KEY, salt INT)";
 
-  explicit WriteBehind(Database& database);
+  explicit WriteBehind(Database& database, copies::Primary* primary = nullptr);
   WriteBehind(const WriteBehind&) = delete;
   WriteBehind& operator=(const WriteBehind&) = delete;
   ~WriteBehind();
 
-  /// Whether the database, as it stands, lacks these records.
-  [[nodiscard]] static bool lacks(Database& database, const RedoLog::Contents& log);
-  /// Commits them.
-  static Result<> redo(Database& database, const RedoLog::Contents& log);
+  /// The StatementFields that are committed, and that the database or its objects may lack.
+  [[nodiscard]] static std::string unfinished(Database& database, const RedoLog::Contents& log);
+  /// Commits them. A reader's edits stay in memory.
+  static Result<> redo(Database& database, std::string_view fields, Database::Mode mode);
 
   /// How much may wait for a flush, which must then find room for it. With 0, as at first, nothing
   /// is logged. Any other needs the table `kit_redo`.
@@ -35,15 +43,18 @@ class WriteBehind {
   // These are as in Backend.
 
   void begin();
-  void begin_operation() { operation_ = {queue_.size(), has_direct_changes_}; }
+  void begin_operation();
+  Result<> check_operation();
   void end_operation(bool keep);
-  [[nodiscard]] bool has_changes() const { return has_direct_changes_ || queue_.size() > logged_; }
+  [[nodiscard]] bool has_changes() const;
   bool stage();
   void write_staged() { written_ = log_.append(); }
   Result<> commit();
   void roll_back();
 
-  [[nodiscard]] bool is_behind() const { return logged_ > 0; }
+  [[nodiscard]] bool is_behind() const {
+    return logged_ > 0 || edit_bytes_ > 0 || has_saved_edits_;
+  }
   [[nodiscard]] bool is_nearly_full() const { return !fits(weight_max_ - weight_max_ / 4); }
   /// Between batches. It fails as `commit` does.
   Result<> flush();
@@ -54,12 +65,25 @@ class WriteBehind {
   struct Operation {
     /// The queue's size before it.
     std::size_t start = 0;
+    std::uint64_t first_edit = 0;
     bool had_direct_changes = false;
     bool has_savepoint = false;
+    Result<> repeatable;
   };
 
   [[nodiscard]] bool fits(std::size_t weight) const;
-  void before_statement(Database::Access access);
+  [[nodiscard]] bool logs_all() const { return primary_ != nullptr || db_.has_objects(); }
+  bool before_statement(Database::Access access, std::string_view sql);
+  /// These fail the operation, or else the batch.
+  void check_statement(std::string_view sql, bool is_change);
+  void check_deferred();
+  /// Hands the committed edits to the files.
+  Result<> settle_edits();
+  void save_edits();
+  Result<> commit_as_record();
+  void note_logged();
+  /// Takes back the statements and the edits from these on.
+  void truncate(std::size_t statements, std::uint64_t edits);
   void catch_up(std::size_t end);
   void open_savepoint();
   void open_transaction();
@@ -69,13 +93,26 @@ class WriteBehind {
 
   Database& db_;
   StatementQueue& queue_;
+  ObjectStore& objects_;
+  copies::Primary* primary_;
   RedoLog log_;
   std::size_t weight_max_ = 0;
   /// How many of the queue's statements are durable in the log, and how many of its texts.
   std::size_t logged_ = 0;
   std::size_t logged_texts_ = 0;
-  /// How many of its statements the open transaction has run or skipped.
+  /// The edits before this one are in a log. Their bytes since the last flush, and the batch's.
+  std::uint64_t logged_edits_;
+  std::size_t edit_bytes_ = 0;
+  /// The table `kit_edits` has some.
+  bool has_saved_edits_ = false;
+  /// How many of the queue's statements the open transaction has run or skipped.
   std::size_t applied_ = 0;
+  /// How many every statement must see, since the last of them was not deferred.
+  std::size_t visible_ = 0;
+  /// How many have been checked, and what was found for each text, by its hash and its number.
+  std::size_t checked_ = 0;
+  std::unordered_map<std::uint64_t, Result<>> verdicts_;
+  std::vector<bool> is_text_repeatable_;
   bool is_in_transaction_ = false;
   /// The statement that runs now is this class's, and needs no preparation.
   bool is_own_ = false;

@@ -1,0 +1,242 @@
+#include "kit/copies/copy.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/invariant.h"
+#include "kit/copies/applier.h"
+#include "kit/copies/inspection.h"
+#include "kit/copies/spool.h"
+
+namespace perdure::kit::copies {
+namespace {
+
+using sqlite::Record;
+
+/// Makes the folder this volume's. Other data may be the last of its kind, so it is moved aside.
+Result<> claim(const Folder& folder, VolumeId volume) {
+  const Result<VolumeId> found = folder.volume();
+  if (found == volume) return {};
+  if (!found && found.error().code != ENOENT && found.error().code != EBADMSG) {
+    return std::unexpected(found.error());
+  }
+  if (found || ::access(folder.database().c_str(), F_OK) == 0) {
+    const Path aside = Path(folder.path()) += ".foreign-" + to_hex(random_bytes(4));
+    if (::rename(folder.path().c_str(), aside.c_str()) != 0) {
+      return fail_errno("cannot move {} aside", folder.path().string());
+    }
+    spdlog::warn("{} held no copy of volume {}, and has been moved to {}", folder.path().string(),
+                 volume.hex(), aside.string());
+  }
+  TRY(make_folders(folder.path()));
+  return folder.set_volume(volume);
+}
+
+/// It has an Applier, or else a Spool and needs a fetch.
+class DiskCopy final : public Copy {
+ public:
+  DiskCopy(const Folder& folder, Hold lock)
+      : folder_(folder), lock_(std::move(lock)), inspector_(folder) {}
+
+  Result<> start() {
+    return step([&]() -> Result<> {
+      state_.phase = folder_.phase();
+      state_.digest = folder_.digest();
+      if (state_.phase == Phase::needs_fetch) return begin_spooling();
+      ::unlink(folder_.spool().c_str());
+      applier_ = TRY(Applier::open(folder_));
+      return {};
+    });
+  }
+
+  const State& state() const override { return state_; }
+
+  Result<> apply(std::string_view bytes) override {
+    const Record record = TRY(Record::decode(bytes));
+    if (applier_) {
+      TRY(step([&]() -> Result<> {
+        TRY(check_against(record.stamp.index == applier_->applied().index ? record.stamp
+                                                                          : record.previous));
+        return applier_ ? take(record) : Result<>();
+      }));
+    }
+    if (applier_ || record.stamp.index <= spool_->last().index) return {};
+    return step([&] { return spool_->append(record, bytes); });
+  }
+
+  Result<> require(Stamp trimmed) override {
+    return step([&]() -> Result<> {
+      if (applier_) TRY(check_against(trimmed));
+      if (applier_ || spool_->last().index >= trimmed.index) return {};
+      return spool_->start_after(trimmed);
+    });
+  }
+
+  Result<> flush() override {
+    return step([&]() -> Result<> {
+      if (!applier_) return spool_->sync();
+      // A reader may have found damage.
+      if (folder_.phase() == Phase::needs_fetch) return begin_spooling();
+      TRY(flush_data());
+      return advance();
+    });
+  }
+
+  Result<> condemn(const std::string& why) override {
+    return step([&] { return applier_ ? give_up(why) : Result<>(); });
+  }
+
+  std::uint64_t fetch_index_min() const override { return spool_ ? spool_->start().index : 0; }
+
+  Result<> on_fetched() override {
+    return step([&]() -> Result<> {
+      if (applier_) return {};
+      if (Result<> replayed = replay_spool(); !replayed) {
+        close_data();
+        if (replayed.error().code == ENOSPC) return replayed;
+        state_.trouble = replayed.error().message;
+        return replayed.error().code == EBADMSG ? spool_->start_after(spool_->last()) : Result<>();
+      }
+      spool_.reset();
+      ::unlink(folder_.spool().c_str());
+      state_.phase = Phase::replaying;
+      state_.digest = {};
+      return {};
+    });
+  }
+
+  void set_mark(std::uint64_t committed) override {
+    if (state_.phase == Phase::replaying && !mark_) mark_ = committed;
+  }
+
+  Job take_job() override { return inspector_.take_job(); }
+
+ private:
+  /// Runs `work`, and brings the State up to date. Damage is no failure.
+  Result<> step(auto work) {
+    Result<> done = work();
+    if (!done && done.error().code != ENOSPC && !spool_ && folder_.phase() == Phase::needs_fetch) {
+      done = begin_spooling();
+    }
+    if (applier_) {
+      const bool is_whole = state_.phase == Phase::whole;
+      state_.applied = applier_->applied();
+      state_.flushed = applier_->flushed();
+      state_.spooled = is_whole ? 0 : state_.flushed.index;
+      state_.trouble = is_whole ? "" : "it is catching up after a seeding";
+    } else if (spool_) {
+      state_.applied = spool_->last();
+      state_.flushed = {};
+      state_.spooled = spool_->synced();
+    }
+    if (done || done.error().code != ENOSPC) return done;
+    return fail(ENOSPC, "the disk of {} is full, so this copy falls behind until it has room: {}",
+                folder_.path().string(), done.error().message);
+  }
+
+  /// Gives the data up unless it has that record of the log.
+  Result<> check_against(Stamp logged) {
+    const Stamp applied = applier_->applied();
+    if (logged.index < applied.index || logged == applied) return {};
+    return give_up(logged.index == applied.index
+                       ? fmt::format("its record {} is not the log's", applied.index)
+                       : fmt::format("it ends at record {}, and the log begins after {}",
+                                     applied.index, logged.index));
+  }
+
+  Result<> give_up(const std::string& why) {
+    TRY(folder_.mark_unsound(why));
+    return begin_spooling();
+  }
+
+  Result<> begin_spooling() {
+    spool_ = TRY(Spool::open(folder_.spool()));
+    close_data();
+    state_.phase = Phase::needs_fetch;
+    state_.trouble = folder_.trouble();
+    return {};
+  }
+
+  void close_data() {
+    inspector_.cancel();
+    applier_.reset();
+    mark_.reset();
+    is_digest_due_ = false;
+  }
+
+  Result<> take(const Record& record) {
+    if (record.stamp.index <= applier_->applied().index) return {};
+    if (is_digest_due_ || applier_->wants_flush()) TRY(flush_data());
+    is_digest_due_ = TRY(applier_->apply(record));
+    return is_digest_due_ ? flush_data() : Result<>();
+  }
+
+  Result<> flush_data() {
+    TRY(applier_->flush());
+    if (std::exchange(is_digest_due_, false)) TRY(inspector_.start(true));
+    return {};
+  }
+
+  Result<> replay_spool() {
+    applier_ = TRY(Applier::open(folder_));
+    if (applier_->applied().index < spool_->start().index) {
+      return fail(ESTALE, "the log was trimmed past what it had fetched");
+    }
+    TRY(spool_->each([&](const Record& record) -> Result<> {
+      const Stamp applied = applier_->applied();
+      if (record.previous.index != applied.index || record.previous == applied) return take(record);
+      return fail(EBADMSG, "the record {} that it has fetched is not the log's", applied.index);
+    }));
+    TRY(flush_data());
+    if (!inspector_.is_busy()) TRY(inspector_.start(false));
+    return folder_.mark_fetched();
+  }
+
+  /// Just after a flush. Until the mark, fetched objects may be ahead of the rows.
+  Result<> advance() {
+    const bool is_replaying = state_.phase == Phase::replaying;
+    if (is_replaying && !inspector_.is_busy()) TRY(inspector_.start(false));
+    if (is_replaying && (!mark_ || applier_->flushed().index < *mark_)) return {};
+    if (!TRY(inspector_.conclude(applier_->database()))) return {};
+    state_.digest = folder_.digest();
+    if (is_replaying) TRY(folder_.mark_whole());
+    state_.phase = Phase::whole;
+    return {};
+  }
+
+  Folder folder_;
+  Hold lock_;
+  State state_;
+  std::unique_ptr<Applier> applier_;
+  std::optional<Spool> spool_;
+  Inspector inspector_;
+  /// The last record has asked for one, and no other may be taken before the flush.
+  bool is_digest_due_ = false;
+  std::optional<std::uint64_t> mark_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Copy>> Copy::open(const Path& folder, VolumeId volume) {
+  const Folder place(folder);
+  TRY(claim(place, volume));
+  auto copy = std::make_unique<DiskCopy>(place, TRY(place.lock_to_write()));
+  TRY(copy->start());
+  return copy;
+}
+
+Result<Copy::State> Copy::inspect(const Path& folder) {
+  const Folder place(folder);
+  const Hold lock = TRY(place.lock_to_read());
+  const auto read_stamp = [&]() -> Result<Stamp> {
+    using sqlite::Database;
+    const auto database = TRY(Database::open(place.database(), Database::Mode::read_only));
+    return TRY(Progress::read(*database)).stamp;
+  };
+  const Result<Stamp> stamp = place.phase() == Phase::needs_fetch ? Stamp{} : read_stamp();
+  State state{.phase = place.phase(), .trouble = place.trouble(), .digest = place.digest()};
+  if (state.phase != Phase::needs_fetch) state.applied = state.flushed = TRY(stamp);
+  return state;
+}
+
+}  // namespace perdure::kit::copies

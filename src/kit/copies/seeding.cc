@@ -1,0 +1,192 @@
+#include "kit/copies/seeding.h"
+
+#include <list>
+#include <memory>
+
+#include "base/back_off.h"
+#include "io/timer.h"
+#include "kit/copies/transfer.h"
+
+namespace perdure::kit::copies {
+namespace {
+
+constexpr std::string_view service_name = "copies/1";
+/// A machine that loses power closes nothing. A request takes a few MiB of the disk at each end.
+constexpr Duration source_patience = 10s;
+constexpr Duration sink_patience = 30s;
+constexpr Duration pause_min = 50ms;
+constexpr Duration pause_max = 2s;
+
+template <typename Message>
+bool parse(Message& message, std::string_view bytes) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+class SeedService {
+ public:
+  SeedService(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of)
+      : loop_(loop),
+        folder_of_(std::move(folder_of)),
+        serving_(
+            port.serve(std::string(service_name), std::bind_front(&SeedService::accept, this))) {}
+
+ private:
+  struct Caller {
+    std::unique_ptr<io::Link> link;
+    /// The worker's.
+    std::shared_ptr<std::unique_ptr<SeedSource>> source =
+        std::make_shared<std::unique_ptr<SeedSource>>();
+    Hold timeout;
+    Lifetime lifetime;
+  };
+  using Place = std::list<Caller>::iterator;
+
+  void accept(std::unique_ptr<io::Link> link) {
+    if (!worker_) worker_ = loop_.make_worker("seed source", 1);
+    const auto caller = callers_.emplace(callers_.end());
+    caller->link = std::move(link);
+    caller->link->start({.on_message = std::bind_front(&SeedService::serve, this, caller),
+                         .on_close = [this, caller](const Error&) { hang_up(caller); }});
+    await(caller);
+  }
+
+  void await(Place caller) {
+    caller->timeout = loop_.after(sink_patience, [this, caller] { hang_up(caller); });
+  }
+
+  void hang_up(Place caller) {
+    worker_->run([source = caller->source] { source->reset(); }, [] {});
+    callers_.erase(caller);
+  }
+
+  void serve(Place caller, std::string_view bytes) {
+    SeedRequest request;
+    if (!parse(request, bytes)) return hang_up(caller);
+    const VolumeId volume = VolumeId::parse(request.volume()).value_or(VolumeId{});
+    const Path folder = request.volume().empty() ? Path() : folder_of_(volume);
+    caller->timeout = {};
+    worker_->compute(
+        [source = caller->source, request, folder, volume] {
+          const auto answer = [&]() -> Result<SeedReply> {
+            if (!*source)
+              *source = TRY(SeedSource::open(Folder(folder), volume, request.index_min()));
+            return (*source)->serve(request);
+          };
+          Result<SeedReply> reply = answer();
+          if (reply) return reply->SerializeAsString();
+          source->reset();
+          SeedReply refusal;
+          refusal.set_refusal(reply.error().message);
+          return refusal.SerializeAsString();
+        },
+        caller->lifetime.guard([this, caller](const std::string& reply) {
+          caller->link->send(reply);
+          await(caller);
+        }));
+  }
+
+  io::Loop& loop_;
+  std::function<Path(VolumeId)> folder_of_;
+  std::list<Caller> callers_;
+  std::unique_ptr<io::Worker> worker_;
+  Hold serving_;
+};
+
+class Fetcher {
+ public:
+  Fetcher(io::Loop& loop, io::Network& network, Fetch what)
+      : loop_(loop),
+        network_(network),
+        what_(std::move(what)),
+        began_(loop.now()),
+        worker_(loop.make_worker("seed sink", 1)) {
+    next_try_.set_after({});
+  }
+
+ private:
+  using Next = Result<std::optional<SeedRequest>>;
+
+  void try_next() {
+    if (untried_.empty()) {
+      const std::vector<io::Address> sources = what_.sources();
+      untried_.assign(sources.begin(), sources.end());
+    }
+    if (untried_.empty()) return give_up("no other member is known");
+    source_ = untried_.front();
+    untried_.pop_front();
+    link_ = network_.dial(source_, service_name);
+    link_->start({.on_message = std::bind_front(&Fetcher::on_reply, this),
+                  .on_close = [this](const Error& error) { blame_source(error.message); }});
+    SeedRequest request;
+    request.set_volume(what_.volume.bytes());
+    request.set_index_min(what_.index_min);
+    ask(request);
+  }
+
+  void ask(const SeedRequest& request) {
+    link_->send(request.SerializeAsString());
+    timeout_ = loop_.after(source_patience, [this] { blame_source("it does not answer"); });
+  }
+
+  // The folder is not touched until some source has a snapshot for it.
+  void on_reply(std::string_view bytes) {
+    timeout_ = {};
+    SeedReply reply;
+    if (!parse(reply, bytes)) return blame_source("its reply makes no sense");
+    if (reply.has_refusal()) return blame_source(reply.refusal());
+    worker_->compute(
+        [this, reply = std::move(reply)]() -> Next {
+          if (!sink_) sink_ = TRY(SeedSink::open(Folder(what_.folder)));
+          auto next = TRY(sink_->take(reply));
+          if (!next) sink_.reset();
+          return next;
+        },
+        this_try_.guard([this](const Next& next) {
+          if (!next) return give_up(next.error().message);
+          if (*next) return ask(**next);
+          link_.reset();
+          std::exchange(what_.on_done, nullptr)();
+        }));
+  }
+
+  void blame_source(std::string_view reason) {
+    give_up(fmt::format("cannot fetch it from {}: {}", source_.text(), reason));
+  }
+
+  void give_up(const std::string& reason) {
+    link_.reset();
+    timeout_ = {};
+    this_try_.renew();
+    worker_->run([this] { sink_.reset(); }, [] {});
+    next_try_.set_after(untried_.empty() ? back_off(loop_.now() - began_, pause_min, pause_max)
+                                         : Duration{});
+    if (what_.on_trouble) what_.on_trouble(reason);
+  }
+
+  io::Loop& loop_;
+  io::Network& network_;
+  Fetch what_;
+  Instant began_;
+  /// In this round.
+  std::deque<io::Address> untried_;
+  io::Address source_;
+  std::unique_ptr<io::Link> link_;
+  Hold timeout_;
+  Lifetime this_try_;
+  /// The worker's.
+  std::unique_ptr<SeedSink> sink_;
+  std::unique_ptr<io::Worker> worker_;
+  io::Timer next_try_{loop_, [this] { try_next(); }};
+};
+
+}  // namespace
+
+Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of) {
+  return Hold([service = std::make_unique<SeedService>(loop, port, std::move(folder_of))] {});
+}
+
+Hold fetch(io::Loop& loop, io::Network& network, Fetch what) {
+  return Hold([fetcher = std::make_unique<Fetcher>(loop, network, std::move(what))] {});
+}
+
+}  // namespace perdure::kit::copies

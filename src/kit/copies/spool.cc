@@ -1,0 +1,79 @@
+#include "kit/copies/spool.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <optional>
+
+namespace perdure::kit::copies {
+namespace {
+
+using Size = boost::endian::little_uint32_t;
+
+}  // namespace
+
+Result<Spool> Spool::open(const Path& path) {
+  Spool spool(path, TRY(open_file(path, O_RDWR | O_CREAT)));
+  TRY(sync_folder(path.parent_path()));
+  // The cache may hold what a failed sync has lost.
+  TRY(spool.sync());
+  posix_fadvise(spool.file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  spool.end_ = TRY(spool.scan([&](const sqlite::Record& record) {
+    if (spool.last_.index == 0) spool.start_ = record.previous;
+    spool.last_ = record.stamp;
+    return Result<>();
+  }));
+  spool.synced_ = spool.last_.index;
+  return spool;
+}
+
+Result<std::uint64_t> Spool::scan(const Visit& visit) const {
+  std::optional<volumes::Stamp> last;
+  for (std::uint64_t at = 0;;) {
+    Size size = 0;
+    TRY(read_at(file_.get(), at, sizeof size)).copy(reinterpret_cast<char*>(&size), sizeof size);
+    if (size > volumes::record_bytes_max) return at;
+    const std::string bytes = TRY(read_at(file_.get(), at + sizeof size, size));
+    const auto record = sqlite::Record::decode(bytes);
+    if (!record || record->previous != last.value_or(record->previous)) return at;
+    TRY(visit(*record));
+    last = record->stamp;
+    at += sizeof size + size;
+    // What lies beyond was cut off by a power cut, and has not been taken again.
+    if (at == end_) return at;
+  }
+}
+
+Result<> Spool::each(const Visit& visit) const {
+  if (end_ == 0 || TRY(scan(visit)) == end_) return {};
+  return fail(EBADMSG, "{} is damaged", path_.string());
+}
+
+Result<> Spool::start_after(volumes::Stamp stamp) {
+  if (::ftruncate(file_.get(), 0) != 0) return fail_errno("cannot empty {}", path_.string());
+  start_ = last_ = stamp;
+  end_ = synced_ = 0;
+  return {};
+}
+
+Result<> Spool::append(const sqlite::Record& record, std::string_view encoded) {
+  if (record.previous != last_) TRY(start_after(record.previous));
+  const Size size = encoded.size();
+  std::string bytes(reinterpret_cast<const char*>(&size), sizeof size);
+  TRY(write_at(file_.get(), end_, bytes += encoded));
+  end_ += bytes.size();
+  last_ = record.stamp;
+  return {};
+}
+
+Result<> Spool::sync() {
+  if (end_ > 0 && synced_ == last_.index) return {};
+  if (::fdatasync(file_.get()) != 0) {
+    return fail(EIO, "{}", fail_errno("cannot sync {}", path_.string()).error().message);
+  }
+  if (end_ > 0) synced_ = last_.index;
+  return {};
+}
+
+}  // namespace perdure::kit::copies

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+
+#include "base/file.h"
+#include "kit/sqlite/record.h"
+
+namespace perdure::kit::copies {
+
+/// The records that come while a copy is being fetched: a run with no gaps. Each is stored after
+/// its size, of 4 little-endian bytes. The file ends at the first that is unsound.
+class Spool {
+ public:
+  using Visit = std::function<Result<>(const sqlite::Record&)>;
+
+  /// It is made if it is missing.
+  static Result<Spool> open(const Path& path);
+
+  /// Of the record before its first, and of its last.
+  [[nodiscard]] volumes::Stamp start() const { return start_; }
+  [[nodiscard]] volumes::Stamp last() const { return last_; }
+  /// The last record that is durable, or 0.
+  [[nodiscard]] std::uint64_t synced() const { return synced_; }
+
+  /// Empties it.
+  Result<> start_after(volumes::Stamp stamp);
+  /// It starts afresh unless this follows its last.
+  Result<> append(const sqlite::Record& record, std::string_view encoded);
+  Result<> sync();
+  Result<> each(const Visit& visit) const;
+
+ private:
+  Spool(Path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}
+  /// Returns where the records end.
+  Result<std::uint64_t> scan(const Visit& visit) const;
+
+  Path path_;
+  Fd file_;
+  std::uint64_t end_ = 0;
+  volumes::Stamp start_;
+  volumes::Stamp last_;
+  std::uint64_t synced_ = 0;
+};
+
+}  // namespace perdure::kit::copies

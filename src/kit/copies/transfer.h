@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "kit/copies/folder.h"
+#include "kit/copies/seeding.pb.h"
+
+/// The work on the disks at both ends of a fetch. Every call blocks.
+namespace perdure::kit::copies {
+
+/// A whole copy's rows as of one flush, and its objects as they are when each is read, which is no
+/// earlier. The records after that flush make the two agree.
+class SeedSource {
+ public:
+  static Result<std::unique_ptr<SeedSource>> open(const Folder& folder, VolumeId volume,
+                                                  std::uint64_t index_min);
+  explicit SeedSource(Folder folder) : folder_(std::move(folder)) {}
+
+  Result<SeedReply> serve(const SeedRequest& request);
+
+ private:
+  Result<std::string> read(const Chunk& chunk);
+  /// With no hash. Empty after the last.
+  Result<std::optional<Chunk>> next_chunk();
+
+  Folder folder_;
+  Hold lock_;
+  std::unique_ptr<sqlite::Database> database_;
+  std::uint64_t database_bytes_ = 0;
+  /// What is left to list: the database from `offset_` on, or else the first of `objects_`.
+  bool is_database_listed_ = false;
+  std::deque<std::uint64_t> objects_;
+  std::uint64_t offset_ = 0;
+};
+
+/// Makes a copy's files the same as a source's.
+class SeedSink {
+ public:
+  static Result<std::unique_ptr<SeedSink>> open(const Folder& folder);
+  explicit SeedSink(Folder folder) : folder_(std::move(folder)) {}
+
+  /// The first reply has a listing. Returns the next request, or nothing once all is durable.
+  Result<std::optional<SeedRequest>> take(const SeedReply& reply);
+
+ private:
+  /// Whether the file has it already.
+  Result<bool> compare(const Chunk& chunk);
+  Result<> write(const Chunk& chunk);
+  Result<> begin_file(const Chunk& chunk);
+  /// Makes zeros of what the listing has passed over in the present file.
+  Result<> skip_to(std::uint64_t offset);
+  /// And with it all before it, which the source lacks.
+  Result<> pass_object(std::optional<std::uint64_t> object);
+  Result<> finish();
+
+  Folder folder_;
+  Hold lock_;
+  Fd directory_;
+  /// Those that it had at first, and that the listing has not reached.
+  std::deque<std::uint64_t> old_objects_;
+  /// The file that the listing is in, and how far.
+  std::optional<Chunk> listed_;
+  Fd file_;
+  std::uint64_t offset_ = 0;
+};
+
+}  // namespace perdure::kit::copies

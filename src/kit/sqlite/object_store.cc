@@ -1,0 +1,189 @@
+#include "kit/sqlite/object_store.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "io/disk.h"
+#include "kit/copies/folder.h"
+
+namespace perdure::kit::sqlite {
+namespace {
+
+constexpr std::uint64_t block_bytes = ObjectChecksums::block_bytes;
+/// Writes leave so much free, for the database and its logs.
+constexpr std::uint64_t margin_bytes = 1 << 20;
+constexpr std::uint64_t room_bytes_max = 1 << 20;
+
+std::uint64_t disk_bytes_of(const Edit& edit) {
+  return io::round_up(edit.is_allocation ? edit.size : edit.bytes.size(), block_bytes);
+}
+
+/// `bytes` are those of the edit's object from `offset` on.
+void lay_over(std::string& bytes, std::uint64_t offset, const Edit& edit) {
+  const std::uint64_t start = std::max(offset, edit.offset);
+  const std::uint64_t end = std::min(offset + bytes.size(), edit.end());
+  if (start >= end || edit.is_allocation) return;
+  if (edit.bytes.empty()) {
+    std::fill_n(&bytes[start - offset], end - start, '\0');
+  } else {
+    edit.bytes.copy(&bytes[start - offset], end - start, start - edit.offset);
+  }
+}
+
+}  // namespace
+
+ObjectStore::ObjectStore(Database& database, Path parent)
+    : db_(database), parent_(std::move(parent)), files_(parent_), checksums_(database) {}
+
+Result<std::string> ObjectStore::read(std::uint64_t object, std::uint64_t offset,
+                                      std::size_t size) {
+  std::string bytes;
+  if (size > 0 && offset < size_max) {
+    bytes = TRY(read_blocks(object, offset / block_bytes, (offset + size - 1) / block_bytes + 1));
+    bytes.erase(0, offset % block_bytes);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Result<std::string> ObjectStore::read_blocks(std::uint64_t object, std::uint64_t first,
+                                             std::uint64_t end) {
+  const std::size_t size = (end - first) * block_bytes;
+  std::vector<std::uint32_t> sums;
+  for (std::uint64_t block = first; block < end; ++block) {
+    sums.push_back(checksums_.get(object, block));
+  }
+  TRY(db_.status());
+  if (std::ranges::max(sums) == 0) return std::string(size, '\0');
+
+  auto bytes = files_.read(object, first * block_bytes, size);
+  if (!bytes) return bytes.error().code == EIO ? damage(bytes.error().message) : bytes;
+  if (const auto edits = waiting_for_.find(object); edits != waiting_for_.end()) {
+    for (const Edit* edit : edits->second) lay_over(*bytes, first * block_bytes, *edit);
+  }
+  for (std::size_t i = 0; i < sums.size(); ++i) {
+    const auto block = std::string_view(*bytes).substr(i * block_bytes, block_bytes);
+    if (ObjectChecksums::sum_of(block) == sums[i]) continue;
+    return damage(fmt::format("{}/{} is damaged: the block at byte {} fails its check",
+                              ObjectFiles::folder_in(parent_).string(), object,
+                              (first + i) * block_bytes));
+  }
+  return bytes;
+}
+
+std::unexpected<Error> ObjectStore::damage(std::string message) {
+  if (copies::Folder(parent_).is_copy()) db_.fail_as_damaged(message);
+  return std::unexpected(Error{EIO, std::move(message)});
+}
+
+Result<> ObjectStore::write(std::uint64_t object, std::uint64_t offset, std::string_view bytes) {
+  if (bytes.empty()) return {};
+  const Edit edit{object, offset, bytes.size(), bytes};
+  TRY(take_room(edit));
+  return make(edit);
+}
+
+Result<> ObjectStore::allocate(std::uint64_t object, std::uint64_t offset, std::uint64_t size) {
+  if (size == 0) return {};
+  const Edit edit{.object = object, .offset = offset, .size = size, .is_allocation = true};
+  TRY(take_room(edit));
+  add(edit);
+  return {};
+}
+
+Result<> ObjectStore::clear(std::uint64_t object, std::uint64_t offset, std::uint64_t size) {
+  if (size == 0 || offset >= size_max) return {};
+  return make({object, offset, std::min(size, size_max - offset)});
+}
+
+Result<> ObjectStore::take_room(const Edit& edit) {
+  if (edit.size > size_max || edit.offset > size_max - edit.size) {
+    return fail(EFBIG, "a file holds at most {} TiB", size_max >> 40);
+  }
+  const std::uint64_t bytes = disk_bytes_of(edit);
+  if (bytes > room_bytes_) {
+    const std::uint64_t free_bytes = TRY(io::space_of(parent_)).free_bytes;
+    const std::uint64_t needed = waiting_bytes_ + margin_bytes + bytes;
+    if (free_bytes < needed) {
+      if (files_.has_space_up_to(edit.object, edit.end())) return {};
+      return fail(ENOSPC, "the disk of {} is full", parent_.string());
+    }
+    room_bytes_ = bytes + std::min(free_bytes - needed, room_bytes_max);
+  }
+  room_bytes_ -= bytes;
+  return {};
+}
+
+Result<> ObjectStore::make(const Edit& edit) {
+  // The blocks that it covers whole, and those that it covers in part.
+  const std::uint64_t first = io::round_up(edit.offset, block_bytes) / block_bytes;
+  const std::uint64_t end = edit.end() / block_bytes;
+  std::string head;
+  std::string tail;
+  if (edit.offset % block_bytes != 0) head = TRY(read_blocks(edit.object, first - 1, first));
+  if (edit.end() % block_bytes != 0 && end >= first) {
+    tail = TRY(read_blocks(edit.object, end, end + 1));
+  }
+  for (const auto& [bytes, block] : {std::pair(&head, first - 1), std::pair(&tail, end)}) {
+    if (bytes->empty()) continue;
+    lay_over(*bytes, block * block_bytes, edit);
+    checksums_.set(edit.object, block, *bytes);
+  }
+  if (first < end && edit.bytes.empty()) {
+    checksums_.clear(edit.object, first, end);
+  } else if (first < end) {
+    checksums_.set(
+        edit.object, first,
+        edit.bytes.substr(first * block_bytes - edit.offset, (end - first) * block_bytes));
+  }
+  add(edit);
+  return {};
+}
+
+void ObjectStore::add(const Edit& edit) {
+  Waiting& added = waiting_.emplace_back(edit, std::string(edit.bytes));
+  added.edit.bytes = added.bytes;
+  waiting_for_[edit.object].push_back(&added.edit);
+  waiting_bytes_ += disk_bytes_of(edit);
+}
+
+void ObjectStore::forget(const Edit& edit) {
+  waiting_bytes_ -= disk_bytes_of(edit);
+  const auto entry = waiting_for_.find(edit.object);
+  std::vector<const Edit*>& edits = entry->second;
+  INVARIANT(edits.front() == &edit || edits.back() == &edit);
+  edits.erase(edits.back() == &edit ? edits.end() - 1 : edits.begin());
+  if (edits.empty()) waiting_for_.erase(entry);
+}
+
+Result<> ObjectStore::restore(std::string_view fields) {
+  return for_each_edit(fields, [this](const Edit& edit) {
+    add(edit);
+    return Result<>();
+  });
+}
+
+std::string ObjectStore::encode(std::uint64_t first) const {
+  INVARIANT(first >= first_);
+  std::string fields;
+  for (; first < end(); ++first) waiting_[first - first_].edit.append_to(fields);
+  return fields;
+}
+
+void ObjectStore::undo(std::uint64_t first) {
+  INVARIANT(first >= first_);
+  for (; end() > first; waiting_.pop_back()) forget(waiting_.back().edit);
+}
+
+Result<> ObjectStore::settle(std::uint64_t end) {
+  for (; first_ < end; ++first_, waiting_.pop_front()) {
+    if (Result<> done = files_.apply(waiting_.front().edit); !done) {
+      room_bytes_ = 0;
+      return done;
+    }
+    forget(waiting_.front().edit);
+  }
+  return {};
+}
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "kit/sqlite/object_checksums.h"
+#include "kit/sqlite/object_files.h"
+
+namespace perdure::kit::sqlite {
+
+/// A database's Objects. An edit waits in memory, where reads see it, until it is committed. Edits
+/// are numbered from 0, in the order in which they were made.
+class ObjectStore final : public Objects {
+ public:
+  static constexpr std::int64_t format = 1;
+  /// `kit_edits` has the edits of a batch that was committed by a flush, until the next flush.
+  static constexpr const char* schema = R"(
+    CREATE TABLE kit_checksums (
+      object INT, span INT, sums BLOB, PRIMARY KEY (object, span)) WITHOUT ROWID;
+    CREATE TABLE kit_edits (id INTEGER PRIMARY KEY, edits BLOB);
+  )";
+
+  ObjectStore(Database& database, Path parent);
+
+  Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size) override;
+  Result<> write(std::uint64_t object, std::uint64_t offset, std::string_view bytes) override;
+  Result<> clear(std::uint64_t object, std::uint64_t offset, std::uint64_t size) override;
+  Result<> allocate(std::uint64_t object, std::uint64_t offset, std::uint64_t size) override;
+
+  /// The next edit's number.
+  [[nodiscard]] std::uint64_t end() const { return first_ + waiting_.size(); }
+  /// Adds the edits among these StatementFields, whose checksums the database has.
+  Result<> restore(std::string_view fields);
+  /// The StatementFields of the edits from this one on.
+  [[nodiscard]] std::string encode(std::uint64_t first) const;
+  /// Takes back the edits from this one on.
+  void undo(std::uint64_t first);
+  /// The edits before this one are committed, and go to the files. After ENOSPC the rest wait on.
+  Result<> settle(std::uint64_t end);
+  Result<> sync() { return files_.sync(); }
+
+ private:
+  struct Waiting {
+    /// It views `bytes`, so it must not move.
+    Edit edit;
+    std::string bytes;
+  };
+
+  Result<> take_room(const Edit& edit);
+  std::unexpected<Error> damage(std::string message);
+  /// From the first up to, and without, `end`. They are checked.
+  Result<std::string> read_blocks(std::uint64_t object, std::uint64_t first, std::uint64_t end);
+  Result<> make(const Edit& edit);
+  void add(const Edit& edit);
+  void forget(const Edit& edit);
+
+  Database& db_;
+  Path parent_;
+  ObjectFiles files_;
+  ObjectChecksums checksums_;
+  /// The edits that the files lack, the first one's number, and the same by object.
+  std::deque<Waiting> waiting_;
+  std::uint64_t first_ = 0;
+  std::unordered_map<std::uint64_t, std::vector<const Edit*>> waiting_for_;
+  /// What they may take on the disk.
+  std::uint64_t waiting_bytes_ = 0;
+  /// So much may be written before the disk is asked again what it has free.
+  std::uint64_t room_bytes_ = 0;
+};
+
+}  // namespace perdure::kit::sqlite

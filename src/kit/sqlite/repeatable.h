@@ -1,0 +1,11 @@
+#pragma once
+
+#include "kit/sqlite/database.h"
+
+namespace perdure::kit::sqlite {
+
+/// Fails with EINVAL if the statement could do something else when it is run again from a log. It
+/// goes by the compiled program, so it also sees the defaults of columns, and triggers.
+Result<> check_repeatable(Database& database, std::string_view sql, bool is_change);
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,267 @@
+#include "servers/ledger/ledger.h"
+#include "servers/queue/queue.h"
+#include "tests/copies/writer.h"
+
+namespace perdure::testing {
+namespace {
+
+using volumes::RecordLog;
+
+/// A volume's shard, as far as its server can tell. It takes a millisecond to answer.
+class ModelShard {
+ public:
+  explicit ModelShard(io::Loop& loop) : loop_(loop) { tick(); }
+
+  std::unique_ptr<RecordLog> open(const RecordLog::Start& start, RecordLog::Events events) {
+    EXPECT_EQ(start.base, log.empty() ? Stamp{} : log.back().stamp);
+    server = std::move(events);
+    return std::make_unique<End>(*this);
+  }
+
+  std::vector<kit::Replication::Record> log;
+  std::uint64_t committed = 0;
+  std::uint64_t flushed = 0;
+  bool commits = true;
+  bool renews_lease = true;
+  std::optional<RecordLog::Events> server;
+
+ private:
+  struct End final : RecordLog {
+    explicit End(ModelShard& shard) : shard(shard) {}
+    ~End() override { shard.server.reset(); }
+
+    void append(Stamp stamp, std::string record) override {
+      shard.log.push_back({stamp, std::move(record)});
+    }
+    std::uint64_t committed() const override { return shard.committed; }
+    void note_flushed(std::uint64_t index) override { shard.flushed = index; }
+    Instant prepare_reply(std::uint64_t) override { return shard.loop_.now(); }
+    bool allows(std::uint64_t index, Instant made_at) const override {
+      return index <= shard.committed && made_at < shard.leased_until_;
+    }
+    std::string trouble() const override { return ""; }
+
+    ModelShard& shard;
+  };
+
+  void tick() {
+    tick_ = loop_.after(1ms, [this] { tick(); });
+    if (commits) committed = log.size();
+    if (renews_lease) leased_until_ = loop_.now() + volumes::lease;
+    if (server) server->on_progress();
+  }
+
+  io::Loop& loop_;
+  Instant leased_until_;
+  Hold tick_;
+};
+
+/// A real server on one of two copies.
+struct Failover : WorldTest {
+  explicit Failover(TestServer::Open open) : open(std::move(open)) { fail_over(); }
+
+  /// The log keeps what it has, committed or not.
+  void fail_over() {
+    server.reset();
+    shard.commits = shard.renews_lease = true;
+    shard.committed = shard.log.size();
+    std::swap(folder, other_folder);
+    auto copy = Copy::open(folder, volume).value();
+    for (const auto& record : shard.log) ASSERT_THAT(copy->apply(record.bytes), IsOk());
+    ASSERT_THAT(copy->flush(), IsOk());
+    copy.reset();
+    port = world.network().listen({"host", 0}).value();
+    server = kit::serve(world.loop(), *port, open(folder).value(),
+                        {.name = "server-0",
+                         .register_server = world.names.registrar(),
+                         .open_record_log = std::bind_front(&ModelShard::open, &shard),
+                         .on_fatal = [this](const Error& error) { fatal = error.message; }})
+                 .value();
+  }
+
+  void lose_uncommitted() { shard.log.resize(shard.committed); }
+
+  TestServer::Open open;
+  ScratchFolder scratch;
+  Path folder = scratch.path() / "a";
+  Path other_folder = scratch.path() / "b";
+  ModelShard shard{world.loop()};
+  std::unique_ptr<io::Port> port;
+  std::unique_ptr<kit::Server> server;
+  std::string fatal;
+};
+
+struct LedgerFailover : Failover {
+  LedgerFailover() : Failover(servers::open_ledger) {
+    life.call(root, make_operation(PERDURE_OP_OPEN_ACCOUNT, {100}, {"a"}));
+    life.call(root, make_operation(PERDURE_OP_OPEN_ACCOUNT, {0}, {"b"}));
+  }
+
+  static constexpr auto transfer = LedgerTest::transfer;
+  static constexpr auto balance = LedgerTest::balance;
+  Handle root = life.attach("server-0");
+  Life reader{node};
+  Handle readers_root = reader.attach("server-0");
+};
+
+TEST_F(LedgerFailover, AWriteSyncsNothingAndIsThereAfterEachFailover) {
+  fake_disk().syncs = 0;
+  EXPECT_THAT(life.call(root, transfer(30)), Succeeds());
+  EXPECT_EQ(fake_disk().syncs, 0);
+
+  for (int times = 0; times < 3; ++times) {
+    fail_over();
+    EXPECT_THAT(life.call(root, balance("b")), HasNumbers(30));
+  }
+  EXPECT_EQ(world.names.entry("server-0").volume(), volume.bytes());
+}
+
+TEST_F(LedgerFailover, NeitherAWriteNorAReadOfItIsAnsweredBeforeTheCommit) {
+  shard.commits = false;
+  const CallId write = life.start(root, transfer(30));
+  world.run_for(100ms);
+  const CallId read = reader.start(readers_root, balance("b"));
+  world.run_for(100ms);
+  EXPECT_FALSE(life.answered(write));
+  EXPECT_FALSE(reader.answered(read));
+
+  shard.commits = true;
+
+  EXPECT_THAT(life.wait(write), Succeeds());
+  EXPECT_THAT(reader.wait(read), HasNumbers(30));
+}
+
+TEST_F(LedgerFailover, AWriteWithNoReplyRunsOnceWhetherOrNotItsRecordSurvives) {
+  for (const bool survives : {true, false}) {
+    shard.commits = false;
+    const CallId write = life.start(root, transfer(30));
+    world.run_for(100ms);
+    ASSERT_GT(shard.log.size(), shard.committed);
+    if (!survives) lose_uncommitted();
+    fail_over();
+    EXPECT_THAT(life.wait(write), Succeeds());
+  }
+  EXPECT_THAT(life.call(root, balance("b")), HasNumbers(60));
+}
+
+TEST_F(LedgerFailover, ACopyTakesNothingUncommittedHoweverLongItWaitsOrIfItStops) {
+  shard.commits = false;
+  life.start(root, transfer(30));
+  world.run_for(100ms);
+
+  shard.server->on_flush();
+  world.run_for(20s);
+  EXPECT_THAT(server->finish(), IsOk());
+
+  EXPECT_LE(Copy::inspect(folder)->flushed.index, shard.committed);
+}
+
+TEST_F(LedgerFailover, AServerFlushesWhenItsShardAsksAndUnaskedWithinFiveSeconds) {
+  life.call(root, transfer(1));
+  shard.server->on_flush();
+  world.run_for(10ms);
+  EXPECT_EQ(shard.flushed, shard.log.size());
+
+  life.call(root, transfer(1));
+  EXPECT_LT(shard.flushed, shard.log.size());
+  world.run_for(5100ms);
+  EXPECT_EQ(shard.flushed, shard.log.size());
+  EXPECT_EQ(count_rows(folder, "entries"), 2);
+}
+
+TEST_F(LedgerFailover, AFewBatchesAreInFlightAndLaterCallsShareOne) {
+  shard.commits = false;
+  const std::size_t before = shard.log.size();
+  CallId last;
+  for (int calls = 0; calls < 20; ++calls) {
+    last = life.start(root, transfer(1));
+    world.run_for(5ms);
+  }
+  EXPECT_EQ(shard.log.size(), before + 4);
+
+  shard.commits = true;
+
+  EXPECT_THAT(life.wait(last), Succeeds());
+  EXPECT_EQ(shard.log.size(), before + 5);
+}
+
+TEST_F(LedgerFailover, ADeposedServerAnswersNothing) {
+  shard.renews_lease = false;
+  world.run_for(volumes::lease);
+  const CallId read = reader.start(readers_root, balance("b"));
+  world.run_for(1s);
+  EXPECT_FALSE(reader.answered(read));
+
+  shard.server->on_refused({ESTALE, "another has taken over"});
+  shard.renews_lease = true;
+  world.run_for(1s);
+
+  EXPECT_EQ(fatal, "another has taken over");
+  EXPECT_FALSE(reader.answered(read));
+}
+
+TEST_F(LedgerFailover, ALeaseCrossesWithWhatWasLeftOfItsTerm) {
+  const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()}, {"dock"});
+  ASSERT_THAT(life.call(root, acquire), Succeeds());
+  world.run_for(6s);
+  server.reset();
+  world.run_for(20s);
+
+  fail_over();
+
+  world.run_for(3500ms);
+  EXPECT_THAT(reader.call(readers_root, acquire), FailsWith(EAGAIN));
+  world.run_for(1s);
+  EXPECT_THAT(reader.call(readers_root, acquire), Succeeds());
+}
+
+TEST_F(LedgerFailover, AnIdleServerHasTheCopiesComparedOnDemand) {
+  shard.server->on_compare();
+  world.run_for(10s);
+  const auto standby = Copy::open(other_folder, volume).value();
+  for (const auto& record : shard.log) ASSERT_THAT(standby->apply(record.bytes), IsOk());
+  standby->take_job()();
+  ASSERT_THAT(standby->flush(), IsOk());
+
+  EXPECT_EQ(standby->state().digest.index, shard.log.size());
+  EXPECT_EQ(Copy::inspect(folder)->digest, standby->state().digest);
+}
+
+TEST_F(LedgerFailover, ACopyCannotBeServedWithoutItsLog) {
+  server.reset();
+  EXPECT_THAT(kit::serve(world.loop(), *port, open(folder).value(), {.name = "server-0"}),
+              IsError(EINVAL, "only its node may serve"));
+  EXPECT_THAT(kit::sqlite::renew_volume(folder), IsError(EINVAL, "changes only by its log"));
+}
+
+struct QueueFailover : Failover {
+  QueueFailover() : Failover(servers::open_queue) {}
+
+  static Handle open_jobs(Life& who) {
+    Handle root = who.attach("server-0");
+    return who.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"jobs"}));
+  }
+};
+
+TEST_F(QueueFailover, OrderTakenMessagesAndWaitingCallsCross) {
+  Life other(node);
+  Handle jobs = open_jobs(life);
+  Handle others_jobs = open_jobs(other);
+  for (const char* body : {"first", "second"}) life.call(jobs, QueueTest::enqueue(body));
+  EXPECT_THAT(life.call(jobs, make_operation(PERDURE_OP_TAKE)), HasString("first"));
+
+  fail_over();
+  const auto dequeue = make_operation(PERDURE_OP_DEQUEUE_WAIT);
+  EXPECT_THAT(other.call(others_jobs, dequeue), HasString("second"));
+  const CallId waiting = other.start(others_jobs, dequeue);
+  world.run_for(1s);
+  fail_over();
+  world.run_for(1s);
+  EXPECT_FALSE(other.answered(waiting));
+  life.end("server-0");
+
+  EXPECT_THAT(other.wait(waiting), HasString("first"));
+}
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,256 @@
+#include "tests/copies/writer.h"
+
+namespace perdure::testing {
+namespace {
+
+/// Two members, and a log that is never trimmed.
+struct Records : ::testing::Test {
+  Records() {
+    std::ignore = Copy::open(serving, volume).value();
+    writer.emplace(serving, 1);
+    commit();
+  }
+
+  void commit() {
+    writer->send(log);
+    writer->replication().set_committed(log.size());
+  }
+
+  void catch_up(Copy& copy) const {
+    for (std::size_t next = copy.state().applied.index; next < log.size(); ++next) {
+      ASSERT_THAT(copy.apply(log[next].bytes), IsOk());
+    }
+  }
+
+  /// What the server has not sent is lost.
+  void fail_over(std::uint64_t seed = 1) {
+    writer.reset();
+    catch_up(*standby);
+    ASSERT_THAT(standby->flush(), IsOk());
+    standby = Copy::open(serving, volume).value();
+    std::swap(serving, standing_by);
+    writer.emplace(serving, seed);
+  }
+
+  void compare() {
+    writer->replication().compare_copies();
+    ASSERT_THAT(writer->run([](Database&) { return Result<>(); }), IsOk());
+    commit();
+    ASSERT_THAT(writer->backend().flush(), IsOk());
+    catch_up(*standby);
+    // Both go on changing while they are read.
+    for (int batches = 0; batches < 10; ++batches) writer->run_random_batch();
+    commit();
+    catch_up(*standby);
+    ASSERT_THAT(writer->backend().flush(), IsOk());
+    ASSERT_THAT(writer->backend().background_upkeep()(), IsOk());
+    standby->take_job()();
+    ASSERT_THAT(standby->flush(), IsOk());
+  }
+
+  Result<> run(const char* sql) const {
+    return writer->run([&](Database& database) {
+      database.script(sql);
+      return Result<>();
+    });
+  }
+
+  ObjectDisk disk;
+  ScratchFolder scratch;
+  Path serving = scratch.path() / "a";
+  Path standing_by = scratch.path() / "b";
+  std::optional<Writer> writer;
+  std::unique_ptr<Copy> standby = Copy::open(standing_by, volume).value();
+  std::vector<kit::Replication::Record> log;
+};
+
+TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
+  std::minstd_rand random(1);
+  Data committed = writer->data;
+  for (int batch = 0; batch < 1500 && !HasFailure(); ++batch) {
+    SCOPED_TRACE(batch);
+    fake_disk().full = random() % 20 == 0;
+    writer->run_random_batch();
+    fake_disk().full = false;
+    if (random() % 3 == 0) {
+      commit();
+      committed = writer->data;
+    }
+    if (random() % 8 == 0) {
+      EXPECT_THAT(writer->backend().flush(), IsOk());
+    }
+    if (random() % 5 == 0) catch_up(*standby);
+    if (random() % 20 == 0) {
+      EXPECT_THAT(standby->flush(), IsOk());
+    }
+    if (random() % 20 == 0) {
+      standby.reset();
+      if (random() % 2 == 0) disk.cut_power(standing_by);
+      standby = Copy::open(standing_by, volume).value();
+    }
+    if (random() % 25 != 0) continue;
+    writer.reset();
+    if (random() % 2 == 0) disk.cut_power(serving);
+    fail_over(random());
+    EXPECT_TRUE(writer->data == committed);
+  }
+
+  compare();
+  ASSERT_THAT(writer->backend().flush(), IsOk());
+  EXPECT_GT(standby->state().digest.index, 0);
+  EXPECT_EQ(standby->state().digest, Copy::inspect(serving)->digest);
+}
+
+TEST_F(Records, ACopyWhoseRowsDifferHasAnotherDigest) {
+  catch_up(*standby);
+  ASSERT_THAT(standby->flush(), IsOk());
+  Database::open(standing_by / "server.db", Database::Mode::read_write)
+      .value()
+      ->run("INSERT INTO counters VALUES (99, 1)");
+
+  compare();
+  ASSERT_THAT(writer->backend().flush(), IsOk());
+
+  EXPECT_EQ(standby->state().digest.index, Copy::inspect(serving)->digest.index);
+  EXPECT_NE(standby->state().digest.hash, Copy::inspect(serving)->digest.hash);
+}
+
+TEST_F(Records, AComparisonFindsRotThatNobodyHasRead) {
+  ASSERT_THAT(writer->run([](Database& db) { return db.objects().write(9, 0, "seldom read"); }),
+              IsOk());
+  commit();
+  catch_up(*standby);
+  ASSERT_THAT(writer->backend().flush(), IsOk());
+  rot(serving / "objects/9", 0);
+  rot(standing_by / "objects/9", 0);
+
+  compare();
+
+  EXPECT_EQ(standby->state().phase, Copy::Phase::needs_fetch);
+  EXPECT_THAT(standby->state().trouble, HasSubstr("objects/9 is damaged"));
+  EXPECT_THAT(writer->backend().flush(), IsError(EIO, "objects/9 is damaged"));
+  EXPECT_EQ(Copy::inspect(serving)->phase, Copy::Phase::needs_fetch);
+}
+
+TEST_F(Records, AServerThatReadsRotStopsAndItsCopyServesNoMore) {
+  ASSERT_THAT(writer->run([](Database& db) { return db.objects().write(9, 0, "confirmed"); }),
+              IsOk());
+  commit();
+  ASSERT_THAT(writer->backend().flush(), IsOk());
+  rot(serving / "objects/9", 0);
+
+  EXPECT_THAT(writer->database().objects().read(9, 0, 9), IsError(EIO, "is damaged"));
+
+  EXPECT_THAT(writer->backend().status(), IsError(EIO, "is damaged"));
+  writer.reset();
+  EXPECT_THAT(kit::sqlite::open_program(serving, "", nullptr), IsError(ESTALE, "is not whole"));
+  fail_over();
+  EXPECT_EQ(writer->database().objects().read(9, 0, 9), "confirmed");
+}
+
+TEST_F(Records, ALargeBatchCountsOnlyIfItsLastPartIsCommitted) {
+  const auto write = [&](char byte) {
+    return writer->run(
+        [&](Database& db) { return db.objects().write(9, 0, std::string(9 << 20, byte)); });
+  };
+  ASSERT_THAT(write('a'), IsOk());
+  commit();
+  for (const auto& record : log) {
+    EXPECT_LE(record.bytes.size(), volumes::record_bytes_max);
+    ASSERT_THAT(standby->apply(record.bytes), IsOk());
+    ASSERT_THAT(standby->flush(), IsOk());
+    standby.reset();
+    standby = Copy::open(standing_by, volume).value();
+  }
+  ASSERT_THAT(write('b'), IsOk());
+  writer->send(log);
+  log.pop_back();
+
+  for (int times = 0; times < 2; ++times) {
+    fail_over();
+    EXPECT_EQ(writer->replication().flushed(), log.back().stamp);
+    EXPECT_TRUE(writer->database().objects().read(9, 0, 9 << 20) == std::string(9 << 20, 'a'));
+    commit();
+  }
+}
+
+TEST_F(Records, StatementsThatCouldDifferOnAnotherCopyAreRefused) {
+  ASSERT_THAT(run(R"(
+    CREATE TABLE stamped (n INT, at DEFAULT CURRENT_TIMESTAMP);
+    CREATE TABLE watched (n INT);
+    CREATE TRIGGER t AFTER INSERT ON watched BEGIN INSERT INTO counters VALUES (1, random()); END
+  )"),
+              IsOk());
+
+  for (const auto& [sql, fault] : std::map<std::string, std::string>{
+           {"INSERT INTO counters VALUES (1, random())", "random()"},
+           {"INSERT INTO counters VALUES (1, unixepoch('now'))", "unixepoch()"},
+           {"INSERT INTO counters VALUES (1, last_insert_rowid())", "last_insert_rowid()"},
+           {"INSERT INTO stamped (n) VALUES (1)", "current_timestamp()"},
+           {"INSERT INTO watched VALUES (1)", "random()"},
+           {"CREATE TEMP TABLE scratch (n INT)", "a temporary"}}) {
+    EXPECT_THAT(run(sql.c_str()), IsError(EINVAL, "none may use " + fault)) << sql;
+  }
+  for (int times = 0; times < 2; ++times) {
+    EXPECT_THAT(writer->run([](Database& database) {
+      database.defer("INSERT INTO counters VALUES (2, length(randomblob(4)))");
+      return Result<>();
+    }),
+                IsError(EINVAL, "randomblob()"));
+  }
+
+  EXPECT_THAT(run("SELECT random(); INSERT INTO stamped VALUES (1, 'given')"), IsOk());
+  commit();
+  fail_over();
+  EXPECT_THAT(writer->data.counters, ::testing::IsEmpty());
+  EXPECT_EQ(writer->database().value<std::string>("SELECT group_concat(at) FROM stamped"), "given");
+}
+
+TEST_F(Records, ACopyOnAFullDiskSaysSoAndLosesNothing) {
+  for (int batches = 0; batches < 40; ++batches) writer->run_random_batch();
+  commit();
+
+  int refusals = 0;
+  for (const auto& record : log) {
+    fake_disk().full = true;
+    refusals += standby->apply(record.bytes) ? 0 : 1;
+    fake_disk().full = false;
+    ASSERT_THAT(standby->apply(record.bytes), IsOk());
+    fake_disk().full = true;
+    EXPECT_THAT(standby->flush(), IsError(ENOSPC, "is full, so this copy falls behind"));
+    EXPECT_EQ(standby->state().flushed.index, 0);
+    fake_disk().full = false;
+  }
+
+  EXPECT_GT(refusals, 0);
+  ASSERT_THAT(standby->flush(), IsOk());
+  EXPECT_TRUE(Data::in(standing_by) == writer->data);
+}
+
+TEST_F(Records, ADamagedRecordIsNeverApplied) {
+  std::minstd_rand random(1);
+  for (int times = 0; times < 200; ++times) {
+    std::string bytes = log.front().bytes;
+    const std::size_t at = times < 30 ? times : random() % bytes.size();
+    times % 2 == 0 ? bytes.resize(at) : void(bytes[at] ^= 1);
+    EXPECT_THAT(standby->apply(bytes), IsError(EBADMSG, "fails its check"));
+  }
+  EXPECT_EQ(standby->state().applied, Stamp{});
+}
+
+TEST_F(Records, AFolderHasOneWriterAtATime) {
+  EXPECT_THAT(Copy::open(serving, volume), IsError(EBUSY, "is in use"));
+  EXPECT_THAT(kit::sqlite::open_program(standing_by, "", nullptr), IsError(EBUSY, "is in use"));
+}
+
+TEST_F(Records, ACopyOfANewerFormatIsLeftAlone) {
+  standby.reset();
+  ASSERT_THAT(replace_file(standing_by / "copy", "2 something else"), IsOk());
+
+  EXPECT_THAT(Copy::open(standing_by, volume), IsError(ENOTSUP, "format 2"));
+
+  EXPECT_EQ(read_file(standing_by / "copy"), "2 something else");
+}
+
+}  // namespace
+}  // namespace perdure::testing
