@@ -90,3 +90,19 @@ The losers were known only in memory. They now go to the file `losers` before an
 Two narrower cases were seen by reading, and are limits in the manual: a long file whose edit the server dies inside, and a change on one disk while another is missing.
 
 What held: in 149 outages, by kills and power cuts, the host wrote a row to each of two SQLite databases that durable writers were using. Those got errors, and no committed row of either side was lost or doubled.
+
+## Long files
+
+Past 16 MiB a file's time stood for its bytes. An edit that the server dies inside leaves that time unknown, so the host's change there went unnoticed.
+
+| Option | Verdict |
+|---|---|
+| Revoke the holder whenever that happens | A plain crash would fail any long SQLite transaction |
+| Compare the time with [the server's death](time-of-death.md) | Done too, for all files. But `cp -p` or a clock that is set back defeats it |
+| No limit on the hashes of blocks | A row for each 4 KiB, all read again at each start and, while the file changes, once a second |
+| Hash the rest at the first edit | The server no longer knows what was read, and a 10 GiB file would stall it in each transaction |
+| **A mask and one hash for each 256 KiB, checked only where the time says nothing** | Chosen |
+
+A power cut keeps any subset of a write's blocks, so one hash cannot cover them. A block leaves its extent while an edit of it is unfinished, and has an old and a new hash as in a short file.
+
+It costs a commit for each first read past 16 MiB, as below that. A start after a death inside an edit reads all that the holder has seen of that file.

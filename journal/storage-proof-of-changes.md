@@ -39,3 +39,5 @@ A bound on that time would have failed a server that was only slow. So a second 
 In 2 of about 900 kills, a rename that the server had not made was answered with success after the host made the equal one, so the witness had
 said "entered" falsely. A likely cause: the link led through `/proc/self/fd`, which is empty once the main thread has ended, as a probe confirms.
 It now leads through `/proc/thread-self`. The kills were not repeated for callers without a lock, so this is not shown to be the whole cause.
+
+The bounds of 20 ms and 2 s have since given way to [the time of the server's death](time-of-death.md), which also covers appends and copies.

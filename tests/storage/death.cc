@@ -47,6 +47,9 @@ void die_at(std::function<void(std::string_view)>& hook, const std::set<std::str
 int fallocate(int file, int mode, off_t offset, off_t size) {
   return watch("fallocate", SYS_fallocate, file, mode, offset, size);
 }
+int ftruncate(int file, off_t size) noexcept {
+  return watch("ftruncate", SYS_ftruncate, file, size);
+}
 int linkat(int from, const char* old_name, int to, const char* name, int flags) noexcept {
   return watch("linkat", SYS_linkat, from, old_name, to, name, flags);
 }

@@ -1,8 +1,10 @@
 #include "tests/storage/fixture.h"
 
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <cstdlib>
 #include <cstring>
@@ -269,6 +271,14 @@ void wait_for_file_clock() {
     std::this_thread::sleep_for(1ms);
     ::clock_gettime(CLOCK_REALTIME_COARSE, &coarse);
   }
+}
+
+void wait_past_death(Duration usual) {
+  struct statfs system{};
+  ::statfs(std::filesystem::temp_directory_path().c_str(), &system);
+  if (system.f_type != EXT4_SUPER_MAGIC && system.f_type != XFS_SUPER_MAGIC)
+    std::this_thread::sleep_for(usual);
+  wait_for_file_clock();
 }
 
 bool enter_new_mount_namespace() {

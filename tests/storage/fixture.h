@@ -133,6 +133,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
 
 /// Returns once a file that is changed would get a later time than any changed so far.
 void wait_for_file_clock();
+/// The same for the time of a server's death. On tmpfs that is taken to be `usual` after its mark.
+void wait_past_death(Duration usual = 20ms);
 /// Gives every file a new cache epoch, as a reboot or a systemd unit does. It needs root.
 [[nodiscard]] bool enter_new_mount_namespace();
 

@@ -24,6 +24,12 @@ class LookAlike : public StorageTest {
   void other_appends(std::string_view bytes) const {
     std::ofstream(files() / "log", std::ios::app) << bytes;
   }
+  void die_at_append(bool is_made) {
+    commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+    (is_made ? die_after : die_before)({"pwritev2"}, nullptr, [&] { apply(); });
+    kill();
+    wait_past_death();
+  }
   std::vector<int> errors_after_restart() {
     restart();
     std::vector<int> errors;
@@ -267,8 +273,7 @@ TEST_F(LookAlike, AListingOfTheServersFolderDoesNotMakeTheHostsRenameItsOwn) {
   die_before({"renameat2"}, nullptr, [&] { apply(); });
   kill();
   ASSERT_TRUE(shell("ls -l server >/dev/null"));
-  std::this_thread::sleep_for(20ms);  // An earlier one could be the server's.
-  wait_for_file_clock();
+  wait_past_death();
   fs::rename(files() / "job", files() / "taken");
 
   EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
@@ -305,6 +310,78 @@ TEST_F(LookAlike, AnAppendThatWasNeverTriedIsMadeBesideItsTwin) {
   other_appends("parcel\n");
   EXPECT_THAT(errors_after_restart(), ElementsAre(0));
   EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, AKillInAnAppendAloneFailsNoCall) {
+  for (const bool is_made : {false, true}) {
+    die_at_append(is_made);
+    EXPECT_THAT(errors_after_restart(), IsEmpty());
+  }
+  EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, TheHostsEqualAppendIsNotTakenForOneThatAKillPrevented) {
+  for (const std::string theirs : {"parcel\n", "other\nparcel\n", "parcel\nother\n", "par"}) {
+    put("log", "");
+    die_at_append(false);
+    other_appends(theirs);
+    EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+    EXPECT_EQ(get("log"), theirs);
+  }
+}
+
+TEST_F(LookAlike, NorByASecondStart) {
+  die_at_append(false);
+  other_appends("parcel\n");
+  wait_for_file_clock();
+  die_in_start();
+  overruled_.clear();
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+}
+
+TEST_F(LookAlike, NorIfItCameJustBefore) {
+  commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  other_appends("parcel\n");
+  die_before({"pwritev2"}, nullptr, [&] { apply(); });
+  EXPECT_THAT(errors_after_restart(), ElementsAre(0));
+  EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, NorIfAStartDiesBeforeItMakesTheAppend) {
+  commit_call(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  kill();
+  other_appends("parcel\n");
+  die_before({"pwritev2"}, nullptr, [&] { restart(); });
+  EXPECT_THAT(errors_after_restart(), ElementsAre(0));
+  EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, AnAppendThatHasLandedIsKnownInANewMountNamespace) {
+  leave_unanswered(open("log"), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  kill();
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "it needs root";
+  wait_past_death();
+  other_appends("parcel\n");
+  EXPECT_THAT(errors_after_restart(), IsEmpty());
+  EXPECT_EQ(get("log"), "parcel\nparcel\n");
+}
+
+TEST_F(LookAlike, OnlyOneRenameWinsInACopyOfTheServersFolder) {
+  for (int moment = 0; moment < 4; ++moment) {
+    put("job", "");
+    fs::remove(files() / "taken");
+    commit_call(root_, PERDURE_OP_RENAME, {0}, {"job", "taken"});
+    if (moment == 1) die_before({"renameat2"}, nullptr, [&] { apply(); });
+    if (moment == 2) die_after({"renameat2"}, nullptr, [&] { apply(); });
+    if (moment == 3) apply();
+    kill();
+    wait_past_death();
+    ASSERT_TRUE(shell("mv server old && cp -a old server && rm -r old"));
+    const bool has_won = shell("cd server/files && mv job taken 2>/dev/null");
+
+    EXPECT_EQ(errors_after_restart(), std::vector<int>(has_won ? 1 : 0, EIO)) << moment;
+    root_ = attach("").value();
+  }
 }
 
 TEST_F(LookAlike, AnAppendThatMayBeTheEndOfAnothersLineHasAnUnknownEffect) {

@@ -256,6 +256,17 @@ TEST_P(PowerCut, UnansweredBytesJoinAnotherProgramsInTheSameFile) {
   EXPECT_THAT(overruled_, ::testing::Each(::testing::Property(&kit::Outcome::error, 0)));
 }
 
+TEST_P(PowerCut, TheHostsEqualAppendIsNotTakenForOneThatWasLost) {
+  perform(open_old("log", ""), PERDURE_OP_APPEND, {}, {"parcel\n"});
+  commit();
+  cut_after("pwritev2", [&] { apply(); });
+  std::this_thread::sleep_for(2s);  // A reboot takes longer.
+  std::ofstream(files() / "log", std::ios::app) << "parcel\n";
+  restart();
+  const bool has_failed = !overruled_.empty() && overruled_.back().effect_unknown();
+  EXPECT_TRUE(has_failed || get("log") == "parcel\nparcel\n");
+}
+
 TEST_P(PowerCut, AnotherProgramsBytesStayEvenIfEachIsAnOldOrANewOne) {
   const Handle counters = open_old("counters", "19 19");
   write(counters, 0, "20");

@@ -247,6 +247,71 @@ TEST_F(Holder, OfALongFileHasSeenItsTimeInPlaceOfItsLaterBlocks) {
       loses_by(fmt::format("echo | dd of=long bs=1 seek={} conv=notrunc status=none", size - 2)));
 }
 
+/// It has read all of a long file, and the server dies inside an edit of that.
+class HolderOfLongFile : public Holder {
+ protected:
+  static constexpr std::int64_t rest = Sights::blocks_of_file_max * block_bytes;
+  static constexpr std::int64_t size = rest + (2 << 20);
+
+  void SetUp() override {
+    Holder::SetUp();
+    host(fmt::format("truncate -s {} long && yes | head -c {} >>long", rest, size - rest));
+    file_ = open("long");
+    lock();
+    for (std::int64_t offset = 0; offset < size; offset += 1 << 20)
+      ASSERT_EQ(call(file_, PERDURE_OP_READ, {offset, 1 << 20}, {}).error(), 0);
+  }
+  void die_in(std::uint32_t code, Numbers numbers, Strings strings, bool is_made) {
+    ASSERT_EQ(perform(file_, code, numbers, strings).error(), 0);
+    commit();
+    (is_made ? die_after : die_before)({"pwritev2", "ftruncate", "fallocate"}, nullptr,
+                                       [&] { apply(); });
+    kill();
+  }
+  /// No time can show it.
+  bool loses_by_change_at(std::int64_t offset) {
+    std::string bytes = get("long");
+    bytes.at(offset) = '?';
+    lose_bytes("long", bytes);
+    restart();
+    return has_lost();
+  }
+
+  Handle file_;
+};
+
+TEST_F(HolderOfLongFile, LosesNothingByThatAlone) {
+  std::int64_t end = size;
+  for (const bool is_made : {false, true}) {
+    die_in(PERDURE_OP_WRITE, {end - 300'000}, {std::string(200'000, 'w')}, is_made);
+    restart();
+    die_in(PERDURE_OP_APPEND, {}, {std::string(300'000, 'a')}, is_made);
+    restart();
+    die_in(PERDURE_OP_TRUNCATE, {end -= 700'001}, {""}, is_made);
+    restart();
+    die_in(PERDURE_OP_ALLOCATE, {end, 900'000}, {}, is_made);
+    restart();
+  }
+  EXPECT_FALSE(has_lost());
+  EXPECT_THAT(overruled_, IsEmpty());
+}
+
+TEST_F(HolderOfLongFile, LosesByAChangeBesideItsWrite) {
+  die_in(PERDURE_OP_WRITE, {size - 1}, {"!"}, true);
+  EXPECT_TRUE(loses_by_change_at(size - 2 * block_bytes));
+}
+
+TEST_F(HolderOfLongFile, LosesByAChangeBeforeItsCut) {
+  die_in(PERDURE_OP_TRUNCATE, {size - 5000}, {""}, true);
+  EXPECT_TRUE(loses_by_change_at(rest));
+}
+
+TEST_F(HolderOfLongFile, LosesByAChangeOfWhatItHadWritten) {
+  ASSERT_EQ(append(file_, std::string(3 * block_bytes, 'a')), 0);
+  die_in(PERDURE_OP_ALLOCATE, {0, 1}, {}, false);
+  EXPECT_TRUE(loses_by_change_at(size + block_bytes));
+}
+
 TEST_F(Holder, OfVeryManyPathsHasSeenTheLaterOnesFolders) {
   put("late/count", "5");
   wait_for_file_clock();
@@ -303,9 +368,19 @@ TEST_F(OvertakenHolder, NorThatTheHostsEqualWriteWasItsOwn) {
   commit();
   die_before({"pwritev2"}, nullptr, [&] { apply(); });
   kill();
-  // The server's own write would have had a time within 5 ms.
-  const auto later = std::filesystem::file_time_type::clock::now() + 20ms;
-  while (std::filesystem::last_write_time(files() / "count") < later) host("printf 6 1<>count");
+  wait_past_death();
+  host("printf 6 1<>count");
+
+  expect_failure();
+}
+
+TEST_F(OvertakenHolder, NorItsEqualCut) {
+  perform(open("count"), PERDURE_OP_TRUNCATE, {0}, {""});
+  commit();
+  die_before({"ftruncate"}, nullptr, [&] { apply(); });
+  kill();
+  wait_past_death(2s);
+  host(": >count");
 
   expect_failure();
 }
@@ -329,9 +404,8 @@ TEST_F(OvertakenHolder, LosesByALaterTimeOnTheFileThatItWasWriting) {
   commit();
   die_before({"pwritev2"}, nullptr, [&] { apply(); });
   kill();
-  const auto later = std::filesystem::file_time_type::clock::now() + 20ms;
-  while (std::filesystem::last_write_time(files() / "table") < later)
-    host("echo b | dd of=table bs=4096 seek=1 conv=notrunc status=none");
+  wait_past_death();
+  host("echo b | dd of=table bs=4096 seek=1 conv=notrunc status=none");
 
   expect_failure();
 }

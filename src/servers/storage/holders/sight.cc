@@ -3,9 +3,19 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hash.h"
 #include "base/time.h"
 
 namespace perdure::servers::storage {
+namespace {
+
+constexpr std::int64_t extent_bytes = Sight::extent_blocks * block_bytes;
+
+std::uint64_t bit_of(std::int64_t block) {
+  return std::uint64_t{1} << (block % Sight::extent_blocks);
+}
+
+}  // namespace
 
 bool Sight::has_unfinished_edits() const { return is_changing(seen.size()); }
 
@@ -59,6 +69,57 @@ void Sight::see_block(const FileView& view, std::int64_t index) {
   if (is_changing(block)) changing_blocks.insert(index);
 }
 
+bool Sight::is_in_extent(std::int64_t block) const {
+  const auto extent = extents.find(block / extent_blocks);
+  return extent != extents.end() && (extent->second.seen & bit_of(block)) != 0;
+}
+
+std::uint64_t Sight::hash_of_extent(const FileView& view, std::int64_t index) const {
+  std::uint64_t hash = 0;
+  for (std::int64_t block = index * extent_blocks; block < (index + 1) * extent_blocks; ++block) {
+    if (is_in_extent(block) && !blocks.contains(block))
+      hash = hash64("", hash + hash_of_block(view.block(block)));
+  }
+  return hash;
+}
+
+void Sight::rehash_extent(const FileView& view, std::int64_t index) {
+  const std::uint64_t hash = hash_of_extent(view, index);
+  if (std::exchange(extents.at(index).hash, hash) != hash) unsaved_extents.insert(index);
+}
+
+void Sight::see_in_extents(const FileView& view, Blocks range) {
+  std::set<std::int64_t> touched;
+  for (std::int64_t block = range.first; block < range.end; ++block) {
+    if (blocks.contains(block)) continue;
+    const std::int64_t index = *touched.insert(block / extent_blocks).first;
+    if (!is_in_extent(block)) unsaved_extents.insert(index);
+    extents[index].seen |= bit_of(block);
+    if (view.last_edit_of(block) != 0) see_block(view, block);
+  }
+  for (const std::int64_t index : touched) rehash_extent(view, index);
+  if (!touched.empty()) see_time(view);
+}
+
+void Sight::forget_extents_from(std::int64_t index) {
+  for (auto next = extents.lower_bound(index); next != extents.end(); next = extents.erase(next))
+    unsaved_extents.insert(next->first);
+}
+
+void Sight::open_extents(const FileView& view, const Intent& edit) {
+  Blocks changed = Blocks::of(edit);
+  // The extents after that one are cut off whole, or not at all.
+  if (edit.kind() == Intent::TRUNCATE)
+    changed.end = (changed.first / extent_blocks + 1) * extent_blocks;
+  std::set<std::int64_t> opened;
+  for (std::int64_t block = changed.first; block < changed.end; ++block) {
+    if (!is_in_extent(block) || blocks.contains(block)) continue;
+    see_block(view, block);
+    opened.insert(block / extent_blocks);
+  }
+  for (const std::int64_t index : opened) rehash_extent(view, index);
+}
+
 void Sight::see_again(const FileView& view) {
   see_file(view);
   if (is_seen(seen.modified_ns())) see_time(view);
@@ -73,6 +134,7 @@ void Sight::forget_file() {
   for (const std::int64_t index : std::views::keys(blocks)) unsaved_blocks.insert(index);
   blocks.clear();
   changing_blocks.clear();
+  forget_extents_from(0);
 }
 
 void Sight::take_over(const Sight& source) {
@@ -92,12 +154,17 @@ void Sight::take_over(const Sight& source) {
     unsaved_blocks.insert(index);
     if (is_changing(block)) changing_blocks.insert(index);
   }
+  for (const auto& [index, extent] : source.extents) {
+    extents[index] = extent;
+    unsaved_extents.insert(index);
+  }
 }
 
 // The size gets a version for every edit, so it alone tells which are unfinished.
 void Sight::expect(const FileView& view, const Intent& edit, std::int64_t number) {
   add_version(*seen.mutable_size(), size_after(edit, view.size()), number);
   add_version(*seen.mutable_modified_ns(), any_value, number);
+  open_extents(view, edit);
   const Blocks changed = Blocks::of(edit);
   for (auto& [index, block] :
        std::ranges::subrange(blocks.lower_bound(changed.first), blocks.lower_bound(changed.end))) {
@@ -133,7 +200,18 @@ void Sight::finish_edits(const FileView& view, const EditTest& is_unfinished) {
   }
   see_file(view);
   if (has_new_time) see_time(view);
-  for (const std::int64_t index : finished) see_block(view, index);
+  std::set<std::int64_t> closed;
+  for (const std::int64_t index : finished) {
+    if (is_in_extent(index)) {
+      blocks.erase(index);
+      closed.insert(index / extent_blocks);
+    } else {
+      see_block(view, index);
+    }
+  }
+  for (const std::int64_t index : closed) rehash_extent(view, index);
+  const std::int64_t size = std::max(view.size(), Stamp::of(view.status()).size);
+  forget_extents_from(size / extent_bytes + 1);
 }
 
 bool Sight::fits_time(const Inode& file, const EditTest& may_be_made, bool is_copy) const {
@@ -153,6 +231,15 @@ bool Sight::fits_bytes(const Inode& file, const EditTest& may_be_made) const {
          std::ranges::all_of(blocks, [&](const auto& block) {
            return allows(block.second, hash_of_block(view.block(block.first)), may_be_made);
          });
+}
+
+bool Sight::fits_extents(const Inode& file, const EditTest& may_be_made) const {
+  const FileView view(file, {});
+  const bool has_known_size = allows(seen.size(), view.size(), may_be_made);
+  return std::ranges::all_of(extents, [&](const auto& extent) {
+    return (has_known_size && extent.first * extent_bytes >= view.size()) ||
+           hash_of_extent(view, extent.first) == extent.second.hash;
+  });
 }
 
 }  // namespace perdure::servers::storage

@@ -17,8 +17,22 @@ struct Sight {
   /// Hashes, by the block's index.
   std::map<std::int64_t, Fact> blocks;
 
+  /// Of a long file, so many neighbouring blocks share one hash.
+  static constexpr std::int64_t extent_blocks = 64;
+  struct Extent {
+    /// A bit for each that has been seen.
+    std::uint64_t seen = 0;
+    /// Of those. One that an unfinished edit changes is left out, and is in `blocks` meanwhile.
+    std::uint64_t hash = 0;
+    friend bool operator==(const Extent&, const Extent&) = default;
+  };
+  /// There may be too many to follow the host's changes, or to read at every start. So the file's
+  /// time is seen too, and these are checked only where that says nothing.
+  std::map<std::int64_t, Extent> extents;
+
   /// Those that have changed or gone since they were saved.
   std::set<std::int64_t> unsaved_blocks;
+  std::set<std::int64_t> unsaved_extents;
   /// Those with several versions.
   std::set<std::int64_t> changing_blocks;
   /// The time of change at which all of it was last seen afresh, or 0.
@@ -30,6 +44,7 @@ struct Sight {
   bool has_differed = false;
 
   [[nodiscard]] bool has_file() const { return is_seen(seen.size()); }
+  [[nodiscard]] bool has_bytes() const { return !blocks.empty() || !extents.empty(); }
   [[nodiscard]] bool has_unfinished_edits() const;
 
   void see_entry(std::int64_t entry);
@@ -38,7 +53,9 @@ struct Sight {
   void see_file(const FileView& view);
   void see_time(const FileView& view);
   void see_block(const FileView& view, std::int64_t index);
-  /// All that it has seen of the file.
+  /// Those that have no hash of their own.
+  void see_in_extents(const FileView& view, Blocks range);
+  /// All that it has seen of the file, but for its extents.
   void see_again(const FileView& view);
   void forget_file();
   /// The file has been renamed from there to here.
@@ -51,6 +68,7 @@ struct Sight {
 
   /// Whether a crash alone can have left the file with its size and bytes.
   [[nodiscard]] bool fits_bytes(const Inode& file, const EditTest& may_be_made) const;
+  [[nodiscard]] bool fits_extents(const Inode& file, const EditTest& may_be_made) const;
   /// The same for its time, which a copy may have rounded or lost.
   [[nodiscard]] bool fits_time(const Inode& file, const EditTest& may_be_made, bool is_copy) const;
 
@@ -58,6 +76,12 @@ struct Sight {
   /// Says whether the fact has changed. `last_edit` is the last unfinished edit that gives it this
   /// value, or 0.
   bool observe(Fact& fact, std::int64_t value, std::int64_t last_edit);
+  [[nodiscard]] bool is_in_extent(std::int64_t block) const;
+  [[nodiscard]] std::uint64_t hash_of_extent(const FileView& view, std::int64_t index) const;
+  void rehash_extent(const FileView& view, std::int64_t index);
+  void forget_extents_from(std::int64_t index);
+  /// Gives the blocks that it changes hashes of their own.
+  void open_extents(const FileView& view, const Intent& edit);
 };
 
 }  // namespace perdure::servers::storage

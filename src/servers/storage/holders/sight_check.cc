@@ -18,15 +18,21 @@ struct Check {
     // Not even a shorter size counts: a power cut takes back the others' unsynced appends.
     if (seen.may_grow()) return true;
     // The other program may have written the very bytes that the unfinished edit has.
-    if (sight.has_unfinished_edits() && evidence.is_written_since(*found.inode)) return false;
+    if (sight.has_unfinished_edits() && evidence.is_written_since(*found.inode) == true)
+      return false;
     if (seen.is_whole_folder() && found.inode->is_folder() &&
         evidence.has_time_in_gap(*found.inode)) {
       return false;
     }
     if (seen.has_listing()) return seen.listing() == lookout.listing_of(*found.inode, path);
-    return !sight.has_file() ||
-           (sight.fits_time(*found.inode, evidence.may_be_made, evidence.is_copy) &&
-            sight.fits_bytes(*found.inode, evidence.may_have_written));
+    return !sight.has_file() || fits_file(*found.inode);
+  }
+
+  [[nodiscard]] bool fits_file(const Inode& file) const {
+    const bool time_vouches = !evidence.is_copy && evidence.is_written_since(file).has_value();
+    return sight.fits_time(file, evidence.may_be_made, evidence.is_copy) &&
+           sight.fits_bytes(file, evidence.may_have_written) &&
+           (time_vouches || sight.fits_extents(file, evidence.may_have_written));
   }
 
   [[nodiscard]] bool fits_at(const std::optional<std::string>& path) const {

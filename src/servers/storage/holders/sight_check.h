@@ -11,8 +11,9 @@ struct Evidence {
   EditTest may_be_made;
   /// False if that edit has changed at most its file's time.
   EditTest may_have_written;
-  /// Whether another program is known to have written to a file after the server last could.
-  std::function<bool(const Inode& file)> is_written_since;
+  /// Whether a file's time shows another program's write after its unfinished edits. Empty if the
+  /// server died inside one, and may have left that time.
+  std::function<std::optional<bool>(const Inode& file)> is_written_since;
   /// Whether anything in a folder, or its list of names, has a time in the gap.
   std::function<bool(const Inode& folder)> has_time_in_gap;
   /// The root is a copy.

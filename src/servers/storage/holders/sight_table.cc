@@ -19,6 +19,9 @@ constexpr const char* to_version_2 = R"(
   CREATE TABLE seen_blocks (
     process BLOB, path BLOB, block INTEGER, fact BLOB NOT NULL, PRIMARY KEY (process, path, block))
     WITHOUT ROWID;
+  CREATE TABLE seen_extents (
+    process BLOB, path BLOB, extent INTEGER, blocks INTEGER NOT NULL, hash INTEGER NOT NULL,
+    PRIMARY KEY (process, path, extent)) WITHOUT ROWID;
   CREATE TABLE visitors (process BLOB PRIMARY KEY, visitor BLOB NOT NULL) WITHOUT ROWID;
 )";
 
@@ -50,6 +53,10 @@ void SightTable::load() {
         if (!sight.blocks[index].ParseFromString(fact)) database_.report_damage();
         if (is_changing(sight.blocks[index])) sight.changing_blocks.insert(index);
       });
+  database_.each<ProcessId, std::string, std::int64_t, std::uint64_t, std::uint64_t>(
+      "SELECT process, path, extent, blocks, hash FROM seen_extents",
+      [&](ProcessId process, const std::string& path, std::int64_t index, std::uint64_t blocks,
+          std::uint64_t hash) { sights_[{path, process}].extents[index] = {blocks, hash}; });
   for (auto& [key, sight] : sights_) {
     sight.looked_ns = Sight::long_ago;
     index(key, sight);
@@ -60,10 +67,12 @@ void SightTable::save() {
   for (const ProcessId process : std::exchange(erased_holders_, {})) {
     database_.defer("DELETE FROM sights WHERE process = ?", process);
     database_.defer("DELETE FROM seen_blocks WHERE process = ?", process);
+    database_.defer("DELETE FROM seen_extents WHERE process = ?", process);
   }
   for (const auto& [path, process] : std::exchange(erased_, {})) {
     database_.defer("DELETE FROM sights WHERE process = ? AND path = ?", process, Blob{path});
     database_.defer("DELETE FROM seen_blocks WHERE process = ? AND path = ?", process, Blob{path});
+    database_.defer("DELETE FROM seen_extents WHERE process = ? AND path = ?", process, Blob{path});
   }
   for (const Key& key : std::exchange(unsaved_, {})) {
     const auto& [path, process] = key;
@@ -76,6 +85,15 @@ void SightTable::save() {
                         Blob{block->second.SerializeAsString()});
       } else {
         database_.defer("DELETE FROM seen_blocks WHERE process = ? AND path = ? AND block = ?",
+                        process, Blob{path}, index);
+      }
+    }
+    for (const std::int64_t index : std::exchange(sight.unsaved_extents, {})) {
+      if (const auto extent = sight.extents.find(index); extent != sight.extents.end()) {
+        database_.defer("REPLACE INTO seen_extents VALUES (?, ?, ?, ?, ?)", process, Blob{path},
+                        index, extent->second.seen, extent->second.hash);
+      } else {
+        database_.defer("DELETE FROM seen_extents WHERE process = ? AND path = ? AND extent = ?",
                         process, Blob{path}, index);
       }
     }
@@ -122,8 +140,9 @@ bool SightTable::update(const Key& key, const std::function<void(Sight&)>& chang
   if (!is_new) unindex(key, sight);
   change(sight);
   index(key, sight);
-  const bool has_changed =
-      is_new || !sight.unsaved_blocks.empty() || sight.seen.SerializeAsString() != before;
+  const bool has_changed = is_new || !sight.unsaved_blocks.empty() ||
+                           !sight.unsaved_extents.empty() ||
+                           sight.seen.SerializeAsString() != before;
   if (has_changed) unsaved_.insert(key);
   return has_changed;
 }

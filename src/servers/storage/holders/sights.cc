@@ -113,7 +113,7 @@ void Sights::note_locked(ProcessId process, ObjectId id) {
 
 void Sights::note_unlocked(ProcessId process, ObjectId id) {
   const Key key{path_of_object(id), process};
-  if (const Sight* sight = table_.find(key); sight != nullptr && sight->blocks.empty())
+  if (const Sight* sight = table_.find(key); sight != nullptr && !sight->has_bytes())
     table_.erase(key);
 }
 
@@ -277,13 +277,12 @@ void Sights::note_bytes(const kit::Call& call, const Inode& file, std::int64_t o
     const Blocks blocks = Blocks::holding(offset, count);
     for (std::int64_t index = blocks.first; index < blocks.end; ++index) {
       const std::size_t own = sight.blocks.size();
-      if (sight.blocks.contains(index) ||
-          (own < blocks_of_file_max && own + others < blocks_of_holder_max)) {
+      if (sight.blocks.contains(index) || (sight.extents.empty() && own < blocks_of_file_max &&
+                                           own + others < blocks_of_holder_max)) {
         sight.see_block(view, index);
-      } else {
-        sight.see_time(view);
       }
     }
+    sight.see_in_extents(view, blocks);
   });
 }
 
@@ -300,7 +299,7 @@ void Sights::note_listing(const kit::Call& call, const Inode& folder) {
 
 bool Sights::has_seen_bytes(ProcessId process, const Inode& file) const {
   return std::ranges::any_of(table_.of_file(file.identity()), [&](const Key& key) {
-    return key.process == process && !table_.find(key)->blocks.empty();
+    return key.process == process && table_.find(key)->has_bytes();
   });
 }
 

@@ -21,7 +21,7 @@ class Sights {
  public:
   /// Past this, a holder's sight of a new path is one of its whole folder.
   static constexpr std::size_t paths_max = 32768;
-  /// Past either of these, a file's time stands for the rest of its bytes.
+  /// Past either of these, further blocks are seen in Sight::extents.
   static constexpr std::size_t blocks_of_file_max = 4096;
   static constexpr std::size_t blocks_of_holder_max = 65536;
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "servers/storage/files/file_jobs.h"
 #include "servers/storage/files/job.h"
 #include "servers/storage/files/set_ids.h"
 #include "servers/storage/operations/rules.h"
@@ -213,6 +214,12 @@ std::optional<std::int64_t> find_whole(std::string_view appended, std::string_vi
   const std::size_t found = appended.find(is_lines ? fmt::format("\n{}", bytes) : bytes);
   if (found == std::string_view::npos) return std::nullopt;
   return found + (is_lines ? 1 : 0);
+}
+
+bool takes_long(const Intent& intent) {
+  if (intent.kind() == Intent::ALLOCATE)
+    return intent.offset() - intent.allocated_from() >= FileJobs::bytes_min;
+  return cuts(intent) && intent.found().size() - intent.offset() >= FileJobs::bytes_min;
 }
 
 Result<> resize(const Intent& intent, int writer) {

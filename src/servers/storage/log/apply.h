@@ -32,6 +32,8 @@ Result<std::int64_t> write_whole(const Inode& file, std::optional<std::int64_t> 
 [[nodiscard]] std::optional<std::int64_t> find_whole(std::string_view appended,
                                                      std::string_view bytes);
 
+/// Whether an edit is better made on another thread.
+[[nodiscard]] bool takes_long(const Intent& intent);
 /// For a TRUNCATE or an ALLOCATE. Any thread may call this.
 Result<> resize(const Intent& intent, int writer);
 /// Gives the offset at which a write landed. Does not sync.

@@ -9,12 +9,6 @@
 namespace perdure::servers::storage {
 namespace {
 
-bool takes_long(const Intent& intent) {
-  if (intent.kind() == Intent::ALLOCATE)
-    return intent.offset() - intent.allocated_from() >= FileJobs::bytes_min;
-  return cuts(intent) && intent.found().size() - intent.offset() >= FileJobs::bytes_min;
-}
-
 /// A link cannot be opened, so its folder has to do.
 Fd open_folder_of(const Inode& link) {
   const auto folder = Inode::at(Path(link.real_path().value_or("")).parent_path());
@@ -100,6 +94,7 @@ Result<> Editor::after_commit() {
       disks.push_back(*edit.file);
   }
 
+  const Death::Watch watch = attempts_.death().watch();
   attempts_.begin_edits(disks, unapplied_.back().number);
   // A later write to one of these was foretold a size that counted on the one that failed.
   std::set<ObjectId> failed;
@@ -110,7 +105,8 @@ Result<> Editor::after_commit() {
       continue;
     }
     const Result<std::int64_t> offset = apply_edit(edit.intent, *edit.file, [&] {
-      if (is_under_lock(edit.intent)) attempts_.note_writing(edit.number, kernel_time_ns());
+      if (is_under_lock(edit.intent) || edit.intent.kind() == Intent::APPEND)
+        attempts_.note_writing(edit.number, *edit.file);
     });
     TRY(note_outcome(edit, offset));
     if (!offset) {
@@ -174,8 +170,10 @@ void Editor::start_long(Unanswered& edit) {
     start_sync(*found);
   };
   jobs_.start({edit.id(), *edit.file, holder_of(edit.intent.caller()), on_done},
-              [writer = edit.file->reopen(O_WRONLY), intent = edit.intent]() mutable {
-                return writer ? resize(intent, writer->get()) : std::unexpected(writer.error());
+              [writer = edit.file->reopen(O_WRONLY), intent = edit.intent,
+               &death = attempts_.death()]() -> Result<> {
+                if (!writer) return std::unexpected(writer.error());
+                return death.watch([&] { return resize(intent, writer->get()); });
               });
 }
 
@@ -183,7 +181,7 @@ Result<> Editor::redo(const Inode& file, Edits edits,
                       const std::function<bool(const Intent&)>& may_make) {
   EditRedo redo(file, attempts_, edits.back().number);
   std::vector<Unanswered*> entered;
-  attempts_.note_writing(log_.newest());
+  const Death::Watch watch = attempts_.death().watch();
   attempts_.begin_edits({&file, 1}, edits.back().number);
   for (const Edit& logged : edits) {
     Unanswered& edit = *entered.emplace_back(&enter(applied_, logged.number, logged.intent, file));

@@ -31,7 +31,6 @@ void NameChanges::add(Intent intent, const Inode& folder, std::optional<Inode> d
     changed_names_.insert(lower_case(Path(intent.source()).filename().native()));
     for (const ObjectId id : objects_.ids_of(intent.identity())) moving_.insert(id);
   }
-  intent.mutable_before()->set_due_ns(next_due_ns());
   attempts_.prepare(intent, folder);
   const std::int64_t number = log_.add(intent);
   if (unapplied_.empty()) attempts_.announce(number);

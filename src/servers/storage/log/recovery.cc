@@ -24,7 +24,7 @@ Result<> Recovery::judge(bool may_be_old) {
       if (file && parts_.attempts.was_never_tried(edit.number, edit.intent, *file))
         untried_.insert(edit.number);
       if (file && is_write(edit.intent) && is_under_lock(edit.intent) &&
-          parts_.attempts.is_not_their_author(edit.number, edit.intent, *file)) {
+          parts_.attempts.was_never_written(edit, *file)) {
         unwritten_.insert(edit.number);
       }
       edits_[id].push_back(std::move(edit));
@@ -37,23 +37,36 @@ Result<> Recovery::judge(bool may_be_old) {
   return {};
 }
 
-bool Recovery::is_written_since(const Inode& file) const {
-  const auto edits = edits_.find(parts_.objects.id_of(file).value_or(ObjectId{}));
-  const auto came_later = [&](const Edit& edit) {
-    return edit.intent.found().modified_ns() == file.stamp().modified_ns;
-  };
-  if (edits == edits_.end() || std::ranges::any_of(edits->second, came_later)) return false;
-  const auto writes = [](const Edit& edit) {
-    return is_write(edit.intent) && !edit.intent.is_in_copy();
-  };
-  return parts_.attempts.has_changed_since_last_edit(file) ||
-         (std::ranges::all_of(edits->second, writes) &&
-          parts_.attempts.has_changed_since_write(edits->second.back().number, file));
+std::optional<bool> Recovery::is_written_since(const Inode& file) const {
+  const auto found = edits_.find(parts_.objects.id_of(file).value_or(ObjectId{}));
+  if (found == edits_.end()) return false;
+  const std::vector<Edit>& edits = found->second;
+  // `cp -r` gives every file a new time.
+  if (edits.back().intent.is_in_copy() && was_modified_since_birth(file)) return std::nullopt;
+  if (parts_.attempts.is_written_since(edits, file)) return true;
+  const auto landing = parts_.attempts.landing_of(edits.back().number, file);
+  const bool has_known_time = !may_be_made(edits.front().number) ||
+                              (landing && landing->modified_ns == file.stamp().modified_ns);
+  return has_known_time ? std::optional(false) : std::nullopt;
+}
+
+Result<> Recovery::save_findings() {
+  if (edits_.empty()) return {};
+  std::vector<Attempts::Finding> findings;
+  for (const auto& [id, edits] : edits_) {
+    const Result<Inode> file = parts_.objects.open(id);
+    if (!file) continue;
+    for (const Edit& edit : edits)
+      findings.push_back(judge_edit(edit, edits, *file, parts_.attempts));
+  }
+  return parts_.attempts.save(findings);
 }
 
 Result<Recovery::Rewritten> Recovery::redo(kit::Context& context, Known known) {
   known_ = std::move(known);
+  TRY(save_findings());
   TRY(parts_.names.save_verdicts());
+  TRY(parts_.attempts.death().erase_stamp());
   // A change of names may need a mode that an edit sets.
   TRY(redo_edits());
   return parts_.old_log.redo(
@@ -91,7 +104,10 @@ Result<> Recovery::redo_edits(const std::function<Result<>()>& before_each) {
 
 Result<bool> Recovery::look_again(const std::function<Result<>()>& check_holders) {
   const std::size_t count = edits_.size();
-  TRY(redo_edits(check_holders));
+  TRY(redo_edits([&]() -> Result<> {
+    if (check_holders) TRY(check_holders());
+    return save_findings();
+  }));
   for (auto next = edits_.begin(); next != edits_.end();) {
     const auto& [id, edits] = *next;
     if (parts_.disks.is_on_missing_disk(id)) {

@@ -46,8 +46,8 @@ class Recovery {
   [[nodiscard]] bool may_have_written(std::int64_t number) const {
     return may_be_made(number) && !unwritten_.contains(number);
   }
-  /// Whether another program is known to have written to it after the last edit that is logged.
-  [[nodiscard]] bool is_written_since(const Inode& file) const;
+  /// For Evidence::is_written_since.
+  [[nodiscard]] std::optional<bool> is_written_since(const Inode& file) const;
   Result<Rewritten> redo(kit::Context& context, Known known);
   /// Call it once the changes of names are confirmed, which may give a file its path back.
   Result<> end_redo();
@@ -65,6 +65,7 @@ class Recovery {
 
  private:
   [[nodiscard]] bool may_make(const Intent& intent) const;
+  Result<> save_findings();
   /// Leaves in `edits_` those whose files are missing.
   Result<> redo_edits(const std::function<Result<>()>& before_each = nullptr);
 

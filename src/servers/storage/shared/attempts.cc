@@ -7,14 +7,14 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "base/time.h"
+#include "servers/storage/log/apply.h"
+#include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
 
-/// From the note of a holder's write, and from a batch's mark, until a write takes its time.
-constexpr std::int64_t begins_within_ns = 5'000'000;
-constexpr std::int64_t batch_ns_max = 2'000'000'000;
+/// For Death::latest_ns: cutting or allocating many gigabytes.
+constexpr Duration usual_resize = 60s;
 
 template <typename Record>
 std::string_view bytes_of(const Record& record) {
@@ -26,12 +26,6 @@ bool is_later(const Marks& marks, std::int64_t last_issued) {
 }
 
 }  // namespace
-
-std::int64_t kernel_time_ns() {
-  timespec now{};
-  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  return Duration(std::chrono::seconds(now.tv_sec)).count() + now.tv_nsec;
-}
 
 template <typename Part>
 Result<> Attempts::write(const Part& place, const Part& record) {
@@ -51,8 +45,12 @@ Result<> Attempts::start(const Inode& home, std::int64_t last_issued, const Path
   const Inode own = TRY(Inode::at(path));
   device_ = own.device();
   cache_ = hash64(own.identity(), own.cache_epoch());
+  boot_ = hash64(read_file("/proc/sys/kernel/random/boot_id").value_or(random_bytes(8)));
+  mount_namespace_ = TRY(Inode::at("/")).cache_epoch();
   last_issued_ = marks_.edits_begun = last_issued;
   witness_.emplace(home);
+  if (const Result<> started = death_.start(home); !started && !lacks_room(started.error()))
+    return started;
   TRY(markers_.start(own, configured_root, is_new_volume));
   marks_.ended = markers_.ended();
 
@@ -67,6 +65,7 @@ Result<> Attempts::start(const Inode& home, std::int64_t last_issued, const Path
 
 void Attempts::prepare(Intent& intent, const Inode& file) {
   intent.set_is_unanswered(true);
+  intent.mutable_before()->set_due_ns(kernel_time_ns() + usual_commit.count());
   intent.set_cache_epoch(file.cache_epoch());
   intent.set_marker(markers_.id_for(file, marks_));
 }
@@ -75,7 +74,8 @@ void Attempts::mark(std::span<const Inode> files, bool has_ended) {
   if (has_ended) ++marks_.ended;
   marks_.time_ns = kernel_time_ns();
   for (const Inode& file : files) lacks_marker_ |= !markers_.set(file, marks_, has_ended);
-  if (!write(found_.header, {marks_, cache_, announced_, lacks_marker_ ? 1 : 0})) {
+  if (!write(found_.header,
+             {marks_, cache_, announced_, lacks_marker_ ? 1 : 0, boot_, mount_namespace_})) {
     std::ignore = ::ftruncate(file_.get(), 0);
   }
 }
@@ -91,8 +91,9 @@ void Attempts::end_edits(std::span<const Inode> files) {
   mark(files, true);
 }
 
-void Attempts::note_writing(std::int64_t number, std::int64_t time_ns) {
-  if (!write(found_.writing, {number, time_ns})) std::ignore = ::ftruncate(file_.get(), 0);
+void Attempts::note_writing(std::int64_t number, const Inode& file) {
+  if (!write(found_.writing, {number, kernel_time_ns(), file.stamp().size}))
+    std::ignore = ::ftruncate(file_.get(), 0);
 }
 
 void Attempts::note_landing(std::int64_t number, std::int64_t offset, const Inode& file,
@@ -118,6 +119,7 @@ void Attempts::begin_batch(std::int64_t first) {
 
 Result<> Attempts::try_change(std::size_t index, Marks::Way way, const Inode& folder,
                               const std::string& name, const NameCall& system_call) {
+  const Death::Watch watch = death_.watch();
   const bool is_direct = way == Marks::Way::direct;
   const Witness::Name given =
       is_direct ? witness_->begin(folder, name) : Witness::Name{folder.anchor(), name};
@@ -139,6 +141,14 @@ std::optional<Attempts::Landing> Attempts::landing_of(std::int64_t number,
   return landing;
 }
 
+bool Attempts::has_landed(const Edit& edit, const Inode& file) const {
+  if (edit.intent.is_in_copy())
+    return found_.landings[edit.number % landings_max].number == edit.number;
+  const std::optional<Landing> landing = landing_of(edit.number, file);
+  return landing && (landing->cache_epoch == file.cache_epoch() ||
+                     (has_marks_of(edit.number) && !has_lost_cache(edit.intent, file)));
+}
+
 std::optional<Marks> Attempts::trusted(std::optional<Marks> marker) const {
   if (!marker || found_.header.lacks_marker != 0 || is_later(*marker, last_issued_)) {
     return std::nullopt;
@@ -155,39 +165,71 @@ bool Attempts::was_never_tried(std::int64_t number, const Intent& edit, const In
   return marks && number > marks->edits_begun;
 }
 
-bool Attempts::has_changed_since_last_edit(const Inode& file) const {
-  std::optional<Marks> marks = trusted(markers_.found(file));
-  // Any other file may have its times from another clock.
-  if (is_exact() && (marks || file.device() == device_)) marks = found_.header.marks;
-  const Status status = file.status().value_or(Status{});
-  const std::int64_t modified_ns = to_ns(status.stx_mtime);
-  return marks && marks->time_ns != 0 && marks->editing == 0 && modified_ns > marks->time_ns &&
-         modified_ns <= to_ns(status.stx_ctime);
+bool Attempts::was_never_written(const Edit& write, const Inode& file) const {
+  return was_never_tried(write.number, write.intent, file) ||
+         (is_exact() && !write.intent.is_in_copy() && write.number > found_.writing.number);
 }
 
-bool Attempts::has_changed_since_write(std::int64_t number, const Inode& file) const {
-  std::optional<Marks> marks = trusted(markers_.found(file));
-  if (is_exact() && (marks || file.device() == device_)) marks = found_.header.marks;
-  if (!marks || marks->time_ns == 0) return false;
-  const Status status = file.status().value_or(Status{});
-  const std::int64_t modified_ns = to_ns(status.stx_mtime);
-  const bool is_noted = is_exact() && found_.writing.number == number;
-  return modified_ns <= to_ns(status.stx_ctime) &&
-         (modified_ns - batch_ns_max > marks->time_ns ||
-          (is_noted && modified_ns - begins_within_ns > found_.writing.time_ns));
+bool Attempts::has_marks_of(std::int64_t edit) const {
+  return edit > found_.inherited || found_.findings[edit % landings_max].number == edit;
 }
 
-// A write takes its time as it begins. Nothing that can block comes between that and the note, and
-// another program gets the lock only once the server's whole process has been torn down.
-bool Attempts::is_not_their_author(std::int64_t number, const Intent& write,
-                                   const Inode& file) const {
-  if (!is_exact() || write.is_in_copy() || write.cache_epoch() != file.cache_epoch() ||
-      number < found_.writing.number || landing_of(number, file)) {
+std::int64_t Attempts::latest_ns(Edits edits, const Inode& file) const {
+  const Edit& last = edits.back();
+  const Duration usual = takes_long(last.intent) ? usual_resize : usual_commit;
+  const std::int64_t logged_ns = last.intent.before().due_ns() - usual_commit.count();
+  if (!has_marks_of(last.number)) return death_.latest_ns(logged_ns, usual);
+
+  const std::optional<Marks> marks =
+      is_exact() ? found_.header.marks : trusted(markers_.found(file));
+  const std::int64_t noted_ns =
+      std::max({logged_ns, found_.header.marks.time_ns, found_.writing.time_ns});
+  if (!marks || marks->time_ns == 0) return death_.latest_ns(noted_ns, usual);
+  if (marks->editing == 0) return std::max(marks->time_ns, death_.latest_ns(marks->time_ns, {}));
+  const bool is_noted =
+      is_exact() && found_.writing.number == last.number && found_.writing.time_ns != 0;
+  return death_.latest_ns(std::max(noted_ns, marks->time_ns), is_noted ? usual_call : usual);
+}
+
+bool Attempts::is_written_since(Edits edits, const Inode& file) const {
+  const Status status = file.status().value_or(Status{});
+  const std::int64_t modified_ns = to_ns(status.stx_mtime);
+  const auto explains_it = [&](const Edit& edit) {
+    const std::optional<Landing> landing = landing_of(edit.number, file);
+    return edit.intent.found().modified_ns() == modified_ns ||
+           (landing && landing->modified_ns == modified_ns);
+  };
+  // A time that is yet to come has been set, and says nothing of a write.
+  if (modified_ns > to_ns(status.stx_ctime) || std::ranges::any_of(edits, explains_it))
     return false;
+  const std::int64_t late_ns = modified_ns - latest_ns(edits, file);
+  return late_ns > (file.device() == device_ ? 0 : clock_lead_ns(file));
+}
+
+// Each start of a systemd unit has a new mount namespace, in which every mount is new.
+bool Attempts::has_lost_cache(const Intent& change, const Inode& file) const {
+  return change.cache_epoch() != file.cache_epoch() &&
+         (found_.header.boot != boot_ || found_.header.mount_namespace == mount_namespace_);
+}
+
+Attempts::Finding Attempts::finding_on(std::int64_t number) const {
+  Finding finding = found_.findings[number % landings_max];
+  if (finding.number != number) finding = {number};
+  if (found_.writing.number == number) finding.floor = std::max(finding.floor, found_.writing.size);
+  return finding;
+}
+
+Result<> Attempts::save(std::span<const Finding> findings) {
+  Result<> written = write(found_.inherited, last_issued_);
+  for (const Finding& finding : findings) {
+    Finding& place = found_.findings[finding.number % landings_max];
+    place = finding;
+    if (written) written = write(place, place);
   }
-  const bool has_own_clock = file.device() == device_ || trusted(markers_.found(file));
-  return number > found_.writing.number ||
-         (has_own_clock && file.stamp().modified_ns - begins_within_ns > found_.writing.time_ns);
+  // The redo may make any of them.
+  if (written) written = write(found_.writing, {last_issued_});
+  if (!written) std::ignore = ::ftruncate(file_.get(), 0);
+  return sync(written);
 }
 
 std::optional<Marks> Attempts::exact_marks(const Intent& change, const Inode& folder) const {

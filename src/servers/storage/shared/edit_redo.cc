@@ -5,14 +5,13 @@
 #include "base/hash.h"
 #include "servers/storage/files/set_ids.h"
 #include "servers/storage/log/apply.h"
+#include "servers/storage/shared/verdicts.h"
 
 namespace perdure::servers::storage {
 namespace {
 
 /// A power cut keeps all or none of what one write put into one sector.
 constexpr std::int64_t sector_bytes = 512;
-/// More than other programs can append between a commit and its apply.
-constexpr std::size_t search_bytes_max = 16 << 20;
 
 /// Cuts bytes that stand at this offset at the borders of sectors.
 std::vector<std::string_view> sectors_of(std::string_view bytes, std::int64_t offset) {
@@ -110,6 +109,7 @@ EditRedo::Landed EditRedo::finish(const Edit& edit, bool may_make) {
   const auto landing = attempts_.landing_of(edit.number, file_);
   // Whoever took its caller's lock may have written the same bytes.
   if (!may_make && !landing) return std::nullopt;
+  if (attempts_.finding_on(edit.number).is_in_doubt != 0) return std::nullopt;
   if (intent.kind() == Intent::WRITE || (intent.kind() == Intent::APPEND && landing)) {
     return finish_write(edit, landing ? landing->offset : intent.offset(), may_make);
   }
@@ -146,7 +146,8 @@ EditRedo::Landed EditRedo::finish_write(const Edit& edit, std::int64_t offset, b
 EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
   const Intent& append = edit.intent;
   const std::string& bytes = append.data();
-  const std::int64_t from = std::max(floor_, append.offset());
+  const std::int64_t from =
+      std::max({floor_, append.offset(), attempts_.finding_on(edit.number).floor});
   const std::int64_t rest = file_.stamp().size - from;
   if (rest < 0 && !may_be_short_) return std::nullopt;
   if (rest <= 0) return make(append, may_make);

@@ -2,25 +2,10 @@
 
 #include <algorithm>
 
-#include "base/time.h"
 #include "servers/storage/log/apply.h"
 
 namespace perdure::servers::storage {
 namespace {
-
-/// From a mark to the end of the system call that it announces, for a server with no witness.
-constexpr std::int64_t call_ns_max = Duration(20ms).count();
-/// From a call to that end: longer than a commit usually takes, and shorter than a reboot.
-constexpr std::int64_t commit_ns_max = Duration(2s).count();
-
-std::int64_t changed_ns(const Inode& inode) { return to_ns(inode.first_status().stx_ctime); }
-
-/// How far the clock that stamps this folder's files is ahead of the kernel's, if that shows.
-std::int64_t lead_of(const Inode& folder) {
-  const std::int64_t earliest = kernel_time_ns() - call_ns_max;
-  const std::int64_t time = folder.clock_ns().value_or(earliest);
-  return time - std::clamp(time, earliest, std::max(earliest, kernel_time_ns()));
-}
 
 /// A change, and what a start finds in its place.
 struct Scene {
@@ -28,6 +13,14 @@ struct Scene {
   const Place& place;
   /// Of a LINK or a RENAME.
   std::optional<Place> source;
+  /// What the server had made may be gone, whatever its notes on another disk say.
+  bool has_lost_cache = false;
+
+  /// A copy may have kept its folders' times of modification, and has kept no other that counts.
+  [[nodiscard]] std::int64_t changed_ns(const Inode& inode) const {
+    const Status& status = inode.first_status();
+    return to_ns(intent.is_in_copy() ? status.stx_mtime : status.stx_ctime);
+  }
 
   [[nodiscard]] bool has_draft() const {
     return !intent.draft().empty() && place.folder.child(intent.draft()).has_value();
@@ -59,6 +52,7 @@ struct Scene {
     if (intent.kind() == Intent::REMOVE) return time;
     if (intent.kind() == Intent::RENAME && source)
       time = std::min(time, changed_ns(source->folder));
+    if (intent.is_in_copy()) return time;
     const statx_timestamp& birth = place.entry->first_status().stx_btime;
     if (makes_entry(intent) && birth.tv_sec != 0) time = std::min(time, to_ns(birth));
     return std::min(time, changed_ns(*place.entry));
@@ -66,7 +60,7 @@ struct Scene {
 
   /// For one that does not: whether another program may have undone it after that time.
   [[nodiscard]] bool may_be_undone_after(std::int64_t time_ns) const {
-    if (changed_ns(place.folder) <= time_ns) return false;
+    if (intent.is_in_copy() || changed_ns(place.folder) <= time_ns) return false;
     // An open that is content with any file may be run again, whatever it did before.
     if (makes_entry(intent))
       return !has_draft() && (intent.kind() != Intent::CREATE || intent.flags() != 0);
@@ -77,7 +71,7 @@ struct Scene {
 
   /// If the server made it, it had by that time. Other programs came after the next boot.
   [[nodiscard]] Verdict judge_by_time(std::int64_t time_ns) const {
-    time_ns += lead_of(place.folder);
+    time_ns += clock_lead_ns(place.folder);
     if (looks_made()) return made_by_ns() <= time_ns ? Verdict::made : Verdict::unknown;
     return may_be_undone_after(time_ns) ? Verdict::unknown : Verdict::not_made;
   }
@@ -99,14 +93,13 @@ Verdict judge_interrupted(const Scene& scene, const Marks& marks, const Attempts
   if (!scene.looks_made()) return scene.judge_by_time(marks.time_ns);
   // If the unsynced file has that very mark, the server was killed, and the call ran to its end.
   const std::optional<Marks> last = attempts.likely_marks(marks.batch);
-  if (!last || last->time_ns != marks.time_ns)
-    return scene.judge_by_time(marks.time_ns + commit_ns_max);
-  return was_entered == true ? Verdict::made : scene.judge_by_time(marks.time_ns + call_ns_max);
+  if (!last || last->time_ns != marks.time_ns || scene.has_lost_cache)
+    return scene.judge_by_time(attempts.death().latest_ns(marks.time_ns, Attempts::usual_commit));
+  if (was_entered == true) return Verdict::made;
+  return scene.judge_by_time(attempts.death().latest_ns(marks.time_ns, Attempts::usual_call));
 }
 
 }  // namespace
-
-std::int64_t next_due_ns() { return kernel_time_ns() + commit_ns_max; }
 
 Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const Place& place,
                           const Tree& tree, const Attempts& attempts) {
@@ -115,8 +108,11 @@ Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const 
   if (intent.kind() == Intent::LINK || intent.kind() == Intent::RENAME) {
     if (const Result<Place> source = tree.find(intent.source())) scene.source = *source;
   }
-  // A copy has kept no identities and no times of change, and release 0.1.0 recorded none.
-  if (intent.is_in_copy() || !intent.has_before()) {
+  scene.has_lost_cache = !intent.is_in_copy() && attempts.has_lost_cache(intent, place.folder);
+  // Release 0.1.0 recorded no evidence, and 0.2.0 none that a copy keeps.
+  const bool takes_any_file = intent.kind() == Intent::CREATE && intent.flags() == 0;
+  if (!intent.has_before() ||
+      (intent.is_in_copy() && (takes_any_file || !intent.is_unanswered()))) {
     return scene.looks_made() ? Verdict::made : Verdict::not_made;
   }
   // No other program has that file, or that name.
@@ -130,9 +126,16 @@ Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const 
   const std::optional<Marks> exact =
       intent.is_unanswered() ? attempts.exact_marks(intent, place.folder) : std::nullopt;
   const std::optional<Marks> marks = exact ? exact : attempts.likely_marks(first);
-  if (!marks) return scene.judge_by_time(intent.before().due_ns());
+  const auto after_commit = [&](std::int64_t begun_ns) {
+    return scene.judge_by_time(attempts.death().latest_ns(begun_ns, Attempts::usual_commit));
+  };
+  if (!marks) return after_commit(intent.before().due_ns() - Attempts::usual_commit.count());
   if (marks->batch == first && (marks->made >> index & 1) != 0) {
-    return exact || scene.looks_made() ? Verdict::made : scene.judge_by_time(marks->time_ns);
+    if (exact || (scene.looks_made() && !scene.has_lost_cache)) return Verdict::made;
+    // Others of its batch may have followed those marks.
+    const bool is_last = marks->made >> (batch.size() - 1) != 0;
+    return scene.looks_made() && !is_last ? after_commit(marks->time_ns)
+                                          : scene.judge_by_time(marks->time_ns);
   }
   if (marks->batch != first || marks->trying != index + 1) {
     return exact ? Verdict::never_made : scene.judge_untried();
@@ -142,8 +145,26 @@ Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const 
     return Verdict::never_made;
   if (exact || verdict == Verdict::unknown) return verdict;
   // A power cut may have taken the draft, or the marks that followed.
+  if (scene.has_lost_cache && scene.looks_made()) return after_commit(marks->time_ns);
   return (verdict == Verdict::made) == scene.looks_made() ? verdict
                                                           : scene.judge_by_time(marks->time_ns);
+}
+
+Attempts::Finding judge_edit(const Edit& edit, Edits edits, const Inode& file,
+                             const Attempts& attempts) {
+  Attempts::Finding finding = attempts.finding_on(edit.number);
+  const Intent& append = edit.intent;
+  if (append.kind() != Intent::APPEND || attempts.has_landed(edit, file)) return finding;
+  const std::int64_t size = file.stamp().size;
+  finding.floor = attempts.was_never_written(edit, file) ? size : std::min(size, finding.floor);
+  const std::int64_t from = std::max(finding.floor, append.offset());
+  if (from >= size || !attempts.is_written_since(edits, file)) return finding;
+
+  const std::string& bytes = append.data();
+  const Result<std::string> present =
+      file.peek(from, std::min<std::size_t>(size - from, search_bytes_max + bytes.size()));
+  if (!present || present->contains(bytes) || bytes.starts_with(*present)) finding.is_in_doubt = 1;
+  return finding;
 }
 
 }  // namespace perdure::servers::storage
