@@ -238,6 +238,21 @@ TEST_F(Records, ADamagedRecordIsNeverApplied) {
   EXPECT_EQ(standby->state().applied, Stamp{});
 }
 
+TEST_F(Records, ACopyWhoseFolderHasGoneReportsNoFlush) {
+  catch_up(*standby);
+  std::filesystem::remove_all(standing_by);
+
+  EXPECT_THAT(standby->flush(), IsError(EIO, "has been removed or replaced"));
+  EXPECT_EQ(standby->state().flushed.index, 0);
+}
+
+TEST_F(Records, ACopyThatHasLostItsSealsIsNotTrusted) {
+  standby.reset();
+  run_in_plain_sqlite(standing_by / "server.db", "VACUUM");
+
+  EXPECT_THAT(Copy::open(standing_by, volume).value()->state().trouble, HasSubstr("no seals"));
+}
+
 TEST_F(Records, AFolderHasOneWriterAtATime) {
   EXPECT_THAT(Copy::open(serving, volume), IsError(EBUSY, "is in use"));
   EXPECT_THAT(kit::sqlite::open_program(standing_by, "", nullptr), IsError(EBUSY, "is in use"));

@@ -77,6 +77,12 @@ void Writer::change_counter() {
   } else if (number < 90) {
     number < 80 ? void(db_->defer(add, key, number)) : void(db_->run(add, key, number));
     data.counters[key] += number;
+  } else if (number < 95) {
+    db_->run(
+        "INSERT INTO counters SELECT -1, value FROM counters WHERE key = ? "
+        "ON CONFLICT DO UPDATE SET value = value + excluded.value",
+        key);
+    if (data.counters.contains(key)) data.counters[-1] += data.counters[key];
   } else {
     EXPECT_TRUE(Data::of(*db_) == data);
   }

@@ -13,7 +13,7 @@ constexpr std::size_t all_bytes_max = 16 << 20;
 
 Result<std::unique_ptr<Applier>> Applier::open(const Folder& folder) {
   auto database = TRY(folder.open_database());
-  if (!database->value<int>("SELECT 1 FROM sqlite_schema LIMIT 1")) {
+  if (const auto found = Progress::read(*database); !found && found.error().code == ENODATA) {
     database->run("BEGIN");
     Progress().create(*database);
     database->count_commit();
@@ -69,6 +69,7 @@ bool Applier::wants_flush() const {
 }
 
 Result<> Applier::flush() {
+  if (db_->has_moved()) return fail(EIO, "{} has been removed or replaced", db_->file().string());
   if (flushed_ == applied()) return {};
   TRY(files_.sync());
   const Result<> committed = commit();

@@ -114,6 +114,12 @@ Duration Folder::digest_time() const {
 }
 
 Result<Progress> Progress::read(sqlite::Database& database) {
+  if (!database.value<int>("SELECT 1 FROM sqlite_schema LIMIT 1") && database.status()) {
+    return fail(ENODATA, "{} is empty", database.file().string());
+  }
+  if (!database.has_seals()) {
+    database.fail_as_damaged(fmt::format("{} has no seals", database.file().string()));
+  }
   std::optional<Progress> found;
   if (database.has_table("kit_copy")) {
     database.each<std::uint64_t, std::uint64_t, std::string>(

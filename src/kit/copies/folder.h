@@ -72,7 +72,7 @@ struct Progress {
   /// The parts so far of a batch whose last has not come.
   std::string parts;
 
-  /// Fails as damage if it is missing.
+  /// Fails with ENODATA if the database is empty, and as damage if it is not a copy's.
   static Result<Progress> read(sqlite::Database& database);
   /// Makes the table too.
   void create(sqlite::Database& database) const;

@@ -182,6 +182,10 @@ class Database {
   /// Between transactions. If the pages have no seals (seal_vfs.h), it has SQLite check the whole
   /// database, and then rewrites it with them, if the disk has room for that.
   Result<> seal(std::uint64_t free_bytes);
+  /// As of the last statement.
+  [[nodiscard]] bool has_seals();
+  /// Its path no longer leads to the file that it has open.
+  [[nodiscard]] bool has_moved();
   /// Once in each transaction that writes: commit_count.h.
   void count_commit();
   /// Moves the main file on, so that no later log fits a copy of it as it is now. Such a mix would

@@ -41,6 +41,7 @@ Ticket StatementQueue::add(const char* sql) {
 void StatementQueue::add_text(std::string_view sql) {
   Writer(bytes_).add_bytes(StatementField::run_text, sql.data(), sql.size());
   statements_.push_back({.end = bytes_.size()});
+  deferred_from_ = size();
 }
 
 std::optional<std::uint32_t> StatementQueue::text_of(std::size_t index) const {
@@ -51,7 +52,7 @@ std::optional<std::uint32_t> StatementQueue::text_of(std::size_t index) const {
 void StatementQueue::supersede(Ticket earlier) {
   // One that is committed already wraps round.
   const std::uint64_t index = earlier.value() - first_ticket_;
-  if (index >= size() || statements_[index].moot_from != never) return;
+  if (index < deferred_from_ || index >= size() || statements_[index].moot_from != never) return;
   statements_[index].moot_from = size();
   moot_.push_back(index);
   moot_weight_ += weight_of(index, index + 1);
@@ -105,6 +106,7 @@ void StatementQueue::truncate(std::size_t size) {
   }
   bytes_.resize(bytes(0, size).size());
   statements_.resize(size);
+  deferred_from_ = std::min(deferred_from_, size);
 }
 
 void StatementQueue::clear() {

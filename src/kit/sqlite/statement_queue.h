@@ -44,7 +44,8 @@ class StatementQueue {
   Ticket add(const char* sql);
   /// The same for one that is not deferred, whose text may not last.
   void add_text(std::string_view sql);
-  /// Those that have been added since make that one moot.
+  /// Those that have been added since make that one moot, unless one that was not deferred may
+  /// have seen it.
   void supersede(Ticket earlier);
 
   [[nodiscard]] std::size_t size() const { return statements_.size(); }
@@ -93,6 +94,8 @@ class StatementQueue {
   /// The superseded statements, in the order in which that happened.
   std::vector<std::uint32_t> moot_;
   std::size_t moot_weight_ = 0;
+  /// All from this one on are deferred.
+  std::size_t deferred_from_ = 0;
   /// Of the first statement.
   std::uint64_t first_ticket_ = 1;
 };
