@@ -71,7 +71,9 @@ enum {
   /* (size; path) -> () */
   PERDURE_OP_TRUNCATE = 0x105,
   /* (; name to start after) -> (1 if more follow; entries in name order). Each entry is a byte of
-   * DT_ type, an inode in 8 little-endian bytes, and a name that ends with a zero. */
+   * DT_ type, an inode in 8 little-endian bytes, and a name that ends with a zero. With the number
+   * 1, a second string has three such 8-byte numbers for each: its mode, or the errno of its stat
+   * negated, its size and its mtime. */
   PERDURE_OP_LIST = 0x106 | PERDURE_OP_READ_BIT,
   /* (mode; path) -> () */
   PERDURE_OP_MAKE_FOLDER = 0x107,

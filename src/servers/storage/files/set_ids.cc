@@ -55,7 +55,7 @@ Result<> set_shown_mode(const Inode& inode, mode_t mode) {
 
 Result<> drop_set_ids(const Inode& file, mode_t real_mode) {
   const mode_t mode = shown_mode(file, real_mode);
-  const mode_t bits = mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+  const mode_t bits = set_ids_lost_by_write(mode);
   const mode_t left = mode & ALLPERMS & ~bits;
   const bool has_real = (real_mode & set_ids) != 0;
   // Linux does it for a server that does not own the file.

@@ -14,6 +14,9 @@ namespace perdure::servers::storage {
 Result<> may_show_mode(const Inode& inode, mode_t mode);
 /// A real set-ID bit that a file already has may stay, but none is added.
 Result<> set_shown_mode(const Inode& inode, mode_t mode);
+[[nodiscard]] inline mode_t set_ids_lost_by_write(mode_t mode) {
+  return mode & (S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0));
+}
 /// Linux does this when a file's bytes change, but not for root. It syncs the loss of a real bit,
 /// which a power cut would otherwise bring back over the caller's bytes.
 Result<> drop_set_ids(const Inode& file, mode_t real_mode);

@@ -22,24 +22,7 @@ bool belongs_to_kernel(const Inode& inode) {
          std::ranges::find(kinds, system.f_type) != kinds.end();
 }
 
-Result<> check_form(std::string_view path) {
-  if (path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
-  if (path.starts_with('/') || path.contains('\0') || fmt::format("/{}/", path).contains("/../")) {
-    return fail(EINVAL, "a path must be relative to its handle, and hold no \"..\" or zero byte");
-  }
-  return {};
-}
-
-std::string join(std::string_view folder, std::string_view name) {
-  return folder.empty() ? std::string(name) : fmt::format("{}/{}", folder, name);
-}
-
 }  // namespace
-
-bool is_within(std::string_view path, std::string_view folder) {
-  return folder.empty() ||
-         (path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/'));
-}
 
 Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, ListHidden list_hidden) {
   const Inode top = TRY(Inode::at(root));
@@ -89,30 +72,14 @@ Result<Place> Tree::walk(const Inode& start, std::string_view path) const {
 }
 
 Result<Place> Tree::walk(const Inode& start, std::string_view path, Step step) const {
-  TRY(check_form(path));
   hide_newcomers();
-  Place place{.folder = start, .entry = start, .wants_folder = path.ends_with('/')};
-  for (std::size_t from = 0; (from = path.find_first_not_of('/', from)) != path.npos;) {
-    if (!place.entry) return fail(ENOENT);
-    if (place.entry->is_link() && place.length > 0) {
-      place.stopped_short = true;
-      return place;
-    }
-    if (!place.entry->is_folder()) return fail(ENOTDIR);
-
-    const bool is_start = place.length == 0;
-    place.length = std::min(path.find('/', from), path.size());
-    place.name = path.substr(from, place.length - from);
-    place.folder = *std::exchange(place.entry, std::nullopt);
-    from = place.length;
-    if (auto entry = step(place.folder, place.name, is_start)) {
-      TRY(admit(place.folder, place.name, *entry));
-      place.entry = std::move(*entry);
-    } else if (entry.error().code != ENOENT) {
-      return std::unexpected(entry.error());
-    }
-  }
-  return place;
+  return walk_path(
+      start, path,
+      [&](const Inode& folder, const std::string& name, bool is_start) -> Result<Inode> {
+        Inode entry = TRY(step(folder, name, is_start));
+        TRY(admit(folder, name, entry));
+        return entry;
+      });
 }
 
 Result<Place> Tree::find(std::string_view path) const {
@@ -122,6 +89,12 @@ Result<Place> Tree::find(std::string_view path) const {
       }));
   if (place.stopped_short) return fail(ELOOP);
   return place;
+}
+
+Result<Inode> Tree::step_despite_mode(const Inode& folder, const std::string& name) const {
+  Inode entry = TRY(folder.child_despite_mode(name));
+  TRY(admit(folder, name, entry));
+  return entry;
 }
 
 Inode Tree::nearest_folder(Path path) const {
@@ -140,7 +113,7 @@ Result<std::string> Tree::path_of(const Inode& inode) const {
 Result<std::string> Tree::path_of(const Place& place) const {
   std::string path = TRY(path_of(place.folder));
   if (place.name == ".") return path;
-  path = join(path, place.name);
+  path = join_path(path, place.name);
   if (root_path_.size() + 1 + path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
   if (is_hidden(path)) return fail(EACCES);
   return path;
@@ -171,7 +144,7 @@ Result<> Tree::admit(const Inode& folder, const std::string& name, const Inode& 
   bool hidden = hides(entry) || (name == kept_links_folder && folder.is(root_));
   if (!hidden && shelters_hidden("")) {
     const auto above = path_of(folder);
-    hidden = above && is_hidden(join(*above, name));
+    hidden = above && is_hidden(join_path(*above, name));
   }
   if (hidden) return fail(EACCES, "{} belongs to the site itself, and is not served", name);
   return watch_ ? watch_(folder, entry) : Result<>();

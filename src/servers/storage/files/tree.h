@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "servers/storage/files/inode.h"
+#include "servers/storage/operations/place.h"
 #include "servers/storage/storage.h"
 
 namespace perdure::servers::storage {
@@ -16,24 +17,7 @@ namespace perdure::servers::storage {
 /// In the root, for KeptLinks. No caller sees it.
 inline constexpr const char* kept_links_folder = ".perdure-kept";
 
-/// Where a path led.
-struct Place {
-  Inode folder;
-  /// "." if the path names the place where it started, or ends with a dot.
-  std::string name = ".";
-  /// Empty if `folder` has no such name.
-  std::optional<Inode> entry;
-  /// The path ends with a slash.
-  bool wants_folder = false;
-  /// How much of the path leads here.
-  std::size_t length = 0;
-  /// `entry` is a link, and the path goes on through it.
-  bool stopped_short = false;
-
-  [[nodiscard]] bool holds(std::string_view identity) const {
-    return entry && entry->identity() == identity;
-  }
-};
+using Place = PlaceOf<Inode>;
 
 /// The part of the host's files that a server serves. No walk leaves it.
 class Tree {
@@ -51,6 +35,8 @@ class Tree {
   /// From the root, to what a caller has reached before, whatever the folders' modes are now. ELOOP
   /// if a link is on the way.
   [[nodiscard]] Result<Place> find(std::string_view path) const;
+  /// One step of that.
+  [[nodiscard]] Result<Inode> step_despite_mode(const Inode& folder, const std::string& name) const;
 
   /// The deepest folder that exists on the way to `path`.
   [[nodiscard]] Inode nearest_folder(Path path) const;
@@ -94,8 +80,5 @@ class Tree {
   Watch watch_;
   std::shared_ptr<Hidden> hidden_ = std::make_shared<Hidden>();
 };
-
-/// Whether `path` is `folder` or lies below it. The empty folder is the root.
-bool is_within(std::string_view path, std::string_view folder);
 
 }  // namespace perdure::servers::storage

@@ -1,11 +1,5 @@
 #include "servers/storage/operations/locks.h"
 
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
-
-#include "servers/storage/operations/rules.h"
-
 namespace perdure::servers::storage {
 namespace {
 
@@ -28,70 +22,25 @@ std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); 
 
 }  // namespace
 
-Result<std::set<ObjectId>> Locks::start(kit::Context& context) {
-  TRY(database_.declare("locks", format_version, schema));
-  TRY(sights_.start());
-  objects_.keep_paths_of([this](ObjectId id) {
-    return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
-  });
-  std::set<ObjectId> locked;
-  database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
-  if (!locked.empty()) lender_.await_old_loans();
-  TRY(retake(context, nullptr));
-  return locked;
-}
+Result<> Locks::declare_table() { return database_.declare("locks", format_version, schema); }
 
-Result<> Locks::after_redo(kit::Context& context, const Recovery::Rewritten& rewritten) {
-  return retake(context, &rewritten);
-}
-
-Result<> Locks::retake_postponed(kit::Context& context) {
-  if (postponed_.empty()) return {};
-  const std::set<ObjectId> files = std::exchange(postponed_, {});
-  const Recovery::Rewritten rewritten;
-  return retake(context, &rewritten, &files);
-}
-
-Result<> Locks::retake(kit::Context& context, const Recovery::Rewritten* rewritten,
-                       const std::set<ObjectId>* only) {
-  std::set<ProcessId> losers;
-  for (const auto& [id, process, whole_file, type, start, end] :
-       database_.rows<ObjectId, ProcessId, int, int, std::uint64_t, std::uint64_t>(
-           "SELECT object, process, whole_file, type, start, finish FROM locks")) {
-    if (only != nullptr && !only->contains(id)) continue;
-    const auto inode = objects_.open(id);
-    // The redo may yet give it its name.
-    if (!inode && rewritten == nullptr) continue;
-    if (!inode) {
-      if (disks_.is_on_missing_disk(id)) {
-        postponed_.insert(id);
-      } else if (objects_.state_of(id).stamp == Objects::stamp_if_removed) {
-        continue;  // Nobody else can lock it.
-      } else if (losers.insert(process).second) {
-        spdlog::warn("process {} loses its locks: the file of one cannot be found", process.hex());
-      }
-      continue;
-    }
-    // Lending it rights would change the times that the redo goes by.
-    if (rewritten == nullptr && !may_access(*inode, R_OK | W_OK)) continue;
-    // An earlier release kept no sight of the locked file, but only its size and time.
-    const bool is_unseen = rewritten != nullptr && !sights_.has_noted_lock(process, id);
-    const bool is_written =
-        rewritten != nullptr && inode->is_file() &&
-        (rewritten->contains(id) ? rewritten->at(id)
-                                 : is_unseen && objects_.has_changed(id, *inode));
-    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) {
-      if (is_unseen) sights_.note_locked(process, id);
-      continue;
-    }
-    if (!losers.insert(process).second) continue;
-    spdlog::warn("process {} loses its locks: another program has {} {} while this server was down",
-                 process.hex(), is_written ? "written to" : "locked",
-                 inode->real_path().value_or("a file"));
+Result<kit::Outcome> Locks::perform(const kit::Call& call) {
+  switch (call.code()) {
+    case PERDURE_OP_LOCK:
+      return lock(call);
+    case PERDURE_OP_TEST_LOCK:
+      return test(call);
+    case PERDURE_OP_AWAIT_LOCK & ~PERDURE_OP_WAIT_BIT:
+      return await(call);
+    case PERDURE_OP_CONFIRM_LOCKS:
+      return kit::success({},
+                          {lender_.offer(call.holder.process, files_on_host(call.holder.process))});
+    case PERDURE_OP_CHECK_GAP:
+      TRY(check_visitor(call.holder.process, {call.number(0), call.number(1)}));
+      return kit::success();
+    default:
+      return fail(EOPNOTSUPP, "a storage server has no operation {:#x}", call.code());
   }
-  evict(context, losers);
-  losers_.merge(losers);
-  return database_.status();
 }
 
 Result<Locks::Wish> Locks::wish_of(const kit::Call& call) {
@@ -112,22 +61,20 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   const LockRanges before = held(call, wish);
   const LockRanges ranges = TRY(with_lock(before, wish.range));
   const ObjectId id{call.object.id};
-  const HostLocks::Key key{id, wish.whole_file};
+  const Key key = wish.key(call);
   std::uint64_t token = 0;
   if (wish.range.type != F_UNLCK) {
-    touched_.insert(key);
-    TRY(host_.add(key, TRY(objects_.open(id)), wish.range));
+    TRY(take_on_host(key, wish.range));
     token = TRY(call.context.stand(call.holder.process, Duration(call.number(term_index))));
-    objects_.note_stamp(id);
   }
-  if (wish.range.type != F_WRLCK) touched_.insert(key);
+  if (wish.range.type != F_WRLCK) on_weakened(key);
   evict(call.context, conflicts.lapsed);
   store(call, wish, ranges);
   if (wish.range.type != F_UNLCK) {
-    sights_.note_locked(call.holder.process, id);
+    on_locked(call.holder.process, id);
   } else if (!database_.value<int>("SELECT 1 FROM locks WHERE object = ? AND process = ? LIMIT 1",
                                    id, call.holder.process)) {
-    sights_.note_unlocked(call.holder.process, id);
+    on_unlocked(call.holder.process, id);
     forget_if_unlocked(call.holder.process);
   }
   if (wish.range.type != F_WRLCK) call.context.wake_all(call.object.id);
@@ -138,7 +85,8 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
   Conflicts conflicts = find_conflicts(call, wish);
   if (!conflicts.standing) {
-    if (const auto range = TRY(find_on_host(call, wish))) conflicts.standing = {{}, *range};
+    if (const auto range = TRY(find_on_host(wish.key(call), wish.range)))
+      conflicts.standing = {{}, *range};
   }
   if (const auto& other = conflicts.standing) {
     return kit::success({other->range.type, static_cast<std::int64_t>(other->range.start),
@@ -161,37 +109,17 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
                      [&](const auto& wait) { return find_holders(call.context, wait); }));
     return is_locked();
   }
-  if (!TRY(find_on_host(call, wish))) return kit::success();
-  awaited_.insert(call.object.id);
+  if (!TRY(find_on_host(wish.key(call), wish.range))) return kit::success();
+  on_awaited(ObjectId{call.object.id});
   return is_locked();
 }
 
-Result<kit::Outcome> Locks::confirm(const kit::Call& call) {
-  LockLender::Files files;
-  database_.each<ObjectId, int>(
-      "SELECT DISTINCT object, whole_file FROM locks WHERE process = ?",
-      [&](ObjectId id, int whole_file) {
-        files.push_back(host_.descriptor({id, whole_file != 0}));
-      },
-      call.holder.process);
-  kit::Outcome outcome = kit::success();
-  outcome.add_strings(lender_.offer(call.holder.process, std::move(files)));
-  return outcome;
-}
-
-Result<kit::Outcome> Locks::check_gap(const kit::Call& call) {
-  const Period gap{call.number(0), call.number(1)};
-  TRY(sights_.check_visitor(call.holder.process, gap,
-                            [&](const Inode& folder) { return gaps_.has_time_in(folder, gap); }));
-  return kit::success();
-}
-
 Result<std::optional<kit::Outcome>> Locks::screen(const kit::Call& call) {
-  TRY(sights_.note_call(call));
+  TRY(note_call(call));
   const calls::Operation::Locks& locks = call.operation.locks();
   if (!borrower_.borrow(call)) return fail(ERESTART, "the caller's locks must be confirmed again");
   if (!locks.has_checked_gap_ns()) return std::nullopt;
-  const std::optional<Period> gap = gaps_.gap_after(call.holder.process, locks.checked_gap_ns());
+  const std::optional<Period> gap = gap_after(call.holder.process, locks.checked_gap_ns());
   if (!gap) return std::nullopt;
   kit::Outcome refusal = kit::success({gap->began_ns, gap->ended_ns});
   refusal.set_error(ERESTART);
@@ -211,34 +139,6 @@ std::vector<LockWaits::Party> Locks::find_holders(const kit::Context& context,
       },
       wait.object);
   return holders;
-}
-
-Result<std::optional<LockRange>> Locks::find_on_host(const kit::Call& call, const Wish& wish) {
-  if (wish.range.type == F_UNLCK) return std::nullopt;
-  const HostLocks::Key key{ObjectId{call.object.id}, wish.whole_file};
-  touched_.insert(key);
-  return host_.find_conflict(key, TRY(objects_.open(key.first)), wish.range);
-}
-
-void Locks::after_batch() {
-  for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
-    std::vector<LockRange> ranges;
-    database_.each<int, std::uint64_t, std::uint64_t>(
-        "SELECT type, start, finish FROM locks WHERE object = ? AND whole_file = ?",
-        [&](int type, std::uint64_t start, std::uint64_t end) {
-          ranges.push_back({type, start, end});
-        },
-        id, whole_file);
-    if (database_.status()) host_.keep_only({id, whole_file}, ranges);
-  }
-}
-
-void Locks::do_chores(kit::Context& context) {
-  // A copy of the root knows an open file by its size and time.
-  for (const ObjectId id : host_.files()) objects_.note_stamp(id);
-  sights_.follow_host();
-  // The host does not say when a lock comes free.
-  for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);
 }
 
 Locks::Conflicts Locks::find_conflicts(const kit::Call& call, const Wish& wish) {
@@ -279,12 +179,12 @@ LockRanges Locks::held(const kit::Call& call, const Wish& wish) {
 }
 
 void Locks::store(const kit::Call& call, const Wish& wish, const LockRanges& ranges) {
-  database_.run("DELETE FROM locks WHERE object = ? AND process = ? AND owner = ?", call.object.id,
-                call.holder.process, wish.owner);
+  database_.defer("DELETE FROM locks WHERE object = ? AND process = ? AND owner = ?",
+                  call.object.id, call.holder.process, wish.owner);
   for (const LockRange& range : ranges) {
-    database_.run("INSERT INTO locks VALUES (?, ?, ?, ?, ?, ?, ?, ?)", call.object.id,
-                  call.holder.process, wish.owner, range.start, range.end, range.type,
-                  wish.whole_file, call.number(pid_index));
+    database_.defer("INSERT INTO locks VALUES (?, ?, ?, ?, ?, ?, ?, ?)", call.object.id,
+                    call.holder.process, wish.owner, range.start, range.end, range.type,
+                    wish.whole_file, call.number(pid_index));
   }
 }
 
@@ -321,15 +221,12 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
   }
 }
 
-void Locks::end_process(kit::Context& context, ProcessId process) {
-  release_process(context, process);
-  sights_.end_visits(process);
-}
-
 void Locks::release_process(kit::Context& context, ProcessId process) {
-  for (const auto& [id, whole_file] : database_.rows<ObjectId, int>(
-           "DELETE FROM locks WHERE process = ? RETURNING object, whole_file", process)) {
-    touched_.emplace(id, whole_file != 0);
+  const auto released = database_.rows<ObjectId, int>(
+      "SELECT object, whole_file FROM locks WHERE process = ?", process);
+  if (!released.empty()) database_.defer("DELETE FROM locks WHERE process = ?", process);
+  for (const auto& [id, whole_file] : released) {
+    on_weakened({id, whole_file != 0});
     context.wake_all(id.value());
   }
   forget_if_unlocked(process);
@@ -337,16 +234,14 @@ void Locks::release_process(kit::Context& context, ProcessId process) {
 
 void Locks::forget_if_unlocked(ProcessId process) {
   if (database_.value<int>("SELECT 1 FROM locks WHERE process = ? LIMIT 1", process)) return;
-  sights_.forget(process);
-  gaps_.forget(process);
+  forget(process);
   lender_.withdraw(process);
 }
 
 void Locks::release_all() {
-  sights_.end_visits(std::nullopt);
   for (const auto& [id, whole_file, process] : database_.rows<ObjectId, int, ProcessId>(
            "DELETE FROM locks RETURNING object, whole_file, process")) {
-    touched_.emplace(id, whole_file != 0);
+    on_weakened({id, whole_file != 0});
     forget_if_unlocked(process);
   }
 }

@@ -6,12 +6,10 @@
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
-#include "servers/storage/holders/lock_gaps.h"
 #include "servers/storage/holders/lock_loans.h"
-#include "servers/storage/log/recovery.h"
+#include "servers/storage/holders/visitors.h"
 #include "servers/storage/operations/lock_waits.h"
-#include "servers/storage/shared/host_locks.h"
-#include "servers/storage/shared/mount_points.h"
+#include "servers/storage/operations/request.h"
 
 namespace perdure::servers::storage {
 
@@ -19,55 +17,64 @@ namespace perdure::servers::storage {
 ///
 /// A lock whose lease has lapsed stays until it stands in somebody's way. Then that lease is
 /// revoked, with all its locks, in the transaction that lets the other in.
-///
-/// Each is held on the host too, from before its commit until its release has been committed.
 class Locks {
  public:
-  Locks(kit::sqlite::Database& database, Objects& objects, Sights& sights, LockGaps& gaps,
-        const MountPoints& disks, const Path& sign_of_loans)
-      : database_(database),
-        objects_(objects),
-        sights_(sights),
-        gaps_(gaps),
-        disks_(disks),
-        lender_(sign_of_loans) {}
+  Locks(kit::sqlite::Database& database, const Path& sign_of_loans)
+      : database_(database), lender_(sign_of_loans) {}
+  virtual ~Locks() = default;
 
-  /// Locks the host's files again. A process loses its lease if, while no server held its locks,
-  /// another program has taken one, or if the file of one cannot be found.
-  /// The first is for before the redo, so that nobody gets in while that runs.
-  /// It gives the files that were locked.
-  Result<std::set<ObjectId>> start(kit::Context& context);
-  /// Revokes their leases, and releases their locks.
-  void evict(kit::Context& context, const std::set<ProcessId>& processes);
-  /// Those whose locks could not be taken again, since this was last asked.
-  std::set<ProcessId> take_losers() { return std::exchange(losers_, {}); }
-  Result<> after_redo(kit::Context& context, const Recovery::Rewritten& rewritten);
-  /// The same for the files whose disks were not mounted until now.
-  Result<> retake_postponed(kit::Context& context);
+  Result<> declare_table();
 
-  // The operations, as include/perdure/ops.h defines them.
-  Result<kit::Outcome> lock(const kit::Call& call);
-  Result<kit::Outcome> test(const kit::Call& call);
-  Result<kit::Outcome> await(const kit::Call& call);
-  Result<kit::Outcome> confirm(const kit::Call& call);
-  Result<kit::Outcome> check_gap(const kit::Call& call);
-
+  /// The operations on locks, as include/perdure/ops.h defines them. It refuses any other.
+  Result<kit::Outcome> perform(const kit::Call& call);
   /// Call it before each operation. It gives the answer to one that must not run: see
   /// calls.Operation.Locks.
   Result<std::optional<kit::Outcome>> screen(const kit::Call& call);
 
   void list(kit::Context& context, const calls::HoldingsQuery& query, calls::Holdings& holdings);
-  void end_process(kit::Context& context, ProcessId process);
+  /// Revokes their leases, and releases their locks.
+  void evict(kit::Context& context, const std::set<ProcessId>& processes);
+  void release_process(kit::Context& context, ProcessId process);
   void release_all();
-
-  /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
-  void after_batch();
-  /// The same for the locks of other servers.
+  /// Lets go of the locks of other servers. Call it once a batch is applied, or undone.
   void give_back_loans(const std::function<bool(ProcessId)>& is_still_changing) {
     borrower_.give_back(is_still_changing);
   }
-  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || sights_.has_holders(); }
-  void do_chores(kit::Context& context);
+
+ protected:
+  /// A file, and whether its locks are those of flock(2).
+  using Key = std::pair<ObjectId, bool>;
+
+  // For a volume whose files the host's programs may lock too.
+
+  /// EAGAIN if one of those is in the way.
+  virtual Result<> take_on_host(Key /*key*/, const LockRange& /*range*/) { return {}; }
+  virtual Result<std::optional<LockRange>> find_on_host(Key /*key*/, const LockRange& /*range*/) {
+    return std::nullopt;
+  }
+  /// The descriptors on which it has its locks there.
+  virtual LockLender::Files files_on_host(ProcessId /*process*/) { return {}; }
+  /// A call waits for one of those.
+  virtual void on_awaited(ObjectId /*id*/) {}
+  /// The table may now hold less of that file than it did.
+  virtual void on_weakened(Key /*key*/) {}
+  virtual void on_locked(ProcessId /*process*/, ObjectId /*id*/) {}
+  /// It has no lock left on that file.
+  virtual void on_unlocked(ProcessId /*process*/, ObjectId /*id*/) {}
+
+  // For the gaps in which no server held a lock on its host's file.
+
+  /// It has no lock left on this server.
+  virtual void forget(ProcessId process) = 0;
+  /// Takes in what a call says of its locks on other servers. A failure refuses the call.
+  virtual Result<> note_call(const kit::Call& call) = 0;
+  /// The oldest of its gaps here that is later than the one which ended then.
+  virtual std::optional<Period> gap_after(ProcessId process, std::int64_t ended_ns) = 0;
+  /// ENOLCK if what it has seen here may have been changed in another server's gap.
+  virtual Result<> check_visitor(ProcessId process, Period gap) = 0;
+
+  kit::sqlite::Database& database_;
+  LockLender lender_;
 
  private:
   /// What a call asks for.
@@ -75,6 +82,10 @@ class Locks {
     std::int64_t owner = 0;
     bool whole_file = false;
     LockRange range;
+
+    [[nodiscard]] Key key(const kit::Call& call) const {
+      return {ObjectId{call.object.id}, whole_file};
+    }
   };
   struct Conflict {
     ProcessId process;
@@ -87,36 +98,20 @@ class Locks {
     std::set<ProcessId> lapsed;
   };
 
-  /// With `only`, it leaves the other files' locks alone.
-  Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
-                  const std::set<ObjectId>* only = nullptr);
+  Result<kit::Outcome> lock(const kit::Call& call);
+  Result<kit::Outcome> test(const kit::Call& call);
+  Result<kit::Outcome> await(const kit::Call& call);
   static Result<Wish> wish_of(const kit::Call& call);
   [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
   [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
                                                            const LockWaits::Wait& wait);
-  Result<std::optional<LockRange>> find_on_host(const kit::Call& call, const Wish& wish);
-  void release_process(kit::Context& context, ProcessId process);
   /// Call it after a release.
   void forget_if_unlocked(ProcessId process);
   [[nodiscard]] LockRanges held(const kit::Call& call, const Wish& wish);
   void store(const kit::Call& call, const Wish& wish, const LockRanges& ranges);
 
-  kit::sqlite::Database& database_;
-  Objects& objects_;
-  Sights& sights_;
-  LockGaps& gaps_;
-  const MountPoints& disks_;
-  HostLocks host_;
-  LockLender lender_;
   LockBorrower borrower_;
   LockWaits waits_;
-  /// The files on which the host may hold more than the table says.
-  std::set<HostLocks::Key> touched_;
-  /// The locked files whose disks are not mounted yet.
-  std::set<ObjectId> postponed_;
-  std::set<ProcessId> losers_;
-  /// The files on which a call waits for a program of the host.
-  std::set<std::uint64_t> awaited_;
 };
 
 }  // namespace perdure::servers::storage

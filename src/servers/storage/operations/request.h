@@ -1,10 +1,8 @@
 #pragma once
 
 #include "kit/service.h"
-#include "servers/storage/files/syncer.h"
-#include "servers/storage/holders/lock_gaps.h"
-#include "servers/storage/log/recovery.h"
-#include "servers/storage/operations/listings.h"
+#include "servers/storage/files/object_table.h"
+#include "servers/storage/operations/place.h"
 
 namespace perdure::servers::storage {
 
@@ -15,112 +13,76 @@ inline constexpr std::uint32_t right_to_read = 1;
 inline constexpr std::uint32_t right_to_write = 2;
 /// Marks a handle that came from an attach.
 inline constexpr std::uint32_t right_of_a_mount = 4;
+/// For the flags of open(2).
+[[nodiscard]] std::uint32_t rights_of(int flags);
 
-/// What to do with a link that is the last name of a path.
-enum class LastLink : std::uint8_t { keep, follow };
+/// An attach is a read, which may run any number of times. So its handles cannot be counted, and a
+/// folder that has once been mounted is held for good, under this name.
+inline constexpr ProcessId mounts{};
 
-/// What has been done for a call while it waited.
-struct Preparation {
-  /// NameChanges::batches when it first waited for one.
-  std::optional<std::uint64_t> waits_since;
-  /// Its long work has been started, so it is not started again.
-  bool has_started = false;
-  /// Its edit is in the log, so it only waits for its reply.
-  bool is_logged = false;
-  Syncer::Ticket sync;
-  std::optional<KeptCopy> copy;
-  std::shared_ptr<Listings::Reading> reading;
-};
-/// The call's own, which is made if need be.
-std::shared_ptr<Preparation> preparation_of(const kit::Call& call);
-/// Preparation::is_logged, for a call of any kind.
-[[nodiscard]] bool is_logged(const kit::Call& call);
+/// One call, and what its operation needs of the volume. operations.h holds the rules, which are
+/// the same for both kinds of volume. It calls a method that changes something only once Linux
+/// would allow that change.
+template <typename Node>
+class Request {
+ public:
+  using Place = PlaceOf<Node>;
 
-/// One call, and all that its operation works with.
-struct Request {
-  const kit::Call& call;
-  const Tree& tree;
-  Objects& objects;
-  Editor& editor;
-  NameChanges& names;
-  OldLog& old_log;
-  const Markers& markers;
-  Listings& listings;
-  Sights& sights;
-  LockGaps& lock_gaps;
-  /// The handle's object.
-  ObjectId id;
-  Inode inode;
-  /// Set along with ELOOP: the answer that tells the caller which link to follow.
-  std::optional<Outcome> detour;
+  Request(const kit::Call& call, Node own) : call(call), own(std::move(own)) {}
+  virtual ~Request() = default;
 
-  [[nodiscard]] const Preparation& preparation() const { return *preparation_of(call); }
   [[nodiscard]] bool has(std::uint32_t right) const { return (call.object.rights & right) != 0; }
 
-  [[nodiscard]] Result<> may_overwrite(const Inode& file) const {
-    return lock_gaps.may_overwrite(call.holder.process, file);
-  }
+  /// Walks one of the call's strings, less its start: see `take_start`.
+  virtual Result<Place> walk(std::string_view& path) = 0;
+  /// From the root. ENOENT for what has been removed.
+  virtual Result<std::string> path_of(const Node& node) = 0;
+  virtual Result<std::string> path_of(const Place& place) = 0;
 
-  /// Walks the call's string number `which`.
-  Result<Place> place(int which, LastLink last);
-  /// The same for a path that must name something.
-  Result<Place> existing(int which, LastLink last);
+  // These give the whole outcome of their operation.
+  virtual Result<Outcome> create(const Place& place, int flags, mode_t mode) = 0;
+  virtual Result<Outcome> open(const Node& node, int flags) = 0;
+  virtual Result<Outcome> stat(const Node& node) = 0;
+  virtual Result<Outcome> read(std::int64_t offset, std::int64_t count_max) = 0;
+  virtual Result<Outcome> list() = 0;
+  virtual Result<Outcome> space() = 0;
 
-  /// Commits the intent with this call. Any edit but a write ends the batch.
-  void edit(Intent intent, ObjectId object, const Inode& target, const Status& found);
-  /// For each file that a change of names links, moves or unlinks, once the intent has its paths.
-  void touch(const Inode& file, Intent& intent) const;
-  void change_names(Intent intent, const Place& place, std::optional<Inode> draft = {});
-  /// See NameChanges::changes_any_path. It ends the batch.
-  void change_any_path() const;
+  /// Of the handle's file, with every earlier write.
+  virtual Result<std::int64_t> size_before_write() = 0;
+  virtual Result<> write(std::int64_t offset, std::string_view bytes) = 0;
+  virtual Result<> truncate(const Node& file, std::int64_t size) = 0;
+  virtual Result<> allocate(std::int64_t offset, std::int64_t size) = 0;
+  virtual Result<> sync() = 0;
+  virtual Result<> set_mode(const Node& node, mode_t mode) = 0;
+  struct Times {
+    /// INT64_MIN keeps a time.
+    std::int64_t accessed_ns = 0;
+    std::int64_t modified_ns = 0;
+    /// They are the caller's present. Its clock would put that out of order with its writes.
+    bool are_now = false;
+  };
+  virtual Result<> set_times(const Node& node, Times times) = 0;
 
-  /// A link in kept/ is not counted.
-  [[nodiscard]] Outcome describe(const Inode& target, Status status) const;
+  virtual Result<> make_folder(const Place& place, mode_t mode) = 0;
+  virtual Result<> symlink(const Place& place, std::string_view target) = 0;
+  virtual Result<> link(const Place& existing, const Place& added) = 0;
+  virtual Result<> remove(const Place& place) = 0;
+  /// They name different files.
+  virtual Result<> rename(const Place& from, const Place& to, unsigned flags) = 0;
+
+  const kit::Call& call;
+  /// The handle's object.
+  const Node own;
 };
 
-/// What `path` is relative to: the handle's `own` inode, or an object that its start names. Takes
-/// that start off.
-Result<Inode> take_start(const kit::Call& call, Objects& objects, const Inode& own,
-                         std::string_view& path);
+/// The object that a path starts from, if it names one. Takes that start off.
+Result<std::optional<ObjectId>> take_start(std::string_view& path, bool is_handle_a_folder);
+/// For such a start. ESTALE would condemn the call's own handle.
+[[nodiscard]] inline std::unexpected<Error> is_not_held(ObjectId start) {
+  return fail(ENOENT, "the caller does not have object {} open", start.value());
+}
 
 /// The numbers that ops.h calls STAT.
 Outcome describe_status(std::uint64_t number, const Status& status);
-
-inline Intent make_intent(Intent::Kind kind) {
-  Intent intent;
-  intent.set_kind(kind);
-  return intent;
-}
-
-/// For a change to the name at `place`.
-Result<Intent> intent_for(Intent::Kind kind, const Request& request, const Place& place);
-
-/// Without the set-ID bits, which would lend the server's own rights to the caller's program.
-inline mode_t safe_mode(std::int64_t mode) { return mode & (ACCESSPERMS | S_ISVTX); }
-
-// The operations, as include/perdure/ops.h defines them.
-
-// file_operations.cc
-Result<Outcome> open(Request& request);
-Result<Outcome> stat(Request& request);
-Result<Outcome> read(Request& request);
-Result<Outcome> write(Request& request);
-Result<Outcome> append(Request& request);
-Result<Outcome> truncate(Request& request);
-Result<Outcome> allocate(Request& request);
-Result<Outcome> sync(Request& request);
-Result<Outcome> set_mode(Request& request);
-Result<Outcome> set_times(Request& request);
-Result<Outcome> space(Request& request);
-
-// name_operations.cc
-Result<Outcome> list(Request& request);
-Result<Outcome> locate(Request& request);
-Result<Outcome> make_folder(Request& request);
-Result<Outcome> remove(Request& request);
-Result<Outcome> rename(Request& request);
-Result<Outcome> symlink(Request& request);
-Result<Outcome> read_link(Request& request);
-Result<Outcome> link(Request& request);
 
 }  // namespace perdure::servers::storage

@@ -28,16 +28,10 @@ Result<> may_access(const Inode& inode, int how);
 Result<> may_edit_attributes(const Inode& inode);
 Result<> may_have_size(const Inode& file, std::int64_t size);
 
-/// To follow a link, or to open with O_CREAT a file that exists. Another user may have planted
-/// either in a folder such as /tmp, so Linux's protected_symlinks and protected_regular apply.
-Result<> may_trust(const Place& place);
-/// To make `place`'s name.
-Result<> may_add(const Place& place);
-Result<> may_link(const Place& existing, const Place& added);
-Result<> may_remove(const Place& place, bool as_folder);
-/// The paths are from the root.
-Result<> may_rename(const Place& from, std::string_view from_path, const Place& to,
-                    std::string_view to_path, unsigned flags);
+/// To add a name to it.
+Result<> may_grow(const Inode& folder);
+Result<bool> has_entries(const Inode& folder);
+[[nodiscard]] std::int64_t links_max(const Inode& file);
 
 /// For a cache of open files: so many, or fewer if this process may have few descriptors.
 [[nodiscard]] std::size_t within_descriptor_limit(std::size_t files);

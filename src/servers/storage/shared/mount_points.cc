@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "servers/storage/operations/request.h"
+#include "servers/storage/shared/request.h"
 
 namespace perdure::servers::storage {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "servers/storage/operations/request.h"
 #include "servers/storage/shared/mount_points.h"
+#include "servers/storage/shared/request.h"
 
 namespace perdure::servers::storage {
 

@@ -1,4 +1,4 @@
-#include "servers/storage/operations/listings.h"
+#include "servers/storage/shared/listings.h"
 
 #include <fcntl.h>
 
@@ -6,10 +6,11 @@
 #include <cstring>
 #include <set>
 
+#include "servers/storage/files/set_ids.h"
+
 namespace perdure::servers::storage {
 namespace {
 
-constexpr std::size_t page_bytes_max = 512 << 10;
 /// A folder with more is read on another thread. A page also ends once this many of its entries
 /// have had to be opened for their numbers.
 constexpr std::size_t quick_entries_max = 512;
@@ -102,26 +103,34 @@ Result<kit::Outcome> Listings::next_page(const kit::Call& call, const Inode& fol
       reading ? reading->snapshot : cursor_of(call)->snapshot;
   auto next = std::ranges::upper_bound(snapshot->starts, call.string(0), {},
                                        [&](std::size_t start) { return snapshot->name_at(start); });
-  std::string page;
+  ListingPage page(call);
   std::string_view name;
   for (std::size_t opened = 0;
-       next != snapshot->starts.end() && page.size() < page_bytes_max && opened < quick_entries_max;
-       ++next) {
-    const std::size_t start = page.size();
+       next != snapshot->starts.end() && !page.is_full() && opened < quick_entries_max; ++next) {
     name = snapshot->name_at(*next);
-    page.append(snapshot->entries, *next, header_bytes + name.size() + 1);
     std::uint64_t number = 0;
-    std::memcpy(&number, &page[start + 1], sizeof number);
-    if (objects_.shows_hosts_number(folder, number)) continue;
-    ++opened;
-    if (const Result<Inode> entry = folder.child(std::string(name)))
-      number = objects_.number_of(*entry);
-    std::memcpy(&page[start + 1], &number, sizeof number);
+    std::memcpy(&number, &snapshot->entries[*next + 1], sizeof number);
+    const bool is_shown = objects_.shows_hosts_number(folder, number);
+    if (!is_shown || page.wants_details()) ++opened;
+    if (!is_shown) {
+      if (const Result<Inode> entry = folder.child(std::string(name)))
+        number = objects_.number_of(*entry);
+    }
+    page.add(name, number, snapshot->entries[*next],
+             page.wants_details() ? details_of(folder, name) : ListingPage::Details{});
   }
   const bool has_more = next != snapshot->starts.end();
   cursors_.erase(call.holder);
   if (has_more) keep(call.holder, {snapshot, std::string(name)});
-  return kit::success({has_more ? 1 : 0}, {page});
+  return page.outcome(has_more);
+}
+
+ListingPage::Details Listings::details_of(const Inode& folder, std::string_view name) const {
+  const Result<Place> place = tree_.walk(folder, name);
+  if (!place || !place->entry) return {.mode = place ? -ENOENT : -place.error().code};
+  const Status& status = place->entry->first_status();
+  const auto [size, modified_ns] = Stamp::of(status);
+  return {shown_mode(*place->entry, status.stx_mode), size, modified_ns};
 }
 
 void Listings::keep(const kit::Holder& holder, Cursor cursor) {

@@ -1,4 +1,4 @@
-#include "servers/storage/operations/batching.h"
+#include "servers/storage/shared/batching.h"
 
 #include <fcntl.h>
 

@@ -6,6 +6,7 @@
 #include "kit/service.h"
 #include "servers/storage/files/job.h"
 #include "servers/storage/files/objects.h"
+#include "servers/storage/operations/listing_page.h"
 
 namespace perdure::servers::storage {
 
@@ -16,7 +17,8 @@ class Listings {
   /// One call's reading of its folder.
   struct Reading;
 
-  Listings(Objects& objects, const Waker& wake) : objects_(objects), jobs_{Job(wake), Job(wake)} {}
+  Listings(const Tree& tree, Objects& objects, const Waker& wake)
+      : tree_(tree), objects_(objects), jobs_{Job(wake), Job(wake)} {}
 
   /// Starts on what the call needs, unless `reading`, which is the call's own, has that in hand.
   bool must_wait(const kit::Call& call, const Inode& folder, std::shared_ptr<Reading>& reading);
@@ -52,7 +54,9 @@ class Listings {
 
   [[nodiscard]] const Cursor* cursor_of(const kit::Call& call) const;
   void keep(const kit::Holder& holder, Cursor cursor);
+  [[nodiscard]] ListingPage::Details details_of(const Inode& folder, std::string_view name) const;
 
+  const Tree& tree_;
   Objects& objects_;
   std::map<kit::Holder, Cursor> cursors_;
   std::uint64_t serial_ = 0;

@@ -1,0 +1,133 @@
+#include "servers/storage/shared/shared_locks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "servers/storage/operations/rules.h"
+
+namespace perdure::servers::storage {
+
+Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
+  TRY(declare_table());
+  TRY(sights_.start());
+  objects_.keep_paths_of([this](ObjectId id) {
+    return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
+  });
+  std::set<ObjectId> locked;
+  database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
+  if (!locked.empty()) lender_.await_old_loans();
+  TRY(retake(context, nullptr));
+  return locked;
+}
+
+Result<> SharedLocks::after_redo(kit::Context& context, const Recovery::Rewritten& rewritten) {
+  return retake(context, &rewritten);
+}
+
+Result<> SharedLocks::retake_postponed(kit::Context& context) {
+  if (postponed_.empty()) return {};
+  const std::set<ObjectId> files = std::exchange(postponed_, {});
+  const Recovery::Rewritten rewritten;
+  return retake(context, &rewritten, &files);
+}
+
+Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* rewritten,
+                             const std::set<ObjectId>* only) {
+  std::set<ProcessId> losers;
+  for (const auto& [id, process, whole_file, type, start, end] :
+       database_.rows<ObjectId, ProcessId, int, int, std::uint64_t, std::uint64_t>(
+           "SELECT object, process, whole_file, type, start, finish FROM locks")) {
+    if (only != nullptr && !only->contains(id)) continue;
+    const auto inode = objects_.open(id);
+    // The redo may yet give it its name.
+    if (!inode && rewritten == nullptr) continue;
+    if (!inode) {
+      if (disks_.is_on_missing_disk(id)) {
+        postponed_.insert(id);
+      } else if (objects_.state_of(id).stamp == Objects::stamp_if_removed) {
+        continue;  // Nobody else can lock it.
+      } else if (losers.insert(process).second) {
+        spdlog::warn("process {} loses its locks: the file of one cannot be found", process.hex());
+      }
+      continue;
+    }
+    // Lending it rights would change the times that the redo goes by.
+    if (rewritten == nullptr && !may_access(*inode, R_OK | W_OK)) continue;
+    // An earlier release kept no sight of the locked file, but only its size and time.
+    const bool is_unseen = rewritten != nullptr && !sights_.has_noted_lock(process, id);
+    const bool is_written =
+        rewritten != nullptr && inode->is_file() &&
+        (rewritten->contains(id) ? rewritten->at(id)
+                                 : is_unseen && objects_.has_changed(id, *inode));
+    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) {
+      if (is_unseen) sights_.note_locked(process, id);
+      continue;
+    }
+    if (!losers.insert(process).second) continue;
+    spdlog::warn("process {} loses its locks: another program has {} {} while this server was down",
+                 process.hex(), is_written ? "written to" : "locked",
+                 inode->real_path().value_or("a file"));
+  }
+  evict(context, losers);
+  losers_.merge(losers);
+  return database_.status();
+}
+
+void SharedLocks::after_batch() {
+  for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
+    std::vector<LockRange> ranges;
+    database_.each<int, std::uint64_t, std::uint64_t>(
+        "SELECT type, start, finish FROM locks WHERE object = ? AND whole_file = ?",
+        [&](int type, std::uint64_t start, std::uint64_t end) {
+          ranges.push_back({type, start, end});
+        },
+        id, whole_file);
+    if (database_.status()) host_.keep_only({id, whole_file}, ranges);
+  }
+}
+
+void SharedLocks::do_chores(kit::Context& context) {
+  // A copy of the root knows an open file by its size and time.
+  for (const ObjectId id : host_.files()) objects_.note_stamp(id);
+  sights_.follow_host();
+  // The host does not say when a lock comes free.
+  for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);
+}
+
+Result<> SharedLocks::take_on_host(Key key, const LockRange& range) {
+  touched_.insert(key);
+  return host_.add(key, TRY(objects_.open(key.first)), range);
+}
+
+Result<std::optional<LockRange>> SharedLocks::find_on_host(Key key, const LockRange& range) {
+  if (range.type == F_UNLCK) return std::nullopt;
+  touched_.insert(key);
+  return host_.find_conflict(key, TRY(objects_.open(key.first)), range);
+}
+
+LockLender::Files SharedLocks::files_on_host(ProcessId process) {
+  LockLender::Files files;
+  database_.each<ObjectId, int>(
+      "SELECT DISTINCT object, whole_file FROM locks WHERE process = ?",
+      [&](ObjectId id, int whole_file) {
+        files.push_back(host_.descriptor({id, whole_file != 0}));
+      },
+      process);
+  return files;
+}
+
+void SharedLocks::on_locked(ProcessId process, ObjectId id) {
+  objects_.note_stamp(id);
+  sights_.note_locked(process, id);
+}
+
+void SharedLocks::forget(ProcessId process) {
+  sights_.forget(process);
+  gaps_.forget(process);
+}
+
+Result<> SharedLocks::check_visitor(ProcessId process, Period gap) {
+  return sights_.check_visitor(process, gap,
+                               [&](const Inode& folder) { return gaps_.has_time_in(folder, gap); });
+}
+
+}  // namespace perdure::servers::storage
