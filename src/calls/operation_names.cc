@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "calls/conversation.h"
 #include "perdure/ops.h"
 
 namespace perdure::calls {
@@ -68,6 +69,8 @@ constexpr std::pair<std::uint32_t, std::string_view> names[] = {
     {PERDURE_OP_ENTRIES, "entries"},
     {PERDURE_OP_TRANSFER_ONCE, "transfer-once"},
     {PERDURE_OP_OPENINGS, "openings"},
+    {conversation_open, "connect"},
+    {conversation_turn, "query"},
 };
 
 }  // namespace

@@ -272,6 +272,7 @@ bool finish_ending(System& system) {
   if (waiting && !system.killed_while_ending) return false;
   const Result<> sent = system.lines().check_drained();
   if (!sent && files::must_run_again(sent.error()) && !system.killed_while_ending) return false;
+  if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
   const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending &&
                      ending.status != signal_status_base + SIGKILL;

@@ -319,6 +319,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   for (const auto& [id, thread] : threads_) save_thread(thread, *saved.add_threads(), saver);
   requests_.save(saved);
   *saved.mutable_lines() = lines_.save();
+  for (const Conversation& one : conversations_.all()) *saved.add_conversations() = one.save();
   *saved.mutable_unix_network() = unix_network_.save(saver);
 
   saved.mutable_identity()->set_host_name(identity_.host_name);
@@ -389,6 +390,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
   requests_.restore(saved);
   lines_.restore(saved.lines());
+  for (const SavedConversation& one : saved.conversations()) conversations_.add(one);
 
   operators_signal = saved.operators_signal();
   if (saved.has_aftermath()) {

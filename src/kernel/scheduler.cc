@@ -163,6 +163,7 @@ void settle(System& system) {
   system.requests().refresh();
   // What this frees may be what a blocked call waits for.
   tidy(system);
+  system.conversations().advance();
   announce_exits(system);
   fire_timers(system);
   // A handler that reads a clock may bring a timer or a deadline due.
@@ -170,7 +171,8 @@ void settle(System& system) {
   do {
     seen = system.outside().time.last_clocks();
     serve_all(system);
-  } while (!system.lost() && (fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
+  } while (!system.lost() && (system.conversations().advance() || fire_timers(system) ||
+                              is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
 
   tidy(system);
@@ -197,6 +199,7 @@ Thread* chosen_thread(System& system) {
 
 bool others_are_waiting(System& system) {
   if (is_due(system, system.schedule.wake_at) || may_have_chores(system)) return true;
+  if (system.conversations().has_news()) return true;
   const std::optional<Duration>& offset = system.schedule.wall_offset;
   if (offset && has_jumped(*offset, system.outside().time.last_clocks())) return true;
   return std::ranges::any_of(system.threads(), [&](const auto& entry) {

@@ -11,6 +11,7 @@
 #include "guest/launcher.h"
 #include "kernel/kernel.h"
 #include "kernel/lender.h"
+#include "kernel/objects/internet/conversations.h"
 #include "kernel/objects/internet/lines.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/unix_network.h"
@@ -92,6 +93,7 @@ class System {
   [[nodiscard]] files::Vfs& vfs() { return vfs_; }
   [[nodiscard]] UnixNetwork& unix_network() { return unix_network_; }
   [[nodiscard]] Lines& lines() { return lines_; }
+  [[nodiscard]] Conversations& conversations() { return conversations_; }
   [[nodiscard]] Requests& requests() { return requests_; }
 
   /// By ID, which is the order of every choice among them.
@@ -179,6 +181,7 @@ class System {
   Lines lines_{outside_};
   files::Vfs vfs_;
   UnixNetwork unix_network_;
+  Conversations conversations_{outside_, unix_network_};
   std::map<int, Process> processes_;
   std::map<int, Thread> threads_;
   files::Memo ending_memo_;

@@ -34,6 +34,9 @@ enum NetworkCode : std::uint32_t {
   /// One that goes without this, or `network_finish`, is reset, so that its peer sees it was cut.
   /// ETIMEDOUT if the socket has been forgotten, and the peer has stopped reading.
   network_close = 8,
+  /// () -> (), once it has passed the gate. It stands for an effect that a server is about to make
+  /// for the process: see calls/conversation.proto.
+  network_confirm = 9,
 };
 
 /// As setsockopt(2) takes it. A string of options is an array of these, and either of the calls

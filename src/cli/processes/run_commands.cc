@@ -298,6 +298,8 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
            "Upload this tree and show it read-only at its own path, so that no node needs it");
   add_list("--grant", spec.grants, "SERVER",
            "Let it call this server, or those that match a pattern");
+  add_list("--connect", spec.connections, "PORT=SERVER",
+           "Lead its connections to localhost:PORT to a PostgreSQL proxy, so that they survive");
   add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
   command.add_option("--workdir", spec.working_folder, "Its working folder");
   add_memory_option(command, spec.memory_bytes, "The most that its memory and /tmp may hold")

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <ranges>
 
@@ -156,6 +157,25 @@ Result<> add_environment(outside::Spec& spec, const RunSpecOptions& options, boo
   return add_variables(spec, options);
 }
 
+Result<> add_connection(outside::Spec& spec, const std::string& given) {
+  std::uint16_t port = 0;
+  const std::string_view rest =
+      std::from_chars(given.data(), given.data() + given.size(), port).ptr;
+  if (port == 0 || rest.size() < 2 || !rest.starts_with('=') ||
+      rest.find_first_of("*?[") != rest.npos) {
+    return fail(EINVAL, "--connect '{}' is not of the form PORT=SERVER, as in 5432=proxy-0", given);
+  }
+  if (std::ranges::count(spec.connections(), port, &outside::Connection::port) > 0) {
+    return fail(EINVAL, "--connect names port {} twice", port);
+  }
+  const std::string server(rest.substr(1));
+  outside::Connection& connection = *spec.add_connections();
+  connection.set_port(port);
+  connection.set_server(server);
+  if (std::ranges::count(spec.grants(), server) == 0) spec.add_grants(server);
+  return {};
+}
+
 }  // namespace
 
 Result<> add_variables(outside::Spec& spec, const RunSpecOptions& options) {
@@ -211,6 +231,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   outside::Spec& spec = program.spec;
   spec.mutable_arguments()->Assign(options.command.begin(), options.command.end());
   spec.mutable_grants()->Assign(options.grants.begin(), options.grants.end());
+  for (const std::string& given : options.connections) TRY(add_connection(spec, given));
 
   const bool is_root = ::getuid() == 0;
   spec.set_uid(is_root ? nobody : ::getuid());

@@ -19,6 +19,7 @@ struct RunSpecOptions {
   /// Also upload the files in /tmp and /var/tmp that the command names.
   bool bundles_temporary_files = false;
   std::vector<std::string> grants;
+  std::vector<std::string> connections;
   std::vector<std::string> environment;
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;

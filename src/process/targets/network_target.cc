@@ -83,6 +83,7 @@ Result<> NetworkTarget::add_line(CallId opening) {
 
 void NetworkTarget::perform(HostSocket::Job job) {
   const calls::Operation& operation = job.request->operation();
+  if (operation.code() == outside::network_confirm) return answer(job.id, calls::success());
   if (opens(operation)) return lines_.at(job.id).socket.open(operation, epoll_.get());
   const auto line = lines_.find(CallId{static_cast<std::uint64_t>(operation.numbers(0))});
   if (line == lines_.end()) return reset(job.id);

@@ -133,8 +133,24 @@ Result<> InternetSocket::connect(const Syscall& call, std::string_view address) 
   if (is_connected_inside() || is_listening()) return fail(EISCONN);
   std::optional<InternetAddress> place = inside(call, peer);
   if (place && place->is_any()) place = InternetAddress::loopback(place->family(), peer.port());
-  const bool is_inside = !line_ && place && loopback::is_bound(call, *place);
-  return is_inside ? connect_inside(call, *place) : connect_outside(call, peer);
+  if (line_ || !place) return connect_outside(call, peer);
+  for (const outside::Connection& connection : call.system().spec().connections()) {
+    if (connection.port() == peer.port())
+      return connect_to_server(call, *place, connection.server());
+  }
+  return loopback::is_bound(call, *place) ? connect_inside(call, *place)
+                                          : connect_outside(call, peer);
+}
+
+Result<> InternetSocket::connect_to_server(const Syscall& call, const InternetAddress& peer,
+                                           const std::string& server) {
+  TRY(call.vfs().confirm_locks(call.caller().memo));
+  if (!inner_) inner_ = TRY(loopback::bind(call, {InternetAddress::any(peer.family())}));
+  SavedConversation conversation;
+  conversation.set_server(server);
+  conversation.set_endpoint(loopback::connect_to_kernel(call, *inner_, peer));
+  call.system().conversations().add(std::move(conversation));
+  return {};
 }
 
 Result<> InternetSocket::connect_inside(const Syscall& call, const InternetAddress& peer) {

@@ -63,6 +63,8 @@ class InternetSocket final : public Socket {
                                                       const InternetAddress& given) const;
   Result<> bind_inside(const Syscall& call, const InternetAddress& own);
   Result<> connect_inside(const Syscall& call, const InternetAddress& peer);
+  Result<> connect_to_server(const Syscall& call, const InternetAddress& peer,
+                             const std::string& server);
   Result<> connect_outside(const Syscall& call, const InternetAddress& peer);
   Result<> aim_datagrams(const Syscall& call, std::string_view address);
   Result<> open_line(const Syscall& call, std::string_view peer);

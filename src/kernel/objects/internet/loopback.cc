@@ -71,6 +71,20 @@ Result<> take_free_port(const Syscall& call, Binding& binding) {
   return fail(EADDRINUSE);
 }
 
+UnixEndpoint& end_of(const Syscall& call, const Socket& stand_in) {
+  return *call.system().unix_network().bound_to(name_in(stand_in.own_address()));
+}
+
+/// Each end gets the one address of its binding that this connection uses.
+void name_ends(SavedUnixEndpoint& client, SavedUnixEndpoint& server, const InternetAddress& peer) {
+  InternetAddress own = address_in(client.address());
+  if (own.family() != peer.family()) own = InternetAddress::loopback(peer.family(), own.port());
+  client.set_address(address_of(name_of({own})));
+  server.set_address(address_of(name_of({peer})));
+  client.set_peer_address(server.address());
+  server.set_peer_address(client.address());
+}
+
 }  // namespace
 
 InternetAddress address_in(std::string_view stand_in) {
@@ -100,19 +114,19 @@ Result<> connect(const Syscall& call, Socket& socket, const InternetAddress& pee
   if (listener == nullptr) return fail(ECONNREFUSED);
   TRY(socket.connect(call, listener->state.address()));
   if (call.has(quirk::loopback_by_port)) return {};
-
-  // Each end gets the one address of its binding that this connection uses.
-  const std::string stand_in = socket.own_address();
-  InternetAddress own = address_in(stand_in);
-  if (own.family() != peer.family()) own = InternetAddress::loopback(peer.family(), own.port());
-  UnixNetwork& network = call.system().unix_network();
-  SavedUnixEndpoint& client = network.bound_to(name_in(stand_in))->state;
-  SavedUnixEndpoint& server = network.find(client.peer())->state;
-  client.set_address(address_of(name_of({own})));
-  server.set_address(address_of(name_of({peer})));
-  client.set_peer_address(server.address());
-  server.set_peer_address(client.address());
+  SavedUnixEndpoint& client = end_of(call, socket).state;
+  name_ends(client, call.system().unix_network().find(client.peer())->state, peer);
   return {};
+}
+
+std::uint64_t connect_to_kernel(const Syscall& call, Socket& socket, const InternetAddress& peer) {
+  UnixEndpoint& client = end_of(call, socket);
+  SavedUnixEndpoint& server = call.system().unix_network().open(SOCK_STREAM, 0).state;
+  client.state.set_peer(server.id());
+  server.set_peer(client.state.id());
+  name_ends(client.state, server, peer);
+  client.note_change();
+  return server.id();
 }
 
 }  // namespace perdure::kernel::loopback

@@ -27,6 +27,8 @@ struct Binding {
 Result<std::shared_ptr<Socket>> bind(const Syscall& call, Binding binding);
 /// Connects a stand-in that `bind` gave.
 Result<> connect(const Syscall& call, Socket& socket, const InternetAddress& peer);
+/// The same, to an end that the kernel itself holds. Gives that end's ID in the UnixNetwork.
+std::uint64_t connect_to_kernel(const Syscall& call, Socket& socket, const InternetAddress& peer);
 
 }  // namespace loopback
 }  // namespace perdure::kernel

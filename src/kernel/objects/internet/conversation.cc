@@ -1,0 +1,230 @@
+#include "kernel/objects/internet/conversation.h"
+
+#include <algorithm>
+
+#include "calls/conversation.h"
+#include "files/tree/services.h"
+#include "outside/network.h"
+
+namespace perdure::kernel {
+namespace {
+
+using calls::Update;
+
+/// What a program sent before it closed its socket still runs, within these limits on the time of
+/// each call and on the output that nobody will read.
+constexpr Duration linger_max = 10s;
+constexpr std::size_t unread_bytes_max = 1 << 20;
+
+}  // namespace
+
+Conversation::Conversation(outside::Outside& outside, UnixNetwork& network, SavedConversation state)
+    : outside_(outside), network_(network), state_(std::move(state)) {
+  for (const calls::Note& note : state_.notes()) notes_.emplace(note.key(), note.value());
+  state_.clear_notes();
+}
+
+SavedConversation Conversation::save() const {
+  SavedConversation saved = state_;
+  for (const auto& [key, value] : notes_) calls::add_note(saved, key, value);
+  return saved;
+}
+
+bool Conversation::has_news() const {
+  if (state_.resumes() != outside_.time.resumes().count) return true;
+  const CallId call{state_.call()};
+  return has_call() && (outside_.calls.answer(call) != nullptr || outside_.calls.timed_out(call));
+}
+
+bool Conversation::advance() {
+  // The server may hold locks for requests that the resume has undone.
+  if (const auto resumes = outside_.time.resumes().count; resumes != state_.resumes()) {
+    state_.set_resumes(resumes);
+    state_.set_owes_prompt(true);
+  }
+  Result<> going = take_answer();
+  bool has_changed = deliver();
+  const std::size_t unsent = own_end().inbox_bytes;
+  if (going && !has_call()) going = speak();
+  has_changed |= own_end().inbox_bytes != unsent;
+  if (going && programs_end() == nullptr) {
+    if (has_call() && !state_.is_timed()) {
+      outside_.calls.set_timeout(CallId{state_.call()}, linger_max);
+      state_.set_is_timed(true);
+    }
+    if (state_.output().size() > unread_bytes_max ||
+        (has_call() && outside_.calls.timed_out(CallId{state_.call()}))) {
+      going = fail(ETIMEDOUT, "the program closed it with requests unfinished");
+    }
+  }
+  if (going && !has_run_out()) return has_changed;
+  if (!going) {
+    outside_.control.report(
+        fmt::format("a connection to {} was reset: {}", state_.server(), going.error().message));
+    if (programs_end() != nullptr) programs_end()->state.set_error(ECONNRESET);
+  }
+  end();
+  return true;
+}
+
+Result<> Conversation::take_answer() {
+  const CallId call{state_.call()};
+  const outside::Answer* answer = has_call() ? outside_.calls.answer(call) : nullptr;
+  if (answer == nullptr) return {};
+  const calls::Outcome& outcome = answer->outcome;
+  const std::uint64_t opened = answer->opened.value_or(HandleId{}).value();
+  Result<> taken;
+  if (state_.step() == SavedConversation::CONFIRM) {
+    // A resume fails it, and it is then made again.
+    state_.set_is_confirmed(outcome.error() == 0);
+  } else if (outcome.error() == ESRCH || outcome.error() == ESTALE) {
+    if (outcome.error() == ESTALE) close_handles();
+    start_over();
+  } else if (outcome.error() != 0) {
+    taken = fail(outcome.error(), "{}",
+                 outcome.error() == EOPNOTSUPP ? "it is not a proxy" : outcome.message());
+  } else if (state_.step() == SavedConversation::ATTACH) {
+    state_.set_root(opened);
+  } else if (state_.step() == SavedConversation::OPEN) {
+    state_.set_handle(opened);
+  } else {
+    taken = take_piece(outcome);
+  }
+  outside_.calls.forget(call);
+  state_.clear_call();
+  return taken;
+}
+
+Result<> Conversation::take_piece(const calls::Outcome& outcome) {
+  const auto malformed = [] { return fail(EPROTO, "its answer is malformed"); };
+  if (outcome.numbers_size() != 2 || outcome.strings_size() != 1) return malformed();
+  state_.set_token(outcome.numbers(0));
+  state_.set_prompt_sent(
+      std::min(state_.prompt().size(), state_.prompt_sent() + calls::conversation_piece_bytes));
+  state_.mutable_update()->append(outcome.strings(0));
+  if (state_.prompt_sent() < state_.prompt().size() || outcome.numbers(1) != 0) return {};
+
+  // Either may have been large, and a cleared string would keep its memory.
+  const std::unique_ptr<std::string> prompt(state_.release_prompt());
+  const std::unique_ptr<std::string> whole(state_.release_update());
+  Update update;
+  if (!update.ParseFromString(*whole)) return malformed();
+  state_.mutable_output()->erase(0, state_.delivered()).append(update.output());
+  state_.clear_delivered();
+  for (calls::Note& note : *update.mutable_notes()) {
+    if (note.value().empty()) {
+      notes_.erase(note.key());
+    } else {
+      notes_[note.key()] = std::move(*note.mutable_value());
+    }
+  }
+  if (update.keep_from() > state_.kept_from()) {
+    state_.mutable_kept()->erase(0, update.keep_from() - state_.kept_from()).shrink_to_fit();
+    state_.set_kept_from(update.keep_from());
+  }
+  state_.set_wish(update.wish());
+  return {};
+}
+
+void Conversation::start_over() {
+  state_.clear_token();
+  state_.clear_prompt();
+  state_.clear_update();
+  state_.clear_wish();
+}
+
+Result<> Conversation::speak() {
+  outside::Calls& calls = outside_.calls;
+  if (state_.root() == 0)
+    return start(SavedConversation::ATTACH, calls.attach(state_.server(), {}));
+  if (state_.handle() == 0) {
+    return start(
+        SavedConversation::OPEN,
+        calls.call(HandleId{state_.root()}, files::make_operation(calls::conversation_open)));
+  }
+  if (state_.wish() == Update::CONFIRMATION && !state_.is_confirmed()) {
+    return start(SavedConversation::CONFIRM,
+                 calls.ask_network(files::make_operation(outside::network_confirm)));
+  }
+  if (!state_.has_prompt() && !make_prompt()) return {};
+  const std::string_view rest = std::string_view(state_.prompt()).substr(state_.prompt_sent());
+  const std::string_view piece = rest.substr(0, calls::conversation_piece_bytes);
+  const std::int64_t has_more = piece.size() < rest.size() ? 1 : 0;
+  return start(SavedConversation::TURN,
+               calls.call(HandleId{state_.handle()},
+                          files::make_operation(calls::conversation_turn,
+                                                {state_.token(), has_more}, {piece})));
+}
+
+bool Conversation::make_prompt() {
+  const bool is_start = state_.token() == 0;
+  const bool has_room = state_.output().empty() || programs_end() == nullptr;
+  const bool has_input = state_.wish() == Update::INPUT && own_end().inbox_bytes > 0;
+  const bool is_due = state_.wish() == Update::CONFIRMATION ||
+                      (has_room && (state_.wish() == Update::ROOM || has_input));
+  if (state_.wish() == Update::END || !(is_start || is_due || state_.owes_prompt())) return false;
+
+  calls::Prompt prompt;
+  while ((has_input || is_start) && !own_end().inbox.empty()) {
+    prompt.mutable_input()->append(network_.take(own_end(), socket_bytes_max).bytes);
+  }
+  state_.mutable_kept()->append(prompt.input());
+  prompt.set_is_confirmed(state_.is_confirmed());
+  if (is_start) {
+    prompt.set_input(state_.kept());
+    prompt.set_kept_from(state_.kept_from());
+    for (const auto& [key, value] : notes_) calls::add_note(prompt, key, value);
+  }
+  state_.set_prompt(prompt.SerializeAsString());
+  state_.clear_prompt_sent();
+  state_.clear_is_confirmed();
+  state_.clear_owes_prompt();
+  state_.clear_wish();
+  return true;
+}
+
+Result<> Conversation::start(SavedConversation::Step step, const Result<CallId>& call) {
+  // The table of calls is full, and each answer brings another try.
+  if (!call && call.error().code == EAGAIN) return {};
+  state_.set_call(TRY(call).value());
+  state_.set_step(step);
+  state_.clear_is_timed();
+  return {};
+}
+
+bool Conversation::deliver() {
+  UnixEndpoint* const target = state_.output().empty() ? nullptr : programs_end();
+  if (target == nullptr || target->room() == 0) return false;
+  std::string bytes = state_.output().substr(state_.delivered(), target->room());
+  const std::size_t delivered = state_.delivered() + bytes.size();
+  if (!network_.deliver(*target, {std::move(bytes)})) return false;
+  state_.set_delivered(delivered);
+  if (delivered == state_.output().size()) {
+    std::string().swap(*state_.mutable_output());
+    state_.clear_delivered();
+  }
+  return true;
+}
+
+bool Conversation::has_run_out() const {
+  if (has_call() || (!state_.output().empty() && programs_end() != nullptr)) return false;
+  return state_.wish() == Update::END || (state_.wish() == Update::INPUT &&
+                                          own_end().state.input_shut() && own_end().inbox.empty());
+}
+
+void Conversation::close_handles() {
+  for (const std::uint64_t handle : {state_.handle(), state_.root()}) {
+    if (handle != 0) outside_.calls.close(HandleId{handle});
+  }
+  state_.clear_handle();
+  state_.clear_root();
+}
+
+void Conversation::end() {
+  if (has_call()) outside_.calls.forget(CallId{state_.call()});
+  close_handles();
+  network_.close(state_.endpoint());
+  state_.Clear();
+}
+
+}  // namespace perdure::kernel

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "kernel/objects/internet/internet.pb.h"
+#include "kernel/objects/unix_network.h"
+#include "outside/outside.h"
+
+namespace perdure::kernel {
+
+/// The program's end of calls/conversation.proto. The program holds one end of a loopback
+/// connection, and this holds the other, so all of it lies in the image.
+class Conversation {
+ public:
+  Conversation(outside::Outside& outside, UnixNetwork& network, SavedConversation state);
+
+  /// Acts on an answer, and starts the next call. True if the program's socket has changed.
+  bool advance();
+  /// `advance` has an answer or a resume to act on.
+  [[nodiscard]] bool has_news() const;
+  [[nodiscard]] bool is_over() const { return state_.endpoint() == 0; }
+  [[nodiscard]] bool has_call() const { return state_.call() != 0; }
+  [[nodiscard]] SavedConversation save() const;
+
+ private:
+  Result<> take_answer();
+  Result<> take_piece(const calls::Outcome& outcome);
+  /// Starts the next call, if one is due.
+  Result<> speak();
+  /// False if the server is to wait.
+  bool make_prompt();
+  Result<> start(SavedConversation::Step step, const Result<CallId>& call);
+  void start_over();
+  bool deliver();
+  [[nodiscard]] bool has_run_out() const;
+  void close_handles();
+  void end();
+
+  [[nodiscard]] UnixEndpoint& own_end() const { return *network_.find(state_.endpoint()); }
+  /// Null once the program has closed it.
+  [[nodiscard]] UnixEndpoint* programs_end() const { return network_.find(own_end().state.peer()); }
+
+  outside::Outside& outside_;
+  UnixNetwork& network_;
+  SavedConversation state_;
+  std::map<std::string, std::string> notes_;
+};
+
+}  // namespace perdure::kernel

@@ -1,0 +1,18 @@
+#include "kernel/objects/internet/conversations.h"
+
+#include <algorithm>
+
+namespace perdure::kernel {
+
+bool Conversations::advance() {
+  bool has_changed = false;
+  for (Conversation& conversation : all_) has_changed |= conversation.advance();
+  if (has_changed) all_.remove_if([](const Conversation& one) { return one.is_over(); });
+  return has_changed;
+}
+
+bool Conversations::has_news() const { return std::ranges::any_of(all_, &Conversation::has_news); }
+
+bool Conversations::has_calls() const { return std::ranges::any_of(all_, &Conversation::has_call); }
+
+}  // namespace perdure::kernel

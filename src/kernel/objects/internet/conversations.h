@@ -1,0 +1,30 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "kernel/objects/internet/conversation.h"
+
+namespace perdure::kernel {
+
+/// All of an image's Conversations. Only `advance` and `has_news` call anything in Outside.
+class Conversations {
+ public:
+  Conversations(outside::Outside& outside, UnixNetwork& network)
+      : outside_(outside), network_(network) {}
+
+  void add(SavedConversation state) { all_.emplace_back(outside_, network_, std::move(state)); }
+  /// Call after the threads have been served. True if they must be served again.
+  bool advance();
+  [[nodiscard]] bool has_news() const;
+  /// An image does not end while this is true.
+  [[nodiscard]] bool has_calls() const;
+  [[nodiscard]] const std::list<Conversation>& all() const { return all_; }
+
+ private:
+  outside::Outside& outside_;
+  UnixNetwork& network_;
+  std::list<Conversation> all_;
+};
+
+}  // namespace perdure::kernel
