@@ -1,0 +1,183 @@
+/*
+ * A program runs transactions in PostgreSQL through a proxy, while any of the three may crash
+ * (docs/design/models.md).
+ */
+
+#include "checking.pml"
+
+mtype = {
+  nothing,
+  confirm_first,      /* A commit waits until its note is in the program's log. */
+  confirm_each_try,   /* And again after a rebuild, since the note then names another backend. */
+  check_token,        /* A session starts over unless the program has its latest answer. */
+  record_with_effect, /* The record is written by the transaction itself. */
+  end_old_backend,    /* A rebuild ends the backend that the notes name, */
+  end_before_reading, /* and only then reads the record. */
+  read_record,        /* A commit that the record shows is not redone. */
+  compare_results,    /* A redo that gives another result fails the transaction. */
+  force_sync,         /* synchronous_commit is on for the commit. */
+  refuse_old_database /* A record that is behind the notes ends the session. */
+};
+mtype:step = { no_session, connected, one_done, ready, has_run, proposed, committing };
+mtype:outcome = { untold, told_committed, told_failed };
+
+hidden byte at_most_once, outcome_is_true, told_commit_stays, no_false_alarm;
+
+/* The program with its notes. `request` and `result` are of the open transaction, or 0. */
+typedef Image {
+  byte transaction, request, result, token, commits, backend;
+  bool has_commit_note;
+  mtype:outcome told[TRANSACTIONS] = untold
+};
+Image program, logged;
+
+/* The proxy's one session. */
+mtype:step step = no_session;
+byte token, backend, request, result, count;
+bool was_confirmed;
+
+/* A backend may outlive its proxy, with a COMMIT on its way. `work` is a request and a result. */
+typedef Backend { bool is_alive; byte transaction, work, count };
+Backend backends[FAULTS + 2];
+byte effect[TRANSACTIONS], record;
+bool is_restored, has_ended;
+byte faults;
+
+#define work_of(request, result) (3 * (request) + (result))
+#define is_in_step (step != no_session && (program.token == token || !keeps(check_token)))
+#define may_speak (is_in_step && backends[backend].is_alive)
+#define is_running (program.transaction < TRANSACTIONS && !has_ended)
+
+inline copy(to, from) {
+  to.transaction = from.transaction; to.request = from.request; to.result = from.result;
+  to.token = from.token; to.commits = from.commits; to.backend = from.backend;
+  to.has_commit_note = from.has_commit_note;
+  each(i, 0, TRANSACTIONS - 1) { to.told[i] = from.told[i] }
+  i = 0
+}
+
+inline answer() { token++; program.token = token; program.backend = backend }
+
+inline tell(what) {
+  program.told[program.transaction] = what;
+  check(outcome_is_true, is_restored || effect[program.transaction] ==
+        (what == told_committed -> work_of(program.request, program.result) : 0));
+  program.commits = program.commits + (what == told_committed);
+  program.transaction++;
+  program.request = 0; program.result = 0; program.has_commit_note = false;
+  request = 0; result = 0; was_confirmed = false;
+  step = ready
+}
+
+inline end_backend(which) { backends[which].is_alive = false; backends[which].work = 0; backends[which].count = 0 }
+
+inline lose_last_commit() {
+  each(i, 0, TRANSACTIONS - 1) { last = (effect[i] != 0 -> i : last) }
+  effect[last] = 0; record--;
+  i = 0
+}
+
+active proctype everything() {
+  byte i, last;
+
+end_idle:
+  do
+  :: atomic { is_running && program.request == 0 -> select (i : 1 .. 2); program.request = i; i = 0 }
+  :: atomic { is_running && program.token != logged.token -> copy(logged, program) }
+
+  /* A rebuild. */
+  :: atomic {
+       is_running && !may_speak ->
+       backend++; backends[backend].is_alive = true;
+       token++; program.token = token;
+       was_confirmed = program.has_commit_note;
+       step = connected
+     }
+  :: atomic {
+       is_running && may_speak && (step == connected || step == one_done) ->
+       if
+       :: (step == connected) == keeps(end_before_reading) ->
+          if
+          :: keeps(end_old_backend) -> end_backend(program.backend)
+          :: else
+          fi
+       :: else -> count = (keeps(read_record) -> record : program.commits)
+       fi;
+       if
+       :: step == connected -> step = one_done
+       :: else ->
+          step = ready;
+          if
+          :: count == program.commits + 1 && program.has_commit_note -> tell(told_committed)
+          :: count > program.commits + program.has_commit_note ||
+             (count < program.commits && keeps(refuse_old_database)) ->
+             check(no_false_alarm, is_restored); has_ended = true
+          :: else -> check(told_commit_stays, count == program.commits); program.has_commit_note = false
+          fi;
+          count = 0;
+          answer()
+       fi
+     }
+
+  /* A transaction, or its redo. Other writers may have changed its result. */
+  :: atomic {
+       is_running && may_speak && step == ready && program.request != 0 ->
+       request = program.request; select (result : 1 .. 2);
+       if
+       :: program.result == 0 -> program.result = result; step = has_run
+       :: program.result != 0 && program.result != result && keeps(compare_results) -> tell(told_failed)
+       :: else -> step = has_run
+       fi;
+       answer()
+     }
+  :: atomic {
+       is_running && may_speak && step == has_run -> program.has_commit_note = true; step = proposed; answer()
+     }
+  :: atomic {
+       is_running && may_speak && step == proposed &&
+       (logged.token == program.token || !keeps(confirm_first) || (was_confirmed && !keeps(confirm_each_try))) ->
+       backends[backend].transaction = program.transaction;
+       backends[backend].work = work_of(request, result);
+       backends[backend].count = program.commits + 1;
+       step = committing
+     }
+  :: atomic {
+       is_running && may_speak && step == committing && backends[backend].count == 0 -> tell(told_committed); answer()
+     }
+
+  /* PostgreSQL commits. */
+  :: atomic {
+       select (i : 1 .. FAULTS + 1);
+       if
+       :: backends[i].work != 0 ->
+          check(at_most_once, effect[backends[i].transaction] == 0);
+          check(outcome_is_true, program.told[backends[i].transaction] != told_failed);
+          effect[backends[i].transaction] = backends[i].work; backends[i].work = 0;
+          if
+          :: keeps(record_with_effect) -> record = backends[i].count; backends[i].count = 0
+          :: else
+          fi
+       :: backends[i].work == 0 && backends[i].count != 0 -> record = backends[i].count; backends[i].count = 0
+       :: else
+       fi;
+       i = 0
+     }
+
+  :: atomic {
+       faults < FAULTS -> faults++;
+       if
+       :: copy(program, logged); has_ended = false
+       :: step = no_session
+       :: each(i, 1, FAULTS + 1) { end_backend(i) }
+          i = 0;
+          if
+          :: skip
+          :: record > 0 && !keeps(force_sync) ->
+             lose_last_commit(); check(told_commit_stays, program.told[last] != told_committed)
+          :: record > 0 -> lose_last_commit(); is_restored = true
+          fi;
+          last = 0
+       fi
+     }
+  od
+}
