@@ -22,6 +22,7 @@ find_library(zydis Zydis REQUIRED)
 find_library(hiredis hiredis REQUIRED)
 # Only its header: the library is loaded by the servers that use it.
 find_path(libpq_headers libpq-fe.h PATH_SUFFIXES postgresql REQUIRED)
+find_library(pg_query pg_query REQUIRED)
 find_library(jemalloc jemalloc_pic REQUIRED)
 # Shared, so that the lab can make its writes fail.
 find_library(uring liburing.so REQUIRED)

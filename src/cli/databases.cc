@@ -13,6 +13,7 @@
 #include "kit/redis/place.h"
 #include "names/subscriber.h"
 #include "servers/ledger/ledger.h"
+#include "servers/proxy/proxy.h"
 #include "servers/queue/queue.h"
 #include "site/passwords.h"
 
@@ -38,7 +39,7 @@ std::vector<Path> secret_files(site::Kind kind, const std::string& url) {
     const auto encoded = boost::urls::make_pct_string_view(name);
     files.emplace_back(url.contains("://") && encoded ? encoded->decode() : name);
   }
-  if (kind != site::Kind::ledger) return files;
+  if (kind == site::Kind::queue) return files;
 
   const char* home = std::getenv("HOME");
   const passwd* user = ::getpwuid(::geteuid());
@@ -109,12 +110,14 @@ CLI::Option& add_database_option(CLI::App& command, site::Kind kind, std::string
     url = given;
     blot_out(typed, url, 0);
   };
+  const bool is_proxy = kind == site::Kind::proxy;
+  const std::string purpose = is_proxy
+                                  ? "Add proxy-0, through which programs reach this PostgreSQL"
+                                  : fmt::format("Keep a {}'s data in this database", name_of(kind));
   return *command
               .add_option_function<std::string>(
-                  fmt::format("--{}", database_of(kind)), take,
-                  fmt::format("Keep a {}'s data in this database. file:PATH reads the URL from a "
-                              "file, each time that it connects",
-                              name_of(kind)))
+                  fmt::format("--{}", is_proxy ? name_of(kind) : database_of(kind)), take,
+                  purpose + ". file:PATH reads the URL from a file, each time that it connects")
               ->type_name("URL");
 }
 
@@ -123,6 +126,7 @@ Result<> check_url(site::Kind kind, const std::string& given) {
                               ? TRY(read_url(given.substr(url_file_prefix.size())))
                               : given;
   if (kind == site::Kind::ledger) return kit::postgres::check_url(url);
+  if (kind == site::Kind::proxy) return servers::check_proxy_url(url);
   TRY(kit::redis::Place::parse(url));
   return {};
 }
@@ -159,6 +163,24 @@ Result<kit::Program> open_in_database(const site::Site& site, const site::Part& 
   for (const Path& file : secret_files(part.kind, url)) TRY(hide(part, file));
   return part.kind == site::Kind::ledger ? servers::open_postgres_ledger(url, claim)
                                          : servers::open_redis_queue(url, claim);
+}
+
+Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
+                                const Path& folder) {
+  const site::Part* part = site.find(name);
+  if (part == nullptr) return fail(ENOENT, "{} does not list {}", site.file.string(), name);
+  // libpq would lend it to any program that gives none.
+  ::unsetenv("PGPASSWORD");
+  const auto url = [given = part->upstream,
+                    base = site.file.parent_path()]() -> Result<std::string> {
+    if (!given.starts_with(url_file_prefix)) return given;
+    return read_url(base / given.substr(url_file_prefix.size()));
+  };
+  if (const Result<std::string> first = url()) {
+    TRY(servers::check_proxy_url(*first));
+    for (const Path& file : secret_files(part->kind, *first)) TRY(hide(*part, file));
+  }
+  return servers::open_proxy(folder, url);
 }
 
 }  // namespace perdure::cli

@@ -27,4 +27,8 @@ kit::external::Claim make_claim(const site::Context& context, const site::Part& 
 Result<kit::Program> open_in_database(const site::Site& site, const site::Part& part,
                                       kit::external::Claim& claim);
 
+/// The proxy that the site lists under that name.
+Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
+                                const Path& folder);
+
 }  // namespace perdure::cli

@@ -35,7 +35,8 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
            .root = shape.personal && kind == Kind::storage ? "/" : "",
            .database = kind == Kind::ledger  ? shape.postgres
                        : kind == Kind::queue ? shape.redis
-                                             : ""});
+                                             : "",
+           .upstream = kind == Kind::proxy ? shape.proxy : ""});
     }
   };
 
@@ -51,6 +52,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   deal(Kind::storage, shape.storage);
   deal(Kind::queue, shape.queue);
   deal(Kind::ledger, shape.ledger);
+  deal(Kind::proxy, shape.proxy.empty() ? 0 : 1);
   // The first machines are in different racks. Two members of etcd would be no safer than one.
   const int copies = std::min(shape.nodes, 3);
   const bool has_five = std::min(shape.racks, shape.nodes) >= etcd_members_max;

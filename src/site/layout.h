@@ -17,6 +17,8 @@ struct Shape {
   /// For all the servers of a kind: see Part::database.
   std::string postgres;
   std::string redis;
+  /// Empty, or Part::upstream for one proxy.
+  std::string proxy;
   /// See Site::pinned.
   std::optional<std::vector<std::string>> pinned;
 };

@@ -12,8 +12,8 @@
 namespace perdure::site {
 namespace {
 
-constexpr std::array<std::string_view, 7> kind_names{"node",    "names", "coordinator", "etcd",
-                                                     "storage", "queue", "ledger"};
+constexpr std::array<std::string_view, 8> kind_names{"node",    "names", "coordinator", "etcd",
+                                                     "storage", "queue", "ledger",      "proxy"};
 
 }  // namespace
 

@@ -17,7 +17,7 @@
 
 namespace perdure::site {
 
-enum class Kind : std::uint8_t { node, names, coordinator, etcd, storage, queue, ledger };
+enum class Kind : std::uint8_t { node, names, coordinator, etcd, storage, queue, ledger, proxy };
 
 std::string_view name_of(Kind kind);
 std::optional<Kind> parse_kind(std::string_view name);
@@ -61,6 +61,8 @@ struct Part {
   /// For a ledger or a queue: empty, or the URL of the database that holds its data, or file:PATH
   /// for a file that holds that. It may hold a password.
   std::string database;
+  /// For a proxy: the same for the PostgreSQL that it stands before, with no password.
+  std::string upstream;
 
   /// Its own folder.
   [[nodiscard]] Path dir() const { return machine->dir / name; }

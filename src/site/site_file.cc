@@ -73,7 +73,7 @@ class Reader {
     TRY(allow_only(
         top, {"version", "id", "former_ids", "key", "audit", "personal", "shards", "volume_shards",
               "repair_after_s", "balance_after_s", "quarantine_after_s", "etcd_reserve", "pinned",
-              "metrics_from", "machine", "roots", "postgres", "redis"}));
+              "metrics_from", "machine", "roots", "postgres", "redis", "proxies"}));
     TRY(read_ids(top));
     site_.key_file = TRY(path(top, "key", "key"));
     site_.audit = TRY(field<bool>(top, "audit", false));
@@ -96,6 +96,7 @@ class Reader {
         part->database = url;
       }
     }
+    TRY(read_proxies(top));
     TRY(check_roles());
     TRY(read_etcd_reserve(top));
     if (const toml::node* pinned = top.get("pinned")) TRY(read_pinned(*pinned));
@@ -291,9 +292,10 @@ class Reader {
     const std::string name = node.value_or(std::string());
     std::optional<Part> part = parse_part(name);
     if (!part) {
-      return wrong(node.source(), fmt::format("'{}' is not a part; write KIND-NUMBER, with node, "
-                                              "names, coordinator, etcd, storage, queue or ledger",
-                                              name));
+      return wrong(node.source(),
+                   fmt::format("'{}' is not a part; write KIND-NUMBER, with node, "
+                               "names, coordinator, etcd, storage, queue, ledger or proxy",
+                               name));
     }
     if (!part_places_.emplace(name, site_.parts.size()).second) {
       return wrong(node.source(), fmt::format("{} is listed twice", name));
@@ -345,6 +347,17 @@ class Reader {
       }
     }
     return texts;
+  }
+
+  Result<> read_proxies(const toml::table& top) {
+    for (const auto& [part, url] : TRY(read_texts(top, "proxies", Kind::proxy)))
+      part->upstream = url;
+    for (const Part& part : site_.parts) {
+      if (part.kind != Kind::proxy || !part.upstream.empty()) continue;
+      return fail(EINVAL, "{}: give {} the URL of its PostgreSQL in a [proxies] table",
+                  site_.file.string(), part.name);
+    }
+    return {};
   }
 
   Result<> check_roles() {
@@ -459,6 +472,8 @@ std::string format_site(const Site& site) {
     parts[part.machine->name].push_back(quote(part.name));
     if (!part.root.empty())
       tables["roots"] += fmt::format("{} = {}\n", part.name, quote(part.root));
+    if (!part.upstream.empty())
+      tables["proxies"] += fmt::format("{} = {}\n", part.name, quote(part.upstream));
     if (part.database.empty()) continue;
     tables[database_of(part.kind)] += fmt::format("{} = {}\n", part.name, quote(part.database));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <libpq-fe.h>
+#include <openssl/ssl.h>
 
 #include "base/result.h"
 
@@ -19,9 +20,11 @@ class Library {
 #define PERDURE_FROM_LIBPQ(name) \
   decltype(&::name) name { reinterpret_cast<decltype(&::name)>(find(#name)) }  // NOLINT
   PERDURE_FROM_LIBPQ(PQbackendPID);
+  PERDURE_FROM_LIBPQ(PQcancel);
   PERDURE_FROM_LIBPQ(PQclear);
   PERDURE_FROM_LIBPQ(PQconndefaults);
   PERDURE_FROM_LIBPQ(PQconnectdbParams);
+  PERDURE_FROM_LIBPQ(PQconnectionNeedsPassword);
   PERDURE_FROM_LIBPQ(PQconnectionUsedPassword);
   PERDURE_FROM_LIBPQ(PQconninfoFree);
   PERDURE_FROM_LIBPQ(PQconninfoParse);
@@ -30,6 +33,8 @@ class Library {
   PERDURE_FROM_LIBPQ(PQerrorMessage);
   PERDURE_FROM_LIBPQ(PQfinish);
   PERDURE_FROM_LIBPQ(PQflush);
+  PERDURE_FROM_LIBPQ(PQfreeCancel);
+  PERDURE_FROM_LIBPQ(PQgetCancel);
   PERDURE_FROM_LIBPQ(PQgetResult);
   PERDURE_FROM_LIBPQ(PQgetlength);
   PERDURE_FROM_LIBPQ(PQgetvalue);
@@ -38,6 +43,7 @@ class Library {
   PERDURE_FROM_LIBPQ(PQisBusy);
   PERDURE_FROM_LIBPQ(PQnfields);
   PERDURE_FROM_LIBPQ(PQntuples);
+  PERDURE_FROM_LIBPQ(PQparameterStatus);
   PERDURE_FROM_LIBPQ(PQpingParams);
   PERDURE_FROM_LIBPQ(PQpipelineSync);
   PERDURE_FROM_LIBPQ(PQport);
@@ -50,7 +56,12 @@ class Library {
   PERDURE_FROM_LIBPQ(PQsetnonblocking);
   PERDURE_FROM_LIBPQ(PQsocket);
   PERDURE_FROM_LIBPQ(PQsslInUse);
+  PERDURE_FROM_LIBPQ(PQsslStruct);
   PERDURE_FROM_LIBPQ(PQstatus);
+  // Those of libpq's own OpenSSL, which is not the one that is linked in.
+  PERDURE_FROM_LIBPQ(SSL_get_error);
+  PERDURE_FROM_LIBPQ(SSL_read);
+  PERDURE_FROM_LIBPQ(SSL_write);
 #undef PERDURE_FROM_LIBPQ
 
  private:

@@ -17,7 +17,7 @@
 namespace perdure::kit::postgres {
 namespace {
 
-using Values = std::map<std::string, std::string>;
+using Values = Parameters::Values;
 
 constexpr const char* no_file = "/dev/null/none";
 
@@ -109,11 +109,7 @@ Result<> protect(Values& values, Values chosen) {
   return {};
 }
 
-}  // namespace
-
-Result<Parameters> Parameters::read(const Library& pq, const std::string& url,
-                                    const std::string& application) {
-  Values values = TRY(parse_url(pq, url));
+Result<Values> complete(const Library& pq, Values values) {
   Values chosen = values;
   chosen.merge(values_of(pq, pq.PQconndefaults(), false));
   if (!are_all_ports(chosen["port"])) {
@@ -123,10 +119,37 @@ Result<Parameters> Parameters::read(const Library& pq, const std::string& url,
   values.try_emplace("connect_timeout", std::to_string(external::connect_time_max.count()));
   values.insert(
       {{"keepalives_idle", "10"}, {"keepalives_interval", "5"}, {"keepalives_count", "4"}});
+  values.erase("target_session_attrs");
+  return values;
+}
+
+}  // namespace
+
+Result<Parameters> Parameters::read(const Library& pq, const std::string& url,
+                                    const std::string& application) {
+  Values values = TRY(parse_url(pq, url));
   values["application_name"] = application;
   values["client_encoding"] = "UTF8";
-  values.erase("target_session_attrs");
-  return Parameters(pq, std::move(values));
+  return Parameters(pq, TRY(complete(pq, std::move(values))));
+}
+
+Result<Parameters> Parameters::read_for_client(const Library& pq, const std::string& url,
+                                               Values client) {
+  Values values = TRY(parse_url(pq, url));
+  for (const char* key : {"password", "passfile", "service"}) {
+    if (!values.contains(key)) continue;
+    return fail(EINVAL, "a proxy's URL takes no {}, since each program gives its own password",
+                key);
+  }
+  for (const char* key : {"user", "dbname"}) {
+    if (!values.contains(key) || !client.contains(key) || values[key] == client[key]) continue;
+    return fail(EACCES, "this proxy's URL allows only the {} {}", key, values[key]);
+  }
+  client.merge(values);
+  client["passfile"] = no_file;
+  client.try_emplace("sslcert", no_file);
+  client["gssencmode"] = "disable";
+  return Parameters(pq, TRY(complete(pq, std::move(client))));
 }
 
 Result<> check_url(const std::string& url) {

@@ -12,9 +12,15 @@ namespace perdure::kit::postgres {
 /// asks for less and there is no password to give away.
 class Parameters {
  public:
+  using Values = std::map<std::string, std::string>;
+
   /// No error's message holds the password.
   static Result<Parameters> read(const Library& pq, const std::string& url,
                                  const std::string& application);
+  /// For somebody else, who gives `user`, `dbname` and any other of libpq's keywords. They are lent
+  /// no password file and no default certificate. EACCES if the URL names another role or database.
+  static Result<Parameters> read_for_client(const Library& pq, const std::string& url,
+                                            Values client);
 
   /// `wanted` is a value of target_session_attrs.
   [[nodiscard]] PGconn* connect(const char* wanted) const;
@@ -24,8 +30,6 @@ class Parameters {
   [[nodiscard]] Parameters as_stranger(const std::string& host, const io::Address& at) const;
 
  private:
-  using Values = std::map<std::string, std::string>;
-
   Parameters(const Library& pq, Values values) : pq_(pq), values_(std::move(values)) {}
 
   auto pass_to(const auto& function, const char* wanted) const;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/fd.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "calls/conversation.h"
+
+namespace perdure::servers::proxy {
+
+/// All that a session's thread shares with the server's.
+class Mailbox {
+ public:
+  enum class Stop : std::uint8_t {
+    none,
+    /// The conversation may start over, here or elsewhere.
+    for_now,
+    /// No crash can bring the program back to it.
+    for_good
+  };
+
+  /// `on_news` is called on the session's thread, at each Update and at its end.
+  Mailbox(Fd alert, std::function<void()> on_news)
+      : alert_(std::move(alert)), on_news_(std::move(on_news)) {}
+
+  // The server's side. Prompts and Updates are encoded.
+  void put_prompt(std::string prompt);
+  /// EAGAIN if there is none yet, and ESRCH if none will come.
+  Result<std::string> take_update();
+  void stop(Stop how);
+  void cancel_statement();
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
+  // The session's side. Waits fail with ECANCELED once it is told to stop.
+  Result<calls::Prompt> await_prompt();
+  Result<calls::Prompt> take_turn(const calls::Update& update);
+  Result<> sleep(Duration time);
+  /// After a stop for good: lets it tidy up, until the next stop.
+  void go_on();
+  void end();
+  [[nodiscard]] Stop stop_order() const { return stop_; }
+  [[nodiscard]] bool take_cancel() { return wants_cancel_.exchange(false); }
+  /// An eventfd, written at each stop and cancel.
+  [[nodiscard]] int alert() const { return alert_.get(); }
+
+ private:
+  Fd alert_;
+  std::function<void()> on_news_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::optional<std::string> prompt_;
+  std::optional<std::string> update_;
+  std::atomic<Stop> stop_ = Stop::none;
+  std::atomic<bool> wants_cancel_ = false;
+  std::atomic<bool> has_ended_ = false;
+};
+
+}  // namespace perdure::servers::proxy

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "servers/proxy/prepared.h"
+
+namespace perdure::servers::proxy {
+
+/// The messages that have gone to PostgreSQL and have no answer yet. It passes their answers on.
+class Pipeline {
+ public:
+  /// What a message does to a table of statements or portals. It is undone unless that succeeds.
+  struct Change {
+    Plans* table = nullptr;
+    std::string name;
+    /// Null to remove it.
+    PlanRef plan;
+  };
+
+  /// `reword` is given each ErrorResponse before it is told.
+  Pipeline(Backend& backend, Client& client, Prepared& prepared,
+           std::function<std::string(std::string_view)> reword)
+      : backend_(backend), client_(client), prepared_(prepared), reword_(std::move(reword)) {}
+
+  /// If `is_quiet`, its notices are dropped.
+  void send(Message message, Change change, bool is_quiet = false);
+  void send(Message message) { send(message, {}); }
+  /// Begins a transaction block, and tells the client nothing. If that fails, so does what follows.
+  void begin();
+  [[nodiscard]] std::size_t size() const { return sent_.size(); }
+
+  /// Passes on all answers, and gives false if one is an error. After an error, a Query or a Sync,
+  /// the backend's status is up to date. With `last_reply`, a last CommandComplete goes there
+  /// instead.
+  Result<bool> collect(std::string* last_reply = nullptr);
+
+ private:
+  struct Sent {
+    char type = 0;
+    bool is_own = false;
+    bool is_quiet = false;
+    /// Its plan is the one that was replaced.
+    Change undo;
+    /// If it is a Parse.
+    std::string message;
+  };
+
+  Result<Message> next_answer();
+  Result<> on_error(Message error);
+  void on_answered();
+  Result<> copy_in();
+
+  Backend& backend_;
+  Client& client_;
+  Prepared& prepared_;
+  std::function<std::string(std::string_view)> reword_;
+  std::deque<Sent> sent_;
+};
+
+}  // namespace perdure::servers::proxy

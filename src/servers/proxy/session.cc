@@ -1,0 +1,130 @@
+#include "servers/proxy/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/formats.h"
+#include "servers/proxy/login.h"
+#include "servers/proxy/relay.h"
+
+namespace perdure::servers::proxy {
+namespace {
+
+constexpr const char* login_note = "login";
+
+class Session {
+ public:
+  Session(Upstream& upstream, Mailbox& mailbox, const std::string& process, calls::Prompt first)
+      : upstream_(upstream),
+        mailbox_(mailbox),
+        process_(process),
+        client_(mailbox, std::move(first)) {}
+
+  void run() {
+    const Error ending = serve().error();
+    if (ending.code == broken) {
+      drop_backend();
+      if (is_rebuilt_) std::ignore = client_.note_break();
+    } else if (mailbox_.stop_order() == Mailbox::Stop::none) {
+      hang_up(ending);
+    }
+    if (mailbox_.stop_order() == Mailbox::Stop::for_good) std::ignore = erase_record();
+  }
+
+ private:
+  Result<> serve() {
+    const bool is_new = client_.note(login_note).empty();
+    if (!is_new) login_.ParseFromString(client_.note(login_note));
+    if (is_new) TRY(log_in_anew());
+    const Hold enrolment = upstream_.enrol(login_.cancel_key(), mailbox_);
+    if (!is_new) TRY(log_in_again());
+
+    record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_));
+    Keeper keeper(*backend_, client_, *record_);
+    if (is_new) TRY(welcome());
+    TRY(keeper.rebuild(mailbox_));
+    if (client_.mark().breaks() >= tries_max) {
+      return fail(EIO, "Perdure has given up a statement that lost its backend {} times",
+                  tries_max);
+    }
+    if (client_.mark().cannot_redo()) ++upstream_.lost_transactions;
+    is_rebuilt_ = true;
+    return Relay(*backend_, client_, keeper).serve();
+  }
+
+  Result<> log_in_anew() {
+    if (client_.mark().cannot_redo()) return fail(fatal);
+    client_.go_to_baseline();
+    backend_ = TRY(log_in(client_, upstream_, mailbox_, login_));
+    return {};
+  }
+
+  Result<> welcome() {
+    TRY(client_.tell(frame(reply::authentication, int32(0)) +
+                     frame(reply::key_data, login_.cancel_key())));
+    Baseline first;
+    first.set_offset(client_.place().offset());
+    first.set_owes_ready(true);
+    TRY(client_.set_baseline(first));
+    client_.set_note(login_note, login_.SerializeAsString());
+    return {};
+  }
+
+  Result<> log_in_again() {
+    TRY(check_format("this session", login_.version(), notes_version));
+    // So idle sessions make no storm of connections after a restart.
+    if (client_.is_at_rest() && TRY(client_.peek()).type() == request::terminate)
+      return fail(fatal);
+    backend_ = TRY(upstream_.connect(login_, mailbox_));
+    ++upstream_.rebuilds;
+    return {};
+  }
+
+  void hang_up(const Error& cause) {
+    if (!cause.message.empty()) {
+      const bool is_encoded = cause.code == fatal || cause.code == rejected;
+      const std::string error =
+          is_encoded ? cause.message : make_error(sqlstate::connection_failure, cause.message);
+      spdlog::warn("a session of {} has ended: {}", process_, field_of(error, Field::message));
+      client_.tell_aside(end_with(error).error().message);
+      drop_backend();
+    }
+    client_.end();
+  }
+
+  void drop_backend() {
+    record_.reset();
+    backend_.reset();
+  }
+
+  /// A row that stays does no harm.
+  Result<> erase_record() {
+    if (client_.mark().commits() == 0 && !client_.mark().has_commit()) return {};
+    if (backend_ && !backend_->is_ready()) drop_backend();
+    mailbox_.go_on();
+    if (!record_) {
+      backend_ = TRY(upstream_.try_to_connect(login_, mailbox_));
+      record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_));
+    }
+    return record_->erase();
+  }
+
+  Upstream& upstream_;
+  Mailbox& mailbox_;
+  const std::string& process_;
+  Client client_;
+  Login login_;
+  std::unique_ptr<Backend> backend_;
+  std::optional<CommitRecord> record_;
+  bool is_rebuilt_ = false;
+};
+
+}  // namespace
+
+void run_session(Upstream& upstream, Mailbox& mailbox, const std::string& process) {
+  if (Result<calls::Prompt> first = mailbox.await_prompt()) {
+    Session(upstream, mailbox, process, std::move(*first)).run();
+  }
+  mailbox.end();
+}
+
+}  // namespace perdure::servers::proxy

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "servers/proxy/traits.h"
+
+namespace perdure::servers::proxy {
+
+/// One statement of a client's, or a run of ordinary ones.
+struct Statement {
+  enum class Kind : std::uint8_t {
+    // Outside a transaction block, the proxy begins one for these.
+    ordinary,
+    copy_in,
+    prepare,
+    execute,
+    deallocate,
+    // For these it does not. LOCK and DECLARE are to fail there.
+    needs_block,
+    savepoint,
+    discard_all,
+    begin,
+    commit,
+    rollback,
+  };
+
+  [[nodiscard]] bool needs_wrapper() const { return kind < Kind::needs_block; }
+  [[nodiscard]] bool ends_transaction() const { return kind >= Kind::commit; }
+
+  Kind kind = Kind::ordinary;
+  /// Where it lies in the text.
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  /// The prepared statement that it names. Empty for DEALLOCATE ALL.
+  std::string name;
+  /// AND CHAIN.
+  bool chains = false;
+  Traits traits;
+};
+
+/// At least one, and together they cover the text. It fails on a syntax error that could make
+/// running them one by one differ from running the text whole.
+Result<std::vector<Statement>> split(std::string_view text, bool has_standard_strings = true);
+
+}  // namespace perdure::servers::proxy

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+
+#include "servers/proxy/tokens.h"
+
+namespace perdure::servers::proxy {
+
+/// How long a change of a setting holds. Both bits together mean that it is not known.
+enum Scope : std::uint8_t { local_scope = 1, session_scope = 2 };
+/// By the setting's name in lower case, or `any_setting`.
+using Scopes = std::map<std::string, int>;
+inline constexpr const char* any_setting = "*";
+
+/// What a text of SQL shows of its effects on the session.
+struct Traits {
+  void add(const Traits& other);
+
+  /// Empty, or the name of something in it that cannot be rebuilt.
+  std::string refusal;
+  /// That is a change, though PostgreSQL gives it no transaction ID until the commit.
+  bool notifies = false;
+  bool defines_function = false;
+  Scopes settings;
+  /// For each set_config whose name is a parameter, by its number from 0.
+  std::map<int, int> setting_parameters;
+  /// The functions that it may call, without their schemas.
+  std::set<std::string> calls;
+};
+
+/// One statement's tokens. Past their ends, there are empty ones.
+struct Tokens {
+  [[nodiscard]] Token operator[](std::size_t index) const {
+    return index < all.size() ? all[index] : Token{};
+  }
+  [[nodiscard]] bool has_pair(std::string_view first, std::string_view second) const;
+
+  std::span<const Token> all;
+};
+
+[[nodiscard]] Traits traits_of_statement(Tokens tokens);
+/// For a function or a DO block. It looks into strings too, which EXECUTE may run.
+[[nodiscard]] Traits traits_of_body(const std::string& body);
+
+}  // namespace perdure::servers::proxy

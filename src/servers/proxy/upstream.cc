@@ -1,0 +1,131 @@
+#include "servers/proxy/upstream.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/back_off.h"
+#include "kit/postgres/parameters.h"
+
+namespace perdure::servers::proxy {
+namespace {
+
+using kit::postgres::Parameters;
+
+/// A session that was let in before is turned away this long before it ends. After a crash, old
+/// backends may hold all of PostgreSQL's connections until their keepalives fail.
+constexpr Duration refusal_patience = 60s;
+
+std::string escaped(std::string_view word) {
+  std::string result;
+  for (const unsigned char letter : word) {
+    if (letter == '\\' || std::isspace(letter) != 0) result += '\\';
+    result += static_cast<char>(letter);
+  }
+  return result;
+}
+
+Parameters::Values keywords_of(const Login& login) {
+  Parameters::Values keywords{{"tcp_user_timeout", "30000"}};
+  std::map<std::string, std::string> given = parameters_of(login);
+  // So that PostgreSQL lets go of a dead machine's locks.
+  std::string options =
+      "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=4 " +
+      given["options"];
+  keywords["dbname"] = given["database"].empty() ? given["user"] : given["database"];
+  for (const auto& [name, value] : given) {
+    if (name == "user") {
+      keywords[name] = value;
+    } else if (name != "database" && name != "options" && !name.starts_with("_pq_.")) {
+      options += fmt::format(" -c {}={}", escaped(name), escaped(value));
+    }
+  }
+  keywords["options"] = options;
+  return keywords;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> parameters_of(const Login& login) {
+  std::map<std::string, std::string> parameters;
+  Fields fields(login.parameters());
+  for (std::string name; !(name = fields.text()).empty();) parameters[name] = fields.text();
+  return parameters;
+}
+
+Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Mailbox& mailbox) {
+  const Result<std::string> url = url_();
+  if (!url) return fail(EAGAIN, "{}", url.error().message);
+  const Result<Parameters> parameters = Parameters::read_for_client(pq_, *url, keywords_of(login));
+  if (!parameters) {
+    return end_with(make_error(sqlstate::connection_rejected, parameters.error().message));
+  }
+  std::unique_ptr<PGconn, decltype(pq_.PQfinish)> connection(parameters->connect("primary"),
+                                                             pq_.PQfinish);
+  if (pq_.PQstatus(connection.get()) == CONNECTION_OK) {
+    return std::make_unique<Backend>(pq_, connection.release(), mailbox);
+  }
+  const auto why = [&] {
+    return boost::trim_copy(std::string(pq_.PQerrorMessage(connection.get())));
+  };
+  if (pq_.PQconnectionNeedsPassword(connection.get()) != 0) return fail(ENOKEY, "{}", why());
+
+  // libpq gives no code. A server that is up before and after a failure, where a standby would have
+  // done too, has turned this client away.
+  const auto away = fail(EAGAIN, "{}", why());
+  if (!parameters->is_up()) return away;
+  connection.reset(parameters->connect("any"));
+  if (pq_.PQstatus(connection.get()) == CONNECTION_OK || !parameters->is_up()) return away;
+  const bool is_password = why().contains("password authentication failed");
+  return end_with(
+      make_error(is_password ? sqlstate::invalid_password : sqlstate::connection_rejected, why()));
+}
+
+Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& mailbox) {
+  const bool is_new = login.session().empty();
+  Duration waited{};
+  Duration refused{};
+  Hold counted;
+  while (true) {
+    Result<std::unique_ptr<Backend>> backend = try_to_connect(login, mailbox);
+    if (backend) {
+      complain({});
+      return backend;
+    }
+    const Error& error = backend.error();
+    const Duration pause = back_off(waited, 20ms, 1s);
+    refused = error.code == EAGAIN ? Duration{} : refused + pause;
+    if (error.code != EAGAIN && (is_new || refused > refusal_patience)) return backend;
+    complain(error.code == fatal ? std::string(field_of(error.message, Field::message))
+                                 : error.message);
+    if (!counted) {
+      ++waiting;
+      counted = Hold([this] { --waiting; });
+    }
+    TRY(mailbox.sleep(pause));
+    waited += pause;
+  }
+}
+
+void Upstream::complain(const std::string& why) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(complaint_, why) == why || why.empty()) return;
+  spdlog::warn("sessions wait for PostgreSQL: {}", why.substr(0, why.find('\n')));
+}
+
+Hold Upstream::enrol(const std::string& cancel_key, Mailbox& mailbox) {
+  const std::scoped_lock lock(mutex_);
+  return Hold([this, entry = by_cancel_key_.emplace(cancel_key, &mailbox)] {
+    const std::scoped_lock again(mutex_);
+    by_cancel_key_.erase(entry);
+  });
+}
+
+void Upstream::cancel(const std::string& cancel_key) {
+  const std::scoped_lock lock(mutex_);
+  for (auto [next, end] = by_cancel_key_.equal_range(cancel_key); next != end; ++next) {
+    next->second->cancel_statement();
+  }
+}
+
+}  // namespace perdure::servers::proxy
