@@ -26,6 +26,7 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
   for (const site::Part& other : site.parts) {
     if (is_server(other.kind)) servers.insert(other.name);
   }
+  const store::Resources size = site::size_of_node(site, part, site::size_of_host());
   return {.self = NodeId{part.number},
           .nodes = site.node_addresses(),
           .names = site.addresses_of(site::Kind::names),
@@ -37,7 +38,10 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .hidden = site.private_paths(*part.machine),
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
-          .size = site::size_of_node(site, part, site::size_of_host()),
+          .size = size,
+          .memory = {.bytes = size.memory_bytes(),
+                     .reserve = size.memory_bytes() > 0 ? site::rack_reserve(site) : 0,
+                     .free_on_host = site::free_memory_of_host},
           .paths = paths,
           .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
 }

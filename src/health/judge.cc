@@ -75,6 +75,13 @@ constexpr std::array symptoms{
     Symptom{"overloaded", false, [](const Page& page) { return page.value("perdure_overloaded"); },
             "node", "overloaded", "perdure_overloaded",
             "Calls go first, and checkpoints are taken less often. Add machines or faster disks."},
+    Symptom{"memory-full", false,
+            [](const Page& page) { return page.value("perdure_memory_waiting"); }, "process",
+            "waiting for memory", "", "End or pause others, or add machines."},
+    Symptom{"memory-short", false,
+            [](const Page& page) { return page.value("perdure_memory_reserve_used"); }, "node",
+            "without the memory to take on a lost rack's processes", "",
+            "Bring back any machines that are down, or add some."},
     Symptom{"disk-filling", false,
             [](const Page& page) -> double {
               return page.value("perdure_disk_free_bytes") <

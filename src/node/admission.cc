@@ -20,6 +20,7 @@ constexpr Duration patience = 10s;
 constexpr Duration stretch_max = 12s;
 /// However late checkpoints are, one process starts this often.
 constexpr Duration start_gap_max = 5s;
+constexpr Duration memory_check_every = 250ms;
 
 }  // namespace
 
@@ -56,25 +57,33 @@ bool Admission::must_yield(Instant now, Duration delay) {
   return is_yielding_;
 }
 
+bool Admission::admit(Instant now, const Load& load) {
+  const bool yields = must_yield(now, load.delay);
+  for (auto first = waiting_.begin(); first != waiting_.end();) {
+    if (admitted_.size() >= room(load)) return false;
+    if (yields && started_at_ && now - *started_at_ < start_gap_max) return false;
+    if (!first->second.has_memory()) {
+      ++first;
+      continue;
+    }
+    started_at_ = now;
+    auto next = waiting_.extract(first);
+    (admitted_[next.key()] = {std::move(next.mapped()), now}).applicant.start();
+    first = waiting_.upper_bound(next.key());
+  }
+  is_yielding_ = false;
+  return true;
+}
+
 void Admission::review() {
   const Instant now = loop_.now();
-  const Load load = load_();
-  const bool yields = must_yield(now, load.delay);
-  while (!waiting_.empty() && admitted_.size() < room(load)) {
-    if (yields && started_at_ && now - *started_at_ < start_gap_max) break;
-    started_at_ = now;
-    auto next = waiting_.extract(waiting_.begin());
-    (admitted_[next.key()] = {std::move(next.mapped()), now}).applicant.start();
-  }
-  if (waiting_.empty()) {
-    is_yielding_ = false;
-    return;
-  }
+  const bool is_only_memory = admit(now, load_());
+  if (waiting_.empty()) return;
   for (auto& [ticket, one] : admitted_) {
     if (one.is_hurried || now - one.since < settling_time) continue;
     one.is_hurried = one.applicant.hurry(now - one.since >= settling_time_max);
   }
-  review_after(settling_time / 4);
+  review_after(is_only_memory && admitted_.empty() ? memory_check_every : settling_time / 4);
 }
 
 }  // namespace perdure::node

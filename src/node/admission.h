@@ -6,10 +6,11 @@
 #include <optional>
 
 #include "io/loop.h"
+#include "node/memory_room.h"
 
 namespace perdure::node {
 
-/// Paces the first starts of a node's processes. Resumes never wait here.
+/// Paces the first starts of a node's processes. Resumes wait only for its MemoryRoom.
 ///
 /// A new process's first checkpoint holds its whole heap. A fleet that started all at once would
 /// queue so much for the disks that every checkpoint was late, its neighbours' too. So only as many
@@ -24,6 +25,8 @@ class Admission {
     /// Asks for a checkpoint. False if that is not possible yet, or would miss much of its heap and
     /// can wait.
     std::move_only_function<bool(bool is_overdue)> hurry;
+    /// Asked when its turn has come. If not, those behind it may pass.
+    std::move_only_function<bool()> has_memory = [] { return true; };
   };
 
   /// How the node is coping with its checkpoints.
@@ -35,13 +38,16 @@ class Admission {
     bool is_congested = false;
   };
 
-  Admission(io::Loop& loop, std::function<Load()> load) : loop_(loop), load_(std::move(load)) {}
+  Admission(io::Loop& loop, std::function<Load()> load, MemoryRoom::Size memory)
+      : loop_(loop), load_(std::move(load)), memory_(loop, std::move(memory)) {}
 
   /// Drop the Hold at the process's first checkpoint, or its end.
   Hold apply(Applicant applicant);
   /// The smaller first checkpoints turn out to be, the more processes may start at once.
   void on_first_checkpoint(std::size_t bytes);
 
+  [[nodiscard]] MemoryRoom& memory() { return memory_; }
+  [[nodiscard]] const MemoryRoom& memory() const { return memory_; }
   [[nodiscard]] std::size_t waiting() const { return waiting_.size(); }
 
  private:
@@ -55,9 +61,12 @@ class Admission {
   [[nodiscard]] bool must_yield(Instant now, Duration delay);
   [[nodiscard]] std::size_t room(const Load& load) const;
   void review();
+  /// Starts those that it can. True if the rest wait only for memory.
+  bool admit(Instant now, const Load& load);
 
   io::Loop& loop_;
   std::function<Load()> load_;
+  MemoryRoom memory_;
   /// How long starts have yielded, less half of the time that they have not.
   Duration yielded_{};
   bool is_yielding_ = false;

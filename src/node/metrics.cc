@@ -41,6 +41,14 @@ void report_meters(metrics::Page& page, const process::Meters& meters) {
                  "How late the node's timer ran, four times a second.", meters.loop_delays);
 }
 
+void report_memory(metrics::Page& page, const MemoryRoom& memory) {
+  page.gauge("perdure_memory_bytes", "What its processes may hold together.", memory.capacity());
+  page.gauge("perdure_memory_held_bytes", "What they hold.", memory.held());
+  page.gauge("perdure_memory_waiting", "Processes that wait for memory.", memory.waiting());
+  page.gauge("perdure_memory_reserve_used", "1 if too little is left for a lost rack's processes.",
+             memory.is_reserve_used() ? 1 : 0);
+}
+
 void report_replicas(metrics::Page& page, std::vector<store::ShardStatus> replicas) {
   // A node whose disk has failed may be left with only tombstones.
   const auto failing = std::ranges::find_if(replicas, &store::ShardStatus::disk_fails);
@@ -75,6 +83,7 @@ void Node::report(metrics::Page& page) const {
              load.disk_is_saturated ? 1 : 0);
   page.gauge("perdure_starts_waiting", "New processes that wait for room to start.",
              admission_.waiting());
+  report_memory(page, admission_.memory());
   report_meters(page, facilities_->meters);
   page.gauge("perdure_hosts_relayed", "Hosts of servers that it reaches only through other nodes.",
              options_.paths.relayed_hosts());

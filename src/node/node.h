@@ -36,6 +36,7 @@ struct Options {
   Path trace_socket;
   std::set<std::string> planned_servers;
   store::Resources size;
+  MemoryRoom::Size memory;
   /// To the servers. It must outlive the node.
   calls::Paths& paths;
   /// Of the loop, so that other threads can run it.
@@ -108,7 +109,7 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<io::Worker> reader_;
 
-  Admission admission_{loop_, [this] { return load(); }};
+  Admission admission_{loop_, [this] { return load(); }, options_.memory};
   std::map<ShardId, Owned> shards_;
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;

@@ -7,6 +7,7 @@
 
 #include "node/upgrades.h"
 #include "process/history/retention.h"
+#include "remote/names.h"
 #include "remote/words.h"
 
 namespace perdure::node {
@@ -18,6 +19,7 @@ using process::Standing;
 /// How long a killed process may wait for its last writes.
 constexpr Duration kill_grace = 2s;
 constexpr std::size_t reports_max = 32;
+constexpr Duration memory_check_every = 500ms;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
 constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
 
@@ -84,7 +86,40 @@ void Process::apply_to_start() {
     life_->checkpoint_early();
     return true;
   };
-  place_ = admission_.apply({.start = [this] { begin_life(); }, .hurry = hurry});
+  // A new program takes the place of the old one.
+  const auto has_memory = [this] {
+    return history_->is_at(process::Upgrade::WATCHED) || claim_memory().try_start();
+  };
+  place_ = admission_.apply(
+      {.start = [this] { begin_life(); }, .hurry = hurry, .has_memory = has_memory});
+}
+
+MemoryRoom::Claim& Process::claim_memory() {
+  if (memory_) return *memory_;
+  const auto born = [this] {
+    const process::Checkpoint& last = history_->checkpoint();
+    return last.count() == 0 ? Duration::max() : Duration(last.first_wall_ns());
+  };
+  return memory_.emplace(
+      admission_.memory(),
+      MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(history_->spec().name())),
+                                .limit_bytes = history_->memory_bytes_max(),
+                                .born = born,
+                                .evict = [this] { return evict(); }});
+}
+
+bool Process::evict() {
+  if (!live() || life_->is_held() || is_killed_) return false;
+  note_event("evicted", "older processes need its node's memory, so it stops at a checkpoint");
+  facilities_.loop.post(lifetime_.guard([this] {
+    if (live()) stop_at_checkpoint([this] { on_stopped(); });
+  }));
+  return true;
+}
+
+void Process::follow_weight() {
+  const std::uint64_t bytes = live() ? life_->weight().resident_bytes() : 0;
+  if (bytes > 0) memory_->on_weighed(bytes);
 }
 
 void Process::drop_life() {
@@ -92,6 +127,7 @@ void Process::drop_life() {
   life_.reset();
   retry_ = {};
   place_ = {};
+  memory_.reset();
 }
 
 bool Process::is_gone() const {
@@ -104,6 +140,11 @@ void Process::begin_life() {
   wake();
   retry_ = {};
   stopping_since_.reset();
+  MemoryRoom::Claim& memory = claim_memory();
+  if (!memory.is_granted() && !memory.try_resume(history_->checkpoint().resident_bytes())) {
+    retry_ = facilities_.loop.after(memory_check_every, [this] { begin_life_if_still_owner(); });
+    return;
+  }
   restarts_.on_life_began(facilities_.loop.now());
   if (checkpoint_age_.count() > 0) ++facilities_.meters.resumes;
   life_ = std::make_unique<Life>(
@@ -200,7 +241,11 @@ void Process::begin_life_if_still_owner() {
 }
 
 void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at) {
-  if (place_ && !has_ended()) admission_.on_first_checkpoint(bytes);
+  if (place_ && !has_ended()) {
+    admission_.on_first_checkpoint(bytes);
+    follow_weight();
+    memory_->on_loaded();
+  }
   place_ = {};
   const process::Checkpoint& checkpoint = history_->checkpoint();
   facilities_.meters.checkpoint_bytes += bytes;
@@ -232,11 +277,13 @@ void Process::pause() {
   if (state() != Standing::RUNNING) return;
   if (!live() && !history_->batches().empty()) return;
   is_pause_wanted_ = true;
-  stop_at_checkpoint([this] {
-    if (is_pause_wanted_) return stand(Standing::PAUSED, {});
-    watchers_.notify();
-    start_if_idle();
-  });
+  stop_at_checkpoint([this] { on_stopped(); });
+}
+
+void Process::on_stopped() {
+  if (is_pause_wanted_) return stand(Standing::PAUSED, {});
+  watchers_.notify();
+  start_if_idle();
 }
 
 void Process::quiesce() {
@@ -342,6 +389,7 @@ void Process::tick(Instant now) {
   history_->allowance().tick();
   if (history_->has_retention()) follow_retention();
   const bool is_life_active = live() ? life_->tick() : life_ != nullptr;
+  follow_weight();
   follow_room(now);
   checkpoint_age_.on_tick(now, live() && life_->has_unsaved_work());
   const bool awaits_life = state() == Standing::RUNNING && !life_;

@@ -7,6 +7,7 @@
 
 #include "node/admission.h"
 #include "node/checkpoint_age.h"
+#include "node/memory_room.h"
 #include "node/remains.h"
 #include "node/restarts.h"
 #include "node/room_wait.h"
@@ -43,6 +44,10 @@ class Process {
   [[nodiscard]] const CheckpointAge& checkpoint_age() const { return checkpoint_age_; }
   [[nodiscard]] const Restarts& restarts() const { return restarts_; }
   [[nodiscard]] const RoomWait& room_wait() const { return room_wait_; }
+  /// Null unless it waits for memory.
+  [[nodiscard]] const MemoryRoom::Claim* refused_claim() const {
+    return memory_ && memory_->refused_since() ? &*memory_ : nullptr;
+  }
   [[nodiscard]] const std::vector<std::string>& reports() const { return reports_; }
   [[nodiscard]] Instant feeder_seen_at() const { return feeder_seen_at_; }
   /// It has been told to stop at a checkpoint, and has had no life since.
@@ -110,6 +115,9 @@ class Process {
   void start();
   void start_if_idle();
   void apply_to_start();
+  MemoryRoom::Claim& claim_memory();
+  bool evict();
+  void follow_weight();
   void begin_life();
   void begin_life_if_still_owner();
   void drop_life();
@@ -119,6 +127,7 @@ class Process {
   void on_life_ended(process::Life::End end, std::string reason);
   void on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at);
   void stop_at_checkpoint(Task done);
+  void on_stopped();
   void stand(process::Standing::State state, std::string reason);
   void start_once_confirmed();
   void follow_state();
@@ -155,6 +164,8 @@ class Process {
   std::weak_ptr<process::HoldingCheck> holding_check_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
+  /// Set while it has a life, or waits for the memory for one.
+  std::optional<MemoryRoom::Claim> memory_;
   Hold kill_deadline_;
   /// Wakes it when its Retention next drops something.
   Hold expiry_;

@@ -149,6 +149,10 @@ std::optional<store::Resources> Shard::use() const {
   store::Resources use;
   use.set_memory_bytes(idle_.totals().resident_bytes);
   for (const Process* process : awake_) {
+    // So that the shard moves, if another node has room for it.
+    if (const MemoryRoom::Claim* claim = process->refused_claim()) {
+      use.set_memory_bytes(use.memory_bytes() + claim->bytes());
+    }
     const process::Life* life = process->live();
     if (life == nullptr) continue;
     use.set_memory_bytes(use.memory_bytes() + life->weight().resident_bytes());

@@ -28,8 +28,12 @@ Result<> check_process_name(std::string_view name) {
               name, name_bytes_max);
 }
 
+std::string_view fleet_of(std::string_view name) {
+  return name.substr(0, name.find_last_not_of("0123456789") + 1);
+}
+
 ShardId shard_of(std::string_view name, std::uint64_t shard_count) {
-  const std::size_t stem = name.find_last_not_of("0123456789") + 1;
+  const std::size_t stem = fleet_of(name).size();
   std::uint64_t turn = 0;
   for (const char digit : name.substr(stem)) turn = ((turn * 10) + (digit - '0')) % shard_count;
   return ShardId{((hash64(name.substr(0, stem)) % shard_count) + turn) % shard_count};

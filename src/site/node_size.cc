@@ -4,7 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
+
+#include "coordinator/placement.h"
 
 namespace perdure::site {
 namespace {
@@ -59,6 +62,23 @@ store::Resources size_of_node(const Site& site, const Part& node, const store::R
   size.set_millicores(machine.cores > 0 ? 1000 * machine.cores / on_machine
                                         : host.millicores() / on_host);
   return size;
+}
+
+std::uint64_t free_memory_of_host() {
+  constexpr std::string_view label = "MemAvailable:";
+  const std::string text = read_file("/proc/meminfo").value_or("");
+  const std::size_t at = text.find(label);
+  if (at == std::string::npos) return size_of_host().memory_bytes();
+  return std::stoull(text.substr(at + label.size())) << 10;
+}
+
+double rack_reserve(const Site& site) {
+  const std::vector<Part> nodes = site.parts_of(Kind::node);
+  std::map<std::string, int> racks;
+  int largest = 0;
+  for (const Part& node : nodes) largest = std::max(largest, ++racks[node.machine->rack]);
+  if (racks.size() < coordinator::racks_to_outlive_one) return 0;
+  return largest / static_cast<double>(nodes.size());
 }
 
 }  // namespace perdure::site

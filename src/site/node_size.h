@@ -12,4 +12,11 @@ namespace perdure::site {
 [[nodiscard]] store::Resources size_of_node(const Site& site, const Part& node,
                                             const store::Resources& host);
 
+/// The memory that the host could still give out without swapping.
+[[nodiscard]] std::uint64_t free_memory_of_host();
+
+/// The part of each node that must be free, if the rest are to hold the processes of the rack with
+/// the most nodes. It is 0 on a site that cannot outlive a rack.
+[[nodiscard]] double rack_reserve(const Site& site);
+
 }  // namespace perdure::site

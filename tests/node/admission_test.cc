@@ -8,7 +8,8 @@ namespace perdure::node {
 namespace {
 
 struct Fleet {
-  explicit Fleet(sim::Machine& machine) : admission(machine.loop(), [this] { return load; }) {
+  explicit Fleet(sim::Machine& machine)
+      : admission(machine.loop(), [this] { return load; }, {.bytes = 1 << 30}) {
     for (int i = 0; i < 1000; ++i) {
       places.push_back(admission.apply(
           {.start = [this] { ++started; },

@@ -75,6 +75,11 @@ std::optional<Stuck> find_stuck(const Process& process, Duration after) {
         now - *since);
   }
   if (process.room_wait().has_lasted(after, now)) return process.room_wait().explain(history, now);
+  if (const MemoryRoom::Claim* claim = process.refused_claim()) {
+    const Duration waited = now - *claim->refused_since();
+    if (waited < after) return std::nullopt;
+    return make_stuck(Stuck::memory, claim->explain(), waited);
+  }
   if (life == nullptr) return find_slow_resume(process, now, after);
   if (auto unfed = find_unfed(process, now, after)) return unfed;
   return diagnose(*life, process.facilities(), history.log().shard(), after);
@@ -100,6 +105,7 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   describe_upgrade(history, info);
   info.set_state(shown_state(process));
   if (info.state() == ProcessInfo::resuming) info.set_reason(process.restarts().trouble());
+  if (process.refused_claim() != nullptr) info.set_reason("waits for memory");
   if (process.state() == Standing::RUNNING && life != nullptr) {
     info.set_waiting_for(life->waiting_for());
   }

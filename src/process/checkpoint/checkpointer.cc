@@ -226,9 +226,14 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
   changed_at_.reset();
   draft.checkpoint.set_next_batch(cut.next_batch);
   draft.checkpoint.set_count(history_.checkpoint().count() + 1);
+  const std::uint64_t held = events_.resident_bytes();
+  draft.checkpoint.set_resident_bytes(held > 0 ? held : history_.checkpoint().resident_bytes());
   // The image is of the start of the pause.
   const Instant taken_at = facilities_.loop.now() - pause_;
   draft.checkpoint.set_wall_ns((facilities_.loop.wall_time() - pause_).count());
+  const Checkpoint& last = history_.checkpoint();
+  draft.checkpoint.set_first_wall_ns(last.count() == 0 ? draft.checkpoint.wall_ns()
+                                                       : last.first_wall_ns());
   draft.checkpoint.set_pause_ns(std::exchange(pause_, {}).count());
   history_.on_tick(outside_.tape().running_now());
 

@@ -23,6 +23,8 @@ class Checkpointer {
     /// The one that `take_last` began has been appended.
     std::function<void()> on_last_appended;
     std::function<void(std::string reason)> on_failure;
+    /// As last weighed, or 0 if this life has not been.
+    std::function<std::uint64_t()> resident_bytes;
   };
 
   Checkpointer(Facilities& facilities, History& history, Recorder& recorder, LoggedOutside& outside,

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "io/loop.h"
+
+namespace perdure::node {
+
+/// Decides which of a node's processes fit in its memory. See docs/design/overload.md#memory.
+///
+/// It goes by what they hold, since `--memory` is a limit that most never come near. New processes
+/// leave room for those of a lost rack, and resumes may use that. If those that have run need
+/// more than all of it, the youngest wait.
+class MemoryRoom {
+ public:
+  struct Size {
+    /// Zero where the node has no share of its own, and takes what its host has free.
+    std::uint64_t bytes = 0;
+    /// The part that new processes leave free.
+    double reserve = 0;
+    std::function<std::uint64_t()> free_on_host;
+  };
+
+  /// One process's part. It takes no room until it is granted.
+  class Claim {
+   public:
+    struct Holder {
+      /// Processes of one fleet are expected to grow alike.
+      std::string fleet;
+      /// Zero for none.
+      std::uint64_t limit_bytes = 0;
+      /// By the wall clock.
+      std::function<Duration()> born;
+      /// Has it stop at a checkpoint, and drop the claim later. False if it cannot now.
+      std::function<bool()> evict;
+    };
+
+    Claim(MemoryRoom& room, Holder holder);
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim();
+
+    /// For a process that has never run. Ask again until it is granted.
+    [[nodiscard]] bool try_start();
+    /// For one whose checkpoint says what it held. New ones leave room for it meanwhile.
+    [[nodiscard]] bool try_resume(std::uint64_t bytes);
+    void on_weighed(std::uint64_t bytes);
+    /// It has had its first checkpoint, so its fleet's size is roughly known.
+    void on_loaded();
+
+    /// What it holds, or needs.
+    [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+    [[nodiscard]] bool is_granted() const { return is_granted_; }
+    [[nodiscard]] std::optional<Instant> refused_since() const { return refused_since_; }
+    /// Why it is refused.
+    [[nodiscard]] std::string explain() const;
+
+   private:
+    friend class MemoryRoom;
+
+    /// What it is counted as, which for a young one allows for growth.
+    [[nodiscard]] std::uint64_t expected_bytes() const;
+    bool decide(bool fits);
+    void recount();
+
+    MemoryRoom& room_;
+    Holder holder_;
+    bool is_granted_ = false;
+    bool is_new_ = false;
+    bool is_evicted_ = false;
+    /// It waits, and younger ones are making room for it.
+    bool is_next_ = false;
+    Instant granted_at_;
+    std::optional<Instant> refused_since_;
+    std::uint64_t bytes_ = 0;
+    /// Its part of the room's sums.
+    std::uint64_t held_ = 0;
+    std::uint64_t taken_ = 0;
+    std::uint64_t wanted_ = 0;
+  };
+
+  MemoryRoom(io::Loop& loop, Size size);
+
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
+  [[nodiscard]] std::uint64_t held() const { return held_; }
+  /// How many have been refused for long enough to tell the operator.
+  [[nodiscard]] std::size_t waiting() const;
+  /// What the processes hold leaves too little for those of a lost rack.
+  [[nodiscard]] bool is_reserve_used() const { return size_.reserve > 0 && held_ > for_starts(); }
+
+ private:
+  struct Fleet {
+    std::size_t claims = 0;
+    std::uint64_t largest_bytes = 0;
+    bool is_known = false;
+  };
+
+  [[nodiscard]] std::uint64_t for_starts() const;
+  void review();
+  void keep_the_oldest();
+  /// What those that are next need.
+  [[nodiscard]] std::uint64_t promised() const;
+
+  io::Loop& loop_;
+  Size size_;
+  std::uint64_t capacity_ = 0;
+  /// What granted claims hold, and what they are counted as.
+  std::uint64_t held_ = 0;
+  std::uint64_t taken_ = 0;
+  /// What refused resumes need.
+  std::uint64_t wanted_ = 0;
+  std::set<Claim*> claims_;
+  std::map<std::string, Fleet> fleets_;
+  Hold timer_;
+};
+
+}  // namespace perdure::node

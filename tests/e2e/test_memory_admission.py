@@ -1,0 +1,50 @@
+"""Processes that do not fit in their node's memory wait, and say so."""
+
+from conftest import eventually
+
+# It takes its memory at SIGUSR1, and ends at the next.
+GROWER = """
+import signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1})
+print("small", flush=True)
+signal.sigwait({signal.SIGUSR1})
+held = b"x" * (int(sys.argv[1]) << 20)
+print("large", flush=True)
+signal.sigwait({signal.SIGUSR1})
+print(held.count(b"x") >> 20)
+"""
+
+
+def start(site, name, mib):
+    site.run("run", "--detach", "--name", name, "--", "/usr/bin/python3", "-c", GROWER, mib)
+
+
+def test_the_youngest_waits_for_memory_and_then_goes_on_where_it_was(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 1, "--only", "names-0")
+    described = site.dir / "site.toml"
+    described.write_text(
+        described.read_text().replace("[[machine]]\n", "[[machine]]\nmemory_mib = 96\n"))
+    site.up()
+    start(site, "elder", 48)
+    site.wait_for_lines("elder", 1)
+    site.wait_for("elder", lambda process: process["checkpoints"] > 0)
+    start(site, "younger", 48)
+    site.wait_for_lines("younger", 1)
+    site.run("kill", "--yes", "--signal", "USR1", "elder", "younger")
+
+    def waiting():
+        return {one["name"] for one in site.json("ps", "--stuck")["processes"]
+                if one["stuck"]["cause"] == "memory"}
+    eventually(lambda: waiting() == {"younger"})
+    start(site, "newcomer", 1)
+    eventually(lambda: waiting() == {"younger", "newcomer"})
+    eventually(lambda: "waiting for memory" in site.run("status", check=False).stdout)
+    assert site.run("logs", "newcomer").stdout == ""
+
+    site.run("kill", "--yes", "--signal", "USR1", "elder")
+    site.wait_for_state("younger", "running")
+    site.run("kill", "--yes", "--signal", "USR1", "younger")
+    site.wait_for_state("younger", "exited")
+    assert site.run("logs", "younger").stdout == "small\nlarge\n48\n"
+    site.wait_for_lines("newcomer", 1)

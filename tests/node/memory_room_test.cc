@@ -1,0 +1,135 @@
+#include "node/memory_room.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "sim/machine.h"
+
+namespace perdure::node {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Claim = MemoryRoom::Claim;
+
+constexpr std::uint64_t mib = 1 << 20;
+
+/// Its processes may hold 950 MiB, of which new ones leave 190.
+struct Node {
+  explicit Node(sim::Machine& machine, MemoryRoom::Size size = {1000 * mib, 0.2})
+      : room(machine.loop(), std::move(size)) {}
+
+  /// Each is younger than the one before.
+  Claim& add(const std::string& fleet, std::uint64_t limit_bytes = 0) {
+    const Duration born = claims.size() * 1s;
+    const auto evict = [this, fleet] {
+      evicted.push_back(fleet);
+      return true;
+    };
+    return claims.emplace_back(room,
+                               Claim::Holder{fleet, limit_bytes, [born] { return born; }, evict});
+  }
+
+  /// How many of a fleet start, if each loads to `bytes` before the next asks.
+  int fill(const std::string& fleet, std::uint64_t bytes) {
+    for (int count = 0;; ++count) {
+      Claim& claim = add(fleet);
+      if (!claim.try_start()) return count;
+      claim.on_weighed(bytes);
+      claim.on_loaded();
+    }
+  }
+
+  MemoryRoom room;
+  std::list<Claim> claims;
+  std::vector<std::string> evicted;
+};
+
+class Memory : public ::testing::Test {
+ protected:
+  sim::World world{1};
+  sim::Machine machine{world, "a"};
+  Node& node = machine.start<Node>();
+};
+
+TEST_F(Memory, NewProcessesLeaveRoomThatResumesMayUse) {
+  EXPECT_EQ(node.fill("planner-", 100 * mib), 7);
+  EXPECT_THAT(node.claims.back().explain(), HasSubstr("190 MiB are kept for a rack's loss"));
+  EXPECT_FALSE(node.room.is_reserve_used());
+  EXPECT_TRUE(node.add("planner-").try_resume(100 * mib));
+  EXPECT_TRUE(node.add("planner-").try_resume(100 * mib));
+  EXPECT_FALSE(node.add("planner-").try_resume(100 * mib));
+  EXPECT_TRUE(node.room.is_reserve_used());
+  world.clock.run_for(1min);
+  EXPECT_EQ(node.room.waiting(), 2);
+  EXPECT_THAT(node.evicted, ElementsAre());
+}
+
+TEST_F(Memory, AHighLimitTakesNoRoomOnceTheFleetIsKnown) {
+  int at_once = 0;
+  while (node.add("small-", 8192 * mib).try_start()) ++at_once;
+  EXPECT_EQ(at_once, 8);
+  node.claims.front().on_weighed(2 * mib);
+  node.claims.front().on_loaded();
+  while (node.add("small-", 8192 * mib).try_start()) ++at_once;
+  EXPECT_EQ(at_once, 380);
+}
+
+TEST_F(Memory, ASmallProcessPassesAFleetThatDoesNotFit) {
+  EXPECT_EQ(node.fill("large-", 300 * mib), 2);
+  EXPECT_TRUE(node.add("report").try_start());
+}
+
+TEST_F(Memory, RoomThatIsFreedGoesToAResumeFirst) {
+  ASSERT_TRUE(node.add("a").try_resume(600 * mib));
+  ASSERT_TRUE(node.add("b").try_resume(300 * mib));
+  Claim& resume = node.add("c");
+  EXPECT_FALSE(resume.try_resume(600 * mib));
+  node.claims.pop_front();
+  EXPECT_FALSE(node.add("d").try_start());
+  EXPECT_TRUE(resume.try_resume(600 * mib));
+}
+
+TEST_F(Memory, GrowthEvictsTheYoungestAndNoMoreThanItMust) {
+  for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(node.add(name).try_resume(200 * mib));
+  node.claims.front().on_weighed(600 * mib);
+  world.clock.run_for(1min);
+  EXPECT_THAT(node.evicted, ElementsAre("c", "d"));
+}
+
+TEST_F(Memory, AnOlderOneThatArrivesTakesAYoungerOnesPlaceAndKeepsIt) {
+  Claim& old = node.add("old");
+  ASSERT_TRUE(node.add("young").try_resume(600 * mib));
+  EXPECT_FALSE(old.try_resume(600 * mib));
+  world.clock.run_for(2s);
+  ASSERT_THAT(node.evicted, ElementsAre("young"));
+  node.claims.pop_back();
+  EXPECT_FALSE(node.add("young").try_resume(600 * mib));
+  EXPECT_TRUE(old.try_resume(600 * mib));
+}
+
+TEST_F(Memory, OneThatIsLargerThanItsNodeRunsAlone) {
+  EXPECT_TRUE(node.add("huge").try_resume(2000 * mib));
+  world.clock.run_for(1min);
+  EXPECT_THAT(node.evicted, ElementsAre());
+  EXPECT_FALSE(node.add("other").try_start());
+}
+
+TEST_F(Memory, WithoutAShareItTakesWhatTheHostHasFreeAndEvictsNothing) {
+  std::uint64_t free = 500 * mib;
+  sim::Machine other{world, "b"};
+  Node& guest = other.start<Node>(MemoryRoom::Size{.free_on_host = [&] { return free; }});
+  EXPECT_EQ(guest.fill("planner-", 100 * mib), 4);
+  free = 0;
+  world.clock.run_for(1min);
+  EXPECT_FALSE(guest.claims.back().try_start());
+  EXPECT_THAT(guest.evicted, ElementsAre());
+  free = 200 * mib;
+  world.clock.run_for(2s);
+  EXPECT_TRUE(guest.claims.back().try_start());
+}
+
+}  // namespace
+}  // namespace perdure::node
