@@ -1,4 +1,4 @@
-// serve storage, serve queue and serve ledger.
+// serve storage, serve queue, serve ledger and serve proxy.
 
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -57,6 +57,7 @@ Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& pa
     const host::HiddenPaths hidden(site.private_paths(*part.machine));
     return servers::open_storage(part.dir(), part.root, {}, [hidden] { return hidden.current(); });
   }
+  if (part.kind == Kind::proxy) return open_proxy(site, part.name, part.dir());
   if (part.kind == Kind::queue) return servers::open_queue(part.dir());
   return servers::open_ledger(part.dir());
 }
@@ -151,6 +152,7 @@ void add_serve_commands(CLI::App& app, std::span<char*> typed) {
   add_serve(group, Kind::storage, "Serve files and folders", typed);
   add_serve(group, Kind::queue, "Serve queues", typed);
   add_serve(group, Kind::ledger, "Serve accounts and transfers", typed);
+  add_serve(group, Kind::proxy, "Serve PostgreSQL connections that survive crashes", typed);
 }
 
 }  // namespace perdure::cli
