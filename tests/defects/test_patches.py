@@ -6,7 +6,7 @@ import pytest
 from plant import HERE, PATCH, ROOT
 
 
-@pytest.mark.parametrize("patch", sorted(HERE.glob("*.patch")), ids=lambda patch: patch.stem)
+@pytest.mark.parametrize("patch", sorted(HERE.rglob("*.patch")), ids=lambda patch: patch.stem)
 def test_each_defect_still_applies_exactly(patch):
     done = subprocess.run([*PATCH, patch, "--forward", "--dry-run"], cwd=ROOT, text=True,
                           capture_output=True)
