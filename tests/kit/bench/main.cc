@@ -1,6 +1,9 @@
 // Times one ledger and one client, in this process, over TLS on loopback and with real syncs.
 //
-//   kit_bench EMPTY_FOLDER
+//   kit_bench EMPTY_FOLDER [replicated]
+//
+// A replicated ledger's records are committed at once, in memory. A standby applies them
+// afterwards.
 
 #include <fmt/core.h>
 
@@ -11,6 +14,8 @@
 
 #include "base/invariant.h"
 #include "calls/blocking_client.h"
+#include "io/timer.h"
+#include "kit/copies/copy.h"
 #include "net/network.h"
 #include "servers/ledger/ledger.h"
 #include "tests/kit/support/fake_names.h"
@@ -30,6 +35,38 @@ std::uint64_t bytes_written() {
   return count;
 }
 
+class InstantLog final : public volumes::RecordLog {
+ public:
+  InstantLog(io::Loop& loop, std::vector<std::string>& records, const Events& events)
+      : records_(records), progress_(loop, events.on_progress) {}
+
+  void append(volumes::Stamp, std::string record) override {
+    records_.push_back(std::move(record));
+    progress_.schedule();
+  }
+  std::uint64_t committed() const override { return records_.size(); }
+  Instant prepare_reply(std::uint64_t) override { return {}; }
+  bool allows(std::uint64_t, Instant) const override { return true; }
+  std::string trouble() const override { return ""; }
+
+ private:
+  std::vector<std::string>& records_;
+  io::Deferred progress_;
+};
+
+Result<> time_standby(kit::copies::Copy& copy, std::vector<std::string>& records, double calls) {
+  const std::clock_t cpu = std::clock();
+  std::size_t bytes = 0;
+  for (std::size_t next = copy.state().applied.index; next < records.size(); ++next) {
+    bytes += records[next].size();
+    TRY(copy.apply(std::exchange(records[next], {})));
+  }
+  TRY(copy.flush());
+  fmt::print("  a standby: CPU {:4.1f} us  {:4.0f} B of records\n", (std::clock() - cpu) / calls,
+             bytes / calls);
+  return {};
+}
+
 /// Handles that each keep one call in flight, and settle it when it is answered.
 class Load {
  public:
@@ -42,7 +79,8 @@ class Load {
         }});
   }
 
-  void run(std::size_t handles) {
+  /// Returns how many calls it has made.
+  double run(std::size_t handles) {
     lanes_.resize(handles + 1);
     const Instant start = loop_.now();
     const std::clock_t cpu = std::clock();
@@ -54,11 +92,14 @@ class Load {
     std::ranges::sort(latencies_);
     const auto calls = static_cast<double>(latencies_.size());
     fmt::print(
-        "{:8} x{:<4} {:7.0f}/s  p50 {:5} us  p99 {:5} us  CPU {:4.0f} us  {:5.0f} B written\n",
+        "{:8} x{:<4} {:7.0f}/s  p50 {:5} us  p99 {:5} us  p99.9 {:5} us  CPU {:4.0f} us  {:5.0f} B "
+        "written\n",
         code_ == PERDURE_OP_TRANSFER ? "transfer" : "balance", handles,
         calls / ((loop_.now() - start) / 1.0s), latencies_[latencies_.size() / 2] / 1us,
-        latencies_[latencies_.size() * 99 / 100] / 1us, (std::clock() - cpu) / calls,
+        latencies_[latencies_.size() * 99 / 100] / 1us,
+        latencies_[latencies_.size() * 999 / 1000] / 1us, (std::clock() - cpu) / calls,
         (bytes_written() - written) / calls);
+    return calls;
   }
 
  private:
@@ -102,11 +143,23 @@ class Load {
   std::minstd_rand random_{std::random_device()()};
 };
 
-Result<> measure(const Path& folder) {
+Result<> measure(const Path& folder, bool is_replicated) {
   net::Loop loop;
   const auto network = net::make_network(loop, {net::Key(random_bytes(net::Key::secret_bytes))});
   const auto port = TRY(network->listen({"127.0.0.1", 0}));
   testing::FakeNames names;
+  std::vector<std::string> records;
+  std::unique_ptr<kit::copies::Copy> standby;
+  volumes::OpenRecordLog open_log;
+  if (is_replicated) {
+    const VolumeId volume = VolumeId::random();
+    TRY(kit::copies::Copy::open(folder, volume));
+    standby = TRY(kit::copies::Copy::open(folder / "standby", volume));
+    open_log = [&](const auto&, const auto& events) {
+      records.clear();
+      return std::make_unique<InstantLog>(loop, records, events);
+    };
+  }
   std::unique_ptr<kit::Server> server;
   for (const char* which : {"first", "second"}) {
     server.reset();
@@ -114,6 +167,7 @@ Result<> measure(const Path& folder) {
     server = TRY(kit::serve(loop, *port, TRY(servers::open_ledger(folder)),
                             {.name = "ledger",
                              .register_server = names.registrar(),
+                             .open_record_log = open_log,
                              .on_fatal = [](const Error&) { std::abort(); }}));
     fmt::print("{} start: {:.1f} ms\n", which, (loop.now() - start) / 1.0ms);
   }
@@ -128,7 +182,8 @@ Result<> measure(const Path& folder) {
   const auto capability = TRY(teller.call(root, calls::make_operation(PERDURE_OP_ATTACH))).opened();
   for (const std::uint32_t code : {+PERDURE_OP_TRANSFER, +PERDURE_OP_BALANCE}) {
     for (const std::size_t handles : {1, 16, 256}) {
-      Load(loop, *client, capability, code).run(handles);
+      const double calls = Load(loop, *client, capability, code).run(handles);
+      if (standby && code == PERDURE_OP_TRANSFER) TRY(time_standby(*standby, records, calls));
     }
   }
   return {};
@@ -138,8 +193,9 @@ Result<> measure(const Path& folder) {
 }  // namespace perdure
 
 int main(int count, char** arguments) {
-  const auto done = count == 2 ? perdure::measure(arguments[1])
-                               : perdure::fail(EINVAL, "usage: kit_bench EMPTY_FOLDER");
+  const auto done = count == 2 || count == 3
+                        ? perdure::measure(arguments[1], count == 3)
+                        : perdure::fail(EINVAL, "usage: kit_bench EMPTY_FOLDER [replicated]");
   if (!done) fmt::print(stderr, "{}\n", done.error().message);
   return done ? 0 : 1;
 }
