@@ -68,6 +68,7 @@ class NodeStore final : public Store {
     return blobs_.local().bulk_load().is_crowding();
   }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
+  void set_follower(Follower* follower) override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;
   Result<> draw_on_reserve(std::uint64_t bytes, const std::function<Result<>()>& write) override {

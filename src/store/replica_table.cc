@@ -98,6 +98,7 @@ void ReplicaTable::advance(Slot& slot) {
     replica.step();
     keep_awake(slot);
   }
+  replica.tell_follower();
   wal_.note(replica.log());
   slot.deadline = replica.deadline().value_or(Instant::max());
   if (slot.deadline != Instant::max() && !std::exchange(slot.is_committing, true)) {

@@ -57,6 +57,12 @@ void PositionLog::on_reply(const Reply& reply) {
         "folder back, or let this one serve afresh with `perdure server rebind {0}`",
         start_.name));
   }
+  if (reply.is_replicated()) {
+    return refuse(fmt::format(
+        "{0} has been converted to a replicated server, which its nodes run, so this folder is an "
+        "old copy. See `perdure status`",
+        start_.name));
+  }
   if (reply.has_logged()) return on_logged(reply.logged());
   confirmed_ = *question;
   open_.erase(open_.begin(), std::next(question));

@@ -25,8 +25,11 @@ class ShardService::Adoption final : public store::Adoption {
     Owned& owned = service_.owned_[shard_];
     owned.ballot = ballot_;
     if (contents_.soundness) {
-      owned.log = std::make_unique<VolumeLog>(service_.loop_, service_.store_, shard_, elected_at_,
-                                              std::move(contents_));
+      Host* host = service_.host_;
+      owned.log = std::make_unique<VolumeLog>(
+          service_.loop_, service_.store_, shard_,
+          host != nullptr ? host->unopposed_since(shard_) : elected_at_, std::move(contents_));
+      if (host != nullptr) host->on_owned(shard_, ballot_, **owned.log);
     } else {
       owned.log = std::unexpected(contents_.soundness.error());
       spdlog::error("shard {}: {}", shard_.value(), owned.log.error().message);
@@ -42,9 +45,10 @@ class ShardService::Adoption final : public store::Adoption {
   Contents contents_;
 };
 
-ShardService::ShardService(io::Loop& loop, io::Port& port, store::Store& store)
+ShardService::ShardService(io::Loop& loop, io::Port& port, store::Store& store, Host* host)
     : loop_(loop),
       store_(store),
+      host_(host),
       serving_(
           port.serve(std::string(service_name), std::bind_front(&ShardService::accept, this))) {}
 
@@ -68,10 +72,13 @@ std::unique_ptr<store::Adoption> ShardService::on_elected(ShardId shard, Ballot 
 
 void ShardService::on_committed(ShardId shard, store::LogIndex through) {
   const auto owned = owned_.find(shard);
-  if (owned != owned_.end() && owned->second.log) (*owned->second.log)->on_committed(through);
+  if (owned == owned_.end() || !owned->second.log) return;
+  (*owned->second.log)->on_committed(through);
+  if (host_ != nullptr) host_->on_committed(shard);
 }
 
 void ShardService::on_lost(ShardId shard) {
+  if (host_ != nullptr) host_->on_lost(shard);
   if (owned_.erase(shard) > 0) tell_watchers(shard);
 }
 
@@ -81,7 +88,7 @@ void ShardService::accept(std::unique_ptr<io::Link> link) {
   const auto on_message = [this, caller](std::string_view bytes) {
     Request request;
     const bool is_sound = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                          VolumeId::parse(request.volume()).has_value();
+                          (request.kind() == Request::LIST || VolumeId::parse(request.volume()));
     is_sound ? serve(*caller, request) : void(callers_.erase(caller));
   };
   caller->link->start({.on_message = on_message,
@@ -89,6 +96,12 @@ void ShardService::accept(std::unique_ptr<io::Link> link) {
 }
 
 void ShardService::serve(Caller& caller, const Request& request) {
+  if (request.kind() == Request::LIST) {
+    Reply reply;
+    reply.set_number(request.number());
+    *reply.mutable_listing() = host_ != nullptr ? host_->list() : Listing();
+    return caller.link->send(reply.SerializeAsString());
+  }
   if (!layout()) {
     Reply reply;
     reply.mutable_standing();
@@ -101,11 +114,12 @@ void ShardService::serve(Caller& caller, const Request& request) {
   }
   const auto owned = owned_.find(shard);
   if (owned == owned_.end() || !owned->second.log) return;
-  (*owned->second.log)
-      ->serve(request, caller.lifetime.guard([&caller, number = request.number()](Reply reply) {
-        reply.set_number(number);
-        caller.link->send(reply.SerializeAsString());
-      }));
+  const auto respond = caller.lifetime.guard([&caller, number = request.number()](Reply reply) {
+    reply.set_number(number);
+    caller.link->send(reply.SerializeAsString());
+  });
+  host_ != nullptr ? host_->serve(shard, request, respond)
+                   : (*owned->second.log)->serve(request, respond);
 }
 
 std::string ShardService::standing_in(ShardId shard) const {

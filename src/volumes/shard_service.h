@@ -7,6 +7,7 @@
 
 #include "io/network.h"
 #include "volumes/layout.h"
+#include "volumes/replicated/host.h"
 #include "volumes/volume_log.h"
 
 namespace perdure::volumes {
@@ -15,7 +16,8 @@ namespace perdure::volumes {
 /// where the others are. The node passes on what its store says of these shards.
 class ShardService {
  public:
-  ShardService(io::Loop& loop, io::Port& port, store::Store& store);
+  /// Without a `host`, volumes can only be pinned.
+  ShardService(io::Loop& loop, io::Port& port, store::Store& store, Host* host = nullptr);
 
   /// By what the store holds, whatever site.toml says.
   [[nodiscard]] bool is_volume_shard(ShardId shard);
@@ -47,6 +49,7 @@ class ShardService {
 
   io::Loop& loop_;
   store::Store& store_;
+  Host* host_;
   std::optional<Layout> layout_;
   std::map<ShardId, Owned> owned_;
   std::list<Caller> callers_;

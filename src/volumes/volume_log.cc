@@ -32,22 +32,41 @@ Record empty_record() {
   return record;
 }
 
-void Contents::read(store::LogIndex index, std::string_view payload) {
-  if (!soundness) return;
+Result<Record> parse_record(store::LogIndex index, std::string_view payload) {
   Record record;
-  soundness = record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))
-                  ? check_format("a volume shard's log", record.version(), record_version)
-                  : fail(EPROTO, "record {} of a volume shard's log is damaged", index.value());
-  for (const Volume& volume : record.volumes()) volumes[volume.id()] = volume;
+  if (!record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return fail(EPROTO, "record {} of a volume shard's log is damaged", index.value());
+  }
+  TRY(check_format("a volume shard's log", record.version(), record_version));
+  return record;
 }
 
-VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant elected_at,
+void Contents::read(store::LogIndex index, std::string_view payload) {
+  if (!soundness) return;
+  const Result<Record> record = parse_record(index, payload);
+  if (!record) {
+    soundness = std::unexpected(record.error());
+    return;
+  }
+  for (const Volume& volume : record->volumes()) volumes[volume.id()] = volume;
+  rested = std::max(rested, Ballot{record->rested_ballot()});
+  if (!record->has_server_record()) return;
+  const ServerRecord& added = record->server_record();
+  *volumes[added.volume()].mutable_replication()->mutable_last() = added.stamp();
+}
+
+VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant unopposed_since,
                      Contents contents)
-    : loop_(loop), store_(store), shard_(shard), inherited_leases_end_(elected_at + lease) {
+    : loop_(loop),
+      store_(store),
+      shard_(shard),
+      inherited_leases_end_(unopposed_since + lease),
+      rested_(contents.rested) {
   for (auto& [id, volume] : contents.volumes) {
+    const bool was_converted = volume.has_replication() && volume.replication().source().empty();
     states_[id] = {.volume = std::move(volume),
                    .leased_until = inherited_leases_end_,
-                   .earlier_leased_until = inherited_leases_end_};
+                   .earlier_leased_until = was_converted ? Instant{} : inherited_leases_end_};
   }
 }
 
@@ -78,11 +97,8 @@ void VolumeLog::log_position(const Request& request, Respond respond) {
   // After an accepted loss the log may lack even the start of a server that runs.
   const bool may_succeed = covers(request.has_passed(), logged) &&
                            request.position().incarnation() > logged.incarnation();
-  if (state.volume.is_retired() || !(is_current || may_succeed)) {
-    Reply refusal;
-    *refusal.mutable_logged() = logged;
-    if (state.volume.is_retired()) refusal.set_is_retired(true);
-    return respond_after(state.index, {}, std::move(refusal), std::move(respond));
+  if (state.volume.is_retired() || state.volume.has_replication() || !(is_current || may_succeed)) {
+    return respond_after(state.index, {}, refusal_by(state.volume), std::move(respond));
   }
 
   if (!is_current) state.earlier_leased_until = state.leased_until;
@@ -107,19 +123,102 @@ void VolumeLog::retire(State& state, Respond respond) {
   respond_after(state.index, state.leased_until, done(), std::move(respond));
 }
 
-void VolumeLog::append(State& state) {
-  const bool is_summary = records_until_summary_-- == 0;
-  Record record = empty_record();
-  if (is_summary) {
-    for (const auto& [id, each] : states_) *record.add_volumes() = each.volume;
-  } else {
-    *record.add_volumes() = state.volume;
+Reply VolumeLog::refusal_by(const Volume& volume) {
+  Reply refusal;
+  *refusal.mutable_logged() = volume.position();
+  if (volume.has_replication()) refusal.set_is_replicated(true);
+  if (volume.is_retired()) refusal.set_is_retired(true);
+  return refusal;
+}
+
+std::vector<const Volume*> VolumeLog::replicated() const {
+  std::vector<const Volume*> volumes;
+  for (const auto& [id, state] : states_) {
+    if (state.volume.has_replication() && !state.volume.is_retired()) {
+      volumes.push_back(&state.volume);
+    }
   }
-  state.index = store_.append(shard_, record.SerializeAsString(), {});
-  store_.hurry(commit_patience);
-  if (!is_summary) return;
-  store_.trim(shard_, state.index);
+  return volumes;
+}
+
+const Volume* VolumeLog::find(const std::string& volume) const {
+  const auto found = states_.find(volume);
+  return found == states_.end() ? nullptr : &found->second.volume;
+}
+
+std::optional<Reply> VolumeLog::create(const Request& request, std::uint64_t era) {
+  State& state = state_of(request.volume());
+  Volume& volume = state.volume;
+  if (volume.is_retired()) return refusal_by(volume);
+  const bool converts = !request.source().empty();
+  if (volume.has_replication() && (!converts || volume.replication().source().empty())) return {};
+  if (!covers(converts ? request.has_passed() : names::Position(), volume.position())) {
+    Reply refusal;
+    *refusal.mutable_logged() = volume.position();
+    return refusal;
+  }
+  state.earlier_leased_until = state.leased_until;
+  Replication& replication = *volume.mutable_replication();
+  *replication.mutable_settings() = request.settings();
+  *replication.mutable_last() = request.source_stamp();
+  replication.set_source(request.source());
+  replication.set_era(era);
+  append(state);
+  return {};
+}
+
+void VolumeLog::change(const std::string& volume, Replication replication) {
+  State& state = states_.at(volume);
+  *state.volume.mutable_replication() = std::move(replication);
+  append(state);
+}
+
+void VolumeLog::note_question(const std::string& volume) {
+  states_.at(volume).leased_until = loop_.now() + lease;
+}
+
+Instant VolumeLog::pinned_leases_end(const std::string& volume) const {
+  return states_.at(volume).earlier_leased_until;
+}
+
+void VolumeLog::append(State& state) {
+  Record record = empty_record();
+  if (records_until_summary_-- == 0) {
+    state.index = summarize(std::move(record));
+    return;
+  }
+  *record.add_volumes() = state.volume;
+  state.index = append(record);
+}
+
+store::LogIndex VolumeLog::append(ServerRecord record) {
+  *states_.at(record.volume()).volume.mutable_replication()->mutable_last() = record.stamp();
+  const std::optional<BlobId> blob = BlobId::parse(record.blob());
+  Record whole = empty_record();
+  *whole.mutable_server_record() = std::move(record);
+  return blob ? append(whole, {&*blob, 1}) : append(whole);
+}
+
+store::LogIndex VolumeLog::summarize(Record record) {
+  record.set_is_summary(true);
+  for (const auto& [id, state] : states_) *record.add_volumes() = state.volume;
+  const store::LogIndex index = append(record);
+  if (replicated().empty()) store_.trim(shard_, index);
   records_until_summary_ = records_per_summary;
+  return index;
+}
+
+store::LogIndex VolumeLog::append(const Record& record, std::span<const BlobId> blobs) {
+  appended_ = store_.append(shard_, record.SerializeAsString(), blobs);
+  store_.hurry(commit_patience);
+  return appended_;
+}
+
+void VolumeLog::settle(Task then) {
+  store_.confirm(
+      shard_, lifetime_.guard([this, index = appended_, then = std::move(then)]() mutable {
+        respond_after(index, {}, {}, [then = std::move(then)](const Reply&) mutable { then(); });
+      }));
 }
 
 void VolumeLog::on_committed(store::LogIndex through) {

@@ -14,11 +14,15 @@ namespace perdure::volumes {
 /// It has only its version.
 [[nodiscard]] Record empty_record();
 
+[[nodiscard]] Result<Record> parse_record(store::LogIndex index, std::string_view payload);
+
 /// What a volume shard's log says, as far as it has been read.
 struct Contents {
   void read(store::LogIndex index, std::string_view payload);
 
   std::map<std::string, Volume> volumes;
+  /// The last Record.rested_ballot.
+  Ballot rested;
   /// A record that cannot be read. Nothing may then be judged by the rest.
   Result<> soundness;
 };
@@ -29,13 +33,38 @@ class VolumeLog {
  public:
   using Respond = std::move_only_function<void(Reply)>;
 
-  /// No earlier owner confirmed a lease that was asked for after `elected_at`.
-  VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant elected_at,
+  /// No earlier owner confirmed a lease that was asked for after `unopposed_since`.
+  VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant unopposed_since,
             Contents contents);
 
-  /// Any request but a WATCH. `respond` is dropped if the shard is lost first.
+  /// A START, ADVANCE, RETIRE or PROBE. `respond` is dropped if the shard is lost first.
   void serve(const Request& request, Respond respond);
   void on_committed(store::LogIndex through);
+
+  // The rest is for the Host, and goes by what has been appended.
+
+  /// Those that are not retired.
+  [[nodiscard]] std::vector<const Volume*> replicated() const;
+  /// Null if the log has never had it. Otherwise it lasts, and is kept up to date.
+  [[nodiscard]] const Volume* find(const std::string& volume) const;
+  [[nodiscard]] store::LogIndex committed() const { return committed_; }
+  /// As in Contents.
+  [[nodiscard]] Ballot rested() const { return rested_; }
+
+  /// Carries out a CREATE, or gives its refusal.
+  [[nodiscard]] std::optional<Reply> create(const Request& request, std::uint64_t era);
+  void change(const std::string& volume, Replication replication);
+  store::LogIndex append(ServerRecord record);
+  /// Adds every volume to `record`. While one is replicated, the trim is left to the Host.
+  store::LogIndex summarize(Record record);
+  /// Calls `then` once all that has been appended is committed, and a quorum has confirmed the
+  /// owner.
+  void settle(Task then);
+
+  /// The volume's server has just asked for a lease.
+  void note_question(const std::string& volume);
+  /// When the leases end that it had while it was pinned.
+  [[nodiscard]] Instant pinned_leases_end(const std::string& volume) const;
 
  private:
   struct State {
@@ -52,6 +81,9 @@ class VolumeLog {
   void log_position(const Request& request, Respond respond);
   void retire(State& state, Respond respond);
   void append(State& state);
+  store::LogIndex append(const Record& record, std::span<const BlobId> blobs = {});
+  /// Why the volume takes no position, or cannot be converted.
+  [[nodiscard]] static Reply refusal_by(const Volume& volume);
   /// Once that record is committed, and no sooner than `at`.
   void respond_after(store::LogIndex index, Instant at, Reply reply, Respond respond);
 
@@ -60,6 +92,8 @@ class VolumeLog {
   ShardId shard_;
   Instant inherited_leases_end_;
   std::map<std::string, State> states_;
+  Ballot rested_;
+  store::LogIndex appended_;
   store::LogIndex committed_;
   std::multimap<store::LogIndex, Task> awaiting_commit_;
   std::list<Hold> awaiting_time_;

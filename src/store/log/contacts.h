@@ -34,6 +34,7 @@ class Contacts {
   [[nodiscard]] bool is_in_touch(NodeId peer) const;
   /// What its log says the members are. It must have reported.
   [[nodiscard]] const ShardConfig& config_of(NodeId peer) const;
+  [[nodiscard]] const Bytes& note_of(NodeId peer) const { return contacts_.at(peer).note; }
 
   /// The latest members that are known to be committed, in this era.
   [[nodiscard]] const std::optional<ShardConfig>& settled() const { return settled_; }
@@ -64,6 +65,7 @@ class Contacts {
     std::optional<ShardConfig> config;
     /// Its last report was of our era and our site.
     bool heeded = false;
+    Bytes note;
   };
 
   [[nodiscard]] bool seeks(NodeId node) const;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "store/followed_shard.h"
 #include "store/log/partners.h"
 #include "store/log/refill_pace.h"
 #include "store/peers/mesh.h"
@@ -23,6 +24,8 @@ struct ReplicaContext {
   BlobStore& blob_store;
   const DiskRoom& room;
   Owner& owner;
+  /// Of the volume shards, or null.
+  Follower* follower = nullptr;
   /// The nodes that are to own nothing.
   const std::set<NodeId>& drained;
   /// As in Options.

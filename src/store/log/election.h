@@ -10,9 +10,9 @@ inline constexpr const char* disk_is_full = "has a full disk: No space left on d
 
 /// Decides when a replica stands for a ballot, whether it has won, and when it should give up.
 ///
-/// The first in line is the heir or the last owner, then come `members[1]` and the rest, and
-/// drained nodes last. Each waits for those before it that may yet stand. No rule of safety depends
-/// on the order.
+/// The first in line is the heir or the last owner, then come `members[1]` and the rest, then
+/// drained nodes, and last those whose copies cannot serve. Each waits for those before it that may
+/// yet stand. No rule of safety depends on the order.
 class Election {
  public:
   Election(const ReplicaContext& context, const Log& log, const Roster& roster)
@@ -26,6 +26,8 @@ class Election {
   /// Of the latest claim: the ballot that wrote last before it, and whether that named us its heir.
   [[nodiscard]] Ballot former() const { return former_; }
   [[nodiscard]] bool inherits() const { return inherits_; }
+  /// Once it is won, as in FollowedShard.
+  [[nodiscard]] Instant unopposed_since() const { return unopposed_since_; }
 
   /// The pre-vote: this replica and a quorum hear from no holder of our promise.
   [[nodiscard]] bool is_vacant() const;
@@ -63,6 +65,7 @@ class Election {
   Ballot claim_;
   std::optional<NodeId> heir_;
   Ballot former_;
+  Instant unopposed_since_;
   bool inherits_ = false;
   bool makes_way_ = false;
   /// For how long the shard has been vacant, and for how long a claim has had no quorum in touch.

@@ -32,8 +32,10 @@ class Feeds {
     Position sent;
     /// The entries after this one wait for a beat, or to be awaited.
     std::uint64_t released = 0;
-    /// What the receiver was last told of the entries that it is awaited for, and of our base.
+    /// What the receiver was last told of the entries that it is awaited for, of the commit,
+    /// and of our base.
     std::uint64_t sent_awaited = 0;
+    std::uint64_t sent_committed = 0;
     std::optional<Position> sent_base;
     /// A slice ends with the entry that takes it below zero.
     std::int64_t credit_bytes = 0;

@@ -17,6 +17,7 @@ constexpr std::size_t unwritten_bytes_max = 256 << 10;
 
 Log::Log(SavedLog saved, BlobStore& blob_store)
     : shard_(saved.config.shard()),
+      is_followed_(saved.config.shard() >= saved.config.shard_count()),
       changed_(saved.batch == 0),
       state_(std::move(saved)),
       blob_store_(blob_store) {

@@ -77,6 +77,8 @@ class Log {
   [[nodiscard]] std::uint64_t config_changes() const { return config_changes_; }
   [[nodiscard]] const Nodes& participants() const { return participants_; }
   [[nodiscard]] ShardId shard() const { return shard_; }
+  /// It is a volume shard's, whose records every member applies.
+  [[nodiscard]] bool is_followed() const { return is_followed_; }
   [[nodiscard]] std::uint64_t era() const { return state_.era; }
   [[nodiscard]] bool removed() const { return state_.removed; }
   [[nodiscard]] Ballot promise() const { return state_.promise; }
@@ -154,6 +156,7 @@ class Log {
 
   // What a commit touches comes first.
   ShardId shard_;
+  bool is_followed_;
   Position head_;
   /// From this index through the head, all entries are of the head's ballot.
   std::uint64_t same_ballot_from_ = 0;

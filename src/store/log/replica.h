@@ -7,6 +7,7 @@
 #include "store/log/feed.h"
 #include "store/log/intake.h"
 #include "store/log/proof.h"
+#include "store/log/quiet_clock.h"
 #include "store/log/tail_watch.h"
 #include "store/log/tenure.h"
 
@@ -44,6 +45,11 @@ class Replica {
   [[nodiscard]] Tenure& tenure();
   /// The highest commit that it has heard of.
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
+  /// These two are as in FollowedShard.
+  [[nodiscard]] std::uint64_t settled() const { return settled_; }
+  void publish(std::string note, bool stands_last);
+  /// As in Follower.
+  [[nodiscard]] bool is_complete(NodeId node) const;
   [[nodiscard]] bool is_parting() const { return lead_ && lead_->parting; }
   /// Why an unproven only member does not believe its disk. Empty if it does, or has others.
   [[nodiscard]] std::string doubt_of_only_member() const;
@@ -72,6 +78,8 @@ class Replica {
   [[nodiscard]] bool flow();
   /// Call it after any other event, and after the blob store has changed.
   void step();
+  /// Call it after either.
+  void tell_follower();
   /// When it needs a `flow` even if nothing happens.
   [[nodiscard]] std::optional<Instant> deadline() const;
   /// Whether it needs a `flow` at the next beat.
@@ -113,6 +121,10 @@ class Replica {
   [[nodiscard]] const Report* leader() const { return roster_.leader(log_.promise()); }
 
   [[nodiscard]] bool needs_canvass() const;
+  /// Null unless this is a volume shard.
+  [[nodiscard]] Follower* follower() const {
+    return log_.is_followed() ? context_.follower : nullptr;
+  }
 
   void prove();
   void take_entries();
@@ -128,6 +140,7 @@ class Replica {
   void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
   void give_up_from(std::uint64_t index);
   void forget_peers();
+  void forget_commits();
   void begin_era();
 
   ReplicaContext& context_;
@@ -138,10 +151,19 @@ class Replica {
   /// An operator has made it the only member, in this boot.
   bool is_vouched_for_ = false;
   std::uint64_t committed_ = 0;
+  /// The last that an owner has told of, with that owner's ballot.
+  Position owners_commit_;
+  std::uint64_t settled_ = 0;
   /// What Log::config_changes was when the other parts last heard of it.
   std::uint64_t config_followed_ = 0;
-  /// As in Report.
+  /// These four are as in Report.
   std::uint64_t probe_ = 0;
+  Duration quiet_{};
+  bool stands_last_ = false;
+  Bytes note_;
+  /// The promise that `quiet_` was measured for.
+  Ballot quiet_before_;
+  QuietClock quiet_clock_;
 
   Log log_;
   Intake intake_;

@@ -49,7 +49,9 @@ Report Report::from(NodeId node, const wire::Report& message) {
                 .claim = Ballot{message.claim()},
                 .leading = message.leading(),
                 .probe = message.probe(),
-                .echo = message.echo()};
+                .echo = message.echo(),
+                .quiet = std::chrono::microseconds(message.quiet_us()),
+                .stands_last = message.stands_last()};
   if (message.has_heir()) report.heir.emplace(message.heir());
   for (int at = 0; at < std::min(message.boots_size(), message.boot_nodes_size()); ++at) {
     report.boots.set(NodeId{message.boot_nodes(at)}, message.boots(at));
@@ -71,6 +73,8 @@ wire::Report Report::to_wire() const {
   boots.copy_to(message);
   message.set_probe(probe);
   message.set_echo(echo);
+  message.set_quiet_us(quiet / 1us);
+  message.set_stands_last(stands_last);
   return message;
 }
 

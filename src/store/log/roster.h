@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/time.h"
+#include "store/blobs/types.h"
 #include "store/log/config.h"
 #include "store/log/position.h"
 
@@ -51,6 +53,11 @@ struct Report {
   /// An owner raises `probe` to ask whether it is still followed. `echo` returns the receiver's.
   std::uint64_t probe = 0;
   std::uint64_t echo = 0;
+  /// For how long it had heard from no owner when it made its promise: quiet_clock.h.
+  Duration quiet{};
+  /// These two are from FollowedShard::publish.
+  bool stands_last = false;
+  Bytes note;
 
   static Report from(NodeId node, const wire::Report& message);
   [[nodiscard]] wire::Report to_wire() const;

@@ -58,6 +58,7 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_changing(!replica.check_is_steady_owner() || !log.config().next().empty());
   for (const NodeId node : log.participants()) {
     if (!replica.leading()->keeps_up(replica.roster().find(node))) status.add_ailing(node.value());
+    if (!replica.is_complete(node)) status.add_lacking_copies(node.value());
   }
   return status;
 }

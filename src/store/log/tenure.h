@@ -39,7 +39,7 @@ class Tenure {
   [[nodiscard]] bool config_is_committed() const;
   void append_config(const ShardConfig& config);
   /// Takes the next step of a change of members, if it is due.
-  void advance_change(const Roster& roster);
+  void advance_change(const Roster& roster, const std::function<bool(NodeId)>& is_complete);
   /// Whether that replica is in touch, proven, able to write and close behind.
   [[nodiscard]] bool keeps_up(const Report* report) const;
 

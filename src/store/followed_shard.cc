@@ -1,0 +1,42 @@
+#include "store/followed_shard.h"
+
+#include "base/invariant.h"
+#include "store/log/replica.h"
+
+namespace perdure::store {
+
+ShardId FollowedShard::id() const { return replica_->log().shard(); }
+const ShardConfig& FollowedShard::config() const { return replica_->log().config(); }
+std::uint64_t FollowedShard::era() const { return replica_->log().era(); }
+bool FollowedShard::is_removed() const { return replica_->log().removed(); }
+
+std::optional<NodeId> FollowedShard::owner() const {
+  const Report* leader = replica_->roster().leader(replica_->log().promise());
+  return leader == nullptr ? std::nullopt : std::optional(leader->node);
+}
+
+LogIndex FollowedShard::base() const { return LogIndex{replica_->log().base().index}; }
+LogIndex FollowedShard::settled() const { return LogIndex{replica_->settled()}; }
+
+const Entry& FollowedShard::at(LogIndex index) const {
+  INVARIANT(index <= settled());
+  return replica_->log().at(index.value());
+}
+
+void FollowedShard::publish(std::string note, bool stands_last) {
+  replica_->publish(std::move(note), stands_last);
+}
+
+std::map<NodeId, Bytes> FollowedShard::notes() const {
+  std::map<NodeId, Bytes> notes;
+  for (const Report& report : replica_->roster().reports()) {
+    if (report.note && takes_part(config(), report.node)) notes.emplace(report.node, report.note);
+  }
+  return notes;
+}
+
+Instant FollowedShard::unopposed_since() const { return replica_->election().unopposed_since(); }
+Ballot FollowedShard::former_ballot() const { return replica_->election().former(); }
+Result<> FollowedShard::hand_over(NodeId heir) { return replica_->hand_over(heir); }
+
+}  // namespace perdure::store

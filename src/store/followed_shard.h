@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "store/log/entry.h"
+#include "store/store.h"
+
+namespace perdure::store {
+
+class Replica;
+
+/// This node's replica of a volume shard, whose records every member applies. It is good for as
+/// long as the store is.
+class FollowedShard {
+ public:
+  explicit FollowedShard(Replica& replica) : replica_(&replica) {}
+
+  [[nodiscard]] ShardId id() const;
+  /// These three are as in ShardStatus.
+  [[nodiscard]] const ShardConfig& config() const;
+  [[nodiscard]] std::uint64_t era() const;
+  [[nodiscard]] bool is_removed() const;
+  /// This node, or the one that it follows.
+  [[nodiscard]] std::optional<NodeId> owner() const;
+
+  /// The entries through this one have been trimmed.
+  [[nodiscard]] LogIndex base() const;
+  /// The entries through this one are committed, and are known to match an owner's log. It falls
+  /// only when the replica is emptied.
+  [[nodiscard]] LogIndex settled() const;
+  /// After the base, through `settled`.
+  [[nodiscard]] const Entry& at(LogIndex index) const;
+
+  /// Tells the other members something that the store does not read. One that `stands_last` does so
+  /// in every election.
+  void publish(std::string note, bool stands_last);
+  /// The latest note of each member or newcomer that is in touch, this one included.
+  [[nodiscard]] std::map<NodeId, Bytes> notes() const;
+
+  // The rest need this node to have been elected.
+
+  /// No earlier owner has had a quorum's answer to anything that it sent after this time.
+  [[nodiscard]] Instant unopposed_since() const;
+  /// The last earlier ballot that can have owned the shard.
+  [[nodiscard]] Ballot former_ballot() const;
+  /// As in admin.proto.
+  [[nodiscard]] Result<> hand_over(NodeId heir);
+
+ private:
+  Replica* replica_;
+};
+
+/// Applies the volume shards' records on one node.
+class Follower {
+ public:
+  virtual ~Follower() = default;
+
+  /// Anything about the shard may have changed. It comes with each commit, so it should only take
+  /// note.
+  virtual void on_news(FollowedShard shard) = 0;
+
+  /// These two are asked of an owner. Whether that node has all that a member keeps beside the log:
+  [[nodiscard]] virtual bool is_complete(ShardId shard, NodeId node) const = 0;
+  /// Whether it has as much of that as this node.
+  [[nodiscard]] virtual bool may_inherit(ShardId shard, NodeId node) const = 0;
+};
+
+}  // namespace perdure::store
