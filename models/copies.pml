@@ -1,7 +1,7 @@
 /*
  * The copies of a replicated volume: flushes, trims of the log, and seeding. failover.pml shows that
  * a copy takes only committed records, and shard_log.pml that those last until they are trimmed.
- * This is a design that the code does not have yet: journal/volume-shards.md.
+ * The code is in src/hosting and src/kit/copies.
  *
  * Bounds, given with -D:
  *   MEMBERS  3 or 4

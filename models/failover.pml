@@ -1,13 +1,14 @@
 /*
  * A replicated volume. The owner of its shard runs the server, and each member applies the log to a
  * copy. shard_log.pml shows that an election may be taken as one step.
- * This is a design that the code does not have yet: journal/volume-shards.md.
+ * The code is in src/hosting.
  *
  * Bounds, given with -D:
  *   EVENTS    entries of the log: writes, and each election's opening; at most 7
  *   BALLOTS   at most 3
  *   RESTARTS  of a server under the same owner
  *   READS     1 if reads and their leases are searched, and 0 if the standbys' copies are
+ *   RESTS     1 if an owner may hand the shard over
  */
 
 #include "checking.pml"
@@ -25,7 +26,11 @@ mtype = {
   read_needs_lease,   /* a read is answered under a lease */
   lease_by_quorum,    /* ... which a quorum has confirmed */
   lease_from_asking,  /* ... and which runs from the question, not from the answer */
-  successor_waits     /* a new owner's server answers only a lease's length after the election */
+  successor_waits,    /* a new owner's server answers only a lease's length after it last heard an owner */
+  wait_for_voters,    /* ... and after each of its voters did */
+  rest_ends_server,   /* it need not wait if the log has a rest, which an owner appends once its server has ended */
+  rest_after_wait,    /* ... and its own wait has */
+  rest_is_latest      /* ... and which counts only until the next election's opening */
 };
 
 hidden byte copy_is_committed, one_history, shown_write_is_served, shown_write_is_committed;
@@ -45,6 +50,7 @@ typedef Member {
   byte known;      /* the last entry that it knows to be committed */
   bool has_waited;
   bool has_server;
+  bool has_rested;
   byte memory      /* the writes that its server has */
 };
 Member member[MEMBERS];
@@ -52,6 +58,7 @@ Member member[MEMBERS];
 byte ballots = 1;
 byte committed;
 byte writes; /* the entries that are writes */
+byte rests;
 byte shown;  /* the writes that some answer has shown */
 byte restarts;
 
@@ -69,6 +76,7 @@ inline resign(m) {
   me.ballot = 0;
   me.known = 0;
   me.has_waited = false;
+  me.has_rested = false;
   if
   :: keeps(end_with_ballot) -> me.has_server = false; me.memory = 0; drop_lease(m)
   :: else
@@ -79,6 +87,12 @@ inline resign(m) {
 
 byte ballot_of[EVENTS + 1] = 1;
 #define is_better(e, f) (ballot_of[e] > ballot_of[f] || (ballot_of[e] == ballot_of[f] && e > f))
+
+/* Besides its wait as an owner, each member has one that begins again whenever it hears an owner. */
+#define quiet(m) (MEMBERS + (m))
+#define from_quiet(before, m, voter) \
+  before = (before & ~(1 << (m))) | \
+           ((has(before, quiet(m)) || (has(before, quiet(voter)) && keeps(wait_for_voters))) << (m))
 
 inline elect(m, voter) {
   ballots++;
@@ -92,7 +106,14 @@ inline elect(m, voter) {
   me.promise = ballots;
   me.ballot = ballots;
   me.head = events;
-  begin_wait(m)
+  each (i, 0, MEMBERS - 1) {
+    from_quiet(lease[i].asked_before, m, voter);
+    from_quiet(lease[i].held_before, m, voter)
+  }
+  each (i, 1, events) {
+    me.has_waited = me.has_waited || (holds(best, i) && has(rests, i) &&
+                                      (ballot_of[i] == ballot_of[best] || !keeps(rest_is_latest)))
+  }
 }
 
 #define may_follow(m, o) \
@@ -137,7 +158,7 @@ inline apply(m, o) {
 #define is_owner(m) (member[m].ballot > 0 && ballot_of[member[m].known] == member[m].ballot && \
                      (member[m].known > 0 || member[m].ballot == 1))
 #define may_start(m) \
-  (is_owner(m) && !member[m].has_server && \
+  (is_owner(m) && !member[m].has_server && !member[m].has_rested && \
    (member[m].known == member[m].head || !keeps(start_after_tail)))
 
 inline start(m) {
@@ -161,7 +182,7 @@ inline finish_wait(m) {
 }
 
 #define serves(m) (is_owner(m) && member[m].has_server && member[m].has_waited)
-#define may_write(m) (serves(m) && events < EVENTS)
+#define may_write(m) (is_owner(m) && member[m].has_server && events < EVENTS)
 
 inline write(m) {
   check(one_history, me.memory == writes_through(me.head));
@@ -173,7 +194,7 @@ inline write(m) {
   me.memory = me.memory | (1 << events)
 }
 
-#define may_flush(m) (!READS && serves(m))
+#define may_flush(m) (!READS && is_owner(m) && member[m].has_server)
 
 inline flush(m) {
   chosen = (keeps(flush_after_commit) -> me.memory & chain[me.known] : me.memory);
@@ -195,9 +216,14 @@ inline confirm(m) {
 
 /* Promises only rise, so the members that confirm later would all have done so now. */
 #define follows(n, m) (member[n].promise <= member[m].ballot)
-#define may_ask(m) \
-  (READS && is_owner(m) && member[m].has_server && \
-   (follows(0, m) + follows(1, m) + follows(2, m) >= QUORUM || !keeps(lease_by_quorum)))
+#define may_ask(m, n) \
+  (READS && is_owner(m) && member[m].has_server && (follows(n, m) || !keeps(lease_by_quorum)))
+
+inline ask(m, n) {
+  ask_for_lease(m);
+  lease[m].asked_before = (1 << quiet(m)) | (1 << quiet(n))
+}
+
 #define may_take(m) lease[m].is_asked
 #define may_read(m) \
   (READS && serves(m) && (lease[m].is_held || !keeps(read_needs_lease)) && \
@@ -218,6 +244,23 @@ inline crash(m) {
   me.has_server = false;
   me.memory = 0;
   drop_lease(m)
+}
+
+#define may_rest(m) \
+  (RESTS && is_owner(m) && !member[m].has_rested && events < EVENTS && \
+   (member[m].has_waited || !keeps(rest_after_wait)))
+
+inline rest(m) {
+  add_event_after(me.head);
+  printf("%d appends the rest %d\n", m, events);
+  ballot_of[events] = me.ballot;
+  rests = rests | (1 << events);
+  me.head = events;
+  me.has_rested = true;
+  if
+  :: keeps(rest_ends_server) -> me.has_server = false; me.memory = 0; drop_lease(m)
+  :: else
+  fi
 }
 
 #define may_elect(m, voter) (ballots < BALLOTS && events < EVENTS)
@@ -243,9 +286,10 @@ end:
   for_three(may_write, write)
   for_three(may_flush, flush)
   for_three(may_confirm, confirm)
-  for_three(may_ask, ask_for_lease)
+  for_pairs(may_ask, ask)
   for_three(may_take, take_lease)
   for_three(may_read, read)
   for_three(may_crash, crash)
+  for_three(may_rest, rest)
   od
 }

@@ -35,6 +35,8 @@ void add_retain_command(CLI::App& app);
 void add_site_commands(CLI::App& app, std::span<char*> typed);
 
 void add_node_command(CLI::App& app);
+/// After `add_serve_commands`.
+void add_copy_command(CLI::App& app);
 
 /// After `add_node_command`.
 void add_retire_command(CLI::App& app);

@@ -41,6 +41,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_shard_commands(app);
 
   add_serve_commands(app, typed);
+  add_copy_command(app);
   add_server_commands(app, typed);
   add_ledger_commands(app);
   add_queue_commands(app);

@@ -7,6 +7,7 @@
 #include "net/tunnels.h"
 #include "node/allocator.h"
 #include "node/node.h"
+#include "serving/child_launcher.h"
 #include "site/identity/node_identity.h"
 #include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
@@ -18,7 +19,8 @@ namespace perdure::cli {
 namespace {
 
 node::Options options_of(const site::PartContext& context, site::Vintage vintage,
-                         site::NodeIdentity& identity, calls::Paths& paths) {
+                         site::NodeIdentity& identity, calls::Paths& paths,
+                         const std::string& site_text) {
   const site::Site& site = context.site;
   const site::Part& part = context.part;
   net::Loop& loop = *context.loop;
@@ -43,6 +45,7 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
                      .reserve = size.memory_bytes() > 0 ? site::rack_reserve(site) : 0,
                      .free_on_host = site::free_memory_of_host},
           .paths = paths,
+          .launcher = serving::make_child_launcher(context, site_text),
           .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
 }
 
@@ -74,8 +77,9 @@ Result<int> run_node(const site::PartContext& context) {
   const auto tunnels = net::make_tunnels(*context.loop, context.keys);
   calls::Paths paths(*context.loop, *context.network, *tunnels);
   set_relays(paths, context.site, context.part);
+  std::string site_text = TRY(read_file(context.site.file));
   const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                                         options_of(context, vintage, identity, paths)));
+                                         options_of(context, vintage, identity, paths, site_text)));
   bool is_counted = vintage == site::Vintage::uncounted ||
                     (vintage == site::Vintage::current && node->has_replicas());
   if (is_counted) count_start(context);
@@ -93,10 +97,12 @@ Result<int> run_node(const site::PartContext& context) {
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
       set_relays(paths, *site, context.part);
+      site_text = read_file(context.site.file).value_or(site_text);
     }
   });
   next_look.set_after(1s);
   context.run();
+  node->finish();
   if (!is_counted && node->is_refilled()) count_start(context);
   return 0;
 }

@@ -1,1 +1,1 @@
-perdure_library(node DEPENDS perdure::process perdure::remote perdure::volumes)
+perdure_library(node DEPENDS perdure::hosting perdure::process perdure::remote)

@@ -7,6 +7,7 @@
 
 #include "calls/paths.h"
 #include "calls/relay.h"
+#include "hosting/hosting.h"
 #include "io/disk.h"
 #include "metrics/page.h"
 #include "node/command_handler.h"
@@ -39,6 +40,8 @@ struct Options {
   MemoryRoom::Size memory;
   /// To the servers. It must outlive the node.
   calls::Paths& paths;
+  /// Of replicated servers.
+  std::unique_ptr<hosting::Launcher> launcher;
   /// Of the loop, so that other threads can run it.
   io::LoopLock::Controls controls;
 };
@@ -53,6 +56,8 @@ class Node final : public store::Owner {
 
   /// Call it when site.toml has changed.
   void set_addresses(const std::map<NodeId, io::Address>& nodes);
+  /// Call it once the loop has stopped for good.
+  void finish() { hosting_->finish(); }
 
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
@@ -116,6 +121,7 @@ class Node final : public store::Owner {
   std::optional<Reception> reception_;
   std::optional<Witness> witness_;
   std::optional<calls::Relay> relay_;
+  std::optional<hosting::Hosting> hosting_;
   std::optional<volumes::ShardService> volume_shards_;
   Hold offering_import_;
   std::vector<Task> awaiting_quiet_;

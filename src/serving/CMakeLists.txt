@@ -1,1 +1,1 @@
-perdure_library(serving DEPENDS perdure::kit perdure::site CLI11::CLI11)
+perdure_library(serving DEPENDS perdure::hosting perdure::site CLI11::CLI11)

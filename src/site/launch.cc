@@ -25,35 +25,17 @@ std::vector<std::string> command_for(const Path& program, const Site& site, cons
   return words;
 }
 
-/// A long log is first set aside, in place of the one before.
-Result<Fd> open_log(const Path& log) {
-  std::error_code error;
-  if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
-    std::filesystem::rename(log, log.string() + ".old", error);
-  }
-  return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
-}
-
-}  // namespace
-
-Result<Path> own_path() {
-  constexpr std::string_view mark = " (deleted)";
-  std::error_code error;
-  std::string path = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) return fail(error.value(), "cannot read /proc/self/exe; mount /proc");
-  if (path.ends_with(mark) && !std::filesystem::exists(path, error)) {
-    path.resize(path.size() - mark.size());
-  }
-  return path;
-}
-
-Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, Input input) {
+/// Unless it is `Input::empty`, the child reads `source`.
+Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input input, int source,
+                    const Fd& output) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
   if (input == Input::empty) {
     ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  } else if (source != STDIN_FILENO) {
+    ::posix_spawn_file_actions_adddup2(&actions, source, STDIN_FILENO);
   }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
@@ -72,11 +54,42 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, I
   const std::vector<char*> arguments = as_arguments(words);
   pid_t pid = 0;
   const int error =
-      ::posix_spawn(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+      ::posix_spawn(&pid, program.c_str(), &actions, &attributes, arguments.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return fail(error, "cannot run {}: {}", words[0], std::strerror(error));
   return pid;
+}
+
+}  // namespace
+
+Result<Path> own_path() {
+  constexpr std::string_view mark = " (deleted)";
+  std::error_code error;
+  std::string path = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return fail(error.value(), "cannot read /proc/self/exe; mount /proc");
+  if (path.ends_with(mark) && !std::filesystem::exists(path, error)) {
+    path.resize(path.size() - mark.size());
+  }
+  return path;
+}
+
+Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, Input input) {
+  const Path program = words.at(0);
+  return spawn(program, std::move(words), input, STDIN_FILENO, output);
+}
+
+Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output) {
+  arguments.insert(arguments.begin(), TRY(own_path()));
+  return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output);
+}
+
+Result<Fd> open_log(const Path& log) {
+  std::error_code error;
+  if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
+    std::filesystem::rename(log, log.string() + ".old", error);
+  }
+  return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
 }
 
 std::vector<char*> as_arguments(std::vector<std::string>& words) {

@@ -19,10 +19,10 @@ std::string_view name_of(CopyState::Phase phase) {
   return phase == CopyState::FAILED ? "failed" : "opening";
 }
 
-/// A deposed owner may not know it yet, but has an earlier incarnation.
+/// A deposed owner may not know it yet, but has a lower ballot.
 auto rank_of(const VolumeStatus& view) {
-  return std::tuple(view.volume().is_retired(), view.volume().position().incarnation(),
-                    view.is_owner(), view.volume().replication().last().index());
+  return std::tuple(view.volume().is_retired(), view.ballot(),
+                    view.volume().replication().last().index());
 }
 
 const VolumeStatus& best_of(const Views& views) {

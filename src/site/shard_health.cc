@@ -73,6 +73,14 @@ std::string flaw_in_members(const ShardView& shard, const coordinator::Terrain& 
                      terrain.domain_name());
 }
 
+std::string flaw_in_copies(const ShardView& shard) {
+  for (const std::uint64_t node : shard.status.lacking_copies()) {
+    if (!store::is_voter(shard.config(), NodeId{node})) continue;
+    return fmt::format("waits for node-{} to have a whole copy of each of its volumes", node);
+  }
+  return "";
+}
+
 Result<> check_nodes_are_listed(const Survey& survey, const Site& site) {
   for (const ShardView& shard : survey.shards) {
     for (const NodeId node : store::participants(shard.config())) {
@@ -136,7 +144,8 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
         if (survey.answered.contains(NodeId{node})) ++health.behind[NodeId{node}];
       }
       const Nodes away = members_away(shard, survey);
-      const std::string flaw = flaw_in_members(shard, terrain);
+      std::string flaw = flaw_in_members(shard, terrain);
+      if (flaw.empty()) flaw = flaw_in_copies(shard);
       if (away.empty() && flaw.empty()) continue;
       ++(of_volumes ? health.volumes.degraded : health.degraded);
       if (health.repair.empty()) {

@@ -54,6 +54,9 @@ coordinator::Terrain terrain_of(const coordinator::Survey& survey, const Site& s
 std::string flaw_in_members(const coordinator::ShardView& shard,
                             const coordinator::Terrain& terrain);
 
+/// Which member lacks a whole copy of a replicated volume. Empty if none does.
+std::string flaw_in_copies(const coordinator::ShardView& shard);
+
 /// Fails if a running node holds a replica and is not in site.toml.
 Result<> check_nodes_are_listed(const coordinator::Survey& survey, const Site& site);
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/invariant.h"
+#include "io/timer.h"
 #include "volumes/layout.h"
 #include "volumes/replicated/records.pb.h"
 #include "volumes/replicated/stamps.h"
@@ -11,6 +12,7 @@ namespace perdure::volumes {
 namespace {
 
 constexpr Duration complaint_after = 2s;
+constexpr Duration heartbeat_period = 1s;
 
 class OwnerLink final : public RecordLog {
  public:
@@ -28,6 +30,7 @@ class OwnerLink final : public RecordLog {
     ToOwner message;
     *message.mutable_greeting() = greeting;
     link_->send(message.SerializeAsString());
+    beat();
   }
 
   void append(Stamp stamp, std::string record) override {
@@ -38,6 +41,12 @@ class OwnerLink final : public RecordLog {
   }
 
   [[nodiscard]] std::uint64_t committed() const override { return committed_; }
+
+  void note_flushed(std::uint64_t index) override {
+    ToOwner message;
+    message.set_flushed(index);
+    link_->send(message.SerializeAsString());
+  }
 
   // A busy server renews at half the lease, so that its reads never wait.
   Instant prepare_reply(std::uint64_t /*index*/) override {
@@ -65,6 +74,11 @@ class OwnerLink final : public RecordLog {
     Instant asked_at = Instant::min();
   };
 
+  void beat() {
+    link_->send({});
+    heartbeat_.set_after(heartbeat_period, heartbeat_period / 2);
+  }
+
   void send_with_question(ToOwner& message) {
     asked_ = {asked_.number + 1, loop_.now()};
     open_.push_back(asked_);
@@ -82,6 +96,7 @@ class OwnerLink final : public RecordLog {
     // It registers while it waits for its first lease, without which it answers nothing.
     if (committed_ > base_ && !std::exchange(has_started_, true)) events_.on_started();
     if (message.wants_digests()) events_.on_compare();
+    if (message.wants_flush()) events_.on_flush();
     events_.on_progress();
   }
 
@@ -95,6 +110,7 @@ class OwnerLink final : public RecordLog {
   Question confirmed_;
   std::deque<Question> open_;
   std::unique_ptr<io::Link> link_;
+  io::Timer heartbeat_{loop_, [this] { beat(); }};
 };
 
 }  // namespace

@@ -1,0 +1,70 @@
+// `serve copy`, with which a node runs a replicated server. It is not for operators.
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "servers/ledger/ledger.h"
+#include "servers/queue/queue.h"
+#include "servers/storage/storage.h"
+#include "serving/serve_copy.h"
+#include "site/diagnosis/last_words.h"
+#include "site/site_file.h"
+
+namespace perdure::cli {
+namespace {
+
+using site::Kind;
+
+struct Options {
+  std::string name;
+  std::string kind;
+  std::string site_file;
+  std::string owner;
+  std::string folder;
+  std::uint64_t ticket = 0;
+};
+
+Result<kit::Program> open_copy(Kind kind, const Path& folder) {
+  if (kind == Kind::storage) return fail(ENOTSUP, "a storage server cannot be replicated");
+  return kind == Kind::queue ? servers::open_queue(folder) : servers::open_ledger(folder);
+}
+
+Result<int> serve(const Options& options) {
+  // If the node has died already, the ticket is void.
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_NAME, "perdure");
+  spdlog::set_level(spdlog::level::info);
+  site::log_how_it_ends();
+  const std::optional<Kind> kind = site::parse_kind(options.kind);
+  if (!kind || !is_server(*kind)) return fail(EINVAL, "{} is no kind of server", options.kind);
+  const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
+  site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
+  const site::Context context = TRY(site::Context::open(std::move(site)));
+  TRY(serving::serve_copy(context, options.name, *kind, options.folder, appointment,
+                          [&] { return open_copy(*kind, options.folder); }));
+  return 0;
+}
+
+}  // namespace
+
+void add_copy_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = add_command(*app.get_subcommand("serve"),
+                                  {"copy", "Serve a replicated volume for the node that owns it"},
+                                  [options] { return serve(*options); });
+  command.group("");
+  command.add_option("--name", options->name, "The server's name")->required();
+  command.add_option("--kind", options->kind, "ledger, queue or storage")->required();
+  command.add_option("--site-file", options->site_file, "The site.toml whose text is the input")
+      ->required();
+  command.add_option("--owner", options->owner, "HOST:PORT of the node")->required();
+  command.add_option("--folder", options->folder, "The node's copy")->required();
+  command.add_option("--ticket", options->ticket, "What the node knows this start by")->required();
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,1 @@
+perdure_library(hosting DEPENDS perdure::kit perdure::volumes)

@@ -1,0 +1,43 @@
+#include "hosting/applier.h"
+
+#include "volumes/volume_log.h"
+
+namespace perdure::hosting {
+
+Result<Applier::Outcome> Applier::run(const Errand& errand) {
+  if (const Result<> done = carry_out(errand); !done) {
+    if (done.error().code != ENOSPC) close();
+    return std::unexpected(done.error());
+  }
+  Outcome outcome{.state = copy_->state(), .fetch_index_min = copy_->fetch_index_min()};
+  outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
+  if (outcome.is_closed) {
+    close();
+  } else {
+    outcome.job = copy_->take_job();
+  }
+  return outcome;
+}
+
+Result<> Applier::carry_out(const Errand& errand) {
+  if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
+  if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
+  TRY(copy_->require(errand.trimmed));
+  for (const LoggedVolume::Record& record : errand.records) {
+    // Its own last one shows whether it has the log's history.
+    if (record.stamp.index >= copy_->state().applied.index) TRY(apply(record));
+  }
+  if (errand.is_fetched) TRY(copy_->on_fetched());
+  if (errand.mark) copy_->set_mark(*errand.mark);
+  return errand.flushes || errand.closes ? copy_->flush() : Result<>();
+}
+
+Result<> Applier::apply(const LoggedVolume::Record& logged) {
+  const volumes::Record parsed = TRY(volumes::parse_record(logged.index, logged.entry.payload()));
+  const volumes::ServerRecord& record = parsed.server_record();
+  const std::optional<BlobId> blob = BlobId::parse(record.blob());
+  if (!blob) return copy_->apply(record.bytes());
+  return copy_->apply(TRY(store_.read_blob(*blob)));
+}
+
+}  // namespace perdure::hosting

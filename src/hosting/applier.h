@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "hosting/committed_log.h"
+#include "kit/copies/copy.h"
+
+namespace perdure::hosting {
+
+using kit::copies::Copy;
+
+/// Does a Standby's work on its disk. It blocks, and is for one thread at a time.
+class Applier {
+ public:
+  /// It is carried out in this order.
+  struct Errand {
+    /// Unless it is empty: why the copy is to be seeded again.
+    std::string condemnation;
+    Stamp trimmed;
+    std::vector<LoggedVolume::Record> records;
+    bool is_fetched = false;
+    std::optional<std::uint64_t> mark;
+    bool flushes = false;
+    /// If the copy is whole, so that a server can open it.
+    bool closes = false;
+  };
+
+  struct Outcome {
+    Copy::State state;
+    std::uint64_t fetch_index_min = 0;
+    Copy::Job job;
+    bool is_closed = false;
+  };
+
+  Applier(store::Store& store, Path folder, VolumeId volume)
+      : store_(store), folder_(std::move(folder)), volume_(volume) {}
+
+  /// After a failure the copy may need any of the log's records again.
+  Result<Outcome> run(const Errand& errand);
+  void close() { copy_.reset(); }
+
+ private:
+  Result<> carry_out(const Errand& errand);
+  Result<> apply(const LoggedVolume::Record& logged);
+
+  store::Store& store_;
+  Path folder_;
+  VolumeId volume_;
+  std::unique_ptr<Copy> copy_;
+};
+
+}  // namespace perdure::hosting

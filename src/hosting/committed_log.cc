@@ -1,0 +1,73 @@
+#include "hosting/committed_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/invariant.h"
+#include "volumes/volume_log.h"
+
+namespace perdure::hosting {
+
+void CommittedLog::follow(const store::FollowedShard& shard, Instant now,
+                          const OnSummary& on_summary) {
+  if (era_ != shard.era()) {
+    *this = {};
+    era_ = shard.era();
+  }
+  if (shard.base() > base_) {
+    base_ = shard.base();
+    // What it has missed so, the summary that follows the base makes up for.
+    read_ = std::max(read_, base_);
+    for (auto& [id, logged] : volumes_) trim(logged, base_);
+    std::erase_if(summaries_, [&](const Summary& summary) { return summary.index <= base_; });
+  }
+  while (!is_stuck_ && read_ < shard.settled()) {
+    read_ = read_.next();
+    const store::Entry& entry = shard.at(read_);
+    if (!entry.is_record()) continue;
+    const Result<volumes::Record> record = volumes::parse_record(read_, entry.payload());
+    is_stuck_ = !record;
+    if (!record) return spdlog::error("shard {}: {}", shard.id().value(), record.error().message);
+    for (const volumes::Volume& volume : record->volumes()) note(volume);
+    if (record->has_server_record()) add(record->server_record(), entry);
+    if (!record->is_summary()) continue;
+    Summary& summary = summaries_.emplace_back(read_, now);
+    for (const auto& [id, logged] : volumes_) summary.last.emplace(id, logged.last().index);
+    on_summary(*record);
+  }
+}
+
+const LoggedVolume* CommittedLog::find(VolumeId volume) const {
+  const auto found = volumes_.find(volume);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+void CommittedLog::note(const volumes::Volume& volume) {
+  if (!volume.has_replication()) return;
+  LoggedVolume& logged = volumes_[VolumeId::parse(volume.id()).value()];
+  logged.volume = volume;
+  const Stamp last = from_message(volume.replication().last());
+  if (logged.last() == last) return;
+  trim(logged, read_);
+  logged.trimmed = last;
+}
+
+void CommittedLog::add(const volumes::ServerRecord& record, const store::Entry& entry) {
+  LoggedVolume& logged = volumes_.at(VolumeId::parse(record.volume()).value());
+  INVARIANT(record.stamp().index() == logged.last().index + 1);
+  const std::size_t size_bytes = entry.weight() + record.blob_bytes();
+  logged.records.emplace_back(read_, from_message(record.stamp()), size_bytes, entry);
+  *logged.volume.mutable_replication()->mutable_last() = record.stamp();
+  logged.size_bytes += size_bytes;
+  size_bytes_ += size_bytes;
+}
+
+void CommittedLog::trim(LoggedVolume& logged, store::LogIndex through) {
+  for (auto& records = logged.records; !records.empty() && records.front().index <= through;
+       records.pop_front()) {
+    logged.trimmed = records.front().stamp;
+    logged.size_bytes -= records.front().size_bytes;
+    size_bytes_ -= records.front().size_bytes;
+  }
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+
+#include "hosting/launcher.h"
+#include "io/loop.h"
+#include "io/network.h"
+#include "store/store.h"
+
+namespace perdure::hosting {
+
+/// How much of a shard's log is kept.
+struct Limits {
+  /// The copies are flushed after so long, or so many bytes. A failover or a restart applies as
+  /// much.
+  Duration summary_period = 3s;
+  std::size_t summary_bytes = 4 << 20;
+  /// Up to this, a trim waits for every member.
+  std::size_t patient_bytes = 16 << 20;
+  /// Past that, it waits this long for one that is in touch.
+  Duration patience = 5s;
+  /// Past this, writes wait for a trim.
+  std::size_t untrimmed_bytes_max = 64 << 20;
+  /// But not those of a volume that has less of it.
+  std::size_t fair_share_bytes = 1 << 20;
+};
+
+/// A Worker that has no threads until it is first used.
+class LazyWorker {
+ public:
+  LazyWorker(io::Loop& loop, std::string_view name, int threads)
+      : loop_(loop), name_(name), threads_(threads) {}
+
+  io::Worker* operator->() {
+    if (!worker_) worker_ = loop_.make_worker(name_, threads_);
+    return worker_.get();
+  }
+  void stop() { worker_.reset(); }
+
+ private:
+  io::Loop& loop_;
+  std::string_view name_;
+  int threads_;
+  std::unique_ptr<io::Worker> worker_;
+};
+
+/// What the replicated volumes of one node share.
+struct Facilities {
+  io::Loop& loop;
+  io::Network& network;
+  store::Store& store;
+  NodeId self;
+  /// It has a folder for each copy.
+  Path folder;
+  std::unique_ptr<Launcher> launcher;
+  Limits limits;
+  /// For copies that a server waits for, for the others, and for their digests.
+  LazyWorker promoter{loop, "promote", 4};
+  LazyWorker applier{loop, "apply", 2};
+  LazyWorker inspector{loop, "digest", 1};
+
+  [[nodiscard]] Path folder_of(VolumeId volume) const { return folder / volume.hex(); }
+};
+
+}  // namespace perdure::hosting

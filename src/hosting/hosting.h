@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "hosting/facilities.h"
+#include "store/followed_shard.h"
+#include "volumes/replicated/host.h"
+
+/// A node's part in replicated volumes: docs/design/volume-shards.md.
+namespace perdure::hosting {
+
+struct Options {
+  NodeId self;
+  /// These three are as in Facilities.
+  Path folder;
+  std::unique_ptr<Launcher> launcher;
+  Limits limits;
+};
+
+/// Keeps a copy of each replicated volume of the node's shards, and runs the servers of those that
+/// it owns.
+class Hosting final : public volumes::Host, private store::Follower {
+ public:
+  Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::Store& store,
+          Options options);
+  /// Without `finish`, it ends as in a crash.
+  ~Hosting() override;
+
+  /// As in store::Owner.
+  void on_hand_over(ShardId shard, Task done);
+  /// Ends the servers, and flushes all that is known to be committed into the copies. It blocks,
+  /// and the loop must not run again.
+  void finish();
+
+  [[nodiscard]] Instant unopposed_since(ShardId shard) const override;
+  void on_owned(ShardId shard, Ballot ballot, volumes::VolumeLog& log) override;
+  void on_committed(ShardId shard) override;
+  void on_lost(ShardId shard) override;
+  void serve(ShardId shard, const volumes::Request& request,
+             volumes::VolumeLog::Respond respond) override;
+  [[nodiscard]] volumes::Listing list() const override;
+
+ private:
+  class Member;
+
+  void on_news(store::FollowedShard shard) override;
+  [[nodiscard]] bool is_complete(ShardId shard, NodeId node) const override;
+  [[nodiscard]] bool may_inherit(ShardId shard, NodeId node) const override;
+  void accept(std::unique_ptr<io::Link> link);
+  void stop_work();
+
+  Facilities facilities_;
+  std::map<ShardId, std::unique_ptr<Member>> members_;
+  /// From servers that have yet to greet.
+  std::list<std::unique_ptr<io::Link>> callers_;
+  Hold serving_records_;
+  Hold serving_seeds_;
+};
+
+}  // namespace perdure::hosting

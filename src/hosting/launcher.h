@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/file.h"
+#include "base/id.h"
+#include "base/lifetime.h"
+#include "volumes/volumes.pb.h"
+
+namespace perdure::hosting {
+
+/// Starts servers as this node's children. Destroying it waits for those that have been killed.
+class Launcher {
+ public:
+  struct Order {
+    volumes::Settings settings;
+    /// Of a whole copy.
+    Path folder;
+    /// As in volumes::Appointment.
+    std::uint64_t ticket = 0;
+  };
+
+  struct Events {
+    std::function<void(std::uint32_t pid)> on_started;
+    /// It has let go of its folder, or could not be started. This also comes after a kill.
+    std::move_only_function<void(const std::string& how)> on_ended;
+  };
+
+  virtual ~Launcher() = default;
+
+  /// Dropping the Hold kills the server.
+  virtual Hold launch(const Order& order, Events events) = 0;
+  /// The file that has the messages of the servers of that name.
+  [[nodiscard]] virtual Path log_of(const std::string& name) const = 0;
+};
+
+}  // namespace perdure::hosting

@@ -1,0 +1,210 @@
+#include "hosting/ownership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "store/log/config.h"
+#include "volumes/layout.h"
+
+namespace perdure::hosting {
+namespace {
+
+using volumes::CopyState;
+using volumes::Reply;
+using volumes::Request;
+
+Instant inherited_leases_end(const store::FollowedShard& shard, const volumes::VolumeLog& log) {
+  return log.rested() == shard.former_ballot() ? Instant{}
+                                               : shard.unopposed_since() + volumes::lease;
+}
+
+}  // namespace
+
+Ownership::Ownership(Facilities& facilities, ShardCopies& copies, Ballot ballot,
+                     volumes::VolumeLog& log, std::function<void()> on_change)
+    : facilities_(facilities),
+      copies_(copies),
+      ballot_(ballot),
+      log_(log),
+      shared_{.facilities = facilities,
+              .copies = copies,
+              .log = log,
+              .trimmer = trimmer_,
+              .leases_from = inherited_leases_end(copies.shard(), log),
+              .on_change = std::move(on_change)} {
+  supervise();
+}
+
+bool Ownership::is_complete(NodeId node) const {
+  const CopyReports& reports = copies_.reports();
+  return std::ranges::all_of(supervisors_, [&](const auto& entry) {
+    return !entry.second.is_in_service() || reports.can_serve(node, entry.first, copies_.log());
+  });
+}
+
+bool Ownership::may_inherit(NodeId node) const {
+  return std::ranges::all_of(supervisors_, [&](const auto& entry) {
+    return !entry.second.is_to_run() || lacks_own_copy(entry.first) ||
+           copies_.reports().can_serve(node, entry.first, copies_.log());
+  });
+}
+
+bool Ownership::lacks_own_copy(VolumeId volume) const {
+  const Standby* standby = copies_.standby_of(volume);
+  return standby != nullptr && standby->is_unfit();
+}
+
+void Ownership::list(volumes::Listing& listing) const {
+  for (const volumes::Volume* volume : log_.replicated()) {
+    listing.MergeFrom(describe(volume->id()).listing());
+  }
+}
+
+Reply Ownership::describe(const std::string& volume) const {
+  Reply reply;
+  volumes::Listing& listing = *reply.mutable_listing();
+  const auto found = supervisors_.find(VolumeId::parse(volume).value());
+  if (found != supervisors_.end()) {
+    (*listing.add_volumes() = found->second.describe()).set_ballot(ballot_.value());
+  }
+  if (log_.find(volume) != nullptr && log_.find(volume)->is_retired()) reply.set_is_retired(true);
+  return reply;
+}
+
+Supervisor* Ownership::expecting(std::uint64_t ticket) {
+  for (auto& [volume, supervisor] : supervisors_) {
+    if (supervisor.expects(ticket)) return &supervisor;
+  }
+  return nullptr;
+}
+
+void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respond) {
+  std::optional<Reply> refusal;
+  switch (request.kind()) {
+    case Request::CREATE:
+      refusal = log_.create(request, copies_.shard().era());
+      break;
+    case Request::CONFIGURE:
+      configure(request);
+      break;
+    case Request::COMPARE:
+      if (const auto found = supervisors_.find(VolumeId::parse(request.volume()).value());
+          found != supervisors_.end()) {
+        found->second.ask_for_digests();
+      }
+      break;
+    case Request::DESCRIBE:
+      break;
+    case Request::RETIRE:
+      // Its server must get no further lease.
+      log_.serve(request, std::move(respond));
+      return supervise();
+    default:
+      return log_.serve(request, std::move(respond));
+  }
+  supervise();
+  after_endings([this, refusal, volume = request.volume(), respond = std::move(respond)]() mutable {
+    log_.settle([reply = refusal ? *refusal : describe(volume),
+                 respond = std::move(respond)]() mutable { respond(std::move(reply)); });
+  });
+}
+
+void Ownership::configure(const Request& request) {
+  const volumes::Volume* volume = log_.find(request.volume());
+  if (volume == nullptr || volume->is_retired() || !volume->has_replication()) return;
+  volumes::Replication replication = volume->replication();
+  if (replication.settings().is_stopped() == request.settings().is_stopped()) return;
+  replication.mutable_settings()->set_is_stopped(request.settings().is_stopped());
+  log_.change(volume->id(), std::move(replication));
+}
+
+void Ownership::after_endings(Task then) {
+  awaiting_endings_.push_back(std::move(then));
+  shared_.on_change();
+}
+
+void Ownership::on_committed() {
+  for (auto& [volume, supervisor] : supervisors_) supervisor.on_committed();
+}
+
+void Ownership::part(Task done) {
+  is_parting_ = true;
+  if (supervisors_.empty()) return facilities_.loop.post(std::move(done));
+  supervise();
+  after_endings([this, done = std::move(done)]() mutable {
+    const auto has_waited = [&](const Supervisor& supervisor) {
+      return supervisor.leases_from() <= facilities_.loop.now();
+    };
+    if (std::ranges::all_of(std::views::values(supervisors_), has_waited)) {
+      volumes::Record record = volumes::empty_record();
+      record.set_rested_ballot(ballot_.value());
+      log_.summarize(std::move(record));
+    }
+    log_.settle(std::move(done));
+  });
+}
+
+void Ownership::supervise() {
+  for (const volumes::Volume* volume : log_.replicated()) {
+    supervisors_.try_emplace(VolumeId::parse(volume->id()).value(), shared_, *volume);
+  }
+  for (auto& [volume, supervisor] : supervisors_) supervisor.tend(!is_parting_);
+}
+
+bool Ownership::tend() {
+  if (!is_parting_) finish_conversions();
+  const bool seeks_heir = !is_parting_ && hand_on();
+  supervise();
+  const auto is_ending = [&](const Supervisor& supervisor) {
+    return supervisor.has_process() && (is_parting_ || !supervisor.is_to_run());
+  };
+  if (std::ranges::none_of(std::views::values(supervisors_), is_ending)) {
+    for (Task& then : std::exchange(awaiting_endings_, {})) then();
+  }
+  return trimmer_.tend() || seeks_heir;
+}
+
+void Ownership::finish_conversions() {
+  for (const volumes::Volume* volume : log_.replicated()) {
+    if (volume->replication().source().empty()) continue;
+    const auto has_it = [&](NodeId node) {
+      const CopyState& copy = copies_.reports().of(node, VolumeId::parse(volume->id()).value());
+      return copy.phase() == CopyState::WHOLE &&
+             copy.flushed() == volume->replication().last().index();
+    };
+    const auto has_quorum = [&](const store::Nodes& members) {
+      return std::cmp_greater_equal(std::ranges::count_if(members, has_it),
+                                    store::quorum_of(members.size()));
+    };
+    const CopyState& own =
+        copies_.reports().of(facilities_.self, VolumeId::parse(volume->id()).value());
+    // Its own copy is worth the wait, since a hand-over interrupts the shard's other servers.
+    if (!(has_it(facilities_.self) || own.phase() == CopyState::FAILED) ||
+        !std::ranges::all_of(store::deciding_sets(copies_.shard().config()), has_quorum)) {
+      continue;
+    }
+    volumes::Replication replication = volume->replication();
+    replication.clear_source();
+    log_.change(volume->id(), std::move(replication));
+  }
+}
+
+bool Ownership::hand_on() {
+  bool seeks_heir = false;
+  for (const auto& [volume, supervisor] : supervisors_) {
+    if (!supervisor.is_to_run() || !lacks_own_copy(volume)) continue;
+    seeks_heir = true;
+    for (const NodeId heir : store::voters(copies_.shard().config())) {
+      if (copies_.reports().can_serve(heir, volume, copies_.log()) &&
+          copies_.shard().hand_over(heir)) {
+        spdlog::info("shard {}: a copy here cannot serve, and node-{}'s can",
+                     copies_.shard().id().value(), heir.value());
+        return false;
+      }
+    }
+  }
+  return seeks_heir;
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "hosting/supervisor.h"
+
+namespace perdure::hosting {
+
+/// The replicated volumes of a shard, for one ballot in which this node owns it.
+class Ownership {
+ public:
+  /// `on_change` asks for a `tend`.
+  Ownership(Facilities& facilities, ShardCopies& copies, Ballot ballot, volumes::VolumeLog& log,
+            std::function<void()> on_change);
+
+  /// These two are as in store::Follower.
+  [[nodiscard]] bool is_complete(NodeId node) const;
+  [[nodiscard]] bool may_inherit(NodeId node) const;
+  void list(volumes::Listing& listing) const;
+  /// Null unless a server that it has started has that ticket.
+  [[nodiscard]] Supervisor* expecting(std::uint64_t ticket);
+
+  void serve(const volumes::Request& request, volumes::VolumeLog::Respond respond);
+  void on_committed();
+  /// Ends the servers for good, and calls `done` once an heir need not wait for their leases.
+  void part(Task done);
+  /// Returns whether it needs another call soon, even if nothing happens.
+  [[nodiscard]] bool tend();
+
+ private:
+  void configure(const volumes::Request& request);
+  void supervise();
+  [[nodiscard]] volumes::Reply describe(const std::string& volume) const;
+  /// Calls `then` once every server that is not to run has ended.
+  void after_endings(Task then);
+  [[nodiscard]] bool lacks_own_copy(VolumeId volume) const;
+  void finish_conversions();
+  /// Gives the shard to a member that can serve more of it. Returns whether it is still looking.
+  [[nodiscard]] bool hand_on();
+
+  Facilities& facilities_;
+  ShardCopies& copies_;
+  Ballot ballot_;
+  volumes::VolumeLog& log_;
+  Trimmer trimmer_{facilities_, copies_, log_};
+  Supervisor::Shared shared_;
+  std::map<VolumeId, Supervisor> supervisors_;
+  std::vector<Task> awaiting_endings_;
+  bool is_parting_ = false;
+};
+
+}  // namespace perdure::hosting

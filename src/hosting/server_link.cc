@@ -1,0 +1,112 @@
+#include "hosting/server_link.h"
+
+namespace perdure::hosting {
+namespace {
+
+/// A larger record would hold up the round that it shares with the node's other shards.
+constexpr std::size_t inline_bytes_max = 128 << 10;
+
+}  // namespace
+
+ServerLink::ServerLink(Facilities& facilities, ShardId shard, volumes::VolumeLog& log,
+                       Trimmer& trimmer, const volumes::Volume& volume, Instant leases_from,
+                       std::unique_ptr<io::Link> link, Events events)
+    : facilities_(facilities),
+      shard_(shard),
+      log_(log),
+      trimmer_(trimmer),
+      volume_(volume),
+      id_(VolumeId::parse(volume.id()).value()),
+      link_(std::move(link)),
+      events_(std::move(events)),
+      committed_(volume.replication().last().index()),
+      flushing_(committed_) {
+  told_.set_committed(committed_);
+  if (facilities.loop.now() < leases_from) lease_wait_.set(leases_from);
+  link_->start({.on_message = std::bind_front(&ServerLink::on_message, this),
+                .on_close = [then = events_.on_close](const Error&) { then(); }});
+}
+
+void ServerLink::on_message(std::string_view bytes) {
+  volumes::ToOwner message;
+  const std::uint64_t next = volume_.replication().last().index() + waiting_.size() + 1;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      (message.has_stamp() && message.stamp().index() != next) ||
+      message.record().size() > volumes::record_bytes_max || message.flushed() > committed_) {
+    return std::exchange(events_.on_close, nullptr)();
+  }
+  has_spoken_ = true;
+  if (message.flushed() != 0) {
+    flushing_ = std::max(flushing_, message.flushed());
+    events_.on_flushed(message.flushed());
+  }
+  if (message.question() != 0) log_.note_question(volume_.id());
+  if (message.has_stamp()) return queue(message);
+  if (message.question() == 0) return;
+  facilities_.store.confirm(shard_, lifetime_.guard([this, question = message.question()] {
+    confirmed_ = std::max(confirmed_, question);
+    tell();
+  }));
+}
+
+void ServerLink::queue(volumes::ToOwner& message) {
+  Waiting& waiting = waiting_.emplace_back();
+  waiting.question = message.question();
+  waiting.record.set_volume(volume_.id());
+  *waiting.record.mutable_stamp() = message.stamp();
+  std::string& bytes = *message.mutable_record();
+  if (bytes.size() <= inline_bytes_max) {
+    waiting.record.set_bytes(std::move(bytes));
+    waiting.is_ready = true;
+    return append_waiting();
+  }
+  const BlobId blob{facilities_.loop.random(), facilities_.loop.random()};
+  waiting.record.set_blob(blob.bytes());
+  waiting.record.set_blob_bytes(bytes.size());
+  waiting.blob = facilities_.store.put_blob(
+      shard_, blob, std::make_shared<const std::string>(std::move(bytes)), {}, [this, &waiting] {
+        waiting.is_ready = true;
+        facilities_.loop.post(lifetime_.guard([this] { append_waiting(); }));
+      });
+}
+
+void ServerLink::append_waiting() {
+  for (; !waiting_.empty() && waiting_.front().is_ready && trimmer_.has_room_for(id_);
+       waiting_.pop_front()) {
+    volumes::ServerRecord& record = waiting_.front().record;
+    const std::uint64_t number = record.stamp().index();
+    const std::size_t size_bytes = record.bytes().size() + record.blob_bytes();
+    appended_.push_back({log_.append(std::move(record)), number, waiting_.front().question});
+    trimmer_.on_appended(size_bytes);
+  }
+}
+
+// The quorum that has committed a record followed the owner after the question that came with it.
+void ServerLink::advance() {
+  for (; !appended_.empty() && appended_.front().index <= log_.committed(); appended_.pop_front()) {
+    committed_ = appended_.front().record;
+    confirmed_ = std::max(confirmed_, appended_.front().question);
+  }
+  tell();
+  append_waiting();
+}
+
+void ServerLink::ask_for_digests() {
+  volumes::ToServer message = told_;
+  message.set_wants_digests(true);
+  link_->send(message.SerializeAsString());
+}
+
+void ServerLink::tell() {
+  const std::uint64_t confirmed = lease_wait_.is_set() ? 0 : confirmed_;
+  const bool wants_flush = trimmer_.flush_through(id_) > flushing_;
+  if (told_.committed() == committed_ && told_.confirmed() == confirmed && !wants_flush) return;
+  if (wants_flush) flushing_ = committed_;
+  told_.set_committed(committed_);
+  told_.set_confirmed(confirmed);
+  told_.set_wants_flush(wants_flush);
+  link_->send_encoded([&](std::string& buffer) { told_.AppendToString(&buffer); });
+  told_.clear_wants_flush();
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,146 @@
+#include "hosting/shard_copies.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "hosting/sweep.h"
+#include "store/log/config.h"
+#include "volumes/layout.h"
+
+namespace perdure::hosting {
+
+using volumes::CopyState;
+
+const CopyReports& ShardCopies::reports() const {
+  reports_.update(shard_.notes());
+  return reports_;
+}
+
+bool ShardCopies::is_needed(VolumeId volume) const {
+  const LoggedVolume* logged = log_.find(volume);
+  return logged != nullptr && !logged->volume.is_retired() && !shard_.is_removed();
+}
+
+Standby* ShardCopies::standby_of(VolumeId volume) {
+  if (!is_needed(volume)) return nullptr;
+  if (const auto found = standbys_.find(volume); found != standbys_.end()) return &found->second;
+  if (is_sweeping_ && swept_.first) return nullptr;
+  Standby::Events events{.on_change = on_change_,
+                         .sources = [this, volume] { return sources_of(volume); }};
+  return &standbys_.try_emplace(volume, facilities_, log_, volume, std::move(events)).first->second;
+}
+
+volumes::VolumeStatus ShardCopies::describe(const volumes::Volume& volume) const {
+  const VolumeId id = VolumeId::parse(volume.id()).value();
+  volumes::VolumeStatus status;
+  *status.mutable_volume() = volume;
+  status.set_shard(shard_.id().value());
+  status.set_node(facilities_.self.value());
+  status.set_folder(facilities_.folder_of(id));
+  for (const NodeId node : store::participants(shard_.config())) {
+    CopyState& copy = (*status.mutable_copies())[node.value()] = reports().of(node, id);
+    if (copy.phase() != CopyState::WHOLE || reports_.can_serve(node, id, log_)) continue;
+    copy.set_phase(CopyState::SEEDING);
+    copy.set_trouble("it is behind the log");
+  }
+  return status;
+}
+
+bool ShardCopies::follow() {
+  log_.follow(shard_, facilities_.loop.turn_time(), [this](const volumes::Record& summary) {
+    for (auto& [volume, standby] : standbys_) standby.on_summary(summary);
+  });
+  return !log_.volumes().empty() || !standbys_.empty() || shard_.is_removed() != swept_.first;
+}
+
+void ShardCopies::tend() {
+  for (auto standby = standbys_.begin(); standby != standbys_.end();) {
+    const bool has_gone = !is_needed(standby->first) && standby->second.let_go();
+    standby = has_gone ? standbys_.erase(standby) : std::next(standby);
+  }
+  sweep();
+  reports_.update(shard_.notes());
+  for (const auto& [volume, logged] : log_.volumes()) {
+    Standby* standby = standby_of(volume);
+    if (standby == nullptr) continue;
+    compare(volume, *standby);
+    standby->advance();
+  }
+  publish();
+}
+
+void ShardCopies::compare(VolumeId volume, Standby& standby) const {
+  standby.look_for_digest(reports_.latest_digest(volume));
+  if (standby.is_condemned() || !reports_.is_odd_one(facilities_.self, volume)) return;
+  // Its own report may be from before the seeding that this has caused.
+  const CopyState own = standby.state();
+  if (own.digest() != reports_.of(facilities_.self, volume).digest()) return;
+  standby.condemn(fmt::format("it differs from the other copies at record {}", own.digest_at()));
+}
+
+void ShardCopies::publish() {
+  volumes::MemberNote note;
+  bool stands_last = false;
+  for (const auto& [volume, standby] : standbys_) {
+    if (!is_needed(volume)) continue;
+    *note.add_copies() = standby.state();
+    stands_last |= standby.is_unfit();
+  }
+  shard_.publish(note.SerializeAsString(), stands_last);
+}
+
+std::vector<io::Address> ShardCopies::sources_of(VolumeId volume) const {
+  store::Nodes nodes = store::participants(shard_.config());
+  std::erase_if(nodes, [&](NodeId node) {
+    return node == facilities_.self || reports().of(node, volume).phase() != CopyState::WHOLE;
+  });
+  std::ranges::stable_partition(nodes, [&](NodeId node) { return node != shard_.owner(); });
+  std::map<NodeId, std::string> addresses = facilities_.store.addresses();
+  std::vector<io::Address> sources;
+  const auto add = [&](const std::string& text) {
+    if (auto address = io::Address::parse(text)) sources.push_back(std::move(*address));
+  };
+  for (const NodeId node : nodes) add(addresses[node]);
+  if (const LoggedVolume* logged = log_.find(volume)) add(logged->volume.replication().source());
+  return sources;
+}
+
+void ShardCopies::sweep() {
+  const auto lingers = [&](const auto& standby) { return !is_needed(standby.first); };
+  if (is_sweeping_ || std::ranges::any_of(standbys_, lingers)) return;
+  const auto is_retired = [](const auto& entry) { return entry.second.volume.is_retired(); };
+  const decltype(swept_) now{shard_.is_removed(),
+                             std::ranges::count_if(log_.volumes(), is_retired)};
+  if (std::exchange(swept_, now) == now) return;
+
+  Sweep sweep{.folder = facilities_.folder};
+  std::set<VolumeId> of_this_era;
+  for (const auto& [id, logged] : log_.volumes()) {
+    const volumes::Replication& replication = logged.volume.replication();
+    if (logged.volume.is_retired()) sweep.retired.emplace(id, replication.settings().name());
+    if (replication.era() == shard_.era()) of_this_era.insert(id);
+  }
+  // After an accepted loss, a copy from before it may be the last.
+  sweep.is_surplus = [layout = volumes::Layout::after(shard_.config().shard_count()),
+                      shard = shard_.id(), is_removed = shard_.is_removed(), era = shard_.era(),
+                      of_this_era](VolumeId volume) {
+    return is_removed && layout.shard_of(volume) == shard &&
+           (era == 0 || of_this_era.contains(volume));
+  };
+  is_sweeping_ = true;
+  facilities_.applier->compute([sweep = std::move(sweep)] { return sweep.run(); },
+                               [this](const Result<>& done) {
+                                 if (!done) spdlog::warn("{}", done.error().message);
+                                 is_sweeping_ = false;
+                                 on_change_();
+                               });
+}
+
+void ShardCopies::finish() {
+  for (auto& [volume, standby] : standbys_) {
+    if (is_needed(volume)) standby.finish();
+  }
+}
+
+}  // namespace perdure::hosting

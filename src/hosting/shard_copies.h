@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "hosting/copy_reports.h"
+#include "hosting/standby.h"
+
+namespace perdure::hosting {
+
+/// This node's copies of one shard's volumes, and what it knows of the other members'.
+class ShardCopies {
+ public:
+  /// `on_change` asks for a `tend`.
+  ShardCopies(Facilities& facilities, store::FollowedShard shard, std::function<void()> on_change)
+      : facilities_(facilities), shard_(shard), on_change_(std::move(on_change)) {}
+
+  [[nodiscard]] store::FollowedShard shard() const { return shard_; }
+  [[nodiscard]] const CommittedLog& log() const { return log_; }
+  [[nodiscard]] const CopyReports& reports() const;
+  /// Null unless the committed log has the volume, and it is not retired.
+  [[nodiscard]] Standby* standby_of(VolumeId volume);
+  /// The part of it that every member knows.
+  [[nodiscard]] volumes::VolumeStatus describe(const volumes::Volume& volume) const;
+
+  /// Reads what has been committed. Returns whether a `tend` may have something to do.
+  bool follow();
+  /// Sets the standbys to work, and tells the other members how they are.
+  void tend();
+  /// As in Standby.
+  void finish();
+
+ private:
+  [[nodiscard]] bool is_needed(VolumeId volume) const;
+  [[nodiscard]] std::vector<io::Address> sources_of(VolumeId volume) const;
+  void compare(VolumeId volume, Standby& standby) const;
+  void publish();
+  void sweep();
+
+  Facilities& facilities_;
+  store::FollowedShard shard_;
+  std::function<void()> on_change_;
+  CommittedLog log_;
+  /// A cache of the store's notes.
+  mutable CopyReports reports_;
+  std::map<VolumeId, Standby> standbys_;
+  /// As of the last sweep: whether the node had been removed, and how many volumes were retired.
+  std::pair<bool, std::size_t> swept_;
+  /// No copy is opened while one may be erased.
+  bool is_sweeping_ = false;
+};
+
+}  // namespace perdure::hosting

@@ -1,0 +1,225 @@
+#include "hosting/standby.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/back_off.h"
+#include "kit/copies/seeding.h"
+
+namespace perdure::hosting {
+namespace {
+
+using volumes::CopyState;
+
+/// The server of the node's last run may take this long to let go of the folder.
+constexpr Duration busy_patience = 2s;
+constexpr Duration look_pause_min = 100ms;
+
+}  // namespace
+
+Standby::Standby(Facilities& facilities, const CommittedLog& log, VolumeId volume, Events events)
+    : facilities_(facilities),
+      log_(log),
+      volume_(volume),
+      name_(log.find(volume)->volume.replication().settings().name()),
+      events_(std::move(events)),
+      applier_(std::make_shared<Applier>(facilities.store, facilities.folder_of(volume), volume)) {}
+
+CopyState Standby::state() const {
+  CopyState state;
+  state.set_volume(volume_.bytes());
+  if (failure_) {
+    state.set_phase(is_unfit() ? CopyState::FAILED : CopyState::UNKNOWN);
+    state.set_trouble(failure_->message);
+  } else if (is_in(Copy::Phase::whole)) {
+    state.set_phase(CopyState::WHOLE);
+    state.set_flushed(state_->flushed.index);
+    state.set_digest_at(state_->digest.index);
+    if (state_->digest.index > 0) state.set_digest(fmt::format("{:016x}", state_->digest.hash));
+  } else if (state_) {
+    state.set_phase(CopyState::SEEDING);
+    state.set_flushed(state_->spooled);
+    state.set_trouble(state_->trouble + (fetch_trouble_.empty() ? "" : "; " + fetch_trouble_));
+    state.set_awaited_mark(awaited_mark_);
+  }
+  return state;
+}
+
+bool Standby::is_unfit() const {
+  if (!failure_) return state_ && !is_in(Copy::Phase::whole);
+  return failure_->code != EBUSY || facilities_.loop.now() >= failing_since_ + busy_patience;
+}
+
+bool Standby::is_ahead_of(Stamp last) const {
+  return is_in(Copy::Phase::whole) && state_->applied.index > last.index;
+}
+
+void Standby::on_summary(const volumes::Record& summary) {
+  const LoggedVolume* logged = log_.find(volume_);
+  if (logged == nullptr) return;
+  is_flush_due_ |= !is_in(Copy::Phase::whole) || state_->flushed.index < logged->last().index;
+  if (awaited_mark_ == 0 || std::ranges::count(summary.marks(), awaited_mark_) == 0) return;
+  awaited_mark_ = 0;
+  mark_ = logged->last().index;
+}
+
+bool Standby::has_work(const LoggedVolume& logged) const {
+  return !state_ || state_->applied.index < logged.last().index ||
+         (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
+          state_->applied != logged.trimmed) ||
+         is_condemned() || is_fetched_ || is_flush_due_ || is_wanted_;
+}
+
+void Standby::advance() {
+  const LoggedVolume* logged = log_.find(volume_);
+  if (is_busy_ || is_lent_ || retry_.is_set() || logged == nullptr || !has_work(*logged)) return;
+  LazyWorker& worker = is_wanted_ ? facilities_.promoter : facilities_.applier;
+  is_busy_ = true;
+  is_closed_ = false;
+  worker->compute(
+      [applier = applier_, errand = take_errand(*logged)] { return applier->run(errand); },
+      [this](Result<Applier::Outcome> outcome) {
+        is_busy_ = false;
+        outcome ? on_outcome(std::move(*outcome)) : on_failure(outcome.error());
+        events_.on_change();
+      });
+}
+
+Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
+  const auto first = std::ranges::upper_bound(
+      logged.records, state_ ? state_->applied.index : 0, {},
+      [](const LoggedVolume::Record& record) { return record.stamp.index; });
+  required_ = logged.trimmed;
+  // It must not count as whole meanwhile.
+  if (is_condemned()) state_.reset();
+  return {.condemnation = std::exchange(condemnation_, {}),
+          .trimmed = logged.trimmed,
+          .records = {first, logged.records.end()},
+          .is_fetched = std::exchange(is_fetched_, false),
+          .mark = std::exchange(mark_, std::nullopt),
+          .flushes = std::exchange(is_flush_due_, false),
+          .closes = std::exchange(is_wanted_, false)};
+}
+
+void Standby::on_outcome(Applier::Outcome outcome) {
+  const Copy::Phase phase = outcome.state.phase;
+  if (!is_in(phase)) {
+    awaited_mark_ = phase == Copy::Phase::replaying ? facilities_.loop.random() | 1 : 0;
+    mark_.reset();
+    if (phase == Copy::Phase::needs_fetch) {
+      spdlog::info("seeding the copy of {}: {}", name_, outcome.state.trouble);
+    } else if (phase == Copy::Phase::whole && (state_ || failure_)) {
+      spdlog::info("the copy of {} is whole", name_);
+    }
+  }
+  if (phase == Copy::Phase::whole) fetches_ = 0;
+  failure_.reset();
+  state_ = std::move(outcome.state);
+  is_closed_ = outcome.is_closed;
+  if (phase == Copy::Phase::needs_fetch && !fetch_ && !is_fetched_) fetch(outcome.fetch_index_min);
+  if (!outcome.job) return;
+  facilities_.inspector->run(std::move(outcome.job), lifetime_.guard([this] {
+    is_flush_due_ = true;
+    events_.on_change();
+  }));
+}
+
+void Standby::on_failure(const Error& error) {
+  const Instant now = facilities_.loop.now();
+  if (!failure_) failing_since_ = now;
+  if (!failure_ || failure_->code != error.code) {
+    spdlog::warn("the copy of {} falls behind: {}", name_, error.message);
+  }
+  failure_ = error;
+  state_.reset();
+  fetch_ = {};
+  is_flush_due_ = true;
+  retry_.set_after(back_off(now - failing_since_, 20ms, 2s));
+}
+
+void Standby::fetch(std::uint64_t index_min) {
+  const auto on_trouble = [this](const std::string& reason) {
+    fetch_trouble_ = reason;
+    events_.on_change();
+  };
+  // Only the newcomer finds out that a source is rotten, so each fetch begins with another.
+  const auto sources = [this, turn = fetches_++] {
+    std::vector<io::Address> all = events_.sources();
+    if (!all.empty()) std::ranges::rotate(all, all.begin() + (turn % std::ssize(all)));
+    return all;
+  };
+  fetch_ = kit::copies::fetch(facilities_.loop, facilities_.network,
+                              {.folder = facilities_.folder_of(volume_),
+                               .volume = volume_,
+                               .index_min = index_min,
+                               .sources = sources,
+                               .on_trouble = on_trouble,
+                               .on_done = [this] {
+                                 is_fetched_ = true;
+                                 fetch_trouble_.clear();
+                                 events_.on_change();
+                                 fetch_ = {};
+                               }});
+}
+
+Hold Standby::lend(Stamp last) {
+  const LoggedVolume* logged = log_.find(volume_);
+  if (is_lent_ || is_busy_ || logged == nullptr || logged->last() != last) return {};
+  if (!is_closed_ || !state_ || state_->applied != last || is_condemned()) {
+    is_wanted_ = !state_ || (is_in(Copy::Phase::whole) && !is_ahead_of(last));
+    advance();
+    return {};
+  }
+  is_lent_ = true;
+  return Hold(lifetime_.guard([this] {
+    is_lent_ = false;
+    // The server may have gone further, or have found damage.
+    state_->applied = {};
+    is_flush_due_ = true;
+    events_.on_change();
+  }));
+}
+
+void Standby::on_flushed(std::uint64_t index) { state_.value().flushed = {.index = index}; }
+
+void Standby::look_for_digest(std::uint64_t index) {
+  if (!is_lent_ || is_busy_ || state_.value().digest.index >= index) return;
+  const bool is_first_look = std::exchange(sought_digest_, index) != index;
+  if (!is_first_look && next_look_.is_set()) return;
+  look_pause_ = is_first_look ? look_pause_min : 2 * look_pause_;
+  next_look_.set_after(look_pause_);
+  is_busy_ = true;
+  facilities_.applier->compute(
+      [folder = facilities_.folder_of(volume_)] { return Copy::inspect(folder); },
+      [this](const Result<Copy::State>& found) {
+        is_busy_ = false;
+        if (found) state_.value().digest = found->digest;
+        events_.on_change();
+      });
+}
+
+bool Standby::let_go() {
+  fetch_ = {};
+  if (is_busy_ || is_lent_) return false;
+  if (is_closed_) return true;
+  is_busy_ = true;
+  facilities_.applier->run([applier = applier_] { applier->close(); },
+                           [this] {
+                             is_busy_ = false;
+                             is_closed_ = true;
+                             state_.reset();
+                             events_.on_change();
+                           });
+  return false;
+}
+
+void Standby::finish() {
+  fetch_ = {};
+  const LoggedVolume* logged = log_.find(volume_);
+  if (logged == nullptr || (is_in(Copy::Phase::whole) && state_->flushed == logged->last())) return;
+  const auto outcome = applier_->run({.trimmed = logged->trimmed,
+                                      .records = {logged->records.begin(), logged->records.end()},
+                                      .closes = true});
+  if (!outcome) spdlog::warn("the copy of {} is left behind: {}", name_, outcome.error().message);
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "hosting/applier.h"
+#include "hosting/facilities.h"
+#include "io/timer.h"
+
+namespace perdure::hosting {
+
+/// Keeps this node's copy of one volume up with the committed log, seeds it when it must, and lends
+/// it to a server. models/copies.pml has the rules.
+class Standby {
+ public:
+  struct Events {
+    /// Its state may have changed, or it needs an `advance`.
+    std::function<void()> on_change;
+    /// As in kit::copies::Fetch.
+    std::function<std::vector<io::Address>()> sources;
+  };
+
+  Standby(Facilities& facilities, const CommittedLog& log, VolumeId volume, Events events);
+
+  [[nodiscard]] volumes::CopyState state() const;
+  /// It is known to be unable to serve.
+  [[nodiscard]] bool is_unfit() const;
+  /// It has records that the log has not, so the log has lost them.
+  [[nodiscard]] bool is_ahead_of(Stamp last) const;
+
+  /// Begins whatever work is due, unless some is under way.
+  void advance();
+  void on_summary(const volumes::Record& summary);
+  /// It is to be seeded again. A server that has it must be ended first.
+  void condemn(std::string why) { condemnation_ = std::move(why); }
+  [[nodiscard]] bool is_condemned() const { return !condemnation_.empty(); }
+
+  /// Gives a server the folder while the Hold lasts, if it is whole, closed and at `last`.
+  /// Otherwise it gives an empty one, and works towards that.
+  Hold lend(Stamp last);
+  /// That server has flushed so far.
+  void on_flushed(std::uint64_t index);
+  /// Finds the digest that the server has taken, if it is the one for that record.
+  void look_for_digest(std::uint64_t index);
+
+  /// Closes the copy, and returns whether nothing is at work in its folder any more.
+  [[nodiscard]] bool let_go();
+  /// Applies and flushes the rest on the calling thread, once workers and servers have ended.
+  void finish();
+
+ private:
+  [[nodiscard]] bool has_work(const LoggedVolume& logged) const;
+  [[nodiscard]] Applier::Errand take_errand(const LoggedVolume& logged);
+  void on_outcome(Applier::Outcome outcome);
+  void on_failure(const Error& error);
+  void fetch(std::uint64_t index_min);
+  [[nodiscard]] bool is_in(Copy::Phase phase) const { return state_ && state_->phase == phase; }
+
+  Facilities& facilities_;
+  const CommittedLog& log_;
+  VolumeId volume_;
+  /// For messages.
+  std::string name_;
+  Events events_;
+  /// It is a worker's while `is_busy_`.
+  std::shared_ptr<Applier> applier_;
+  bool is_busy_ = false;
+  bool is_closed_ = true;
+  bool is_lent_ = false;
+  /// As of the last errand. Empty before the first, and after a failure.
+  std::optional<Copy::State> state_;
+  /// What that errand was told of the trim.
+  Stamp required_;
+
+  /// These are for the next errand.
+  std::string condemnation_;
+  bool is_fetched_ = false;
+  std::optional<std::uint64_t> mark_;
+  bool is_flush_due_ = true;
+  bool is_wanted_ = false;
+
+  Hold fetch_;
+  std::string fetch_trouble_;
+  /// Since it was last whole.
+  int fetches_ = 0;
+  /// As in CopyState.
+  std::uint64_t awaited_mark_ = 0;
+  /// Of the last errand, and when the failures began.
+  std::optional<Error> failure_;
+  Instant failing_since_;
+  io::Timer retry_{facilities_.loop, [this] { events_.on_change(); }};
+  /// The pauses double, since the server may never take that digest.
+  std::uint64_t sought_digest_ = 0;
+  Duration look_pause_{};
+  io::Timer next_look_{facilities_.loop, [this] { events_.on_change(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::hosting

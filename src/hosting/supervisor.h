@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+
+#include "hosting/server_link.h"
+
+namespace perdure::hosting {
+
+/// Runs one volume's server during one ballot, and starts it again when it ends or hangs.
+/// Destroying it kills the server. models/failover.pml has the rules.
+class Supervisor {
+ public:
+  /// What the supervisors of one ballot share.
+  struct Shared {
+    Facilities& facilities;
+    ShardCopies& copies;
+    volumes::VolumeLog& log;
+    Trimmer& trimmer;
+    /// When the leases of earlier owners' servers end.
+    Instant leases_from;
+    /// Asks for a `tend`.
+    std::function<void()> on_change;
+  };
+
+  /// `volume` is the log's own.
+  Supervisor(const Shared& shared, const volumes::Volume& volume)
+      : shared_(shared), volume_(volume), id_(VolumeId::parse(volume.id()).value()) {}
+
+  /// It is neither retired, nor being converted, nor from before an accepted loss.
+  [[nodiscard]] bool is_in_service() const;
+  [[nodiscard]] bool is_to_run() const;
+  /// A server has been launched, and has not been seen to end.
+  [[nodiscard]] bool has_process() const { return has_process_; }
+  [[nodiscard]] Instant leases_from() const;
+  [[nodiscard]] volumes::VolumeStatus describe() const;
+
+  void tend(bool may_run);
+  void on_committed();
+  [[nodiscard]] bool expects(std::uint64_t ticket) const { return ticket_ == ticket; }
+  void admit(const volumes::Greeting& greeting, std::unique_ptr<io::Link> link);
+  void ask_for_digests();
+
+ private:
+  [[nodiscard]] const std::string& name() const { return volume_.replication().settings().name(); }
+  [[nodiscard]] Stamp last() const { return from_message(volume_.replication().last()); }
+  [[nodiscard]] std::string trouble() const;
+  void launch(Hold loan);
+  void kill();
+  void on_ended(const std::string& how);
+  void watch();
+
+  const Shared& shared_;
+  io::Loop& loop_ = shared_.facilities.loop;
+  const volumes::Volume& volume_;
+  VolumeId id_;
+
+  bool has_process_ = false;
+  /// Empty once that has been killed.
+  Hold process_;
+  std::uint32_t pid_ = 0;
+  /// Until the server has shown it.
+  std::optional<std::uint64_t> ticket_;
+  std::string address_;
+  std::optional<ServerLink> link_;
+
+  Instant launched_at_;
+  std::string last_ending_;
+  /// Before the next start, if the server ends soon after this one.
+  Duration pause_{};
+  io::Timer restart_{loop_, [this] { shared_.on_change(); }};
+  /// Counted in ticks and not in time, so that a node that was stalled does not blame its servers.
+  int quiet_ticks_ = 0;
+  /// It doubles with each server that is killed as hung, in case one call takes that long.
+  int patience_ = 1;
+  io::Timer tick_{loop_, [this] { watch(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace perdure::hosting

@@ -1,0 +1,65 @@
+#include "hosting/sweep.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <vector>
+
+namespace perdure::hosting {
+namespace {
+
+constexpr std::string_view erasing_suffix = ".erasing";
+
+std::optional<VolumeId> volume_named(const std::string& name) {
+  if (name.size() != 2 * sizeof(VolumeId) ||
+      name.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return std::nullopt;
+  }
+  return VolumeId::parse(boost::algorithm::unhex(name));
+}
+
+Result<> move(const Path& from, const Path& to) {
+  TRY(make_folders(to.parent_path()));
+  if (::rename(from.c_str(), to.c_str()) != 0) {
+    return fail_errno("cannot move {} to {}", from.string(), to.string());
+  }
+  return sync_folder(from.parent_path());
+}
+
+Result<> remove_tree(const Path& folder) {
+  std::error_code error;
+  std::filesystem::remove_all(folder, error);
+  if (error) return fail(error.value(), "cannot remove {}: {}", folder.string(), error.message());
+  return {};
+}
+
+/// It loses its name first, lest what a power cut leaves of it pass for a copy.
+Result<> erase(const Path& copy) {
+  const Path doomed = Path(copy).replace_extension(erasing_suffix);
+  TRY(remove_tree(doomed));
+  if (copy == doomed) return {};
+  TRY(move(copy, doomed));
+  return remove_tree(doomed);
+}
+
+}  // namespace
+
+Result<> Sweep::run() const {
+  std::vector<Path> copies;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
+       entry.increment(error)) {
+    copies.push_back(entry->path());
+  }
+  for (const Path& copy : copies) {
+    const std::optional<VolumeId> volume = volume_named(copy.stem());
+    if (!volume || (copy.has_extension() && copy.extension() != erasing_suffix)) continue;
+    if (retired.contains(*volume) && !copy.has_extension()) {
+      TRY(move(copy,
+               folder / "retired" / fmt::format("{}-{}", retired.at(*volume), volume->hex())));
+    } else if (is_surplus(*volume)) {
+      TRY(erase(copy));
+    }
+  }
+  return {};
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/file.h"
+#include "base/id.h"
+
+namespace perdure::hosting {
+
+/// Clears away the copies that a node no longer keeps up.
+struct Sweep {
+  /// As in Facilities.
+  Path folder;
+  /// With their servers' names. Their copies move to retired/NAME-VOLUME, for an operator to
+  /// delete.
+  std::map<VolumeId, std::string> retired;
+  /// Whether the copy is to be erased, since other nodes have taken its place.
+  std::function<bool(VolumeId)> is_surplus;
+
+  /// It blocks.
+  [[nodiscard]] Result<> run() const;
+};
+
+}  // namespace perdure::hosting

@@ -1,0 +1,113 @@
+#include "hosting/trimmer.h"
+
+#include <ranges>
+
+#include "store/log/config.h"
+
+namespace perdure::hosting {
+namespace {
+
+using volumes::CopyState;
+
+/// The period of summaries while a seeding or a full disk waits for one.
+constexpr Duration urgent_summary_period = 200ms;
+
+}  // namespace
+
+bool Trimmer::is_short_of_room() const {
+  return facilities_.store.room(copies_.shard().id()).bytes < facilities_.limits.summary_bytes;
+}
+
+bool Trimmer::has_room_for(VolumeId volume) const {
+  if (facilities_.store.is_congested(copies_.shard().id())) return false;
+  const Limits& limits = facilities_.limits;
+  return copies_.log().find(volume)->size_bytes < limits.fair_share_bytes ||
+         (copies_.log().size_bytes() < limits.untrimmed_bytes_max && !is_short_of_room());
+}
+
+void Trimmer::on_appended(std::size_t size_bytes) {
+  appended_bytes_ += size_bytes;
+  if (appended_bytes_ >= facilities_.limits.summary_bytes) summarize();
+}
+
+std::uint64_t Trimmer::flush_through(VolumeId volume) const {
+  const auto& summaries = copies_.log().summaries();
+  if (summaries.empty() || !summaries.back().last.contains(volume)) return 0;
+  return summaries.back().last.at(volume);
+}
+
+void Trimmer::summarize() {
+  volumes::Record record = volumes::empty_record();
+  for (const std::uint64_t mark : copies_.reports().awaited_marks()) record.add_marks(mark);
+  summary_ = log_.summarize(std::move(record));
+  summarized_at_ = facilities_.loop.now();
+  appended_bytes_ = 0;
+}
+
+bool Trimmer::tend() {
+  const CommittedLog& log = copies_.log();
+  const bool has_news = std::ranges::any_of(
+      std::views::values(log.volumes()),
+      [&](const auto& one) { return !one.records.empty() && one.records.back().index > summary_; });
+  const bool is_awaited = !copies_.reports().awaited_marks().empty();
+  const Duration period =
+      is_awaited || is_short_of_room() ? urgent_summary_period : facilities_.limits.summary_period;
+  if ((has_news || is_awaited) && summary_ <= log_.committed() &&
+      facilities_.loop.now() >= summarized_at_ + period) {
+    summarize();
+  }
+  for (const Summary& summary : std::views::reverse(log.summaries())) {
+    if (summary.index <= trimmed_to_) break;
+    if (!may_trim_to(summary)) continue;
+    trimmed_to_ = summary.index;
+    facilities_.store.trim(copies_.shard().id(), trimmed_to_);
+  }
+  return has_news || is_awaited || log.size_bytes() > facilities_.limits.patient_bytes;
+}
+
+bool Trimmer::may_trim_to(const Summary& summary) const {
+  const store::ShardConfig& config = copies_.shard().config();
+  for (const auto& [volume, last] : summary.last) {
+    const LoggedVolume& logged = *copies_.log().find(volume);
+    if (logged.volume.is_retired() || logged.trimmed.index >= last) continue;
+    for (const NodeId node : store::participants(config)) {
+      if (waits_for(node, volume, summary)) return false;
+    }
+    // One that a loss has ended may have no copy left.
+    if (logged.volume.replication().era() != copies_.shard().era()) continue;
+    for (const store::Nodes& members : store::deciding_sets(config)) {
+      if (!is_safe_with(members, volume, last)) return false;
+    }
+  }
+  return true;
+}
+
+bool Trimmer::is_safe_with(const std::vector<NodeId>& members, VolumeId volume,
+                           std::uint64_t index) const {
+  const CopyReports& reports = copies_.reports();
+  std::size_t whole = 0;
+  std::size_t flushed = 0;
+  std::size_t spooled = 0;
+  for (const NodeId node : members) {
+    const CopyState& copy = reports.of(node, volume);
+    const bool is_whole = copy.phase() == CopyState::WHOLE;
+    // One that has yet to look at its disk may well be.
+    if (is_whole || (copy.phase() == CopyState::UNKNOWN && reports.is_in_touch(node))) ++whole;
+    if (copy.flushed() >= index) ++(is_whole ? flushed : spooled);
+  }
+  const std::size_t quorum = store::quorum_of(members.size());
+  // A spool stands in only for a copy that is lost or away, never for one that is slow.
+  return flushed >= quorum || (flushed == whole && flushed >= 2 && flushed + spooled >= quorum);
+}
+
+bool Trimmer::waits_for(NodeId node, VolumeId volume, const Summary& summary) const {
+  const CopyState& copy = copies_.reports().of(node, volume);
+  if (copy.flushed() >= summary.last.at(volume)) return false;
+  const Limits& limits = facilities_.limits;
+  if (copies_.log().size_bytes() <= limits.patient_bytes && !is_short_of_room()) return true;
+  const bool keeps_up = (copy.phase() == CopyState::WHOLE || copy.phase() == CopyState::SEEDING) &&
+                        copy.flushed() >= copies_.log().find(volume)->trimmed.index;
+  return keeps_up && facilities_.loop.now() < summary.read_at + limits.patience;
+}
+
+}  // namespace perdure::hosting

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "hosting/shard_copies.h"
+#include "volumes/volume_log.h"
+
+namespace perdure::hosting {
+
+/// Keeps an owner's log short. It appends summaries, at which the members flush their copies, and
+/// trims the log to one that enough of them have reached. models/copies.pml has the rules.
+class Trimmer {
+ public:
+  Trimmer(Facilities& facilities, const ShardCopies& copies, volumes::VolumeLog& log)
+      : facilities_(facilities),
+        copies_(copies),
+        log_(log),
+        summarized_at_(facilities.loop.now()) {}
+
+  /// The back-pressure on that volume's server.
+  [[nodiscard]] bool has_room_for(VolumeId volume) const;
+  void on_appended(std::size_t size_bytes);
+  /// The record through which that volume's copies are to be flushed.
+  [[nodiscard]] std::uint64_t flush_through(VolumeId volume) const;
+
+  /// Returns whether it needs another call soon, even if nothing happens.
+  [[nodiscard]] bool tend();
+
+ private:
+  using Summary = CommittedLog::Summary;
+
+  [[nodiscard]] bool is_short_of_room() const;
+  void summarize();
+  [[nodiscard]] bool may_trim_to(const Summary& summary) const;
+  /// Whether that set of members could lose any two, and still have the record.
+  [[nodiscard]] bool is_safe_with(const std::vector<NodeId>& members, VolumeId volume,
+                                  std::uint64_t index) const;
+  [[nodiscard]] bool waits_for(NodeId node, VolumeId volume, const Summary& summary) const;
+
+  Facilities& facilities_;
+  const ShardCopies& copies_;
+  volumes::VolumeLog& log_;
+  /// Its last summary, and what has been appended since. The store trims only to this ballot's.
+  store::LogIndex summary_;
+  Instant summarized_at_;
+  std::size_t appended_bytes_ = 0;
+  store::LogIndex trimmed_to_;
+};
+
+}  // namespace perdure::hosting

@@ -1,0 +1,1 @@
+perdure_tests(hosting DEPENDS kit_test_support perdure::hosting)

@@ -1,0 +1,263 @@
+#include <gmock/gmock.h>
+
+#include "store/timing.h"
+#include "tests/hosting/site.h"
+#include "volumes/layout.h"
+
+namespace perdure::hosting::testing {
+namespace {
+
+using kit::sqlite::Database;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Optional;
+using volumes::CopyState;
+using volumes::Request;
+
+struct ReplicatedVolumes : ::testing::Test {
+  void TearDown() override { EXPECT_EQ(site.wrong_replies(), 0); }
+
+  /// The longest time in the next 3 s for which volume 0 answers nothing.
+  Duration longest_pause() {
+    Duration longest{};
+    std::ignore = site.await(
+        [&] {
+          longest = std::max(longest, site.world.clock.now() - site.clients[0].replied_at);
+          return false;
+        },
+        3s);
+    return longest;
+  }
+
+  /// Until the log has been trimmed past any member that is away.
+  void write_much() {
+    site.set_writes(100, 20'000);
+    site.run_for(3s);
+    site.set_writes(50);
+  }
+
+  /// Node 1 owns the shard, and node 2 is next in line.
+  Site site{1};
+};
+
+TEST_F(ReplicatedVolumes, AfterTheOwnersSilenceItsLeasesHaveEndedAlready) {
+  site.nodes[1].cut_power();
+
+  EXPECT_LT(longest_pause(), store::silence_ticks * store::tick_length + volumes::lease / 2);
+  EXPECT_THAT(site.owner(), Optional(2));
+}
+
+TEST_F(ReplicatedVolumes, AnHeirWaitsForNoLease) {
+  site.hand_over(3);
+
+  EXPECT_LT(longest_pause(), volumes::lease / 2);
+  EXPECT_THAT(site.owner(), Optional(3));
+}
+
+TEST_F(ReplicatedVolumes, ThreeMembersServeAfterAPowerCutWithoutTheOwnersDisk) {
+  site.set_writes(100, 400'000);
+  site.run_for(1s);
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.set_writes(50);
+
+  for (const std::size_t node : {2, 3, 4}) site.start_node(node);
+
+  EXPECT_TRUE(site.await_replies());
+}
+
+TEST_F(ReplicatedVolumes, AServerThatCrashesIsStartedAgainAtOnce) {
+  site.crash_server(1, 0);
+
+  EXPECT_LT(longest_pause(), volumes::lease / 2);
+  EXPECT_EQ(site.describe(0).last_ending(), "crashed");
+}
+
+TEST_F(ReplicatedVolumes, OneThatHangsIsReplaced) {
+  site.server_on(1, 0)->freeze(1h);
+
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_THAT(site.describe(0).last_ending(), HasSubstr("without a word"));
+}
+
+TEST_F(ReplicatedVolumes, OneThatCannotStartIsTriedEverLessOften) {
+  site.starts_fail = true;
+  site.crash_server(1, 0);
+  site.run_for(1min);
+
+  EXPECT_LT(site.launches, 30);
+  EXPECT_THAT(site.describe(0).trouble(), HasSubstr("could not be started"));
+  site.starts_fail = false;
+  EXPECT_TRUE(site.await_replies());
+}
+
+TEST_F(ReplicatedVolumes, CreatingAVolumeAgainChangesNothing) {
+  site.ask(Request::CREATE, 0, true);
+
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_EQ(site.launches, volume_count);
+}
+
+TEST_F(ReplicatedVolumes, AStoppedServerStaysSoThroughAFailoverUntilItIsStarted) {
+  site.ask(Request::CONFIGURE, 0, true);
+  EXPECT_EQ(site.server_on(1, 0), nullptr);
+  site.clients[0].expect_silence = true;
+  site.nodes[1].cut_power();
+  site.run_for(5s);
+
+  site.clients[0].expect_silence = false;
+  site.ask(Request::CONFIGURE, 0, false);
+  EXPECT_TRUE(site.await_replies());
+}
+
+TEST_F(ReplicatedVolumes, ARetiredVolumeIsSilentAndItsCopiesAreSetAside) {
+  ASSERT_TRUE(site.ask(Request::RETIRE, 0).is_done());
+  site.clients[0].expect_silence = true;
+
+  EXPECT_TRUE(site.ask(Request::CREATE, 0).is_retired());
+  site.run_for(2s);
+  for (const std::size_t node : {1, 2, 3, 4}) {
+    const Path copy = site.folder_of(node, 0);
+    EXPECT_FALSE(exists(copy));
+    EXPECT_TRUE(exists(copy.parent_path() / "retired" / ("0-" + copy.filename().string())));
+  }
+}
+
+TEST_F(ReplicatedVolumes, TheLogOfIdleVolumesShrinksToASummary) {
+  write_much();
+  site.set_writes(0);
+  site.run_for(3s);
+
+  EXPECT_LT(site.log_bytes(), 200);
+}
+
+TEST_F(ReplicatedVolumes, AMemberThatIsBrieflyAwayCatchesUpFromTheLog) {
+  site.nodes[4].cut_power();
+  site.run_for(3s);
+  site.mend();
+
+  EXPECT_TRUE(site.await([&] {
+    const CopyState::Phase phase = site.describe(0).copies().at(4).phase();
+    EXPECT_NE(phase, CopyState::SEEDING);
+    return phase == CopyState::WHOLE;
+  }));
+}
+
+TEST_F(ReplicatedVolumes, OneThatIsLongAwayHoldsUpNoTrimAndIsSeeded) {
+  site.nodes[4].cut_power();
+  write_much();
+  EXPECT_LT(site.log_bytes(), limits.untrimmed_bytes_max / 2);
+
+  site.mend();
+  ASSERT_TRUE(site.await_copies());
+  site.hand_over(4);
+
+  EXPECT_TRUE(site.await([&] { return site.owner() == 4; }) && site.await_replies());
+}
+
+TEST_F(ReplicatedVolumes, WritesWaitWhileTooFewCopiesCanTakeThemButNotThoseOfAQuietVolume) {
+  for (const std::size_t node : {3, 4}) {
+    site.lose_copies(node);
+    ASSERT_TRUE(replace_file(site.folder_of(node, 0).parent_path(), "in the way"));
+    site.mend();
+    site.run_for(2s);
+  }
+  site.clients[0].write_bytes_max = 50'000;
+  site.clients[1].write_percent = 10;
+  site.run_for(10s);
+
+  EXPECT_LT(site.log_bytes(), limits.untrimmed_bytes_max * 5 / 4);
+  EXPECT_GT(site.world.clock.now() - site.clients[0].replied_at, 5s);
+  EXPECT_LT(site.world.clock.now() - site.clients[1].replied_at, 1s);
+  EXPECT_THAT(site.status().lacking_copies(), ElementsAre(3, 4));
+  std::filesystem::remove(site.folder_of(3, 0).parent_path());
+  EXPECT_TRUE(site.await_replies(100));
+}
+
+TEST_F(ReplicatedVolumes, AMemberLeavesOnlyOnceTheNewcomerIsWholeAndThenErasesItsCopies) {
+  write_much();
+  const Path obstacle = site.folder_of(5, 0).parent_path();
+  ASSERT_TRUE(replace_file(obstacle, "in the way"));
+
+  site.replace_member(4, 5);
+  site.run_for(10s);
+  EXPECT_TRUE(site.is_member(4));
+  std::filesystem::remove(obstacle);
+
+  ASSERT_TRUE(site.await([&] { return !site.is_member(4); }));
+  EXPECT_EQ(site.describe(0).copies().at(5).phase(), CopyState::WHOLE);
+  EXPECT_TRUE(site.await([&] { return is_empty(site.folder_of(4, 0).parent_path()); }));
+}
+
+TEST_F(ReplicatedVolumes, AMemberWithoutCopiesStandsLastAndIsNoHeir) {
+  site.lose_copies(2);
+  ASSERT_TRUE(replace_file(site.folder_of(2, 0).parent_path(), "in the way"));
+  site.mend();
+  site.run_for(3s);
+
+  site.hand_over(2);
+  site.run_for(1s);
+  EXPECT_EQ(site.launches, volume_count);
+  site.nodes[1].cut_power();
+
+  ASSERT_TRUE(site.await([&] { return site.owner().has_value(); }));
+  EXPECT_THAT(site.owner(), Optional(3));
+}
+
+TEST_F(ReplicatedVolumes, AnOwnerWhoseCopyCannotServeHandsTheShardOn) {
+  write_much();
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.lose_copies(1);
+  ASSERT_TRUE(replace_file(site.folder_of(1, 0).parent_path(), "in the way"));
+  site.mend();
+
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_NE(site.owner(), 1);
+}
+
+TEST_F(ReplicatedVolumes, ARottenCopyIsSeededAgain) {
+  write_much();
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.rot_copy(1, 0);
+  site.mend();
+
+  EXPECT_TRUE(site.await_replies() && site.await_copies());
+}
+
+TEST_F(ReplicatedVolumes, TheOddCopyIsSeededAgainThoughItServes) {
+  const auto has_stray_table = [&] {
+    const auto database =
+        Database::open(kit::sqlite::database_file(site.folder_of(1, 0)), Database::Mode::read_only);
+    return !database || (*database)->has_table("stray");
+  };
+  site.run_for(2s);
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  Database::open(kit::sqlite::database_file(site.folder_of(1, 0)), Database::Mode::read_write)
+      .value()
+      ->script("CREATE TABLE stray (one INTEGER PRIMARY KEY); INSERT INTO stray VALUES (1)");
+  site.mend();
+  ASSERT_TRUE(site.await_replies() && site.await_copies() && site.owner() == 1);
+  ASSERT_TRUE(has_stray_table());
+
+  site.ask(Request::COMPARE, 0);
+  site.run_for(10s);
+
+  EXPECT_TRUE(site.await_replies() && site.await_copies());
+  EXPECT_FALSE(has_stray_table());
+}
+
+TEST_F(ReplicatedVolumes, AfterAnAcceptedLossNothingServesAndNoCopyIsErased) {
+  for (const std::size_t node : {1, 2, 3}) site.nodes[node].cut_power();
+  for (Clients& clients : site.clients) clients.expect_silence = true;
+  site.run_for(2s);
+
+  site.accept_loss(4);
+  site.run_for(2s);
+  site.mend();
+  site.run_for(5s);
+
+  EXPECT_THAT(site.describe(0).trouble(), HasSubstr("perdure server rebind 0"));
+  for (const std::size_t node : {1, 2, 3, 4}) EXPECT_TRUE(exists(site.folder_of(node, 0)));
+}
+
+}  // namespace
+}  // namespace perdure::hosting::testing

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "hosting/hosting.h"
+#include "kit/copies/copy.h"
+#include "tests/base/scratch_folder.h"
+#include "tests/hosting/model_server.h"
+
+/// The real store, hosting and copies under the simulator. The copies are real files, which keep
+/// what was flushed through a power cut; tests/copies tears those.
+namespace perdure::hosting::testing {
+
+inline constexpr std::size_t node_count = 6;
+inline constexpr std::size_t volume_count = 2;
+/// Small, so that a few seconds bring trims and seedings.
+inline constexpr Limits limits{.summary_period = 500ms,
+                               .summary_bytes = 64 << 10,
+                               .patient_bytes = 128 << 10,
+                               .patience = 2s,
+                               .untrimmed_bytes_max = 1 << 20,
+                               .fair_share_bytes = 64 << 10};
+
+/// The volumes have shard 1, at first on nodes 1 to 4. The processes' shard 0 is never created.
+class Site {
+ public:
+  explicit Site(std::uint64_t seed, Defect defect = Defect::none);
+  ~Site();
+
+  void start_node(std::size_t node);
+  /// Ends every fault, and starts the nodes that are stopped.
+  void mend();
+  void run_for(Duration duration) { world.clock.run_for(duration); }
+  [[nodiscard]] bool await(const std::function<bool()>& condition, Duration patience = 60s);
+  /// From every volume.
+  [[nodiscard]] bool await_replies(std::uint64_t more = 5);
+  /// Until the owner counts every member's copies as whole.
+  [[nodiscard]] bool await_copies();
+  /// For every volume's writes from now on.
+  void set_writes(std::uint64_t percent, std::size_t bytes_max = 100);
+
+  /// But for the backup, these cut the node's power first.
+  void wipe(std::size_t node);
+  void lose_copies(std::size_t node);
+  void rot_copy(std::size_t node, std::size_t volume);
+  void back_up_copies(std::size_t node);
+  void restore_copies(std::size_t node);
+
+  /// Each waits for its answer.
+  volumes::Reply ask(volumes::Request::Kind kind, std::size_t volume, bool is_stopped = false);
+  [[nodiscard]] volumes::VolumeStatus describe(std::size_t volume);
+  /// These only ask a node to begin.
+  void hand_over(std::size_t heir);
+  void replace_member(std::uint64_t leaver, std::uint64_t newcomer);
+  void accept_loss(std::uint64_t survivor);
+
+  /// The running one with the highest ballot.
+  [[nodiscard]] std::optional<std::size_t> owner() const;
+  [[nodiscard]] store::ShardStatus status() const;
+  [[nodiscard]] bool is_member(std::uint64_t node) const;
+  /// Of the records in the owner's log, without their blobs.
+  [[nodiscard]] std::size_t log_bytes() const;
+  [[nodiscard]] Path folder_of(std::size_t node, std::size_t volume) const;
+  /// Null unless the node runs one.
+  [[nodiscard]] ModelServer* server_on(std::size_t node, std::size_t volume) const;
+  void crash_server(std::size_t node, std::size_t volume) const;
+
+  /// Notes what each copy's disk has now.
+  void look_at_copies();
+  /// How many of those had a record that has not been committed.
+  [[nodiscard]] std::size_t uncommitted_copies() const;
+  [[nodiscard]] std::uint64_t wrong_replies() const;
+
+  sim::World world;
+  std::deque<sim::Machine> nodes;
+  std::array<Clients, volume_count> clients;
+  std::size_t launches = 0;
+  /// While it is set, every server fails as it starts.
+  bool starts_fail = false;
+
+ private:
+  class NodeProgram;
+
+  [[nodiscard]] Path folder_of(std::size_t node) const;
+  void administer(const std::vector<std::uint64_t>& receivers, const store::AdminRequest& request);
+
+  perdure::testing::ScratchFolder scratch_;
+  sim::Machine console_{world, "console"};
+  /// Each lasts while its node runs.
+  std::array<NodeProgram*, node_count> programs_{};
+  std::vector<std::pair<std::size_t, Stamp>> seen_on_disks_;
+};
+
+}  // namespace perdure::hosting::testing
