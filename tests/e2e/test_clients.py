@@ -1,5 +1,6 @@
 """The small clients: `perdure ledger`, `perdure queue` and `perdure storage`."""
 
+import os
 import random
 
 import pytest
@@ -94,6 +95,51 @@ def test_getting_a_file_onto_itself_keeps_it(site):
     assert (served.read_text(), served.stat().st_mode & 0o777) == ("north", 0o640)
     assert list(served.parent.iterdir()) == [served]
     assert site.run("storage", "get", "plan", "/dev/stdout").stdout == "north"
+
+
+def describe_tree(top):
+    def describe(path):
+        if path.is_symlink():
+            return os.readlink(path)
+        status = path.stat()
+        return (status.st_mode, path.is_file() and (status.st_mtime_ns, path.read_bytes()))
+    return {str(path.relative_to(top)): describe(path) for path in top.rglob("*")}
+
+
+def test_a_tree_is_put_listed_got_and_removed_whole(site):
+    tree = site.work / "plans"
+    for folder in ("empty", "deep/er", "many"):
+        (tree / folder).mkdir(parents=True)
+    for number in range(600):
+        (tree / "many" / str(number)).write_text("x" * number)
+    (tree / "deep/er/holes").write_bytes(bytes(1 << 20) + b"middle" + bytes(2 << 20))
+    (tree / "deep/er/holes").chmod(0o500)
+    (tree / "deep/er").chmod(0o555)
+    (tree / "link").symlink_to("../nowhere")
+    assert "with -r" in site.refusal("storage", "put", "plans")
+
+    site.run("storage", "put", "-r", "plans/", "/")
+    site.run("storage", "get", "-r", "plans", "copy")
+
+    assert describe_tree(site.work / "copy") == describe_tree(tree)
+    listed = site.json("storage", "ls", "-r", "plans")["entries"]
+    assert sorted(entry["name"] for entry in listed) == sorted(describe_tree(tree))
+    assert "/plans/deep/er/holes" in site.refusal("storage", "rm", "-r", "plans/deep")
+    site.run("storage", "rm", "-r", "plans/many")
+    assert "many" not in site.run("storage", "ls", "-r").stdout
+
+
+def test_a_tree_merges_into_a_folder_and_a_failure_leaves_no_draft(site):
+    (site.work / "new").mkdir()
+    for name in "ab":
+        (site.work / "new" / name).write_text("new")
+    site.run("storage", "put", "-", "a", input="old")
+    site.run("storage", "mkdir", "b")
+
+    assert "/b: Is a directory" in site.refusal("storage", "put", "-r", "new/.", "/")
+
+    assert site.run("storage", "cat", "a").stdout == "new"
+    assert [entry["name"] for entry in site.json("storage", "ls")["entries"]] == ["a", "b"]
 
 
 def test_put_replaces_and_rm_removes(site):

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 
+#include <fstream>
+
 #include "servers/storage/storage.h"
 #include "tests/kit/support/world.h"
 
@@ -7,7 +9,8 @@ namespace perdure::testing {
 namespace {
 
 /// `life` holds the first ten bytes of a file for a term of 10 s, and `rival` has the file open.
-struct FileLocks : WorldTest {
+/// The parameter says whether the volume is an owned one.
+struct FileLocks : WorldTest, ::testing::WithParamInterface<bool> {
   static calls::Operation about(std::uint32_t code, int type, int start = 0, int end = 10) {
     return make_operation(code, {1, 0, type, start, end, Duration(10s).count(), 2});
   }
@@ -30,8 +33,10 @@ struct FileLocks : WorldTest {
     return rival.start(own_number, about(PERDURE_OP_AWAIT_LOCK, F_WRLCK, start, end));
   }
 
-  TestServer storage{world, "storage-0",
-                     [](const Path& folder) { return servers::open_storage(folder, {}, {}); }};
+  TestServer storage{world, "storage-0", [](const Path& folder) {
+                       return GetParam() ? servers::open_owned_storage(folder)
+                                         : servers::open_storage(folder);
+                     }};
   Life rival{node};
   Handle file = open_file(life);
   Handle rivals_file = open_file(rival);
@@ -54,7 +59,7 @@ struct Deadlock : FileLocks {
   unsigned waits = 0;
 };
 
-TEST_F(Deadlock, TheWaitThatClosesACircleFailsAndTheOtherGoesOn) {
+TEST_P(Deadlock, TheWaitThatClosesACircleFailsAndTheOtherGoesOn) {
   const CallId first = wait_for(life, file, 10);
   const CallId second = wait_for(rival, rivals_file, 0);
   ASSERT_TRUE(rival.answered(second));
@@ -65,7 +70,7 @@ TEST_F(Deadlock, TheWaitThatClosesACircleFailsAndTheOtherGoesOn) {
   EXPECT_THAT(life.wait(first), Succeeds());
 }
 
-TEST_F(Deadlock, ACircleWithinOneProcessIsLeftToItsKernel) {
+TEST_P(Deadlock, ACircleWithinOneProcessIsLeftToItsKernel) {
   constexpr int child = 3;
   const calls::Operation childs_lock =
       make_operation(PERDURE_OP_LOCK, {child, 0, F_WRLCK, 20, 30, Duration(1h).count(), child});
@@ -76,26 +81,26 @@ TEST_F(Deadlock, ACircleWithinOneProcessIsLeftToItsKernel) {
   EXPECT_FALSE(life.answered(first) || life.answered(second));
 }
 
-TEST_F(Deadlock, AChildThatHoldsNothingClosesNoCircle) {
+TEST_P(Deadlock, AChildThatHoldsNothingClosesNoCircle) {
   wait_for(life, file, 10, 3);
   EXPECT_FALSE(rival.answered(wait_for(rival, rivals_file, 0)));
 }
 
-TEST_F(Deadlock, ACancelledWaitClosesNoCircle) {
+TEST_P(Deadlock, ACancelledWaitClosesNoCircle) {
   const CallId first = wait_for(life, file, 10);
   life.session->cancel(first);
   EXPECT_THAT(life.wait(first), FailsWith(ECANCELED));
   EXPECT_FALSE(rival.answered(wait_for(rival, rivals_file, 0)));
 }
 
-TEST_F(FileLocks, OutliveARestartOfTheServer) {
+TEST_P(FileLocks, OutliveARestartOfTheServer) {
   storage.restart();
 
   EXPECT_THAT(rival.call(rivals_file, lock(F_RDLCK, 9, 12)), FailsWith(EAGAIN));
   EXPECT_THAT(write_under_lock(), Succeeds());
 }
 
-TEST_F(FileLocks, ALapsedOneEndsOnlyWhenItIsInSomebodysWay) {
+TEST_P(FileLocks, ALapsedOneEndsOnlyWhenItIsInSomebodysWay) {
   world.run_for(1min);
   EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 10, 20)), Succeeds());
   EXPECT_THAT(write_under_lock(), Succeeds());
@@ -105,7 +110,7 @@ TEST_F(FileLocks, ALapsedOneEndsOnlyWhenItIsInSomebodysWay) {
   EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
 }
 
-TEST_F(FileLocks, ALapsedOneThatWasReportedFreeHasEnded) {
+TEST_P(FileLocks, ALapsedOneThatWasReportedFreeHasEnded) {
   EXPECT_THAT(rival.call(rivals_file, about(PERDURE_OP_TEST_LOCK, F_RDLCK)),
               HasNumbers(F_WRLCK, 0, 10, 0));
   world.run_for(10s);
@@ -116,7 +121,7 @@ TEST_F(FileLocks, ALapsedOneThatWasReportedFreeHasEnded) {
   EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
 }
 
-TEST_F(FileLocks, AWaitEndsWithTheHoldersTerm) {
+TEST_P(FileLocks, AWaitEndsWithTheHoldersTerm) {
   const CallId wait = rival_waits(0, 10);
   world.run_for(9s);
   EXPECT_FALSE(rival.answered(wait));
@@ -124,7 +129,7 @@ TEST_F(FileLocks, AWaitEndsWithTheHoldersTerm) {
   EXPECT_THAT(rival.wait(wait), Succeeds());
 }
 
-TEST_F(FileLocks, AWaitForOneRangeDoesNotHoldUpAWaitForAnother) {
+TEST_P(FileLocks, AWaitForOneRangeDoesNotHoldUpAWaitForAnother) {
   const CallId older = rival_waits(0, 5);
   const CallId newer = rival_waits(5, 10);
   world.run_for(1s);
@@ -136,9 +141,42 @@ TEST_F(FileLocks, AWaitForOneRangeDoesNotHoldUpAWaitForAnother) {
   EXPECT_FALSE(rival.answered(older));
 }
 
-TEST_F(FileLocks, ARangeOfNoBytesIsRefused) {
+TEST_P(FileLocks, ARangeOfNoBytesIsRefused) {
   EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 30, 30)), FailsWith(EINVAL));
 }
+
+struct ConvertedLocks : FileLocks {
+  void convert() {
+    const ScratchFolder scratch;
+    const Result<> converted = servers::convert_storage(storage.folder, {}, scratch.path() / "new");
+    ASSERT_TRUE(converted) << converted.error().message;
+    std::filesystem::rename(storage.folder, scratch.path() / "old");
+    std::filesystem::rename(scratch.path() / "new", storage.folder);
+    storage.restart();
+  }
+};
+
+TEST_P(ConvertedLocks, StillGuardTheirFile) {
+  ASSERT_THAT(write_under_lock(), Succeeds());
+  storage.stop();
+  convert();
+
+  EXPECT_THAT(rival.call(rivals_file, lock(F_RDLCK, 9, 12)), FailsWith(EAGAIN));
+  EXPECT_THAT(write_under_lock(), Succeeds());
+}
+
+TEST_P(ConvertedLocks, EndIfAnotherProgramHasWrittenToItMeanwhile) {
+  storage.stop();
+  std::ofstream(storage.folder / "files/file") << "theirs";
+  convert();
+
+  EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
+  EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK)), Succeeds());
+}
+
+INSTANTIATE_TEST_SUITE_P(Owned, ConvertedLocks, ::testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(Owned, FileLocks, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Owned, Deadlock, ::testing::Bool());
 
 }  // namespace
 }  // namespace perdure::testing

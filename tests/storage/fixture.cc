@@ -12,6 +12,10 @@
 #include <set>
 #include <thread>
 
+#include "kit/core/identity.h"
+#include "kit/sqlite/open.h"
+#include "servers/storage/owned/reader.h"
+
 namespace perdure::testing {
 namespace {
 
@@ -57,7 +61,8 @@ Result<> StorageTest::admit() {
 Result<> StorageTest::start_unadmitted(bool is_rebound) {
   program_.reset();
   in_batch_ = holds_reply_ = has_halted_ = false;
-  program_.emplace(servers::open_storage(folder(), root_path_, hidden_).value());
+  program_.emplace(is_owned_ ? servers::open_owned_storage(folder()).value()
+                             : servers::open_storage(folder(), root_path_, hidden_).value());
   begin();
   if (is_rebound) program_->service->on_new_volume();
   TRY(program_->service->start(*this));
@@ -183,6 +188,24 @@ void StorageTest::answer() {
   apply();
 }
 
+Result<> StorageTest::convert() {
+  kill();
+  {
+    // As the kit would have. A first start lets go of every handle.
+    const auto backend =
+        TRY(kit::sqlite::open_program(folder(), "storage", [](auto&) { return nullptr; })).backend;
+    backend->begin();
+    TRY(kit::next_incarnation(*backend, "storage-0", "storage", 1));
+    TRY(backend->commit());
+  }
+  const Path converted = scratch_.path() / "converted";
+  TRY(servers::convert_storage(folder(), root_path_, converted, hidden_));
+  std::filesystem::rename(folder(), scratch_.path() / "old");
+  std::filesystem::rename(converted, folder());
+  is_owned_ = true;
+  return try_restart();
+}
+
 void StorageTest::settle() {
   for (; program_->service->has_chores(); std::this_thread::sleep_for(1ms)) run_chores();
 }
@@ -244,20 +267,49 @@ int StorageTest::ask(std::uint32_t code, Numbers numbers, Strings strings) {
   return call(root_, code, numbers, strings).error();
 }
 
-void StorageTest::put(const Path& path, std::string_view bytes) const {
+void StorageTest::put(const Path& path, std::string_view bytes) {
+  if (is_owned_) {
+    for (Path above; const Path& name : path.parent_path()) {
+      ask(PERDURE_OP_MAKE_FOLDER, {0755}, {(above /= name).native()});
+    }
+    const Handle file = open(path.native(), O_WRONLY | O_CREAT | O_TRUNC);
+    EXPECT_EQ(append(file, bytes), 0);
+    return close(file);
+  }
   std::filesystem::create_directories((files() / path).parent_path());
   std::ofstream(files() / path) << bytes;
 }
 
-void StorageTest::lose_bytes(const Path& path, std::string_view left) const {
+void StorageTest::lose_bytes(const Path& path, std::string_view left) {
   const auto time = std::filesystem::last_write_time(files() / path);
   put(path, left);
   std::filesystem::last_write_time(files() / path, time);
 }
 
 std::string StorageTest::get(const Path& path) const {
+  if (is_owned_) return servers::OwnedReader::open(folder()).value().read(path).value_or("ENOENT");
   return read_file(files() / path).value_or("ENOENT");
 }
+
+std::map<std::string, std::string> StorageTest::tree() const {
+  if (!is_owned_) return describe_tree(files());
+  const auto reader = servers::OwnedReader::open(folder()).value();
+  std::map<std::string, std::string> tree;
+  for (std::vector<Path> unread{""}; !unread.empty();) {
+    const Path above = unread.back();
+    unread.pop_back();
+    for (const auto names = reader.list(above).value(); const std::string& name : names) {
+      const auto node = reader.find(above / name).value();
+      tree[above / name] = fmt::format("mode {:o}, {} links: {}", node.mode, node.links,
+                                       node.is_folder() ? "" : reader.read(above / name).value());
+      if (node.is_folder()) unread.push_back(above / name);
+    }
+  }
+  return tree;
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, AnyVolume, ::testing::Bool(),
+                         [](const auto& kind) { return kind.param ? "Owned" : "Shared"; });
 
 bool StorageTest::shell(std::string_view command) const {
   const std::string line =

@@ -50,6 +50,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   void stop();
   /// As after kill -9. The same goes for this.
   void kill() { program_.reset(); }
+  /// Converts the server's folder as it is, and serves the result.
+  Result<> convert();
   /// Runs the chores until none is left.
   void settle();
   void run_chores();
@@ -67,15 +69,19 @@ class StorageTest : public ::testing::Test, private kit::Context {
 
   [[nodiscard]] Path folder() const { return scratch_.path() / "server"; }
   [[nodiscard]] Path files() const { return root_path_.empty() ? folder() / "files" : root_path_; }
-  /// As another program would.
-  void put(const Path& path, std::string_view bytes) const;
+  /// As another program would. On an owned volume it makes calls.
+  void put(const Path& path, std::string_view bytes);
   /// As a failed disk would: it leaves these bytes, and the file's time as it was.
-  void lose_bytes(const Path& path, std::string_view left) const;
+  void lose_bytes(const Path& path, std::string_view left);
   [[nodiscard]] std::string get(const Path& path) const;
+  /// As `describe_tree` gives it.
+  [[nodiscard]] std::map<std::string, std::string> tree() const;
   /// Runs a command in the scratch folder, and says whether it succeeded.
   [[nodiscard]] bool shell(std::string_view command) const;
 
   ScratchFolder scratch_;
+  /// Which kind of volume `serve` makes.
+  bool is_owned_ = false;
   Handle root_;
   /// The outcomes that replaced earlier ones. A success stands for "run it again".
   std::vector<kit::Outcome> overruled_;
@@ -129,6 +135,12 @@ class StorageTest : public ::testing::Test, private kit::Context {
   bool holds_reply_ = false;
   bool in_batch_ = false;
   bool batch_has_ended_ = false;
+};
+
+/// Runs its tests on a shared folder and on an owned volume.
+class AnyVolume : public StorageTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  AnyVolume() { is_owned_ = GetParam(); }
 };
 
 /// Returns once a file that is changed would get a later time than any changed so far.

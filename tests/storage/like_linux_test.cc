@@ -94,7 +94,7 @@ class LikeLinux : public StorageTest, public ::testing::WithParamInterface<int> 
     const auto chosen = open_.begin() + below(std::ssize(open_));
     const int file = chosen->twin.get();
     const std::string bytes = std::to_string(random_());
-    const std::int64_t offset = below(60);
+    const std::int64_t offset = below(is_owned_ ? 60'000 : 60);
     switch (below(4)) {
       case 0:
         expect_same(::pwrite(file, bytes.data(), bytes.size(), offset), chosen->handle,
@@ -164,7 +164,8 @@ class LikeLinux : public StorageTest, public ::testing::WithParamInterface<int> 
     }
     end_process();
     settle();
-    EXPECT_EQ(describe_tree(files()), describe_tree(twin("")));
+    EXPECT_EQ(tree(), describe_tree(twin("")));
+    if (is_owned_) return;
     EXPECT_THAT(describe_tree(folder() / "kept"), ::testing::IsEmpty());
   }
 
@@ -182,6 +183,12 @@ TEST_P(LikeLinux, DoesSoWhenCallsShareBatches) {
   shares_batches_ = true;
   run();
   EXPECT_THAT(overruled_, ::testing::IsEmpty());
+}
+
+TEST_P(LikeLinux, SoDoesAnOwnedVolume) {
+  is_owned_ = shares_batches_ = true;
+  serve();
+  run();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LikeLinux, ::testing::Range(1, 9));

@@ -36,7 +36,7 @@ TEST_F(OpenObjects, ARenameBetweenTwoFoldersReachesThemWhereverTheyAre) {
   EXPECT_EQ(locate(root_, in).strings(0), "in.old");
 }
 
-TEST_F(OpenObjects, MoreThanTheServerMayHaveDescriptorsLeaveItSome) {
+TEST_P(AnyVolume, MoreThanTheServerMayHaveDescriptorsLeaveItSome) {
   rlimit limit{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
   const Hold restore([limit] { ::setrlimit(RLIMIT_NOFILE, &limit); });
@@ -63,12 +63,12 @@ TEST_F(OpenObjects, LocatingTellsOfARemovalAndShowsNothingOutsideTheHandlesFolde
   EXPECT_EQ(locate(root_, job).error(), ENOENT);
 }
 
-TEST_F(OpenObjects, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
+TEST_P(AnyVolume, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
   const auto status = [&](const std::string& path) {
     return call(root_, PERDURE_OP_STAT, {1}, {path});
   };
   ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0750}, {"spool"}), 0);
-  const std::string old = hold("spool");
+  const std::string old = fmt::format("/@{}", open("spool", O_PATH).id);
   const kit::Outcome before = status(old);
   ASSERT_EQ(ask(PERDURE_OP_REMOVE, {1}, {"spool"}), 0);
   settle();
@@ -85,8 +85,8 @@ TEST_F(OpenObjects, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
   }
 }
 
-TEST_F(OpenObjects, OneThatTheCallerHasNotOpenedCannotBeNamed) {
-  fs::create_directories(files() / "mine");
+TEST_P(AnyVolume, OneThatTheCallerHasNotOpenedCannotBeNamed) {
+  put("mine/plan", "");
   const Handle mine = attach("mine").value();
   const std::string path = fmt::format("/@{}", root_.id);
 

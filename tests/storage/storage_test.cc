@@ -15,7 +15,7 @@ using ::testing::IsEmpty;
 using ::testing::Key;
 using Storage = StorageTest;
 
-TEST_F(Storage, AppendsInOneBatchLandOneAfterAnother) {
+TEST_P(AnyVolume, AppendsInOneBatchLandOneAfterAnother) {
   const Handle log = open("log");
   const Handle again = open("log");
   EXPECT_EQ(perform(log, PERDURE_OP_WRITE, {2}, {"ab"}).numbers(0), 4);
@@ -24,7 +24,7 @@ TEST_F(Storage, AppendsInOneBatchLandOneAfterAnother) {
   EXPECT_EQ(read(log), std::string("\0\0abcd", 6));
 }
 
-TEST_F(Storage, AReadOrAnOpenSeesTheEarlierWritesOfItsOwnBatch) {
+TEST_P(AnyVolume, AReadOrAnOpenSeesTheEarlierWritesOfItsOwnBatch) {
   put("plan", "012345");
   const Handle plan = open("plan");
   const Handle other = open("other");
@@ -67,11 +67,11 @@ TEST_F(Storage, IndependentChangesOfNamesShareABatch) {
   perform(root_, PERDURE_OP_OPEN, {O_CREAT | O_WRONLY, 0644}, {"new"});
   perform(root_, PERDURE_OP_RENAME, {0}, {"old", "renamed"});
   perform(root_, PERDURE_OP_REMOVE, {0}, {"stale"});
-  EXPECT_THAT(describe_tree(files()), ElementsAre(Key("old"), Key("stale")));
+  EXPECT_THAT(tree(), ElementsAre(Key("old"), Key("stale")));
 
   EXPECT_EQ(perform(root_, PERDURE_OP_OPEN, {O_RDONLY}, {"renamed"}).error(), 0);
 
-  EXPECT_THAT(describe_tree(files()), ElementsAre(Key("new"), Key("renamed")));
+  EXPECT_THAT(tree(), ElementsAre(Key("new"), Key("renamed")));
 }
 
 TEST_F(Storage, LargeWritesAreRedoneFromEveryLapOfTheRing) {
@@ -101,7 +101,7 @@ TEST_F(Storage, ADamagedPayloadIsNeverRedone) {
   EXPECT_EQ(try_restart().error().code, EBADMSG);
 }
 
-TEST_F(Storage, OtherUsersCannotReadItsDatabaseInAFolderThatIsOpenToThem) {
+TEST_P(AnyVolume, OtherUsersCannotReadItsDatabaseInAFolderThatIsOpenToThem) {
   append(open("plan"), "secret");
 
   for (const char* name : {"server.db", "server.db-wal", "server.db-shm"}) {
@@ -110,7 +110,7 @@ TEST_F(Storage, OtherUsersCannotReadItsDatabaseInAFolderThatIsOpenToThem) {
   }
 }
 
-TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
+TEST_P(AnyVolume, AnUndoneBatchLeavesNoTrace) {
   const Handle log = open("log");
   perform(log, PERDURE_OP_APPEND, {}, {"lost"});
   roll_back();
@@ -119,8 +119,7 @@ TEST_F(Storage, AnUndoneBatchLeavesNoTrace) {
   perform(root_, PERDURE_OP_REMOVE, {0}, {"log"});
   roll_back();
   EXPECT_EQ(call(log, PERDURE_OP_APPEND, {}, {"kept"}).numbers(0), 0);
-  EXPECT_THAT(describe_tree(files()),
-              ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
+  EXPECT_THAT(tree(), ElementsAre(::testing::Pair("log", "mode 100644, 1 links: kept")));
 }
 
 TEST_F(Storage, AnsweredWritesAreNeverRedone) {
@@ -145,7 +144,7 @@ TEST_F(Storage, ARedoneRemovalSparesALaterFileOfThatName) {
   EXPECT_EQ(get("plan"), "second");
 }
 
-TEST_F(Storage, ARedoneCreateDescribesTheFileThatItLeaves) {
+TEST_P(AnyVolume, ARedoneCreateDescribesTheFileThatItLeaves) {
   kit::Outcome told = perform(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0644}, {"plan"});
   commit();
   restart();
@@ -296,7 +295,7 @@ TEST_F(Storage, NothingCanBeMadeInARemovedFolder) {
   EXPECT_EQ(call(handle, PERDURE_OP_MAKE_FOLDER, {0755}, {"inner"}).error(), ENOENT);
 }
 
-TEST_F(Storage, RightsFollowTheOpenFlags) {
+TEST_P(AnyVolume, RightsFollowTheOpenFlags) {
   put("plan", "text");
   const Handle reader = open("plan", O_RDONLY);
   EXPECT_EQ(append(reader, "x"), EBADF);
@@ -307,17 +306,17 @@ TEST_F(Storage, RightsFollowTheOpenFlags) {
   EXPECT_EQ(read(reader), "text");
 }
 
-TEST_F(Storage, AHandleKeepsItsRightsWhenTheModeForbidsThem) {
+TEST_P(AnyVolume, AHandleKeepsItsRightsWhenTheModeForbidsThem) {
   const Handle plan = handle_of(call(root_, PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 04400}, {"plan"}));
   restart();
   EXPECT_EQ(append(plan, "text"), 0);
-  EXPECT_EQ(describe_tree(files()).at("plan"), "mode 100400, 1 links: text");
+  EXPECT_EQ(tree().at("plan"), "mode 100400, 1 links: text");
 }
 
-TEST_F(Storage, NoPathLeavesTheHandlesFolder) {
+TEST_P(AnyVolume, NoPathLeavesTheHandlesFolder) {
   put("secret", "outside");
   put("mine/plan", "inside");
-  fs::create_symlink("..", files() / "mine/up");
+  ASSERT_EQ(ask(PERDURE_OP_SYMLINK, {}, {"mine/up", ".."}), 0);
   const Handle mine = attach("/mine").value();
   for (const std::string& path : {std::string("../secret"), std::string("plan/../../secret"),
                                   (files() / "secret").string(), std::string("plan\0x", 6)}) {
@@ -328,7 +327,7 @@ TEST_F(Storage, NoPathLeavesTheHandlesFolder) {
   EXPECT_FALSE(attach(".."));
 }
 
-TEST_F(Storage, ALinkIsHandedBackForTheCallerToFollow) {
+TEST_P(AnyVolume, ALinkIsHandedBackForTheCallerToFollow) {
   put("plan", "text");
   ASSERT_EQ(ask(PERDURE_OP_SYMLINK, {}, {"link", "target"}), 0);
   const kit::Outcome detour = call(root_, PERDURE_OP_RENAME, {0}, {"plan", "./link/plan"});
@@ -362,13 +361,13 @@ TEST_F(Storage, TheKernelsFileSystemsAreNotServed) {
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_RDONLY}, {"dev/null"}), ENXIO);
 }
 
-TEST_F(Storage, ImpossibleSizesAreRefusedBeforeTheCommit) {
+TEST_P(AnyVolume, ImpossibleSizesAreRefusedBeforeTheCommit) {
   const Handle plan = open("plan");
   EXPECT_EQ(call(plan, PERDURE_OP_WRITE, {-1}, {"x"}).error(), EINVAL);
   EXPECT_EQ(call(plan, PERDURE_OP_WRITE, {INT64_MAX}, {"x"}).error(), EINVAL);
   EXPECT_EQ(call(plan, PERDURE_OP_TRUNCATE, {-1}, {""}).error(), EINVAL);
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_CREAT}, {std::string(256, 'n')}), ENAMETOOLONG);
-  EXPECT_THAT(describe_tree(files()), ElementsAre(Key("plan")));
+  EXPECT_THAT(tree(), ElementsAre(Key("plan")));
 }
 
 TEST_F(Storage, AFullDiskRefusesAChangeWhole) {

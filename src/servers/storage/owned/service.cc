@@ -1,0 +1,157 @@
+#include "servers/storage/owned/service.h"
+
+#include "kit/sqlite/open.h"
+#include "servers/storage/operations/operations.h"
+#include "servers/storage/operations/stale_handles.h"
+#include "servers/storage/owned/request.h"
+#include "servers/storage/storage.h"
+
+namespace perdure::servers {
+namespace storage::owned {
+namespace {
+
+class OwnedStorage final : public kit::Service {
+ public:
+  explicit OwnedStorage(kit::sqlite::Database& database)
+      : database_(database), volume_(database), locks_(database), stale_(database) {}
+
+  Result<> start(kit::Context& context) override {
+    if (database_.value<int>("SELECT 1 FROM sqlite_schema WHERE name = 'intents'")) {
+      return fail(EINVAL, "{} serves plain files; convert it with `perdure server replicate`",
+                  database_.file().parent_path().string());
+    }
+    TRY(volume_.declare_tables());
+    TRY(locks_.declare_table());
+    if (!volume_.has_root()) {
+      Node root = volume_.make(S_IFDIR | S_IRWXU, context.wall_time().count());
+      root.links = 2;
+      volume_.nodes().save(root.id, root);
+      volume_.set_root(root.id, 0);
+    }
+    after_rollback();
+    return database_.status();
+  }
+
+  Result<kit::Object> attach(kit::Context& /*context*/, std::string_view folder) override {
+    const Node root = TRY(volume_.root());
+    const Node found = TRY(Operations<Node>::find_attached(
+        folder, [&](std::string_view path) { return volume_.walk(root, path); }));
+    if (!found.is(root) && !volume_.is_held_by(mounts, found.id)) volume_.hold(mounts, found.id);
+    return kit::Object{.id = found.id.value(),
+                       .generation = volume_.generation(),
+                       .rights = right_to_read | right_of_a_mount};
+  }
+
+  Result<Outcome> perform(const kit::Call& call) override {
+    if (std::optional<Outcome> refusal = TRY(locks_.screen(call))) return std::move(*refusal);
+    if (!Operations<Node>::needs_its_file(call)) return locks_.perform(call);
+    if (stale_.has(call))
+      return fail(ESTALE, "this handle's file was missing for a time; open it again");
+    const Node own = TRY(volume_.find(ObjectId{call.object.id}));
+    if (!Operations<Node>::offers(call)) return locks_.perform(call);
+    OwnedRequest request(call, own, database_, locks_);
+    return Operations<Node>::perform(request);
+  }
+
+  bool is_unaffected(const kit::Call& call) override {
+    return call.code() == PERDURE_OP_READ &&
+           !volume_.nodes().has_uncommitted(ObjectId{call.object.id});
+  }
+
+  // New files would use up the reserve, since their rows are in the database.
+  [[nodiscard]] kit::WhenFull when_full(const kit::Call& call) const override {
+    const bool adds_data = call.code() == PERDURE_OP_ALLOCATE || would_create(call).value_or(false);
+    return adds_data ? kit::WhenFull::fail : Service::when_full(call);
+  }
+
+  void close(kit::Context& /*context*/, const kit::Holder& holder,
+             const kit::Object& object) override {
+    stale_.forget(holder, object);
+    if ((object.rights & right_of_a_mount) == 0)
+      volume_.release(holder.process, ObjectId{object.id});
+  }
+
+  void end_process(kit::Context& context, ProcessId process) override {
+    locks_.release_process(context, process);
+    locks_.end_visits(process);
+    stale_.forget_all(process);
+    if (process != mounts) volume_.release_all(process);
+  }
+
+  void end_all_processes(kit::Context& /*context*/) override {
+    locks_.release_all();
+    locks_.end_visits(std::nullopt);
+    stale_.forget_all(std::nullopt);
+    volume_.release_all(std::nullopt);
+  }
+
+  void list_locks(kit::Context& context, const calls::HoldingsQuery& query,
+                  calls::Holdings& holdings) override {
+    locks_.list(context, query, holdings);
+  }
+
+  [[nodiscard]] bool needs_commit() const override { return locks_.has_unsaved(); }
+
+  Result<> before_commit() override {
+    locks_.save();
+    return {};
+  }
+
+  Result<> after_commit() override {
+    volume_.nodes().after_commit();
+    locks_.after_batch();
+    return {};
+  }
+
+  void after_rollback() override {
+    locks_.after_batch();
+    locks_.load();
+    stale_.load();
+  }
+
+  [[nodiscard]] bool has_chores() const override { return volume_.nodes().has_unsaved_reads(); }
+
+  Result<> do_chores(kit::Context& /*context*/) override {
+    volume_.nodes().save_reads();
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Result<bool> would_create(const kit::Call& call) const {
+    if (call.code() != PERDURE_OP_OPEN || (call.number(0) & (O_CREAT | O_PATH)) != O_CREAT)
+      return false;
+    OwnedRequest request(call, TRY(volume_.find(ObjectId{call.object.id})), database_, locks_);
+    std::string_view path = call.string(0);
+    return !TRY(request.walk(path)).entry;
+  }
+
+  kit::sqlite::Database& database_;
+  // Even a look at a path fills a cache, and is a sight.
+  mutable Volume volume_;
+  mutable OwnedLocks locks_;
+  /// Only a conversion leaves any.
+  StaleHandles stale_;
+};
+
+}  // namespace
+
+bool is_in(kit::sqlite::Database& database) {
+  return database.value<int>("SELECT 1 FROM sqlite_schema WHERE name = 'nodes'").has_value();
+}
+
+}  // namespace storage::owned
+
+Result<kit::Program> open_owned_storage(const Path& folder) {
+  return kit::sqlite::open_program(folder, "storage", [](kit::sqlite::Database& database) {
+    return std::make_unique<storage::owned::OwnedStorage>(database);
+  });
+}
+
+bool is_owned_storage(const Path& folder) {
+  using kit::sqlite::Database;
+  const auto database =
+      Database::open(kit::sqlite::database_file(folder), Database::Mode::read_only);
+  return database && storage::owned::is_in(**database);
+}
+
+}  // namespace perdure::servers

@@ -1,0 +1,80 @@
+// A shared folder becomes an owned volume. two_kinds_test.cc does that amid random calls.
+
+#include <sys/stat.h>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using Conversion = StorageTest;
+
+TEST_F(Conversion, KeepsEveryFileWithItsNumberAndTimesAndLeavesTheOldOnes) {
+  put("plans/monday", random_bytes(3 << 20));
+  ASSERT_TRUE(
+      shell("cd server/files && ln plans/monday twin && ln -s plans link && truncate -s 9M holes "
+            "&& echo end >> holes"));
+  const auto statuses = [&] {
+    std::vector<std::string> all;
+    for (const char* path : {"plans/monday", "twin", "link", "holes"}) {
+      all.push_back(call(root_, PERDURE_OP_STAT, {0}, {path}).ShortDebugString());
+    }
+    return all;
+  };
+  const auto files = tree();
+  const auto before = statuses();
+
+  ASSERT_TRUE(convert());
+
+  EXPECT_EQ(statuses(), before);
+  EXPECT_TRUE(tree() == files);
+  EXPECT_TRUE(describe_tree(scratch_.path() / "old/files") == files);
+  EXPECT_TRUE(shell("test $(du -sm server/objects | cut -f1) -lt 5"));
+  const std::int64_t old_number = call(root_, PERDURE_OP_STAT, {0}, {"holes"}).numbers(0);
+  EXPECT_GT(call(root_, PERDURE_OP_OPEN, {O_CREAT}, {"new"}).numbers(0), old_number);
+}
+
+TEST_F(Conversion, KeepsARemovedOpenFileAndFinishesACrashedServersWrite) {
+  const Handle scratch = open("scratch");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"scratch"}), 0);
+  append(scratch, "answered, ");
+  perform(scratch, PERDURE_OP_APPEND, {}, {"only logged"});
+  commit();
+
+  ASSERT_TRUE(convert());
+
+  EXPECT_EQ(read(scratch), "answered, only logged");
+  EXPECT_THAT(tree(), ::testing::IsEmpty());
+}
+
+TEST_F(Conversion, AHandleNeverReachesAnotherProgramsLaterFile) {
+  const Handle plan = open("plan");
+  stop();
+  fs::remove(files() / "plan");
+  put("plan", "theirs");
+
+  ASSERT_TRUE(convert());
+
+  EXPECT_EQ(append(plan, "ours"), ESTALE);
+  EXPECT_EQ(get("plan"), "theirs");
+}
+
+TEST_F(Conversion, AFailureOrAnInterruptionLeavesAFolderThatServesAndConverts) {
+  const Handle log = open("log");
+  ASSERT_EQ(::mkfifo((files() / "pipe").c_str(), 0600), 0);
+  EXPECT_THAT(convert().error().message, ::testing::HasSubstr("files/pipe is no file"));
+  EXPECT_FALSE(fs::exists(scratch_.path() / "converted"));
+  restart();
+  EXPECT_EQ(append(log, "later"), 0);
+  ASSERT_TRUE(
+      shell("rm server/files/pipe && mkdir converted.unfinished && echo torn > "
+            "converted.unfinished/server.db"));
+
+  ASSERT_TRUE(convert());
+
+  EXPECT_EQ(read(log), "later");
+}
+
+}  // namespace
+}  // namespace perdure::testing
