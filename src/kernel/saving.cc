@@ -8,6 +8,7 @@
 #include "kernel/objects/event_counter.h"
 #include "kernel/objects/handle.h"
 #include "kernel/objects/internet/internet_socket.h"
+#include "kernel/objects/internet/route_socket.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/process_file.h"
 #include "kernel/objects/signal_file.h"
@@ -362,6 +363,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   InternetSocket::add_kind(restorer, *this);
   Epoll::add_kind(restorer);
   EventCounter::add_kind(restorer);
+  RouteSocket::add_kind(restorer);
   Handle::add_kind(restorer, vfs_, requests_);
   TRY(vfs_.restore(restorer));
   TRY(unix_network_.restore(saved.unix_network(), restorer));

@@ -117,5 +117,11 @@ inline constexpr Quirk removals_not_abandoned{.until = 3};
 /// What a lock's holder saw on other servers or on the host was not checked after a gap, and a
 /// change elsewhere did not ask the lock's server while the lease was fresh.
 inline constexpr Quirk unchecked_sights{.until = 3};
+/// mlock(2) and its like failed.
+inline constexpr Quirk no_memory_locks{.until = 3};
+/// Futexes had no priority inheritance.
+inline constexpr Quirk no_priority_futexes{.until = 3};
+/// Network interfaces could not be listed.
+inline constexpr Quirk no_interfaces{.until = 3};
 
 }  // namespace perdure::quirk

@@ -58,12 +58,13 @@ import ctypes, errno, os, socket
 libc = ctypes.CDLL(None, use_errno=True)
 def show(result): print(result, errno.errorcode[ctypes.get_errno()])
 FALLOC_FL_KEEP_SIZE, ends = 1, socket.socketpair()
-show(libc.mlockall(1))
+print(libc.mlockall(1), libc.mlock(b"secret", 6))
+show(libc.mlock(4096, 1))
 show(libc.fallocate(os.memfd_create("file"), FALLOC_FL_KEEP_SIZE, 0, 1))
 show(libc.recv(ends[0].fileno(), b"x", 1, int(socket.MSG_OOB)))
 )"});
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "-1 EPERM\n-1 ENOTSUP\n-1 EINVAL\n"}));
+  EXPECT_EQ(run.finish(), (Outcome{0, "0 0\n-1 ENOMEM\n-1 ENOTSUP\n-1 EINVAL\n"}));
   EXPECT_THAT(run.outside.reports,
               ElementsAre(HasSubstr("locking"), HasSubstr("fallocate"), HasSubstr("urgent")));
 }

@@ -41,7 +41,7 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
                                            small("threads"), small("children"), small("identity"),
                                            small("sockets"), small("timers"), small("sharing"),
                                            small("stopping"), small("stack"), small("limits"),
-                                           small("advice"), small("rules")),
+                                           small("advice"), small("rules"), small("inheritance")),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(
@@ -72,12 +72,31 @@ print(sorted(sums.items()), asyncio.run(later("async")), hashlib.sha256(b"x").he
 print(subprocess.run(["tr", "a", "b"], input="banana", text=True, capture_output=True).stdout)
 )";
 
+constexpr const char* interfaces = R"(
+import fcntl, socket
+print(socket.if_nameindex()[0], socket.if_nametoindex("lo"), socket.if_indextoname(1))
+FLAGS, ADDRESS, MASK = 0x8913, 0x8915, 0x891b
+for request in FLAGS, ADDRESS, MASK:
+    print(fcntl.ioctl(socket.socket(), request, b"lo".ljust(40, b"\0")))
+)";
+
+TEST(Interfaces, LetGetaddrinfoGiveAddressesOfEitherFamily) {
+  testing::Run run({"/usr/bin/python3", "-Sc", R"(
+from socket import *
+for host, family in ("192.0.2.1", AF_INET), ("2001:db8::1", AF_INET6):
+    print(getaddrinfo(host, 80, family, flags=AI_ADDRCONFIG | AI_NUMERICHOST)[0][4][0])
+)"});
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "192.0.2.1\n2001:db8::1\n"}));
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Debian, Program,
     ::testing::Values(Case{"sha256sum", {"/usr/bin/sha256sum", "/bin/sh"}},
                       Case{"awk", {"/usr/bin/awk", "BEGIN { print sqrt(2), length(\"four\") }"}},
                       Case{"shell", {"/bin/sh", "-c", pipeline}, 23},
                       Case{"bash", {"/bin/bash", "-c", pipeline}, 29},
+                      Case{"interfaces", {"/usr/bin/python3", "-Sc", interfaces}, 7},
                       Case{"python", {"/usr/bin/python3", "-c", python}, 101}),
     ::testing::PrintToStringParamName());
 

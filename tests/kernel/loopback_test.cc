@@ -32,11 +32,11 @@ def show(action, *arguments):
     except OSError as error: print(errno.errorcode[error.errno])
 first = create_server(("127.0.0.1", 4000), reuse_port=True)
 show(lambda: create_server(("127.0.0.1", 4000), reuse_port=True))
-IP_RECVERR, SIOCGIFCONF, RNDGETENTCNT = 11, 0x8912, 0x80045200
+IP_RECVERR, SIOCETHTOOL, RNDGETENTCNT = 11, 0x8946, 0x80045200
 udp = socket(type=SOCK_DGRAM)
 udp.setsockopt(IPPROTO_IP, IP_RECVERR, 1)
 show(udp.sendto, b"x", ("127.0.0.1", 9))
-show(fcntl.ioctl, udp, SIOCGIFCONF, bytes(16))
+show(fcntl.ioctl, udp, SIOCETHTOOL, bytes(16))
 show(fcntl.ioctl, open("/dev/urandom"), RNDGETENTCNT, bytes(4))
 udp.setsockopt(SOL_SOCKET, SO_RCVBUF, 1 << 30)
 print(udp.getsockopt(SOL_SOCKET, SO_RCVBUF))
@@ -44,7 +44,7 @@ print(udp.getsockopt(SOL_SOCKET, SO_RCVBUF))
 
   EXPECT_EQ(run.finish(), (Outcome{0, "EADDRINUSE\nENOTSUP\nENOTSUP\nENOTSUP\n131072\n"}));
   EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("SO_REUSEPORT"), HasSubstr("IP_RECVERR"),
-                                               HasSubstr("0x8912"), HasSubstr("RNDGETENTCNT")));
+                                               HasSubstr("0x8946"), HasSubstr("RNDGETENTCNT")));
 }
 
 // The clock is virtual, so only a wait lets the 200 ms pass.

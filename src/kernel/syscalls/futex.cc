@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "kernel/futexes.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/syscalls/futex/priority.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"
 
@@ -75,6 +76,8 @@ Reply sys_futex(Syscall& call, Address word, int operation, int value, std::uint
   // The page of a word that has been waited on may have gone since.
   if (!call.thread().progress->repeated_attempt) TRY(check_word(call, word, operation));
   const int command = operation & FUTEX_CMD_MASK;
+  if (is_priority_command(command) && !call.has(quirk::no_priority_futexes))
+    return use_priority_futex(call, word, operation, fourth);
   if (!call.has(quirk::unchecked_arguments)) {
     const bool is_requeue = command == FUTEX_REQUEUE || command == FUTEX_CMP_REQUEUE;
     if ((operation & FUTEX_CLOCK_REALTIME) != 0 && command != FUTEX_WAIT_BITSET) {

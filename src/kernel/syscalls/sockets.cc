@@ -4,6 +4,7 @@
 
 #include "kernel/bytes.h"
 #include "kernel/objects/internet/internet_socket.h"
+#include "kernel/objects/internet/route_socket.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/files/arguments.h"
@@ -37,8 +38,10 @@ Result<std::shared_ptr<Socket>> make_socket(const Syscall& call, int family, int
   if (family == AF_INET || family == AF_INET6) {
     return InternetSocket::make(call, family, type & ~open_flags, protocol, type);
   }
-  // The C library tries this by itself, to list addresses, and does without.
-  if (family == AF_NETLINK) return fail(EAFNOSUPPORT);
+  if (family == AF_NETLINK) {
+    if (call.has(quirk::no_interfaces)) return fail(EAFNOSUPPORT);
+    return RouteSocket::make(call, type & ~open_flags, protocol, type);
+  }
   return call.unsupported(fmt::format("socket of family {}", family), EAFNOSUPPORT);
 }
 

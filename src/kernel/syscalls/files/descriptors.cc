@@ -11,6 +11,7 @@
 
 #include "files/tree/named_file.h"
 #include "kernel/late_writes.h"
+#include "kernel/objects/internet/interfaces.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/socket.h"
 #include "kernel/syscalls/files/arguments.h"
@@ -234,6 +235,9 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
 Reply refuse_request(Syscall& call, files::File& file, unsigned request) {
   if (call.has(quirk::unreported_unsupported)) return fail(ENOTTY);
   const bool is_socket = dynamic_cast<Socket*>(&file) != nullptr;
+  if (is_socket && !call.has(quirk::no_interfaces)) {
+    if (auto reply = ask_about_interface(call, request, call.argument(2))) return std::move(*reply);
+  }
   if (is_socket && (_IOC_TYPE(request) == _IOC_TYPE(SIOCGIFCONF) || request == TIOCOUTQ)) {
     return call.unsupported(fmt::format("ioctl {:#x} on a socket", request), EOPNOTSUPP);
   }

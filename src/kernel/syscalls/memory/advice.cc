@@ -139,8 +139,24 @@ Reply sys_mincore(Syscall& call, Address address, std::uint64_t size, Address an
   return 0;
 }
 
-/// Programs lock pages to keep secrets off the disk, which a checkpoint would not honour.
-Reply refuse_to_lock(Syscall& call) { return call.unsupported("locking of memory", EPERM); }
+/// .NET cannot start unless this succeeds. But some programs lock pages to keep secrets off the
+/// disk, so the operator is told. Old logs have no arguments in these calls' fingerprints.
+Reply lock_pages(Syscall& call) {
+  if (call.has(quirk::no_memory_locks)) return call.unsupported("locking of memory", EPERM);
+  const std::uint64_t number = call.thread().registers.rax;
+  if (number == SYS_mlockall) {
+    const auto flags = static_cast<unsigned>(call.argument(0)) & ~MCL_ONFAULT;
+    if (flags == 0 || (flags & ~(MCL_CURRENT | MCL_FUTURE)) != 0) return fail(EINVAL);
+  } else {
+    if (number == SYS_mlock2 && (static_cast<unsigned>(call.argument(2)) & ~MLOCK_ONFAULT) != 0)
+      return fail(EINVAL);
+    const Address address = call.argument(0);
+    TRY(mapped_pages_of(call, guest::page_floor(address), call.argument(1) + address % page_bytes));
+  }
+  call.system().report_unsupported(
+      "locking of memory: it succeeds, but checkpoints save the pages");
+  return 0;
+}
 
 /// No page is ever locked.
 Reply sys_munlock(Syscall& call, Address address, std::uint64_t size) {
@@ -155,9 +171,9 @@ void add_advice_calls(Table& table) {
   table.add(SYS_msync, "msync", sys_msync);
   table.add(SYS_mincore, "mincore", sys_mincore);
   table.add(SYS_munlock, "munlock", sys_munlock);
-  table.add(SYS_mlock, "mlock", refuse_to_lock);
-  table.add(SYS_mlock2, "mlock2", refuse_to_lock);
-  table.add(SYS_mlockall, "mlockall", refuse_to_lock);
+  table.add(SYS_mlock, "mlock", lock_pages);
+  table.add(SYS_mlock2, "mlock2", lock_pages);
+  table.add(SYS_mlockall, "mlockall", lock_pages);
   table.add_constant(SYS_munlockall, "munlockall", 0);
   // As on a machine without protection keys or NUMA.
   table.add_constant(SYS_pkey_alloc, "pkey_alloc", -ENOSPC);
