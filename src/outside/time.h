@@ -8,12 +8,17 @@
 namespace perdure::outside {
 
 struct Clocks {
-  /// CLOCK_MONOTONIC. It stands still while the process is down or catching up.
+  /// CLOCK_MONOTONIC. It stands still while the process is down or catching up, unless its
+  /// Spec.clock is WALL.
   Duration running;
-  /// CLOCK_BOOTTIME: running time and all the time away.
+  /// CLOCK_BOOTTIME: running time and, by default, all the time away.
   Duration boot;
   /// CLOCK_REALTIME.
   Duration wall;
+  /// How far that is behind the host's, under a Spec.clock of PAUSED.
+  Duration hidden{};
+
+  [[nodiscard]] Duration host_wall() const { return wall + hidden; }
 };
 
 /// A smaller change between the wall clock and running time may be only a pause between readings.

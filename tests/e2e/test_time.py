@@ -160,3 +160,37 @@ def test_a_holder_that_returns_late_is_told_and_its_writes_are_refused(lone, abs
 
     assert new > old
     assert lone.query("ledger-0", "SELECT CAST(memo AS TEXT) FROM entries") == [("rightful",)]
+
+
+# It sets a timer for an hour and takes a lease for two. After a signal it prints, in days, how far
+# each clock has moved, and then whether the timer has fired and the lease still seems held.
+CLOCK_WATCHER = """
+import perdure, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGALRM])
+clocks = time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME, time.CLOCK_TAI
+before = [time.clock_gettime(clock) for clock in clocks]
+signal.alarm(3600)
+lease = perdure.Lease.acquire(perdure.Handle.attach("ledger-0"), "plan", 7200)
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+print(*(round((time.clock_gettime(clock) - then) / 86400) for clock, then in zip(clocks, before)),
+      signal.SIGALRM in signal.sigpending(), lease.held())
+"""
+
+
+@pytest.mark.parametrize("clock, seen", [("suspend", "0 1 1 False False"),
+                                         ("paused", "0 0 0 False False"),
+                                         ("wall", "1 1 1 True False")])
+def test_an_outage_moves_the_clocks_that_were_chosen_and_voids_a_lease(lone, clock, seen):
+    lone.run("run", "--detach", "--name", "watcher", "--clock", clock, "--grant", "ledger-0",
+             "--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}",
+             "--", "/usr/bin/python3", "-c", CLOCK_WATCHER)
+    lone.wait_for_lines("watcher", 1)
+    lone.kill()
+    up_later(lone, DAY_S)
+    lone.wait_for_state("watcher", "running")
+
+    lone.run("kill", "--signal", "USR1", "watcher")
+
+    lone.run("wait", "watcher")
+    assert lone.run("logs", "watcher").stdout.splitlines()[1] == seen

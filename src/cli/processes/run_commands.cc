@@ -317,6 +317,12 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
                   "Seconds for which its file locks hold against others while it is down")
       ->check(CLI::Range(1.0, 86400.0))
       ->capture_default_str();
+  command
+      .add_option(
+          "--clock", spec.clock,
+          "What counts an outage: the time of day, no clock (paused), or its timers too (wall)")
+      ->check(CLI::IsMember({"suspend", "paused", "wall"}))
+      ->capture_default_str();
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, outside::cores_max);
   // With it, four threads of `xz` took 1.5 times their native time, and not 6.05. It is off because
   // each output waits for a checkpoint: on the reference load a call's p50 rose from 3.7 to 32 ms,

@@ -243,6 +243,8 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   if (options.retention.ByteSizeLong() > 0) *spec.mutable_retention() = options.retention;
   spec.set_checkpoint_interval_ns(to_ns(options.checkpoint_every_s));
   if (options.cores > 0) spec.set_parallel_cores(options.cores);
+  if (options.clock == "paused") spec.set_clock(outside::Spec::PAUSED);
+  if (options.clock == "wall") spec.set_clock(outside::Spec::WALL);
   spec.set_lock_term_ns(to_ns(options.lock_term_s));
   return program;
 }

@@ -29,6 +29,7 @@ struct RunSpecOptions {
   outside::Retention retention;
   /// Zero unless it is parallel.
   std::uint32_t cores = 0;
+  std::string clock = "suspend";
 };
 
 struct Program {

@@ -260,7 +260,7 @@ void HostLocks::keep(Lock& lock) {
   lock.set_away_ns(resumes.away.count());
   if (lock.retaking() != 0) return finish_retaking(lock);
   if (!lock.is_lost()) {
-    lock.set_held_at_ns(std::max(lock.held_at_ns(), (now.wall - clock_slack).count()));
+    lock.set_held_at_ns(std::max(lock.held_at_ns(), (now.host_wall() - clock_slack).count()));
   } else if (now.running >= Duration(lock.tried_at_ns()) + retry_pause) {
     retake(lock);
   }
@@ -294,7 +294,8 @@ void HostLocks::finish_retaking(Lock& lock) {
   const bool is_held = now.numbers_size() > time_index && now.numbers(0) == 0;
   lock.set_is_lost(!is_held && now.error() != ENOENT);
   if (!lock.is_lost()) {
-    gap.set_ended_ns(is_held ? now.numbers(time_index) : outside.time.last_clocks().wall.count());
+    gap.set_ended_ns(is_held ? now.numbers(time_index)
+                             : outside.time.last_clocks().host_wall().count());
     lock.set_held_at_ns(gap.ended_ns() - tick.count());
   }
   outside.calls.forget(call);

@@ -51,7 +51,8 @@ outside::Clocks LoggedClocks::last_clocks() const {
   const Position& position = tape_.position();
   return {.running = Duration(position.running_ns()),
           .boot = Duration(position.running_ns()) + tape_.boot_lead(),
-          .wall = Duration(position.wall_ns())};
+          .wall = Duration(position.wall_ns()) - tape_.wall_lag(),
+          .hidden = tape_.wall_lag()};
 }
 
 outside::Resumes LoggedClocks::resumes() const {
@@ -75,7 +76,9 @@ outside::LoanTerms LoggedClocks::lend() {
   if (!owed_.empty()) return {.replay = owed_};
   if ((!is_first_run && tape_.is_logged()) || !tape_.is_live()) return {};
   const Duration offset = tape_.running_offset();
-  return {.offsets = {{.running = offset, .boot = offset + tape_.boot_lead()}},
+  return {.offsets = {{.running = offset,
+                       .boot = offset + tape_.boot_lead(),
+                       .wall = -tape_.wall_lag()}},
           .doze_until = tape_.running_now() + unlogged_sleep_max};
 }
 

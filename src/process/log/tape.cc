@@ -31,6 +31,7 @@ Tape::Tape(io::Loop& loop, const History& history, Recorder& recorder, Events ev
     : loop_(loop),
       recorder_(recorder),
       is_logged_(!history.spec().has_parallel_cores()),
+      clock_(history.spec().clock()),
       history_(history),
       events_(std::move(events)) {}
 
@@ -77,6 +78,7 @@ void Tape::go_live() {
   if (position_.started()) {
     const Duration passed = loop_.wall_time() - Duration(position_.wall_ns());
     entry.set_resumed_ns(std::max(passed - (running - last), Duration{}).count());
+    if (clock_ == outside::Spec::WALL) *live_since_ -= Duration(entry.resumed_ns());
   } else {
     entry.set_started(outside::emulation_version);
     entry.set_earlier_away_ns(history_.earlier_away(loop_.wall_time()).count());

@@ -38,8 +38,10 @@ class Tape {
   [[nodiscard]] const Position& position() const { return position_; }
   /// How far CLOCK_BOOTTIME is ahead of running time.
   [[nodiscard]] Duration boot_lead() const {
-    return Duration(position_.away_ns() + position_.earlier_away_ns());
+    return away_under(outside::Spec::SUSPEND) + Duration(position_.earlier_away_ns());
   }
+  /// How far CLOCK_REALTIME is behind the host's.
+  [[nodiscard]] Duration wall_lag() const { return away_under(outside::Spec::PAUSED); }
   [[nodiscard]] bool is_live() const { return live_since_.has_value(); }
   [[nodiscard]] bool has_entries() const { return next_entry_ < entries_.size(); }
   /// Why the replay cannot go on. From then on nothing is read or recorded.
@@ -72,6 +74,9 @@ class Tape {
   void diverge(std::string_view how);
 
  private:
+  [[nodiscard]] Duration away_under(outside::Spec::Clock clock) const {
+    return Duration(clock_ == clock ? position_.away_ns() : 0);
+  }
   [[nodiscard]] const Entry& peek() const { return entries_[next_entry_]; }
   const Entry* replay(Entry::KindCase kind, std::uint64_t fingerprint);
   const Entry* take_event();
@@ -86,6 +91,7 @@ class Tape {
   /// The instant at which running time would have been zero, had the process never been away.
   std::optional<Instant> live_since_;
   bool is_logged_;
+  outside::Spec::Clock clock_;
   /// The batch that is being replayed, and the place in it.
   int next_entry_ = 0;
   google::protobuf::RepeatedPtrField<Entry> entries_;
