@@ -30,7 +30,7 @@ struct Options {
 };
 
 Result<kit::Program> open_copy(Kind kind, const Path& folder) {
-  if (kind == Kind::storage) return fail(ENOTSUP, "a storage server cannot be replicated");
+  if (kind == Kind::storage) return servers::open_owned_storage(folder);
   return kind == Kind::queue ? servers::open_queue(folder) : servers::open_ledger(folder);
 }
 

@@ -40,6 +40,7 @@ std::string state_of(const ShardView& shard, const Survey& survey,
            site::list_nodes(coordinator::Nodes(status.ailing().begin(), status.ailing().end()));
   }
   if (std::string flaw = site::flaw_in_members(shard, terrain); !flaw.empty()) return flaw;
+  if (std::string flaw = site::flaw_in_copies(shard); !flaw.empty()) return flaw;
   coordinator::Nodes former = shard.lacking_tombstones();
   std::erase_if(former, [&](NodeId node) {
     return !survey.answered.contains(node) && !survey.silent.contains(node);

@@ -38,6 +38,9 @@ Result<> check_members(const Nodes& members, const ShardView& shard, const Drain
     } else if (!shard.owner || std::ranges::count(shard.status.ailing(), node.value()) > 0) {
       note("has yet to catch up");
       ++catching_up;
+    } else if (std::ranges::count(shard.status.lacking_copies(), node.value()) > 0) {
+      note("lacks a whole copy of a replicated server");
+      ++catching_up;
     } else {
       ++sound;
     }
