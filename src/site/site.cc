@@ -74,7 +74,7 @@ std::size_t Site::rack_count() const {
 }
 
 Result<> Site::check_can_replicate(const Part& server) const {
-  if (!is_server(server.kind)) {
+  if (!is_server(server.kind) || server.kind == Kind::proxy) {
     return fail(EINVAL, "{} is not a storage, queue or ledger server", server.name);
   }
   if (!server.root.empty()) {

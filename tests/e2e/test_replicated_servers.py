@@ -1,0 +1,215 @@
+"""Replicated servers as an operator meets them: made, listed, stopped, converted and given up."""
+
+import shutil
+import signal
+
+import pytest
+from conftest import eventually
+from payments import open_accounts, paying
+from test_metrics import scrape
+
+SERVERS = {"storage-0", "queue-0", "ledger-0"}
+
+
+def replicated(site):
+    return {name for name, part in site.parts().items() if part["replicated"]}
+
+
+def copies(site, server="ledger-0"):
+    return {copy["node"]: copy["state"] for copy in site.parts()[server]["replicated"]["copies"]}
+
+
+def balance(site):
+    return int(site.run("ledger", "balance", "carrier").stdout.split()[0])
+
+
+def pay(site, cents):
+    site.run("ledger", "transfer", "customer", "carrier", cents)
+
+
+def edit(site, old, new):
+    file = site.dir / "site.toml"
+    assert old in file.read_text()
+    file.write_text(file.read_text().replace(old, new))
+
+
+@pytest.fixture
+def site(empty_site):
+    return open_accounts(empty_site.up(nodes=4, replicated=True))
+
+
+@pytest.fixture
+def pinned(empty_site):
+    return open_accounts(empty_site.up(nodes=4, pinned=True))
+
+
+def test_status_and_the_metrics_show_the_copies_and_who_serves(site):
+    eventually(lambda: list(copies(site).values()) == ["whole"] * 4)
+    first = site.parts()["ledger-0"]["replicated"]["node"]
+
+    site.kill(first)
+    pay(site, 5)
+
+    def moved():
+        ledger = site.parts()["ledger-0"]
+        return ledger["state"] == "running" and ledger
+    ledger = eventually(moved)
+    assert ledger["machine"] == ledger["replicated"]["node"].replace("node", "machine")
+    assert ledger["replicated"]["node"] != first and copies(site)[first] == "away"
+    text = site.run("status").stdout
+    assert f"{first} (away)" in text and "3 servers short of a copy" in text
+    whole = 'perdure_server_copies_whole{server="ledger-0"}'
+    eventually(lambda: scrape(site, "coordinator-0").get(whole) == 3)
+
+
+def test_a_stopped_server_stays_so_until_an_up_includes_it(site):
+    with paying(site, 100):
+        assert "Stopped 1 of" in site.run("down", "--only", "ledger-0").stdout
+        site.kill()
+        site.run("up", "--except", "ledger-0", "queue-0")
+        assert [site.parts()[name]["state"] for name in ("ledger-0", "queue-0")] == ["stopped"] * 2
+        assert "Started 2 of" in site.run("up").stdout
+
+
+def test_a_server_whose_own_folder_is_lost_keeps_its_data(site):
+    pay(site, 5)
+    site.run("down")
+    shutil.rmtree(site.dir / "ledger-0")
+    edit(site, "pinned = false", "pinned = true")
+
+    site.up()
+
+    assert balance(site) == 5 and replicated(site) == SERVERS
+
+
+def test_the_setting_decides_only_for_new_servers(pinned):
+    pinned.run("down")
+    edit(pinned, "pinned = true", 'pinned = ["queue-*"]')
+    edit(pinned, '"ledger-0"', '"ledger-0", "ledger-1", "queue-1", "storage-1"')
+    (pinned.dir / "storage-1/files").mkdir(parents=True)
+
+    pinned.up()
+
+    assert replicated(pinned) == {"ledger-1"}
+
+
+def test_a_pinned_server_whose_folder_is_missing_is_not_taken_for_new(pinned):
+    pay(pinned, 5)
+    pinned.run("down")
+    edit(pinned, "pinned = true", "pinned = false")
+    (pinned.dir / "ledger-0").rename(pinned.work / "unmounted")
+
+    assert "server rebind" in pinned.refusal("up")
+
+    assert not replicated(pinned)
+    shutil.rmtree(pinned.dir / "ledger-0")
+    (pinned.work / "unmounted").rename(pinned.dir / "ledger-0")
+    assert balance(pinned.up()) == 5
+
+
+def test_too_few_racks_are_refused(empty_site):
+    assert "--racks 3" in empty_site.refusal("up", "--nodes", 2, "--replicated")
+    assert not empty_site.dir.exists()
+    site = empty_site.up(nodes=2)
+    assert not replicated(site)
+    assert "needs nodes in 3 racks" in site.refusal("server", "replicate", "ledger-0")
+    assert site.parts()["ledger-0"]["state"] == "running"
+
+
+def test_a_conversion_keeps_data_handles_and_the_old_folder(empty_site):
+    site = empty_site.up(nodes=4, pinned=True)
+    site.run("queue", "enqueue", "jobs", "köln")
+    (site.dir / "storage-0/files/note").write_text("from the host\n")
+    site.run("run", "--detach", "--name", "writer", "--mount", "/m=storage-0", "--", "sh", "-c",
+             "exec 3>>/m/note; echo open; until [ -e /m/go ]; do sleep 0.1; done; echo later >&3")
+    site.wait_for_lines("writer", 1)
+
+    with paying(site, 300):
+        for server in SERVERS:
+            assert f"{server}.pinned" in site.run("server", "replicate", server).stdout
+
+    site.run("storage", "mkdir", "go")
+    site.run("wait", "writer")
+    assert replicated(site) == SERVERS
+    assert site.run("storage", "cat", "note").stdout == "from the host\nlater\n"
+    assert site.run("queue", "dequeue", "jobs").stdout.strip() == "köln"
+    old = site.dir / "storage-0.pinned/files/note"
+    assert old.read_text() == "from the host\n"
+    assert "already" in site.run("server", "replicate", "ledger-0").stdout
+
+
+@pytest.mark.parametrize("stage", ["copying", "sending"])
+def test_an_interrupted_conversion_is_finished_by_a_repeat(pinned, stage):
+    pay(pinned, 5)
+    reached = {"copying": (pinned.dir / "ledger-0/converting").exists,
+               "sending": lambda: any(pinned.dir.glob("node-*/copies/*"))}[stage]
+    with pinned.start("server", "replicate", "ledger-0") as command:
+        while not reached() and command.poll() is None:
+            continue
+        command.send_signal(signal.SIGKILL)
+
+    pinned.run("server", "replicate", "ledger-0")
+
+    assert balance(pinned) == 5 and replicated(pinned) == {"ledger-0"}
+    assert (pinned.dir / "ledger-0.pinned/server.db").exists()
+
+
+def test_an_old_folder_is_not_converted_and_does_not_serve_afterwards(pinned):
+    folder = pinned.dir / "ledger-0"
+    pinned.run("down", "--only", "ledger-0")
+    shutil.copytree(folder, pinned.work / "old")
+    pay(pinned.up(), 5)
+    pinned.kill("ledger-0")
+    folder.rename(pinned.work / "own")
+    (pinned.work / "old").rename(folder)
+
+    assert "lacks writes" in pinned.refusal("server", "replicate", "ledger-0")
+
+    shutil.rmtree(folder)
+    (pinned.work / "own").rename(folder)
+    pinned.run("server", "replicate", "ledger-0")
+    pay(pinned, 2)
+    shutil.rmtree(folder)
+    (pinned.dir / "ledger-0.pinned").rename(folder)
+    assert "replicate" in pinned.refusal("serve", "ledger", "--name", "ledger-0")
+    assert balance(pinned) == 7
+
+
+def test_a_rebind_goes_on_from_the_copies_or_from_a_backup(site):
+    pay(site, 5)
+    assert "is running" in site.refusal("server", "rebind", "ledger-0")
+    assert "stop ledger-0 first" in site.refusal("server", "back-up", "ledger-0", "backup")
+    site.run("down", "--only", "ledger-0")
+    site.run("server", "back-up", "ledger-0", "backup")
+    pay(site.up(), 2)
+
+    site.run("down", "--only", "ledger-0")
+    site.run("server", "rebind", "ledger-0")
+    assert balance(site.up()) == 7
+
+    site.run("down", "--only", "ledger-0")
+    shutil.rmtree(site.dir / "ledger-0")
+    (site.work / "backup").rename(site.dir / "ledger-0")
+    site.run("server", "rebind", "ledger-0")
+    assert balance(site.up()) == 5 and replicated(site) == SERVERS
+
+
+def test_a_rebind_pins_a_server_that_the_setting_names(site):
+    site.run("storage", "put", "-", "large", input="x" * 100_000)
+    site.run("down", "--only", "storage-0")
+    edit(site, "pinned = false", 'pinned = ["storage-0"]')
+
+    site.run("server", "rebind", "storage-0")
+
+    assert site.up().run("storage", "cat", "large").stdout == "x" * 100_000
+    eventually(lambda: replicated(site) == SERVERS - {"storage-0"})
+
+
+def test_a_retired_server_ends_and_starts_empty_after_a_rebind(site):
+    site.run("server", "retire", "ledger-0", "--yes")
+
+    eventually(lambda: site.parts()["ledger-0"]["pid"] is None)
+    assert "has been retired" in site.refusal("up")
+    site.run("server", "rebind", "ledger-0")
+    assert "carrier" in site.up().refusal("ledger", "balance", "carrier")
+    assert replicated(site) == SERVERS
