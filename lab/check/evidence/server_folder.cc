@@ -5,6 +5,8 @@
 #include "kit/sqlite/open.h"
 #include "lab/check/evidence/load.h"
 #include "perdure/ops.h"
+#include "servers/storage/owned/reader.h"
+#include "servers/storage/storage.h"
 
 namespace perdure::lab::check {
 namespace {
@@ -68,6 +70,16 @@ Result<> load_files(const Path& root, ServerData& data) {
   return {};
 }
 
+Result<> load_owned_files(const Path& copy, ServerData& data) {
+  const auto reader = TRY(servers::OwnedReader::open(copy));
+  const std::vector<std::string> names = TRY(reader.list(""));
+  for (const std::string& name : names) {
+    const std::string bytes = TRY(reader.read(name));
+    data.files[name] = {bytes.size(), hash64(bytes)};
+  }
+  return {};
+}
+
 /// A dequeued message has left its queue. The server keeps it until it is claimed, and a rebind
 /// sets it aside. If no call dequeued it, the replay misses it.
 void load_queues(Database& database, const std::set<std::int64_t>& by_rebinds, ServerData& data) {
@@ -101,7 +113,10 @@ Result<> load_server_folder(const Path& copy, Disk& disk) {
   if (disk.destroyed && !std::filesystem::exists(file)) return {};
   const std::set<std::int64_t> by_rebinds = TRY(load_audit(copy, disk));
   if (disk.destroyed) return {};
-  if (disk.server.kind == trace::ServerKind::storage) return load_files(copy / "files", disk.data);
+  if (disk.server.kind == trace::ServerKind::storage) {
+    return servers::is_owned_storage(copy) ? load_owned_files(copy, disk.data)
+                                           : load_files(copy / "files", disk.data);
+  }
   const auto database = TRY(Database::open(file, Database::Mode::read_only));
   if (disk.server.kind == trace::ServerKind::queue) {
     load_queues(*database, by_rebinds, disk.data);
