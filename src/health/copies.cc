@@ -8,8 +8,8 @@ void judge_copies(const site::ReplicatedServers& servers, Problems& problems) {
   std::vector<Problem::Cause> causes;
   for (const auto& [name, server] : servers) {
     std::vector<std::string> lacks;
-    for (const auto& [node, state, folder, trouble] : server.copies) {
-      if (state == "whole") continue;
+    for (const auto& [node, state, folder, trouble, records] : server.copies) {
+      if (state == "whole" || state == "opening") continue;
       lacks.push_back(fmt::format("the copy on node-{} is {}{}", node.value(), state,
                                   trouble.empty() ? "" : fmt::format(" ({})", trouble)));
     }

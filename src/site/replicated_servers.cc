@@ -34,6 +34,7 @@ const VolumeStatus& best_of(const Views& views) {
 ReplicatedServer join(const VolumeStatus& best, const Views& views) {
   ReplicatedServer server{.volume = VolumeId::parse(best.volume().id()).value_or(VolumeId{}),
                           .shard = ShardId{best.shard()},
+                          .records = best.volume().replication().last().index(),
                           .is_stopped = best.volume().replication().settings().is_stopped(),
                           .pid = static_cast<pid_t>(best.pid()),
                           .address = best.address(),
@@ -53,8 +54,8 @@ ReplicatedServer join(const VolumeStatus& best, const Views& views) {
     }
     const auto& states = own->second->copies();
     const CopyState& state = states.contains(node) ? states.at(node) : heard;
-    server.copies.push_back(
-        {NodeId{node}, name_of(state.phase()), own->second->folder(), state.trouble()});
+    server.copies.push_back({NodeId{node}, name_of(state.phase()), own->second->folder(),
+                             state.trouble(), state.flushed()});
   }
   std::ranges::sort(server.copies, {}, &ReplicatedServer::Copy::node);
   return server;
@@ -70,15 +71,13 @@ ReplicatedServers join_statuses(const std::vector<VolumeStatus>& statuses) {
   std::map<std::string, Views> volumes;
   for (const VolumeStatus& view : statuses) volumes[view.volume().id()][view.node()] = &view;
   ReplicatedServers servers;
-  // A creation that lost the race for a name leaves a second volume, which nobody has written to.
-  std::map<std::string, std::uint64_t> lengths;
   for (const auto& [id, views] : volumes) {
     const VolumeStatus& best = best_of(views);
-    const volumes::Replication& replication = best.volume().replication();
-    const std::string& name = replication.settings().name();
-    if (best.volume().is_retired() || replication.last().index() < lengths[name]) continue;
-    lengths[name] = replication.last().index();
-    servers.insert_or_assign(name, join(best, views));
+    if (best.volume().is_retired()) continue;
+    ReplicatedServer joined = join(best, views);
+    ReplicatedServer& known = servers[best.volume().replication().settings().name()];
+    // A creation that loses the race for a name leaves a second volume until it has retired that.
+    if (joined.records >= known.records) known = std::move(joined);
   }
   return servers;
 }

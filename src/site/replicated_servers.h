@@ -19,10 +19,13 @@ struct ReplicatedServer {
     /// On its node's machine. Empty if that is away.
     Path folder;
     std::string trouble;
+    /// How many of the volume's records that folder has. The node's log has the rest.
+    std::uint64_t records = 0;
   };
 
   VolumeId volume;
   ShardId shard;
+  std::uint64_t records = 0;
   /// By `down`.
   bool is_stopped = false;
   /// The shard's owner, which runs the server.

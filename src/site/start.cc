@@ -240,6 +240,10 @@ class Vigil {
     if (!nodes_ && (found == replicated_.end() || !found->second.node)) return "";
     if (found == replicated_.end()) return fmt::format("no node has {}", part.name);
     const ReplicatedServer& server = found->second;
+    if (nodes_ &&
+        std::ranges::count(server.copies, "opening", &ReplicatedServer::Copy::state) > 0) {
+      return fmt::format("a copy of {} is opening", part.name);
+    }
     const names::Entry* entry = names_->find(part.name);
     if (server.serves() && entry != nullptr && entry->running() &&
         entry->address() == server.address)

@@ -73,8 +73,12 @@ class Conversion {
 
   Result<volumes::Stamp> make_first_copy(const Path& copy) {
     progress_.show("copying " + server_.dir().string());
-    if (server_.kind == site::Kind::storage) return fail(ENOTSUP, "storage is not replicated");
-    return kit::copies::make_first_copy(server_.dir(), copy);
+    if (server_.kind != site::Kind::storage || servers::is_owned_storage(server_.dir())) {
+      return kit::copies::make_first_copy(server_.dir(), copy);
+    }
+    const Draft owned(copy.parent_path() / "owned");
+    TRY(servers::convert_storage(server_.dir(), {}, owned.path()));
+    return kit::copies::make_first_copy(owned.path(), copy);
   }
 
   Result<> seed(const kit::Lineage& lineage, const Path& draft) {

@@ -19,13 +19,15 @@ Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text
 
 Json json_of(const site::ReplicatedServer& server) {
   Json copies = Json::array();
-  for (const auto& [node, state, folder, trouble] : server.copies) {
+  for (const auto& [node, state, folder, trouble, records] : server.copies) {
     copies.push_back({{"node", name_of(node)},
                       {"state", state},
+                      {"records", records},
                       {"dir", or_null(folder)},
                       {"trouble", or_null(trouble)}});
   }
   return {{"node", server.node ? Json(name_of(*server.node)) : Json()},
+          {"records", server.records},
           {"log", or_null(server.log)},
           {"trouble", or_null(server.trouble)},
           {"copies", std::move(copies)}};
