@@ -62,7 +62,8 @@ def test_status_and_the_metrics_show_the_copies_and_who_serves(site):
     eventually(lambda: scrape(site, "coordinator-0").get(whole) == 3)
 
 
-def test_a_stopped_server_stays_so_until_an_up_includes_it(site):
+def test_a_stopped_server_stays_so_until_an_up_includes_it(empty_site):
+    site = empty_site.up(nodes=4, replicated=True)
     with paying(site, 100):
         assert "Stopped 1 of" in site.run("down", "--only", "ledger-0").stdout
         site.kill()
