@@ -40,7 +40,9 @@ class Starter {
     std::optional<std::string> address;
     bool is_new_etcd = part.kind == Kind::etcd && !has_log(part);
     /// It is a replicated server, whose own part has nothing more to do.
-    bool is_left_to_nodes = is_marked_replicated(part) && !read_mark(part, Mark::stopped);
+    bool is_left_to_nodes = false;
+    /// Its marks say so, and the nodes do not.
+    bool has_old_marks = false;
   };
 
   Starter(const Site& site, std::vector<Part> parts) : site_(site) {
@@ -83,8 +85,8 @@ class Starter {
     for (Member& member : members_) {
       if (!member.is_left_to_nodes || launched_.contains(member.part.name)) continue;
       const auto found = servers.find(member.part.name);
-      member.is_left_to_nodes =
-          found == servers.end() ? !are_all_listed : !found->second.is_stopped;
+      member.has_old_marks = found == servers.end() ? are_all_listed : found->second.is_stopped;
+      member.is_left_to_nodes = !member.has_old_marks;
     }
   }
 
@@ -110,6 +112,9 @@ class Starter {
       if (!holder && !was_replaced) return fail(ECHILD, "{} {}", member.part.name, *ending);
     }
     if (!holder && !member.launched) {
+      member.is_left_to_nodes = !member.has_old_marks && is_marked_replicated(member.part) &&
+                                !read_mark(member.part, Mark::stopped);
+      if (member.is_left_to_nodes) return {};
       member.launched = TRY(Launched::start(site_, member.part));
       launched_.insert(member.part.name);
     }
