@@ -178,7 +178,7 @@ class Vigil {
   /// A part listens before it reads its folder, and answers only once it has accepted that.
   std::string first_starting() {
     std::vector<Attendee> silent;
-    for (const auto& [part, launched, address, is_new_etcd, is_left_to_nodes] :
+    for (const auto& [part, launched, address, is_new_etcd, is_left_to_nodes, has_old_marks] :
          starter_.members()) {
       if (is_left_to_nodes) continue;
       if (!address) return fmt::format("{} is starting", part.name);
