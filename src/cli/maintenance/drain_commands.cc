@@ -190,8 +190,9 @@ void mention_servers(const std::set<NodeId>& nodes, const site::Context& context
     servers.resize(named_max);
     servers.back() += fmt::format(" and {} more", count - named_max);
   }
-  fmt::print("Servers stay with their data, and calls to them wait while they are stopped: {}.\n",
-             fmt::join(servers, ", "));
+  fmt::print(
+      "Pinned servers stay with their data, and calls to them wait while they are stopped: {}.\n",
+      fmt::join(servers, ", "));
 }
 
 Result<int> drain(const Options& options) {
