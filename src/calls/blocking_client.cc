@@ -1,28 +1,15 @@
 #include "calls/blocking_client.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/invariant.h"
-#include "calls/channel.h"
 #include "calls/protocol.h"
 
 namespace perdure::calls {
 namespace {
 
 constexpr Duration watch_period = 50ms;
-/// By then the name service has heard of a running server's position, and has saved it.
-constexpr Duration names_lag_max = 2500ms;
-
-/// Whether the write only opens or closes a handle, or makes a queue as any use would.
-bool only_opens(const Operation& operation) {
-  if (operation.code() == PERDURE_OP_OPEN_QUEUE || operation.code() == PERDURE_OP_CLOSE)
-    return true;
-  return operation.code() == PERDURE_OP_OPEN && operation.numbers_size() > 0 &&
-         (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
-}
 
 }  // namespace
 
@@ -70,19 +57,13 @@ Result<Outcome> BlockingClient::outcome_of(HandleId handle, Operation operation)
 
 Result<std::vector<Outcome>> BlockingClient::outcomes_of(std::vector<Call> calls) {
   if (calls.empty()) return {};
-  std::vector<bool> is_change;
   for (const auto& [handle, operation] : calls) {
     if (!handles_.contains(handle)) return fail(EBADF, "the handle is not open");
     if (string_bytes(operation) > PERDURE_BYTES_MAX) {
       return fail(EMSGSIZE, "a call holds at most {} bytes", +PERDURE_BYTES_MAX);
     }
-    is_change.push_back(!is_read(operation) && !only_opens(operation));
   }
   const std::string server = handles_.at(calls.front().handle).server;
-  if (std::ranges::count(is_change, true) > 0 && !has_changed_any_) {
-    TRY(find_saver(server));
-    has_changed_any_ = true;
-  }
 
   struct Write {
     std::size_t index;
@@ -103,107 +84,17 @@ Result<std::vector<Outcome>> BlockingClient::outcomes_of(std::vector<Call> calls
     *request.mutable_capability() = open.capability;
     *request.mutable_operation() = std::move(operation);
   }
-  if (writes.empty()) return read(server, requests);
+  if (writes.empty()) return exchange(server, std::move(requests));
 
   // A read that is sent again must not find a later write of its handle done.
   INVARIANT(writes.size() == calls.size());
   written_to_.insert(server);
   std::vector<Outcome> outcomes = TRY(exchange(server, std::move(requests)));
-  bool has_changed = false;
-  bool was_refused = false;
   for (const auto& [index, sequence, closes] : writes) {
     session_->settle(server, calls[index].handle, sequence, closes);
     if (closes) handles_.erase(calls[index].handle);
-    const bool has_succeeded = outcomes[index].error() == 0;
-    was_refused |= !has_succeeded;
-    has_changed |= is_change[index] && has_succeeded;
-    if (is_change[index] && has_succeeded) continue;
-    Sighting& saved = saved_[server];
-    saved.set_commit(saved.commit() + 1);
   }
-  if (has_changed || was_refused) TRY(save_position(server, has_changed));
   return outcomes;
-}
-
-Result<std::vector<Outcome>> BlockingClient::read(const std::string& server,
-                                                  const std::vector<Request>& requests) {
-  while (true) {
-    std::uint64_t answerer = client_.last_seen(server).incarnation();
-    std::vector<Outcome> outcomes = TRY(exchange(server, requests));
-    // Of several, the first may have been answered by the incarnation that was known before.
-    if (requests.size() == 1) answerer = client_.last_seen(server).incarnation();
-    TRY(save_position(server, false));
-    // A copy that has the original's position may have had writes since, before this read began.
-    if (client_.last_seen(server).incarnation() == answerer) return outcomes;
-  }
-}
-
-void BlockingClient::save_positions_on(io::Network& network, std::vector<PositionSaver::Node> nodes,
-                                       bool names_may_split) {
-  names_may_split_ = names_may_split;
-  saver_.emplace(loop_, network, std::move(nodes));
-}
-
-Result<> BlockingClient::find_saver(const std::string& server) {
-  if (!saver_ || save(server, {}, patience_)) return {};
-  return fail(ETIMEDOUT,
-              "nothing was changed: a shard must record each change to {}, and no node that owns "
-              "one answers; see `perdure status`",
-              server);
-}
-
-Result<> BlockingClient::save_position(const std::string& server, bool is_change) {
-  const Sighting seen = client_.last_seen(server);
-  Sighting& saved = saved_[server];
-  const bool is_saved = seen.nonce() == saved.nonce() && seen.commit() <= saved.commit();
-  if (!saver_ || (is_saved && !is_change)) return {};
-  const auto unconfirmed = [&](std::string_view why) {
-    return fail(ETIMEDOUT, "{} has answered, but {} is not confirmed, and may or may not last: {}",
-                server, is_change ? "the change" : "what it showed", why);
-  };
-  bool is_cut_off = false;
-  // A copy that was checked before the position was saved has not been checked against it. So the
-  // server's latest incarnation must answer once more, which it does only if it has that position.
-  for (const Instant since = loop_.now(); loop_.now() - since < patience_;) {
-    const std::optional<std::uint64_t> latest =
-        save(server, seen, is_change ? patience_ : names_lag_max);
-    if (!latest && is_change) return unconfirmed("no shard has recorded it; see `perdure status`");
-    const PositionSaver::Hearsay hearsay = latest ? PositionSaver::Hearsay{} : saver_->hearsay();
-    is_cut_off = hearsay.is_cut_off && names_may_split_;
-    if (is_cut_off) continue;
-    const auto answered = exchange_without_handle(server, make_operation(PERDURE_OP_ATTACH));
-    if (!answered) return unconfirmed(answered.error().message);
-    const Sighting now = client_.last_seen(server);
-    if (now.volume() != seen.volume()) return unconfirmed("the server has been rebound");
-    if (now.incarnation() >= latest.value_or(hearsay.incarnation)) {
-      saved = seen;
-      return {};
-    }
-    bool has_rested = false;
-    const Hold rest = loop_.after(watch_period, [&] {
-      has_rested = true;
-      loop_.stop();
-    });
-    while (!has_rested) loop_.run();
-  }
-  return unconfirmed(
-      is_cut_off
-          ? "most nodes or racks are out of reach or stopped, and may have replaced the server"
-          : "another copy of the server is starting");
-}
-
-std::optional<std::uint64_t> BlockingClient::save(const std::string& server, const Sighting& seen,
-                                                  Duration patience) {
-  std::optional<std::uint64_t> latest;
-  bool has_ended = false;
-  const auto end_with = [&](std::optional<std::uint64_t> incarnation) {
-    if (!std::exchange(has_ended, true)) latest = incarnation;
-    loop_.stop();
-  };
-  const Hold saving = saver_->save(server, seen, end_with);
-  const Hold giving_up = loop_.after(patience, [&] { end_with(std::nullopt); });
-  while (!has_ended) loop_.run();
-  return latest;
 }
 
 Result<Outcome> BlockingClient::call(HandleId handle, Operation operation) {
@@ -250,8 +141,6 @@ Result<Outcome> BlockingClient::exchange_without_handle(const std::string& serve
 Result<std::vector<Outcome>> BlockingClient::exchange(const std::string& server,
                                                       std::vector<Request> requests) {
   if (broken_) return std::unexpected(*broken_);
-  // All that it has reported is in a shard's log, which each admission is checked against.
-  if (saver_) client_.channel_to(server).never_condemn();
   watch(server, loop_.now(), !std::ranges::all_of(requests, is_read, &Request::operation));
   for (Request& request : requests) {
     request.set_process(process_.bytes());

@@ -9,7 +9,6 @@
 
 #include "base/result.h"
 #include "calls/client.h"
-#include "calls/position_saver.h"
 #include "net/loop.h"
 
 namespace perdure::calls {
@@ -26,13 +25,6 @@ class BlockingClient {
   /// Calls `end`.
   ~BlockingClient();
 
-  /// From now on a write succeeds only once the site would refuse any copy of the server's disk
-  /// that lacks it. That needs a node that owns a shard. The same goes for what any other call
-  /// shows, but with no such node it waits for the name service instead. If most nodes are out of
-  /// reach it fails, since the rest of the site may have replaced the server. They cannot have if
-  /// the name service is a single replica.
-  void save_positions_on(io::Network& network, std::vector<PositionSaver::Node> nodes,
-                         bool names_may_split = true);
   void set_patience(Duration patience) { patience_ = patience; }
 
   /// Opens a server's root or a folder under it. A server of another `kind` is an error.
@@ -64,15 +56,8 @@ class BlockingClient {
     std::uint64_t sequence = 0;
   };
 
-  Result<std::vector<Outcome>> read(const std::string& server,
-                                    const std::vector<Request>& requests);
   Result<std::vector<Outcome>> exchange(const std::string& server, std::vector<Request> requests);
   Result<Outcome> exchange_without_handle(const std::string& server, Operation operation);
-  Result<> find_saver(const std::string& server);
-  Result<> save_position(const std::string& server, bool is_change);
-  /// Gives the latest incarnation that the node has heard of, or nothing if patience has run out.
-  std::optional<std::uint64_t> save(const std::string& server, const Sighting& seen,
-                                    Duration patience);
   void watch(const std::string& server, Instant since, bool is_write);
   void give_up(std::unexpected<Error> failure);
   HandleId adopt(std::string server, Capability capability);
@@ -91,11 +76,6 @@ class BlockingClient {
   /// Why a call was given up, after which sequence numbers cannot be trusted.
   std::optional<Error> broken_;
   Hold watch_;
-  std::optional<PositionSaver> saver_;
-  /// By server: no copy that lacks this is served, or it lacks only this client's own handles.
-  std::map<std::string, Sighting> saved_;
-  bool names_may_split_ = true;
-  bool has_changed_any_ = false;
 };
 
 /// A refusal as an Error.

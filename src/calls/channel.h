@@ -18,10 +18,8 @@ namespace perdure::calls {
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
-  /// `are_names_current` says whether the name service is in touch. Without `paths`, it only dials
-  /// directly.
-  Channel(io::Loop& loop, io::Network& network, std::string server,
-          std::function<bool()> are_names_current, Paths* paths = nullptr);
+  /// Without `paths`, it only dials directly.
+  Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -41,18 +39,8 @@ class Channel {
   /// If its server is on that host, it moves to the new path as it would after any lost link.
   void on_path_changed(const Paths::Host& host);
   void prepare();
-  /// A caller keeps this for as long as it may act on a reply.
-  [[nodiscard]] std::shared_ptr<const void> join();
-  /// Empty if it is of a replaced incarnation, and nobody who may have taken that reply is left.
-  [[nodiscard]] const Sighting& last_seen() const;
-  /// For a caller that tells of a reply only once the latest incarnation is known to have it.
-  void never_condemn() { may_condemn_ = false; }
+  [[nodiscard]] const Sighting& last_seen() const { return seen_; }
   void recall(const Sighting& sighting);
-  /// Client explains these two.
-  void expect(const std::string& volume, std::uint64_t incarnation);
-  [[nodiscard]] std::uint64_t latest_incarnation(const std::string& volume) const;
-
-  [[nodiscard]] bool awaits_successor() const;
 
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
@@ -66,16 +54,10 @@ class Channel {
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
   [[nodiscard]] const names::Entry& entry() const { return entry_; }
   [[nodiscard]] const std::string& volume() const { return entry_.volume(); }
-  /// Empty when connected.
+  /// Empty when it answers.
   [[nodiscard]] std::string trouble() const;
 
  private:
-  /// An incarnation that the name service is checking.
-  struct Expected {
-    std::uint64_t incarnation = 0;
-    int ticks_left = 0;
-  };
-
   void send_settles_by(Instant due);
   void on_settle_timer();
   void keep_ticking();
@@ -96,6 +78,7 @@ class Channel {
   void send_scout();
   void add_recalled(ToServer& message);
   void on_message(std::string_view bytes);
+  void end_excuse();
   void deliver(Rpc& rpc, Answer::Kind kind, std::string_view outcome);
   void disconnect();
   void on_failure(const Error& error);
@@ -109,10 +92,8 @@ class Channel {
   Paths::Host* host_ = nullptr;
   /// The latest position that a reply from the entry's volume carried.
   Sighting seen_;
-  bool may_condemn_ = true;
-  std::weak_ptr<const void> callers_;
-  /// All callers have joined since the last reply.
-  bool are_callers_new_ = false;
+  /// The latest reply said that others wait for the volume's shard.
+  bool is_held_ = false;
   /// The server has accepted this link's hello.
   bool ready_ = false;
   /// A ping has gone unanswered, and nothing has come since.
@@ -134,18 +115,15 @@ class Channel {
   Instant excused_until_;
   /// Before the next dial, if this link fails.
   Duration back_off_{};
-  /// Runs only while a reply or a new incarnation is awaited.
+  /// Runs only while a reply is awaited.
   io::Timer tick_{loop_, [this] { tick(); }};
   io::Timer settle_timer_{loop_, [this] { on_settle_timer(); }};
 
   io::Network& network_;
   Paths* paths_;
-  std::function<bool()> are_names_current_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
-  /// By volume.
-  std::map<std::string, Expected> expected_;
   /// A second link, which only says hello, while the first is silent. After an outage of the
   /// network, TCP may wait for seconds before it tries an old link again.
   std::unique_ptr<io::Link> scout_;
@@ -160,6 +138,7 @@ class Channel {
   /// Set while it backs off.
   io::Timer retry_{loop_, [this] { flush(); }};
   std::string last_failure_;
+  std::string held_because_;
   Instant dialled_at_;
   Instant rebuilt_at_;
   Instant refused_at_;

@@ -58,8 +58,8 @@ class Client {
     /// False if the name service has answered and has never heard of this name.
     bool known = true;
     /// When it last announced a new incarnation or its connection became ready, or now while it
-    /// is known to run and is yet to be reached. Time before that was the runtime's own delay, and
-    /// no timeout counts it.
+    /// is known to run and is yet to be reached, or its replies wait for its shard. Time before
+    /// that was the runtime's own delay, and no timeout counts it.
     Instant rebuilt_at;
     /// When it last got through some of this node's calls, which are all for `volume`, or through
     /// others' ahead of them. It takes them in turn, so until then the rest were queueing.
@@ -68,7 +68,7 @@ class Client {
     /// that was waiting then waits for the server, whatever else it gets through.
     Instant refused_at;
     std::string volume;
-    /// Empty when connected. Otherwise why calls wait, such as "not registered".
+    /// Empty when it answers. Otherwise why calls wait, such as "not registered".
     std::string trouble;
     /// Calls are trying to reach it, and its last dial or ping came to nothing.
     bool is_down = false;
@@ -96,15 +96,6 @@ class Client {
   [[nodiscard]] virtual Sighting last_seen(const std::string& server) const = 0;
   /// From now on, no call runs on a copy of that volume that lacks this point.
   virtual void recall(const std::string& server, const Sighting& sighting) = 0;
-  /// That incarnation wants the name. Replies of earlier ones that are on their way are dropped,
-  /// and calls wait until it is announced, or for a few seconds in which it could have been.
-  virtual void expect(const std::string& /*server*/, const std::string& /*volume*/,
-                      std::uint64_t /*incarnation*/) {}
-  /// The highest of that volume that is announced or expected, or 0.
-  [[nodiscard]] virtual std::uint64_t latest_incarnation(const std::string& /*server*/,
-                                                         const std::string& /*volume*/) const {
-    return 0;
-  }
   /// The servers whose data lies open to a connection to this sockaddr: open_database.h.
   [[nodiscard]] virtual std::vector<std::string> servers_open_at(std::string_view /*peer*/) const {
     return {};

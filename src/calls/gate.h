@@ -46,13 +46,11 @@ class Gate {
   /// The closed handles that the route's server may not have been told to forget, each with the
   /// sequence of its close.
   [[nodiscard]] std::map<HandleId, std::uint64_t> unconfirmed_closes(const Route& route);
-  enum class Awaited : std::uint8_t { farewell, quorum };
-  /// No further call leaves by this route until each of its holds is released. False if it is held
-  /// for that already.
-  [[nodiscard]] bool hold(const Route& route, Awaited awaited);
-  void release(const Route& route, Awaited awaited);
+  /// No further call leaves by this route until it is released. False if it is held already.
+  [[nodiscard]] bool hold(const Route& route);
+  void release(const Route& route);
   [[nodiscard]] bool is_held(const Route* route) const {
-    return std::ranges::count(held_, route, &Held::first) > 0;
+    return std::ranges::count(held_, route) > 0;
   }
   /// An admitted call bars its route once it has left, and those ahead of it on its handle are
   /// retired. It must not wait at its server.
@@ -68,7 +66,6 @@ class Gate {
 
  private:
   using Calls = List<Rpc, &Rpc::in_gate>;
-  using Held = std::pair<const Route*, Awaited>;
 
   /// A handle that has calls.
   struct Lane {
@@ -119,7 +116,7 @@ class Gate {
   boost::unordered_flat_map<HandleId, Lane, std::hash<HandleId>> lanes_;
   /// In the order of their causes. There are at most three for each call.
   Fifo<Wait, 3> waits_;
-  std::vector<Held> held_;
+  std::vector<const Route*> held_;
   std::vector<Bar> bars_;
   Caller caller_;
 

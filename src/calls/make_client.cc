@@ -32,10 +32,7 @@ class ChannelClient final : public Client {
   }
 
   Channel& channel_to(const std::string& server) override {
-    // A link that drops every packet stays open for seconds, in which an admission would be missed.
-    const auto hears_names = [this] { return table_->is_current() && !table_->may_be_behind(); };
-    const auto [found, is_new] =
-        channels_.try_emplace(server, loop_, network_, server, hears_names, paths_);
+    const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server, paths_);
     if (is_new) on_change({server});
     return found->second;
   }
@@ -51,8 +48,8 @@ class ChannelClient final : public Client {
     const Instant starting_until = std::min(now, awaited_start_until(server, channel));
     const bool is_starting = starting_until == now;
     std::string trouble = channel.trouble();
-    if (is_starting && !trouble.empty() && !channel.awaits_successor()) {
-      trouble = "starting, or waiting for the name service";
+    if (is_starting && !trouble.empty()) {
+      trouble = "starting, or waiting for the name service or its shard";
     }
     return {.known = known,
             .rebuilt_at = std::max(starting_until, channel.rebuilt_at()),
@@ -76,17 +73,6 @@ class ChannelClient final : public Client {
 
   void recall(const std::string& server, const Sighting& sighting) override {
     channel_to(server).recall(sighting);
-  }
-
-  void expect(const std::string& server, const std::string& volume,
-              std::uint64_t incarnation) override {
-    channel_to(server).expect(volume, incarnation);
-  }
-
-  std::uint64_t latest_incarnation(const std::string& server,
-                                   const std::string& volume) const override {
-    const auto found = channels_.find(server);
-    return found == channels_.end() ? 0 : found->second.latest_incarnation(volume);
   }
 
   std::vector<std::string> servers_open_at(std::string_view peer) const override {

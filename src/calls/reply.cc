@@ -51,6 +51,9 @@ bool Reply::parse(std::string_view bytes) try {
       case bytes_field(ToClient::kRefusalFieldNumber):
         refusal = read_bytes(reader);
         break;
+      case bytes_field(ToClient::kHeldBecauseFieldNumber):
+        held_because = read_bytes(reader);
+        break;
       case bytes_field(ToClient::kPositionFieldNumber):
         read_position(reader.get_message(), *this);
         break;

@@ -21,6 +21,7 @@ struct Reply {
   [[nodiscard]] bool parse(std::string_view bytes);
 
   std::string_view refusal;
+  std::optional<std::string_view> held_because;
   /// These three are its position.
   std::uint64_t incarnation = 0;
   std::uint64_t nonce = 0;

@@ -99,8 +99,6 @@ struct Route {
   std::uint32_t in_flight = 0;
   /// In one of the outbox's two queues, while it has calls queued.
   ListHook turn;
-  /// From Channel::join.
-  std::shared_ptr<const void> presence;
 };
 
 }  // namespace perdure::calls

@@ -87,12 +87,9 @@ Result<std::optional<SiteId>> serve_names(const site::PartContext& context, Site
       names::Replica::Options{.peers = peers_in(context.site),
                               .nodes = context.site.addresses_of(Kind::node),
                               .cached = cached,
-                              .witnesses = {.nodes = context.site.node_addresses(),
-                                            .shard_count = context.site.shard_count},
                               .retire_volumes = retire_through_shards(context)});
   const RollWatch roll_watch(context, [&](const site::Site& site) {
     replica->set_peers(peers_in(site));
-    replica->set_nodes(site.node_addresses());
     if (site.id == SiteId{} || site.id == recorded || site.id == cached.site()) return;
     other_id = site.id;
     context.loop->stop();

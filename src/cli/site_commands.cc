@@ -300,7 +300,7 @@ nlohmann::ordered_json to_json(const site::Status& status,
             {"repair", shards.repair}}},
           {"volume_shards",
            {{"count", shards.volumes.count},
-            {"owned", shards.volumes.owned},
+            {"waiting", shards.volumes.count - shards.volumes.owned},
             {"degraded", shards.volumes.degraded}}},
           {"problems", health::json_of(found.problems)}};
 }

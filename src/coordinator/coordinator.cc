@@ -24,23 +24,34 @@ bool all_answered(const NodeAdmin::Replies& replies, const store::ShardConfig& c
   });
 }
 
-Result<> check_all_answered(const Survey& survey) {
-  const std::optional<NodeId> missing = survey.first_missing();
+/// A new site waits for all its nodes. An upgraded one may list some that hold nothing.
+std::optional<NodeId> first_awaited(const Survey& survey, const ShardPlan& plan, bool is_new) {
+  if (is_new) return survey.silent.empty() ? std::nullopt : std::optional(*survey.silent.begin());
+  for (const store::ShardConfig& config : plan.shards()) {
+    for (const NodeId node : members_of(config)) {
+      if (survey.is_missing(node)) return node;
+    }
+  }
+  return survey.first_missing();
+}
+
+Result<> check_answered(std::optional<NodeId> missing) {
   if (!missing) return {};
   return fail(EAGAIN, "shards are created only once every node has answered, and node-{} has not",
               missing->value());
 }
 
 /// Adds those from `first` on to the plan.
-void plan_shards(ShardPlan& plan, std::vector<NodePlace> places, std::size_t first) {
+void plan_shards(ShardPlan& plan, std::vector<NodePlace> places, std::size_t first,
+                 bool with_volume_shards = true) {
   const std::size_t count = plan.shard_count();
-  for (store::ShardConfig& config :
-       place_shards(std::move(places), count, store::volume_shard_count(count))) {
+  for (store::ShardConfig& config : place_shards(
+           std::move(places), count, with_volume_shards ? store::volume_shard_count(count) : 0)) {
     if (config.shard() < first) continue;
     plan.add_uncreated(config.shard());
     *plan.add_shards() = std::move(config);
   }
-  plan.set_has_volume_shards(true);
+  plan.set_has_volume_shards(with_volume_shards);
 }
 
 void log_changes(const store::Quarantine& before, const store::Quarantine& after) {
@@ -113,7 +124,8 @@ void Coordinator::end_round(const Result<>& outcome) {
   const std::string trouble = outcome ? "" : outcome.error().message;
   if (std::exchange(last_trouble_, trouble) != trouble && !outcome) spdlog::info("{}", trouble);
   // A new site waits for its first rounds, so they follow each other closely.
-  const bool is_idle = (all_created_ && has_volume_shards_) || (outcome && !is_elected_);
+  const bool is_idle =
+      (all_created_ && (has_volume_shards_ || !options_.import)) || (outcome && !is_elected_);
   const Duration pause = back_off(loop_.now() - started_at_, pause_min, options_.survey_every);
   timer_ = loop_.after(is_idle ? options_.survey_every : pause, [this] { begin_round(); });
 }
@@ -147,7 +159,7 @@ Result<> Coordinator::on_plan(StoredPlan stored, const Replies& replies) {
   has_volume_shards_ |= all_created_ && stored.plan.has_volume_shards();
   if (!all_created_) return create(std::move(stored), survey);
   std::string obstacle;
-  if (!stored.plan.has_volume_shards()) {
+  if (!stored.plan.has_volume_shards() && options_.import) {
     const Result<> begun = add_volume_shards(stored, survey);
     if (begun) return {};
     obstacle = "the site has no volume shards yet: " + begun.error().message;
@@ -166,8 +178,8 @@ Result<> Coordinator::make_plan(const Survey& survey) {
   if (all_created_ || std::ranges::any_of(survey.shards, &ShardView::used)) {
     spdlog::warn("the control store has lost the plan of the shards; going by what the nodes hold");
   } else {
-    TRY(check_all_answered(survey));
-    plan_shards(stored.plan, options_.roll.places, 0);
+    TRY(check_answered(first_awaited(survey, stored.plan, true)));
+    plan_shards(stored.plan, options_.roll.places, 0, options_.founds_volume_shards);
   }
   if (stored.plan.uncreated().empty() || !options_.may_found) {
     write(std::move(stored));
@@ -187,15 +199,15 @@ Result<> Coordinator::add_volume_shards(StoredPlan stored, const Survey& survey)
     write(std::move(stored));
     return {};
   }
-  TRY(check_all_answered(survey));
+  TRY(check_answered(survey.first_missing()));
   // Otherwise the disks that have a position may not be among those that answer.
   for (std::size_t shard = 0; shard < count; ++shard) {
     if (!survey.shards[shard].owner) return fail(EAGAIN, "shard {} has no owner", shard);
   }
-  if (!options_.import) return fail(ENOTSUP, "this coordinator cannot import positions");
   Roll roll = options_.roll;
-  const auto is_retired = [&](NodeId node) { return exclusions_.retired.contains(node); };
-  std::erase_if(roll.places, [&](const NodePlace& place) { return is_retired(place.id); });
+  std::erase_if(roll.places, [&](const NodePlace& place) {
+    return exclusions_.retired.contains(place.id) || survey.silent.contains(place.id);
+  });
   std::erase_if(roll.addresses, [&](const auto& one) { return survey.silent.contains(one.first); });
   if (roll.places.empty()) return fail(EAGAIN, "every node is retired");
   options_.import(roll.addresses,
@@ -212,6 +224,8 @@ Result<> Coordinator::add_volume_shards(StoredPlan stored, const Survey& survey)
 }
 
 Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
+  const std::optional<NodeId> awaited =
+      first_awaited(survey, stored.plan, stored.plan.shards(0).shard() == 0);
   std::set<std::uint64_t> created;
   std::vector<store::ShardConfig> sent;
   // Its shards are not new, even if the disks that hold them have yet to return.
@@ -221,11 +235,11 @@ Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
     // A member that still lacks a shard that is in use must learn it from the others.
     if (shard < survey.shards.size() && survey.shards[shard].used) {
       created.insert(shard);
-    } else if (!survey.first_missing() && !is_earlier_site) {
+    } else if (!awaited && !is_earlier_site) {
       sent.push_back(stored.plan.shards().at(shard - stored.plan.shards(0).shard()));
     }
   }
-  if (created.empty()) TRY(check_all_answered(survey));
+  if (created.empty()) TRY(check_answered(awaited));
   if (created.empty() && is_earlier_site) {
     return fail(EAGAIN, "node-{} holds another site's store, so no shard is created",
                 survey.marks.begin()->first.value());

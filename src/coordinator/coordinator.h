@@ -17,7 +17,7 @@ namespace perdure::coordinator {
 /// Creating a shard lets its replicas start empty, which would be wrong for a node that has lost
 /// its disk, and the control store may have been wiped or rolled back too. So each round first
 /// hears from the nodes, then reads which shards are still uncreated, and creates one only if every
-/// unretired node has answered and none has seen it used. It writes only to those same
+/// node that may hold it has answered and none has seen it used. It writes only to those same
 /// connections, so a late request cannot reach a node that has restarted since it answered.
 class Coordinator {
  public:
@@ -32,6 +32,8 @@ class Coordinator {
   struct Options {
     Roll roll;
     std::size_t shard_count = 0;
+    /// Only a test turns it off, to found a site as an earlier release did.
+    bool founds_volume_shards = true;
     Patience patience;
     /// The pause between surveys of a site that has been created.
     Duration survey_every = 1s;

@@ -120,6 +120,31 @@ void add_member(std::vector<Seat>& seats, Members& members) {
   ++seats[members.back()].replicas;
 }
 
+/// Two dark members stop a volume shard, and with it the programs of many shards. Partners are such
+/// pairs anyway. So each swaps members with the shard of its home that adds the fewest other pairs.
+void keep_volume_shards_among_partners(std::vector<Members>& shards, std::size_t shard_count,
+                                       const std::vector<Members>& teams) {
+  std::set<std::pair<std::size_t, std::size_t>> partners;
+  for (const Members& team : teams) {
+    for (const std::size_t one : team) {
+      for (const std::size_t other : team) partners.emplace(one, other);
+    }
+  }
+  const auto other_pairs = [&](const Members& members) {
+    int count = 0;
+    for (const std::size_t one : members) {
+      for (const std::size_t other : members) count += partners.contains({one, other}) ? 0 : 1;
+    }
+    return count;
+  };
+  for (std::size_t shard = shard_count; shard < shards.size(); ++shard) {
+    for (std::size_t other = shard % teams.size(); other < shard_count; other += teams.size()) {
+      if (other_pairs(shards[other]) < other_pairs(shards[shard]))
+        shards[other].swap(shards[shard]);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count,
@@ -142,6 +167,8 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::
   for (Members& members : shards) {
     if (members.size() < member_count) add_member(seats, members);
   }
+
+  keep_volume_shards_among_partners(shards, shard_count, teams);
 
   std::vector<store::ShardConfig> configs(total);
   for (std::size_t shard = 0; shard < total; ++shard) {

@@ -69,7 +69,8 @@ class Steward::Round {
     // Not before the site is calm, as it takes long for a large one.
     if (std::exchange(steward_.places_, terrain_.places()) != terrain_.places() ||
         steward_.ideal_.size() != survey_.shards.size()) {
-      steward_.ideal_ = place_shards(terrain_.places(), survey_.shards.size());
+      steward_.ideal_ = place_shards(
+          terrain_.places(), survey_.shards.size() - survey_.volume_shards, survey_.volume_shards);
     }
     is_ideal_in_reach_ = is_ideal_in_reach();
     if (is_ideal_in_reach_) review_misfits();

@@ -85,7 +85,9 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
       const store::ShardConfig& config = status.config();
       has_replicas = true;
       if (config.shard_count() != shard_count) recorded_count = config.shard_count();
-      volume_shards = std::max<std::size_t>(volume_shards, config.volume_shards());
+      if (config.volume_shards() > 0 || config.shard() >= config.shard_count()) {
+        volume_shards = store::volume_shard_count(config.shard_count());
+      }
       shards.resize(shard_count + volume_shards);
       if (config.shard() < shards.size()) add_replica(shards[config.shard()], node, status);
     }
@@ -106,8 +108,10 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
 }
 
 std::optional<NodeId> Survey::first_missing() const {
-  for (const NodeId node : silent) {
-    if (!exclusions.retired.contains(node)) return node;
+  for (const ShardView& shard : shards) {
+    for (const NodeId node : store::participants(shard.config())) {
+      if (is_missing(node)) return node;
+    }
   }
   return std::nullopt;
 }

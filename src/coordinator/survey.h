@@ -42,7 +42,10 @@ struct Survey {
   [[nodiscard]] bool is_volume_shard(std::size_t number) const {
     return number + volume_shards >= shards.size();
   }
-  /// A node that is silent and not retired. No shard is created without it.
+  [[nodiscard]] bool is_missing(NodeId node) const {
+    return silent.contains(node) && !exclusions.retired.contains(node);
+  }
+  /// Among the shards' members. The import waits for it.
   [[nodiscard]] std::optional<NodeId> first_missing() const;
 
   /// Adds to `requests` what tells each node these exclusions, unless it knows.

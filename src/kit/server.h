@@ -52,11 +52,8 @@ struct ServerOptions {
   std::optional<Duration> probe_period;
   /// How long the process has been frozen so far: FreezeWatch. No lease's term counts that.
   std::function<Duration()> time_frozen = [] { return Duration{}; };
-  /// Optional: the incarnation and nonce of an earlier start that was admitted. It counts only if
-  /// the data has been through that start.
-  names::Position last_admitted;
   Register register_server;
-  /// Optional, for a site with volume shards: where its positions are logged.
+  /// Where its positions are logged. Without it, as in a test, only the name service checks them.
   volumes::OpenPositionLog open_position_log;
   /// In its place, if the folder is a copy of a replicated volume: where its batches are logged.
   volumes::OpenRecordLog open_record_log;

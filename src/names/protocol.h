@@ -13,10 +13,6 @@ inline constexpr std::string_view reread_service = "names.reread/2";
 inline constexpr std::string_view peer_service = "names.peer/2";
 /// Served by nodes: the table that each keeps.
 inline constexpr std::string_view recall_service = "names.recall/2";
-/// Served by nodes: witness.proto.
-inline constexpr std::string_view witness_service = "names.witness/2";
-/// Served by servers: restart_order.h.
-inline constexpr std::string_view restart_service = "names.restart/1";
 
 /// Each client keeps this many replicas, so that losing one costs no time.
 inline constexpr std::size_t replicas_per_client = 2;
@@ -24,7 +20,8 @@ inline constexpr std::size_t replicas_max = 15;
 
 inline constexpr Duration table_heartbeat = 1s;
 inline constexpr Duration server_heartbeat = 5s;
-/// A server that commits says so this often, so most old copies are refused with no node asked.
+/// A server that commits says so this often, so most old copies are refused even after their
+/// shard's loss has been accepted.
 inline constexpr Duration progress_period = 500ms;
 /// A link that misses this many heartbeats is given up.
 inline constexpr int missed_heartbeats_max = 4;

@@ -24,9 +24,7 @@ struct Registration {
   io::Address address;
   /// The volume has been written to. No site takes it but the one that has a name bound to it.
   bool has_served = false;
-  /// Nothing shows that the incarnation before it has ended, so its folder may be a copy.
-  bool original_may_run = false;
-  /// Its volume's shard has yet to log this start, so no replica hears of it before `announce`.
+  /// Its volume's shard has yet to log this start, so no replica accepts it before `on_logged`.
   bool awaits_shard = false;
   std::optional<OpenDatabase> open_database;
   /// Who is told that it is starting: beacon.h.
@@ -41,6 +39,8 @@ class Registrar {
     std::function<std::uint64_t()> commit;
     /// Is this position on the server's lineage? If not, `on_refused` follows.
     std::function<bool(const Position&)> on_lineage;
+    /// Optional. Called once, when a replica waits only for the shard.
+    std::function<void()> on_cleared;
     /// Optional. Called once, when the first replica has accepted.
     std::function<void()> on_accepted;
     /// Optional: why no replica has accepted yet, whenever that changes.
@@ -55,7 +55,7 @@ class Registrar {
   virtual ~Registrar() = default;
 
   /// Call it once, and only for a registration that `awaits_shard`.
-  virtual void announce() {}
+  virtual void on_logged() {}
 };
 
 std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,

@@ -7,11 +7,9 @@ namespace perdure::node {
 Farewell::Farewell(calls::Client& client, process::History& history, Task done)
     : client_(client), history_(history), done_(std::move(done)) {
   for (const std::string& server : history_.checkpoint().servers()) {
-    writes_[server] = history.log().positions().begin_write(server);
     history.log().farewells().begin(history.spec().name(), server, history.id(),
                                     history.standing().has_abandoned_calls());
   }
-  history.log().append_positions();
   history.log().when_confirmed(lifetime_.guard([this] { start(); }));
 }
 
@@ -34,8 +32,6 @@ void Farewell::start() {
 
 void Farewell::on_answered(CallId call) {
   const std::string server = servers_.extract(call).mapped();
-  history_.log().positions().note(client_.last_seen(server));
-  writes_.erase(server);
   session_->settle(server, HandleId{0}, 0, true);
   history_.log().farewells().end(history_.spec().name(), server, history_.id());
   if (!servers_.empty()) return;

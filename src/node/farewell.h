@@ -23,7 +23,6 @@ class Farewell {
 
   calls::Client& client_;
   process::History& history_;
-  std::map<std::string, Hold> writes_;
   Task done_;
   std::unique_ptr<calls::Session> session_;
   std::map<CallId, std::string> servers_;

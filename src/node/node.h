@@ -15,7 +15,6 @@
 #include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
-#include "node/witness.h"
 #include "store/identity.h"
 #include "volumes/shard_service.h"
 
@@ -119,7 +118,6 @@ class Node final : public store::Owner {
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;
   std::optional<Reception> reception_;
-  std::optional<Witness> witness_;
   std::optional<calls::Relay> relay_;
   std::optional<hosting::Hosting> hosting_;
   std::optional<volumes::ShardService> volume_shards_;

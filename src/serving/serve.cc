@@ -11,8 +11,6 @@
 #include "kit/freeze_watch.h"
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/redo_log.h"
-#include "names/restart_order.h"
-#include "serving/last_run.h"
 #include "serving/opening_beacon.h"
 #include "serving/volume_shards.h"
 #include "site/diagnosis/watchdog.h"
@@ -98,19 +96,8 @@ class BatchWatch {
   bool is_hung_ = false;
 };
 
-/// Tells the name service whether the incarnation before this one may still run.
-kit::Register register_from(const site::Context& context, const site::Part& part,
-                            names::RestartOrders& orders) {
+kit::Register register_from(const site::Context& context, const site::Part& part) {
   return [&](names::Registration registration, names::Registrar::Events events) {
-    if (!orders.may_register(registration)) return std::make_unique<names::Registrar>();
-    const VolumeId volume = registration.volume;
-    const std::uint64_t incarnation = registration.incarnation;
-    registration.original_may_run = !has_run_ended(part, volume, incarnation - 1);
-    events.on_accepted = [&part, volume, incarnation, nonce = registration.nonce,
-                          then = std::move(events.on_accepted)] {
-      note_run(part, volume, incarnation, nonce);
-      then();
-    };
     // Only an admission shows that the folder is this site's.
     events.on_site = [&](SiteId id) {
       if (id != context.site.id && site::can_record_id(context.site)) {
@@ -126,8 +113,7 @@ kit::Register register_from(const site::Context& context, const site::Part& part
 }
 
 Result<> serve_incarnation(const site::Context& context, io::Port& port, const site::Part& part,
-                           kit::Program program, Current& current, OpeningBeacon& opening,
-                           names::RestartOrders& orders) {
+                           kit::Program program, Current& current, OpeningBeacon& opening) {
   const std::string& name = part.name;
   Result<> ending;
   kit::FreezeWatch freezes;
@@ -140,8 +126,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   kit::ServerOptions options{.name = name,
                              .audit = context.site.audit,
                              .time_frozen = [&] { return freezes.total(); },
-                             .last_admitted = last_admitted(part),
-                             .register_server = register_from(context, part, orders),
+                             .register_server = register_from(context, part),
                              .on_ready =
                                  [&] {
                                    current.is_registered = true;
@@ -210,11 +195,6 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
   };
   const Hold on_terminate = loop.on_signal(SIGTERM, stop);
   const Hold on_interrupt = loop.on_signal(SIGINT, stop);
-  bool is_told_to_restart = false;
-  names::RestartOrders orders(loop, port, [&] {
-    is_told_to_restart = true;
-    loop.stop();
-  });
   io::take_short_slices();
   // hiredis writes to its socket with no flag against it.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
@@ -227,10 +207,9 @@ Result<> serve(const site::Context& context, io::Port& port, const site::Part& p
     Result<kit::Program> program = open();
     was_let_in |= program.has_value();
     const Instant began = loop.now();
-    Result<> ending = program ? serve_incarnation(context, port, part, std::move(*program), current,
-                                                  opening, orders)
-                              : std::unexpected(std::move(program).error());
-    if (std::exchange(is_told_to_restart, false) && ending) continue;
+    Result<> ending =
+        program ? serve_incarnation(context, port, part, std::move(*program), current, opening)
+                : std::unexpected(std::move(program).error());
     const int code = ending ? 0 : ending.error().code;
     if (code == ENOSPC && !current.has_begun && ++full_starts < full_starts_max) {
       context.run_for(50ms);

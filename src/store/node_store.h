@@ -8,7 +8,6 @@
 #include "store/blobs/turns.h"
 #include "store/delay_meter.h"
 #include "store/eraser.h"
-#include "store/fences.h"
 #include "store/identity.h"
 #include "store/kept_exclusions.h"
 #include "store/log/group_commit.h"
@@ -74,7 +73,6 @@ class NodeStore final : public Store {
   Result<> draw_on_reserve(std::uint64_t bytes, const std::function<Result<>()>& write) override {
     return room_.drawing_on_reserve(bytes, write);
   }
-  [[nodiscard]] Fences* fences() override { return &fences_; }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
   [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }
 
@@ -99,7 +97,6 @@ class NodeStore final : public Store {
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
   void wake_blobs();
   void turn();
-  [[nodiscard]] bool log_awaits_fences() const;
   void tick();
   void note_disk_trouble();
   void drain_if_due();
@@ -145,7 +142,6 @@ class NodeStore final : public Store {
   DiskRoom room_;
   Turns turns_;
   Mesh mesh_;
-  Fences fences_;
   BlobService blobs_;
   ReplicaContext context_;
   Wal wal_;

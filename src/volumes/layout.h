@@ -7,7 +7,6 @@
 #include "base/id.h"
 #include "base/time.h"
 #include "io/network.h"
-#include "store/log/config.h"
 
 namespace perdure::volumes {
 
@@ -26,9 +25,7 @@ struct Layout {
   std::vector<std::pair<NodeId, io::Address>> homes;
 
   /// Of a site with so many shards of processes. It has no homes.
-  [[nodiscard]] static Layout after(std::uint64_t shard_count) {
-    return {.first_shard = shard_count, .count = store::volume_shard_count(shard_count)};
-  }
+  [[nodiscard]] static Layout after(std::uint64_t shard_count);
 
   /// It follows from the ID alone, so there is no map to lose.
   [[nodiscard]] ShardId shard_of(VolumeId volume) const {

@@ -18,8 +18,12 @@ PositionLog::PositionLog(io::Loop& loop, io::Network& network, std::shared_ptr<c
       link_(loop, network, std::move(layout), start_.volume,
             // After an accepted loss, the new owner lacks even what an idle server has logged.
             {.on_owner = [this] { ask(); },
-             .on_reply = std::bind_front(&PositionLog::on_reply, this)}) {
+             .on_reply = std::bind_front(&PositionLog::on_reply, this)}) {}
+
+void PositionLog::begin() {
+  has_begun_ = true;
   complaint_.set_after(complaint_period);
+  ask();
 }
 
 // A busy server renews at half the lease, so that its reads never wait.
@@ -33,7 +37,7 @@ Instant PositionLog::prepare_reply(std::uint64_t commit) {
 }
 
 void PositionLog::ask() {
-  if (is_refused_) return;
+  if (!has_begun_ || is_refused_) return;
   ++asked_.number;
   asked_.asked_at = loop_.now();
   if (open_.empty()) waiting_since_ = asked_.asked_at;
@@ -74,9 +78,9 @@ void PositionLog::on_reply(const Reply& reply) {
 void PositionLog::on_logged(const names::Position& logged) {
   if (logged.incarnation() >= start_.position.incarnation()) {
     return refuse(fmt::format(
-        "this is incarnation {1} of {0}, but another incarnation {2} has served: the folder is a "
-        "backup or a clone. Put the current one back, or accept the loss with `perdure server "
-        "rebind {0}`",
+        "the folder of {0} is an old copy or a clone: this is incarnation {1}, but another "
+        "incarnation {2} has served. Put the current one back, or accept the loss with `perdure "
+        "server rebind {0}`",
         start_.name, start_.position.incarnation(), logged.incarnation()));
   }
   if (!events_.on_lineage(logged)) {

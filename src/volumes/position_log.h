@@ -40,6 +40,8 @@ class PositionLog {
   PositionLog(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
               Start start, Events events);
 
+  /// Has the shard log the start. Until then it only finds the owner.
+  void begin();
   /// Asks the shard for whatever `allows` lacks for a reply that is made now, on that synced
   /// commit. Returns the time.
   Instant prepare_reply(std::uint64_t commit);
@@ -65,6 +67,7 @@ class PositionLog {
   io::Loop& loop_;
   Start start_;
   Events events_;
+  bool has_begun_ = false;
   bool has_started_ = false;
   bool is_refused_ = false;
   /// The latest that was asked, and that was answered. Those between are in `open_`.

@@ -53,11 +53,10 @@ class Site {
     if (server.machine.running()) changed_at_ = now();
     server.crash(power_cut);
   }
-  /// One that `lacks_shards` admits no server that has restarted, as when machines are late.
-  static void restart_replica(NamesHost& replica, bool lacks_shards) {
+  /// While the site `lacks_shards`, as when machines are late, no start of the server is logged.
+  void restart_replica(NamesHost& replica, bool lacks_shards) {
     replica.machine.kill();
-    replica.witnesses = {};
-    if (lacks_shards) replica.witnesses = {{{NodeId{0}, {"nowhere", 1}}}, 1};
+    server.habits.lacks_shard = lacks_shards;
     replica.start();
   }
 
@@ -117,13 +116,13 @@ TEST(LateStart, NoCallTimesOutWhileItsServerWaitsForShards) {
   for (int seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     Site site(seed, 4, 4);
-    for (NamesHost& replica : site.replicas) Site::restart_replica(replica, true);
+    for (NamesHost& replica : site.replicas) site.restart_replica(replica, true);
     site.crash_server(seed % 2 == 0);
     site.run_for(seed * 700ms);
     site.start_server();
     site.run_for(20s);
     EXPECT_GT(site.nodes[0].caller->waiting(), 90);
-    for (NamesHost& replica : site.replicas) Site::restart_replica(replica, false);
+    for (NamesHost& replica : site.replicas) site.restart_replica(replica, false);
     site.expect_all_answered();
     site.expect_right_timeouts();
   }
@@ -132,7 +131,7 @@ TEST(LateStart, NoCallTimesOutWhileItsServerWaitsForShards) {
 TEST(LateStart, CallsTimeOutOnceAServerHasDiedWhileItWaited) {
   for (const bool power_cut : {false, true}) {
     Site site(1, 4, 4);
-    for (NamesHost& replica : site.replicas) Site::restart_replica(replica, true);
+    for (NamesHost& replica : site.replicas) site.restart_replica(replica, true);
     site.crash_server(false);
     site.start_server();
     site.run_for(10s);
@@ -214,7 +213,7 @@ TEST(LateStart, NodesTakeAServersWordOnlyForALaterIncarnationOfTheBoundVolume) {
 
 TEST(LateStart, SignalsReachEveryNodeOfALargeSiteRoundItsDarkMachines) {
   Site site(1, 100, 100);
-  for (NamesHost& replica : site.replicas) Site::restart_replica(replica, true);
+  for (NamesHost& replica : site.replicas) site.restart_replica(replica, true);
   for (auto& node : site.nodes) {
     if (site.world.chance.percent(30)) node.machine.cut_power();
   }
@@ -237,7 +236,7 @@ void strike_at_random(Site& site) {
       for (NamesHost& each : replicas) power_cut ? each.machine.cut_power() : each.machine.kill();
       return;
     case 1:
-      for (NamesHost& each : replicas) Site::restart_replica(each, power_cut);
+      for (NamesHost& each : replicas) site.restart_replica(each, power_cut);
       return;
     case 2:
       for (NamesHost& each : replicas) {
@@ -270,7 +269,7 @@ TEST(LateStart, OnlyCallsToADeadServerTimeOutUnderRandomFaults) {
       site.run_for(site.world.chance.between({}, site.world.chance.percent(30) ? 20ms : 4s));
     }
     site.control.available = true;
-    for (NamesHost& replica : site.replicas) Site::restart_replica(replica, false);
+    for (NamesHost& replica : site.replicas) site.restart_replica(replica, false);
     if (!site.server.machine.running()) site.start_server();
     site.expect_all_answered();
     site.expect_right_timeouts();

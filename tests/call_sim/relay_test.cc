@@ -146,24 +146,6 @@ TEST(Relay, AServerThatIsOnlyPausedIsNeverRelayed) {
   }
 }
 
-TEST(Relay, NoCallGoesRoundAFence) {
-  for (const bool was_relayed : {false, true}) {
-    Site site(1);
-    site.cut();
-    site.call_for(was_relayed ? 3s : 1500ms);
-    calls::Client& client = site.caller().client();
-    const calls::Sighting before = client.last_seen(server_name);
-    const std::size_t waiting = site.caller().waiting();
-    // As a node does while a successor is being admitted.
-    for (int second = 0; second < 10; ++second) {
-      client.expect(server_name, before.volume(), before.incarnation() + 1);
-      site.call_for(1s);
-    }
-    EXPECT_EQ(site.caller().waiting(), waiting + 200);
-    EXPECT_EQ(site.links_relayed(), 0);
-  }
-}
-
 TEST(Relay, GoesOnlyToAnAddressInItsOwnTable) {
   Site site(1);
   sim::Machine bystander(site.world, "bystander");

@@ -57,17 +57,23 @@ class Hesitant final : public kit::Service {
 struct ServerProgram {
   ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder,
                 const Habits& habits, std::optional<Error>& failure, Record& record)
-      : port(machine.network().listen({machine.host(), habits.port}).value()) {
+      : port(machine.network().listen({machine.host(), habits.port}).value()),
+        shard(machine.loop(), [this, &habits] {
+          habits.lacks_shard ? shard.set_after(50ms) : registrar->on_logged();
+        }) {
     const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
-    const auto enrol = [&](const names::Registration& registration,
-                           names::Registrar::Events events) {
+    const auto enrol = [&](names::Registration registration, names::Registrar::Events events) {
       events.on_accepted = [&machine, &record, nonce = registration.nonce,
                             tell = events.on_accepted] {
         record.admissions[nonce] = machine.loop().wall_time();
         tell();
       };
-      return kit::register_with(machine.loop(), machine.network(), replica_addresses(),
-                                habits.nodes)(registration, std::move(events));
+      registration.awaits_shard = habits.lacks_shard;
+      if (habits.lacks_shard) shard.set_after(50ms);
+      auto made = kit::register_with(machine.loop(), machine.network(), replica_addresses(),
+                                     habits.nodes)(registration, std::move(events));
+      registrar = made.get();
+      return made;
     };
     const auto start = [&]() -> Result<> {
       kit::Program program = TRY(open(folder));
@@ -79,13 +85,19 @@ struct ServerProgram {
                                .audit = true,
                                .batches_on_loop = habits.batches_on_loop,
                                .register_server = enrol,
-                               .on_fatal = [&failure](const Error& error) { failure = error; }}));
+                               .on_fatal = [this, &failure](const Error& error) {
+                                 shard.cancel();
+                                 failure = error;
+                               }}));
       return {};
     };
     if (const Result<> started = start(); !started) failure = started.error();
   }
 
   std::unique_ptr<io::Port> port;
+  io::Timer shard;
+  /// The server's.
+  names::Registrar* registrar = nullptr;
   std::unique_ptr<kit::Server> server;
 };
 
@@ -108,7 +120,6 @@ NamesHost::NamesHost(sim::World& world, std::size_t number, testing::ControlData
 
 void NamesHost::start() {
   names::Replica::Options options{.peers = replica_addresses(), .cached = {.entries = cache_}};
-  options.witnesses = witnesses;
   std::erase(options.peers, io::Address{machine.host(), 1});
   options.cached.save = [this](std::vector<names::Entry> entries) -> Result<> {
     cache_ = std::move(entries);

@@ -31,8 +31,6 @@ class NamesHost {
   [[nodiscard]] bool remembers_beyond(const std::vector<kit::AuditRow>& rows) const;
 
   sim::Machine machine;
-  /// Whom it asks before it admits a server that has restarted, from its next start on.
-  names::Witnesses::Options witnesses;
 
  private:
   testing::ControlData& control_;
@@ -48,6 +46,8 @@ struct Habits {
   std::vector<io::Address> nodes{{"node-0", 1}};
   /// 0 gives it another at each start.
   std::uint16_t port = 1;
+  /// A start waits for as long as this is set.
+  bool lacks_shard = false;
 };
 
 /// A machine for one server.

@@ -64,7 +64,7 @@ class BusyServer : public ::testing::Test, private io::Network {
   bool is_full = false;
   bool answers_another = false;
   int refusals = 0;
-  Channel channel{loop, *this, "server", [] { return true; }};
+  Channel channel{loop, *this, "server"};
   Caller caller;
   testing::NotingSender sender;
   Route route{channel, caller, sender};

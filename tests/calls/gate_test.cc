@@ -113,18 +113,16 @@ TEST_F(OutputGate, ACallBehindAWaiterBarsNothingThatMightWakeThat) {
   EXPECT_THAT(released(), ElementsAre(1, 3));
 }
 
-TEST_F(OutputGate, AHeldRouteLetsNothingOutUntilEachHoldIsReleased) {
-  EXPECT_TRUE(gate.hold(*route, Gate::Awaited::quorum));
-  EXPECT_TRUE(gate.hold(*route, Gate::Awaited::farewell));
-  EXPECT_FALSE(gate.hold(*route, Gate::Awaited::farewell));
+TEST_F(OutputGate, AHeldRouteLetsNothingOutUntilItIsReleased) {
+  EXPECT_TRUE(gate.hold(*route));
+  EXPECT_FALSE(gate.hold(*route));
   admit(PERDURE_OP_APPEND, 5);
   admit(PERDURE_OP_READ, 5, 2);
   gate.on_committed(Mark{5});
-  gate.release(*route, Gate::Awaited::quorum);
   clock.run_for(1h);
   EXPECT_THAT(released(), IsEmpty());
 
-  gate.release(*route, Gate::Awaited::farewell);
+  gate.release(*route);
 
   EXPECT_THAT(released(), ::testing::UnorderedElementsAre(1, 2));
 }

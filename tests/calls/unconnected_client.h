@@ -17,7 +17,7 @@ class UnconnectedClient final : public calls::Client, private io::Network {
   }
   calls::Channel& channel_to(const std::string& server) override {
     io::Network& network = *this;
-    return channels_.try_emplace(server, loop_, network, server, [] { return true; }).first->second;
+    return channels_.try_emplace(server, loop_, network, server).first->second;
   }
   void prepare(const std::string&) override {}
   ServerState state_of(const std::string&) const override { return state; }

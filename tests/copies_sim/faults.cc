@@ -7,7 +7,7 @@ void strike(Site& site) {
   sim::Chance& chance = site.world.chance;
   sim::Machine& node = site.nodes[chance.below(node_count)];
   sim::Machine& names = site.names[chance.below(site.names.size())];
-  switch (chance.below(8)) {
+  switch (chance.below(10)) {
     case 0:
       return node.cut_power();
     case 1:
@@ -24,6 +24,10 @@ void strike(Site& site) {
       return;
     case 6:
       return names.cut_power();
+    case 7:
+      return site.world.fabric.cut(node.host(), site.ledger.host());
+    case 8:
+      return site.world.fabric.delay(node.host(), site.twin.host(), chance.between(1ms, 500ms));
     default:
       for (sim::Machine& each : site.nodes) {
         if (chance.percent(70)) each.cut_power();

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "calls/protocol.h"
 #include "tests/copies_sim/faults.h"
 #include "tests/copies_sim/site.h"
 
@@ -11,8 +12,8 @@ using ::testing::HasSubstr;
 enum class Verdict { refused, admitted, lost_a_write };
 
 /// Swaps the ledger's disk for a copy of a few milliseconds before, amid faults.
-Verdict swap_amid_faults(std::uint64_t seed, bool asks_shards) {
-  Site site(seed, asks_shards);
+Verdict swap_amid_faults(std::uint64_t seed, bool logs_positions) {
+  Site site(seed, logs_positions);
   sim::Chance& chance = site.world.chance;
   strike_some(site, chance.percent(50) ? 20ms : 1500ms);
   const sim::Disk::Image copy = site.ledger.disk().image();
@@ -41,12 +42,12 @@ Verdict swap_amid_faults(std::uint64_t seed, bool asks_shards) {
   return is_admitted ? Verdict::admitted : Verdict::refused;
 }
 
-std::map<Verdict, int> count_verdicts(std::uint64_t seeds, bool asks_shards) {
+std::map<Verdict, int> count_verdicts(std::uint64_t seeds, bool logs_positions) {
   std::map<Verdict, int> counts;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    const Verdict verdict = swap_amid_faults(seed, asks_shards);
-    EXPECT_FALSE(asks_shards && verdict == Verdict::lost_a_write);
+    const Verdict verdict = swap_amid_faults(seed, logs_positions);
+    EXPECT_FALSE(logs_positions && verdict == Verdict::lost_a_write);
     ++counts[verdict];
   }
   return counts;
@@ -60,7 +61,7 @@ TEST(OldCopies, NoCopyIsAdmittedThatLacksAWriteWhichIsEverExposed) {
   EXPECT_GT(counts[Verdict::admitted], 0);
 }
 
-TEST(OldCopies, WithoutTheShardsTheSameSeedsLoseWrites) {
+TEST(OldCopies, WithoutTheShardTheSameSeedsLoseWrites) {
   EXPECT_GT(count_verdicts(10, false)[Verdict::lost_a_write], 0);
 }
 
@@ -100,7 +101,7 @@ TEST(OldCopies, TheRightDiskWaitsForThreeRestartedReplicasAndSaysWhy) {
 
   site.start_ledger();
   EXPECT_FALSE(site.await_verdict());
-  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: 1 of the 3 replicas needed"));
+  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 2 keeps the volume's position"));
   site.start_node(2);
   EXPECT_FALSE(site.await_verdict());
 
@@ -109,26 +110,41 @@ TEST(OldCopies, TheRightDiskWaitsForThreeRestartedReplicasAndSaysWhy) {
   EXPECT_TRUE(site.fate.is_admitted);
 }
 
-TEST(OldCopies, AWriteWhoseReplyOnlyAMissingOwnerMayHaveHoldsTheServerBack) {
+TEST(OldCopies, AWriteWhoseReplyOnlyAMissingOwnerMayHaveIsAskedOfACopy) {
   Site site(1);
+  site.load.shards = 0;
+  site.world.clock.run_for(1s);
+  const sim::Disk::Image copy = site.ledger.disk().image();
+  const std::size_t before = site.load.exposed.size();
+  for (const sim::Machine& names : site.names)
+    site.world.fabric.cut(site.ledger.host(), names.host());
   site.world.fabric.delay(site.ledger.host(), site.nodes[0].host(), 1s);
+  site.load.shards = 1;
   site.world.clock.run_for(1500ms);
+  ASSERT_EQ(site.load.exposed.size(), before);
   site.stop_ledger();
+  const sim::Disk::Image original = site.ledger.disk().image();
   site.nodes[0].cut_power();
   site.nodes[3].cut_power();
+  for (const std::size_t number : {0, 1}) site.names[number].cut_power();
+  site.world.fabric.heal();
+  for (const std::size_t number : {0, 1}) site.start_names(number);
 
+  site.ledger.disk().restore(copy);
   site.start_ledger();
-  EXPECT_FALSE(site.await_verdict());
-  EXPECT_THAT(site.fate.waits_for, HasSubstr("shard 0: it was writing to this server"));
+  ASSERT_TRUE(site.await_verdict());
+  ASSERT_TRUE(site.fate.failure);
+  EXPECT_THAT(site.fate.failure->message, HasSubstr("its shard has seen"));
 
-  site.start_node(3);
-  EXPECT_TRUE(site.await_verdict());
+  site.stop_ledger();
+  site.ledger.disk().restore(original);
+  site.start_ledger();
+  ASSERT_TRUE(site.await_verdict());
   EXPECT_TRUE(site.fate.is_admitted);
 }
 
-// The reply reaches the owner after the name service's question, and before its verdict.
-TEST(OldCopies, AReplyThatIsOnItsWayWhenItsNodeIsAskedIsNeverTaken) {
-  int admitted_without_the_write = 0;
+TEST(OldCopies, NoCopyIsAdmittedThatLacksAReplyWhichIsOnItsWay) {
+  int lacking = 0;
   for (Duration phase = 0ms; phase < 640ms; phase += 40ms) {
     Site site(1);
     site.load.shards = 1;
@@ -139,38 +155,19 @@ TEST(OldCopies, AReplyThatIsOnItsWayWhenItsNodeIsAskedIsNeverTaken) {
     site.world.clock.run_for(1s + phase);
     const sim::Disk::Image copy = site.ledger.disk().image();
     site.world.clock.run_for(50ms);
-    const std::set<std::string> original = site.read_accounts();
+    site.stop_ledger();
     site.ledger.disk().restore(copy);
 
     site.start_ledger();
     ASSERT_TRUE(site.await_verdict());
+    lacking += site.fate.is_admitted ? 0 : 1;
     if (!site.fate.is_admitted) continue;
     const std::set<std::string> accounts = site.read_accounts();
     site.world.clock.run_for(1s);
 
     EXPECT_TRUE(std::ranges::includes(accounts, site.load.exposed));
-    admitted_without_the_write += accounts != original ? 1 : 0;
   }
-  EXPECT_GT(admitted_without_the_write, 0);
-}
-
-TEST(OldCopies, ANodeThatCannotHearWhetherACopyWasAdmittedStaysAwayFromTheOriginal) {
-  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
-    Site site(1);
-    site.load.shards = 1;
-    site.world.clock.run_for(5s + phase);
-    calls::Client& owner = *site.clients[0];
-    const calls::Sighting seen = owner.last_seen("ledger-0");
-
-    for (const sim::Machine& names : site.names) {
-      site.world.fabric.cut(names.host(), site.nodes[0].host());
-    }
-    owner.expect("ledger-0", seen.volume(), seen.incarnation() + 1);
-    EXPECT_FALSE(site.await_exposed(5));
-
-    site.mend();
-    EXPECT_TRUE(site.await_exposed(5));
-  }
+  EXPECT_GT(lacking, 0);
 }
 
 TEST(OldCopies, ANodeWhoseDiskIsAsOldAsTheCopyIsOutvoted) {
@@ -302,7 +299,7 @@ TEST_F(ReplacedServer, TheOriginalCannotTakeTheIncarnationOfItsCopy) {
   EXPECT_FALSE(site.fate.is_admitted);
 }
 
-TEST_F(ReplacedServer, IfTwoHalvesAdmitAFolderEachNeitherIsWrittenToUntilOneRestarts) {
+TEST_F(ReplacedServer, OfTwoHalvesOnlyOneAdmitsAFolder) {
   site.stop_ledger();
   const auto part_from_the_far_half = [&](const sim::Machine& near) {
     for (const sim::Machine* far : {&site.names[1], &site.ledger}) part(near, *far);
@@ -320,24 +317,20 @@ TEST_F(ReplacedServer, IfTwoHalvesAdmitAFolderEachNeitherIsWrittenToUntilOneRest
   for (const std::size_t near : {0, 2}) {
     for (const std::size_t far : {1, 3, 4}) part(site.nodes[near], site.nodes[far]);
   }
-  ASSERT_TRUE(site.world.clock.run_until(
-      [&] { return site.fate.is_admitted && site.twin_fate.is_admitted; }, 30s))
-      << site.fate.waits_for << site.twin_fate.waits_for;
-  site.world.clock.run_for(5s);
-  const std::size_t before = site.load.exposed.size();
+  ASSERT_TRUE(site.await_verdict());
+  site.world.clock.run_for(10s);
+  EXPECT_TRUE(site.fate.is_admitted);
+  EXPECT_FALSE(site.twin_fate.is_admitted);
 
   site.world.fabric.heal();
   part_all_but_nodes();
   site.load.shards = shard_count;
-  site.world.clock.run_for(10s);
-  EXPECT_EQ(site.load.exposed.size(), before);
 
-  site.names[0].cut_power();
-  site.twin.cut_power();
-  site.stop_ledger();
-  site.world.fabric.heal();
-  site.start_ledger();
-  EXPECT_TRUE(site.await_exposed(5)) << site.fate.failure.value_or(Error{}).message;
+  EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.failure.has_value(); }, 30s));
+  EXPECT_FALSE(site.twin_fate.is_admitted);
+  EXPECT_TRUE(site.await_exposed(5));
+  const std::set<std::string> exposed = site.load.exposed;
+  EXPECT_TRUE(std::ranges::includes(site.read_accounts(), exposed));
 }
 
 TEST_F(ReplacedServer, ALateReplyThatOnlyADeposedOwnerGotDoesNotCondemnTheCopy) {
@@ -369,16 +362,16 @@ TEST_F(ReplacedServer, MembersRememberItThroughAPowerCut) {
 }
 
 /// Some nodes are cut off as the copy starts. Of the others, one then has a wiped or an old disk,
-/// and two stay away, as does the name service.
-class ForgottenFence : public ReplacedServer,
+/// and two come back late. The name service stays away.
+class ForgottenStart : public ReplacedServer,
                        public ::testing::WithParamInterface<std::tuple<bool, int>> {};
 
-TEST_P(ForgottenFence, OnlyOneOfTheTwoFoldersServes) {
+TEST_P(ForgottenStart, OnlyOneOfTheTwoFoldersServes) {
   const auto [is_wiped, nodes_cut_off] = GetParam();
   const sim::Disk::Image old_disk = site.nodes[2].disk().image();
   for (int node = 0; node < nodes_cut_off; ++node)
     site.world.fabric.isolate(site.nodes[node].host());
-  site.start_twin(true);
+  site.start_twin();
   site.world.clock.run_for(5s);
   const std::size_t before = site.load.exposed.size();
 
@@ -386,20 +379,25 @@ TEST_P(ForgottenFence, OnlyOneOfTheTwoFoldersServes) {
   site.nodes[2].disk().restore(is_wiped ? sim::Disk::Image{} : old_disk);
   heal_all_but_names(site);
   restart({1, 2});
+  site.twin.cut_power();
   site.load.shards = 1;
   site.world.clock.run_for(10s);
+  for (const std::size_t node : {3, 4}) {
+    site.start_node(node);
+    site.world.clock.run_for(10s);
+  }
 
   EXPECT_NE(site.twin_fate.is_admitted, site.load.exposed.size() > before);
 }
 
-INSTANTIATE_TEST_SUITE_P(WipedOrOld, ForgottenFence,
+INSTANTIATE_TEST_SUITE_P(WipedOrOld, ForgottenStart,
                          ::testing::Combine(::testing::Bool(), ::testing::Values(1, 2)));
 
-TEST_F(ReplacedServer, ACopyWaitsForAQuorumOfEachShardAndSaysWhy) {
-  for (const std::size_t node : {0, 1}) site.nodes[node].cut_power();
-  site.start_twin(true);
+TEST_F(ReplacedServer, ACopyWaitsForAQuorumOfItsShardAndSaysWhy) {
+  for (const std::size_t node : {1, 2}) site.nodes[node].cut_power();
+  site.start_twin();
   site.world.clock.run_for(5s);
-  EXPECT_THAT(site.twin_fate.waits_for, HasSubstr("shard 0: 2 of the 3 replicas needed"));
+  EXPECT_THAT(site.twin_fate.waits_for, HasSubstr("shard 2 keeps the volume's position"));
 
   site.start_node(1);
 
@@ -409,17 +407,25 @@ TEST_F(ReplacedServer, ACopyWaitsForAQuorumOfEachShardAndSaysWhy) {
 /// The name has been bound to a copy, or to an empty folder.
 class ReboundServer : public ReplacedServer, public ::testing::WithParamInterface<bool> {};
 
-TEST_P(ReboundServer, AnOwnerThatWakesLaterIsToldToLeaveTheOldVolumeAlone) {
+TEST_P(ReboundServer, AnOwnerThatWakesLaterGetsNothingFromTheOldVolume) {
   site.world.fabric.isolate(site.nodes[0].host());
   site.start_rebound_twin(GetParam());
   ASSERT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
   site.world.clock.run_for(5s);
+  site.twin.cut_power();
   heal_all_but_names(site);
-  site.world.clock.run_for(100ms);
+  const auto session = site.clients[0]->open_session(
+      {ProcessId{1, 1}, "woken", calls::no_shard},
+      {.on_outcome = [](CallId, const calls::Outcome&) { ADD_FAILURE(); }});
+  calls::Request attach;
+  attach.set_process(ProcessId{1, 1}.bytes());
+  *attach.mutable_operation() = calls::make_operation(PERDURE_OP_ATTACH);
 
-  calls::Client& woken = *site.clients[0];
-  const calls::Sighting seen = woken.last_seen("ledger-0");
-  EXPECT_GT(woken.latest_incarnation("ledger-0", seen.volume()), seen.incarnation());
+  session->send(CallId{1}, "ledger-0", std::make_shared<const calls::Request>(attach));
+  site.world.clock.run_for(10s);
+
+  ASSERT_TRUE(site.fate.failure);
+  EXPECT_THAT(site.fate.failure->message, HasSubstr("retired"));
 }
 
 TEST_P(ReboundServer, AnOwnerThatWasNotAskedWritesOnlyToTheNewVolume) {
@@ -438,40 +444,31 @@ TEST_P(ReboundServer, AnOwnerThatWasNotAskedWritesOnlyToTheNewVolume) {
 
 INSTANTIATE_TEST_SUITE_P(CopyOrEmpty, ReboundServer, ::testing::Bool());
 
-TEST_F(ReplacedServer, MembersThatWereOnlyToldRememberItToo) {
-  site.world.fabric.isolate(site.nodes[0].host());
-  cut_from_names({1});
-  admit_twin();
-  site.world.clock.run_for(1s);
-  for (const std::size_t node : {2, 3, 4}) site.nodes[node].cut_power();
-  restart({1});
-  heal_all_but_names(site);
-  site.world.clock.run_for(1s);
-
-  const calls::Sighting seen = site.clients[0]->last_seen("ledger-0");
-  EXPECT_GT(site.clients[0]->latest_incarnation("ledger-0", seen.volume()), seen.incarnation());
-}
-
-// Nodes 2 and 3 answered. Once node 4 has taken the place of one, a quorum needs neither.
-TEST_F(ReplacedServer, ItOutlastsTheMembersThatAnswered) {
+// Nodes 2, 3 and 4 logged it. Once node 0 has taken the place of one, a quorum needs only one.
+TEST_F(ReplacedServer, ItOutlastsTheMembersThatLoggedIt) {
+  site.nodes[1].cut_power();
   cut_from_names({0, 1});
   admit_twin();
-  site.propose(0, 0, {0, 1, 4, 3});
+  site.start_node(1);
+  site.propose(2, shard_count, {2, 0, 4, 1});
   site.world.clock.run_for(3s);
   for (const std::size_t node : {2, 3}) site.nodes[node].cut_power();
   restart({1, 4});
+
+  EXPECT_TRUE(site.world.clock.run_until([&] { return site.fate.failure.has_value(); }, 30s));
+  site.start_node(3);
 
   expect_no_write_to_the_original();
 }
 
 TEST_F(ReplacedServer, AMemberThatCannotSaveItDoesNotCount) {
   for (const std::size_t node : {0, 1}) site.world.fabric.isolate(site.nodes[node].host());
-  site.nodes[3].disk().set_full(true);
+  site.nodes[3].disk().fail_syncs(UINT64_MAX);
   site.start_twin();
   site.world.clock.run_for(5s);
   EXPECT_FALSE(site.twin_fate.is_admitted);
 
-  site.nodes[3].disk().set_full(false);
+  site.nodes[3].disk().fail_syncs(0);
 
   EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.is_admitted; }, 30s));
 }
@@ -523,6 +520,59 @@ TEST(OldCopies, AmidFaultsNoWriteIsExposedThatOnlyTheOriginalOfAnAdmittedCopyHas
     EXPECT_TRUE(std::ranges::includes(site.read_twin_accounts(), site.load.exposed));
   }
   EXPECT_GT(admitted, 0);
+}
+
+TEST(OldCopies, AmidFaultsTheFolderThatServesInTheEndHasEveryExposedWrite) {
+  const char* seeds = std::getenv("PERDURE_SIM_COPIES");
+  for (std::uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoul(seeds) : 20); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Site site(seed);
+    site.load.shards = 0;
+    site.world.clock.run_for(1s);
+    site.start_twin();
+    site.world.fabric.heal();
+    for (const sim::Machine& node : site.nodes) {
+      site.world.fabric.delay(site.twin.host(), node.host(), 100ms);
+    }
+    // One replica may admit the copy while the original and the nodes follow the other.
+    site.world.fabric.cut(site.twin.host(), site.names[1].host());
+    site.world.clock.run_for(site.world.chance.between(200ms, 600ms));
+    site.world.fabric.isolate(site.names[0].host());
+    site.load.shards = shard_count;
+    strike_some(site, 10s);
+
+    site.mend();
+    site.world.clock.run_for(1s);
+
+    ASSERT_TRUE(site.await_exposed(5));
+    const std::set<std::string> exposed = site.load.exposed;
+    EXPECT_TRUE(std::ranges::includes(site.read_accounts(), exposed) ||
+                std::ranges::includes(site.read_twin_accounts(), exposed));
+  }
+}
+
+TEST_F(ReplacedServer, ACopyThatDiesOnceItsStartIsLoggedServesAtItsNextStart) {
+  site.start_twin();
+  for (const sim::Machine& names : site.names) {
+    site.world.fabric.delay(site.twin.host(), names.host(), 200ms);
+  }
+  site.world.clock.run_for(100ms);
+  site.world.fabric.cut(site.nodes[2].host(), site.twin.host());
+  site.world.clock.run_for(2s);
+  ASSERT_FALSE(site.twin_fate.is_admitted);
+  site.load.shards = shard_count;
+  ASSERT_TRUE(site.world.clock.run_until([&] { return site.fate.failure.has_value(); }, 30s));
+  std::ignore = site.read_twin_accounts();
+  for (sim::Machine& names : site.names) names.cut_power();
+  site.mend();
+
+  site.stop_ledger();
+  site.ledger.disk().restore(site.twin.disk().image());
+  site.start_ledger();
+
+  EXPECT_TRUE(site.await_exposed(5));
+  const std::set<std::string> exposed = site.load.exposed;
+  EXPECT_TRUE(std::ranges::includes(site.read_accounts(), exposed));
 }
 
 }  // namespace

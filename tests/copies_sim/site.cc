@@ -8,12 +8,13 @@
 #include "kit/sqlite/open.h"
 #include "names/bindings.h"
 #include "names/replica/replica.h"
-#include "names/restart_order.h"
-#include "node/witness.h"
+#include "process/history/shard_log.h"
 #include "servers/ledger/ledger.h"
 #include "store/open.h"
 #include "tests/call_sim/sqlite_disk.h"
 #include "tests/store/whole_log_owner.h"
+#include "volumes/retirement.h"
+#include "volumes/shard_service.h"
 
 namespace perdure::copies_sim {
 namespace {
@@ -28,6 +29,19 @@ std::map<NodeId, io::Address> node_addresses() {
   return addresses;
 }
 
+std::shared_ptr<const volumes::Layout> volume_layout() {
+  auto layout = std::make_shared<volumes::Layout>(volumes::Layout::after(shard_count));
+  std::ranges::copy(node_addresses(), std::back_inserter(layout->homes));
+  return layout;
+}
+
+Hold retire_former_volumes(sim::Machine* machine, const names::Entry& binding, Task done) {
+  auto retirement = std::make_unique<volumes::Retirement>(
+      machine->loop(), machine->network(), volume_layout(), volumes::former_volumes_of(binding),
+      volumes::Retirement::Mode::retire, std::move(done));
+  return Hold([kept = std::move(retirement)] {});
+}
+
 /// One ballot of a shard. It treats its log as a courier and a history would.
 class Opener {
  public:
@@ -38,7 +52,6 @@ class Opener {
         client_(client),
         load_(load) {
     for (const store::Record& stored : records) {
-      log.positions().read(stored.payload);
       process::Record record;
       INVARIANT(record.ParseFromString(stored.payload));
       if (!record.process().empty()) load_.exposed.insert(record.process());
@@ -72,7 +85,6 @@ class Opener {
     *request.mutable_capability() = root;
     *request.mutable_operation() =
         calls::make_operation(PERDURE_OP_OPEN_ACCOUNT, {1}, {process_.hex()});
-    writing_ = log.positions().begin_write(ledger_name);
     append("", [this, request] { send(CallId{2}, request); });
   }
 
@@ -83,9 +95,7 @@ class Opener {
 
   void on_outcome(CallId call, const calls::Outcome& outcome) {
     INVARIANT(outcome.error() == 0);
-    log.positions().note(client_.last_seen(ledger_name));
     if (call == CallId{1}) return open_account(outcome.opened());
-    writing_ = {};
     append(process_.hex(), [this] {
       load_.exposed.insert(process_.hex());
       if (loop_.random() % 2 == 0) log.forget(std::exchange(records_, {}));
@@ -107,7 +117,6 @@ class Opener {
   ProcessId process_;
   std::unique_ptr<calls::Session> session_;
   std::vector<store::LogIndex> records_;
-  Hold writing_;
   Hold next_;
 };
 
@@ -122,20 +131,23 @@ class NodeProgram final : public store::WholeLogOwner {
                            {.self = self, .nodes = node_addresses(), .log_file_bytes = 64 << 10},
                            *this)
                    .value()),
-        witness_(loop_, machine.network(), *port_, *store_, *client_, [this] {
-          std::vector<process::ShardLog*> logs;
-          logs.reserve(openers_.size());
-          for (auto& [shard, opener] : openers_) logs.push_back(&opener.log);
-          return logs;
-        }) {}
+        volumes_(loop_, *port_, *store_) {}
 
+  std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override {
+    return volumes_.is_volume_shard(shard) ? volumes_.on_elected(shard, ballot)
+                                           : WholeLogOwner::on_elected(shard, ballot);
+  }
   void on_owned(ShardId shard, Ballot ballot, std::vector<store::Record> log) override {
     openers_.try_emplace(shard, loop_, *store_, *client_, load_, shard, ballot, log);
   }
   void on_committed(ShardId shard, store::LogIndex through) override {
+    if (volumes_.is_volume_shard(shard)) return volumes_.on_committed(shard, through);
     openers_.at(shard).log.on_committed(through);
   }
-  void on_lost(ShardId shard) override { openers_.erase(shard); }
+  void on_lost(ShardId shard) override {
+    openers_.erase(shard);
+    volumes_.on_lost(shard);
+  }
   void on_quiesce(Task) override {}
   void on_hand_over(ShardId, Task) override {}
   [[nodiscard]] bool is_recovering() const override { return false; }
@@ -148,7 +160,7 @@ class NodeProgram final : public store::WholeLogOwner {
   std::unique_ptr<calls::Client> client_;
   std::unique_ptr<store::Store> store_;
   std::map<ShardId, Opener> openers_;
-  node::Witness witness_;
+  volumes::ShardService volumes_;
 };
 
 struct NamesProgram {
@@ -162,49 +174,30 @@ struct NamesProgram {
   names::Replica replica;
 };
 
-class LedgerProgram {
- public:
-  LedgerProgram(sim::Machine& machine, Path folder, Fate& fate, bool original_may_run,
-                bool takes_orders = false)
-      : machine_(machine),
-        folder_(std::move(folder)),
-        fate_(fate),
-        port_(machine.network().listen({machine.host(), 1}).value()) {
-    if (takes_orders) orders_.emplace(machine.loop(), *port_, [this] { restart(); });
-    start(original_may_run);
+struct LedgerProgram {
+  LedgerProgram(sim::Machine& machine, const Path& folder, Fate& fate, bool logs_positions = true)
+      : port(machine.network().listen({machine.host(), 1}).value()) {
+    kit::ServerOptions options{
+        .name = ledger_name,
+        .audit = true,
+        .register_server = kit::register_with(machine.loop(), machine.network(), names_addresses),
+        .on_ready = [&fate] { fate.is_admitted = true; },
+        .on_waiting = [&fate](const auto& reason) { fate.waits_for = reason; },
+        .on_fatal = [&fate](const Error& error) { fate.failure = error; }};
+    if (logs_positions) {
+      options.open_position_log = [&machine](volumes::Start start, auto events) {
+        return std::make_unique<volumes::PositionLog>(machine.loop(), machine.network(),
+                                                      volume_layout(), std::move(start),
+                                                      std::move(events));
+      };
+    }
+    server =
+        kit::serve(machine.loop(), *port, servers::open_ledger(folder).value(), std::move(options))
+            .value();
   }
 
- private:
-  void start(bool original_may_run) {
-    const auto enrol = [this, original_may_run](names::Registration registration, auto events) {
-      if (orders_ && !orders_->may_register(registration))
-        return std::make_unique<names::Registrar>();
-      registration.original_may_run = original_may_run;
-      return kit::register_with(machine_.loop(), machine_.network(), names_addresses)(
-          std::move(registration), std::move(events));
-    };
-    server_ = kit::serve(machine_.loop(), *port_, servers::open_ledger(folder_).value(),
-                         {.name = ledger_name,
-                          .audit = true,
-                          .register_server = enrol,
-                          .on_ready = [this] { fate_.is_admitted = true; },
-                          .on_waiting = [this](const auto& reason) { fate_.waits_for = reason; },
-                          .on_fatal = [this](const Error& error) { fate_.failure = error; }})
-                  .value();
-  }
-
-  void restart() {
-    INVARIANT(std::exchange(server_, nullptr)->finish().has_value());
-    fate_ = {.restarts = fate_.restarts + 1};
-    start(true);
-  }
-
-  sim::Machine& machine_;
-  Path folder_;
-  Fate& fate_;
-  std::unique_ptr<io::Port> port_;
-  std::optional<names::RestartOrders> orders_;
-  std::unique_ptr<kit::Server> server_;
+  std::unique_ptr<io::Port> port;
+  std::unique_ptr<kit::Server> server;
 };
 
 struct Proposer {
@@ -232,20 +225,17 @@ struct Rebinder {
 struct Retirer {
   Retirer(sim::Machine& machine, testing::ControlData& data, const names::Entry& known,
           Task on_reported)
-      : control(machine.loop(), data),
-        witnesses(machine.loop(), machine.network(), {node_addresses(), shard_count}),
-        report(std::move(on_reported)) {
-    names::rebind(control, known, std::nullopt, [this](const Result<>& done) {
+      : control(machine.loop(), data), report(std::move(on_reported)) {
+    names::rebind(control, known, std::nullopt, [this, &machine](const Result<>& done) {
       INVARIANT(done.has_value());
-      names::list_bindings(control, [this](const Result<std::vector<names::Entry>>& bindings) {
-        asking = witnesses.fence_former_volumes(bindings->front(), std::move(report),
-                                                [](const std::string&) {});
-      });
+      names::list_bindings(
+          control, [this, &machine](const Result<std::vector<names::Entry>>& bindings) {
+            asking = retire_former_volumes(&machine, bindings->front(), std::move(report));
+          });
     });
   }
 
   testing::MemoryStore control;
-  names::Witnesses witnesses;
   Task report;
   Hold asking;
 };
@@ -264,12 +254,13 @@ struct Creator {
   explicit Creator(sim::Machine& machine) {
     for (const auto& [node, address] : node_addresses()) {
       store::AdminRequest request;
-      for (std::size_t shard = 0; shard < shard_count; ++shard) {
-        const std::size_t outsider = node_count - 1 - shard;
+      for (std::size_t shard = 0; shard <= shard_count; ++shard) {
+        const std::size_t outsider = shard == shard_count ? 0 : node_count - 1 - shard;
         if (node == NodeId{outsider}) continue;
         store::ShardConfig& config = *request.add_create();
         config.set_shard(shard);
         config.set_shard_count(shard_count);
+        config.set_volume_shards(1);
         config.set_version(1);
         for (std::size_t i = shard; i < shard + node_count; ++i) {
           if (i % node_count != outsider) config.add_members(i % node_count);
@@ -286,9 +277,9 @@ struct Creator {
 
 }  // namespace
 
-Site::Site(std::uint64_t seed, bool asks_shards)
+Site::Site(std::uint64_t seed, bool logs_positions)
     : world(seed),
-      asks_shards_(asks_shards),
+      logs_positions_(logs_positions),
       sqlite_(call_sim::serve_sqlite_from(ledger.disk(), folder_.path())),
       twin_sqlite_(call_sim::serve_sqlite_from(twin.disk(), twin_folder_.path())) {
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
@@ -325,13 +316,13 @@ void Site::start_names(std::size_t number) {
     caches_[number] = std::move(entries);
     return {};
   };
-  if (asks_shards_) options.witnesses = {node_addresses(), shard_count};
+  options.retire_volumes = std::bind_front(retire_former_volumes, &names[number]);
   names[number].start<NamesProgram>(control_, std::move(options));
 }
 
-void Site::start_ledger(bool takes_orders) {
+void Site::start_ledger() {
   fate = {};
-  ledger.start<LedgerProgram>(folder_.path(), fate, false, takes_orders);
+  ledger.start<LedgerProgram>(folder_.path(), fate, logs_positions_);
 }
 
 void Site::stop_ledger() {
@@ -353,7 +344,7 @@ void Site::start_rebound_twin(bool is_empty) {
   operators.start<Rebinder>(control_, caches_[0].front(),
                             kit::sqlite::renew_volume(twin_folder_.path()).value());
   world.clock.run_for(20ms);
-  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, true);
+  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate);
 }
 
 void Site::start_retirement() {
@@ -362,10 +353,10 @@ void Site::start_retirement() {
                          [this] { disk_at_retirement = ledger.disk().image(); });
 }
 
-void Site::start_twin(bool is_wary) {
+void Site::start_twin() {
   cut_ledger_from_names();
   twin.disk().restore(ledger.disk().image());
-  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate, is_wary);
+  twin.start<LedgerProgram>(twin_folder_.path(), twin_fate);
 }
 
 void Site::propose(std::size_t node, std::size_t shard, const std::vector<std::uint64_t>& members) {

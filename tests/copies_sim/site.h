@@ -12,9 +12,8 @@
 #include "tests/base/scratch_folder.h"
 #include "tests/control/memory_store.h"
 
-/// The real store, shard logs, witnesses, call clients, name replicas and a ledger, under the
-/// simulator. Only the processes are a model: each shard's owner opens accounts, one at a time, and
-/// keeps nothing of them but what its log says of positions.
+/// The real store, volume shard, call clients, name replicas and a ledger, under the simulator.
+/// Only the processes are a model: each shard's owner opens accounts, one at a time.
 namespace perdure::copies_sim {
 
 inline constexpr std::size_t node_count = 5;
@@ -33,27 +32,23 @@ struct Fate {
   bool is_admitted = false;
   std::string waits_for;
   std::optional<Error> failure;
-  /// On the order of a node.
-  int restarts = 0;
 };
 
 class Site {
  public:
-  /// Without `asks_shards`, the name replicas go by their own memory. Shard N is on all nodes but
-  /// node 4 - N, and its home is node N.
-  explicit Site(std::uint64_t seed, bool asks_shards = true);
+  /// Unless the ledger `logs_positions`, only the name replicas check it. Shard N is on all nodes
+  /// but node 4 - N, and its home is node N. The volume shard is on all but node 0, and its home is
+  /// node 2.
+  explicit Site(std::uint64_t seed, bool logs_positions = true);
   ~Site();
 
   void start_node(std::size_t number);
   void start_names(std::size_t number);
-  /// Unless it `takes_orders` to restart, nothing but the fences keeps calls from a replaced
-  /// ledger.
-  void start_ledger(bool takes_orders = false);
+  void start_ledger();
   void stop_ledger();
   /// Starts a copy of the ledger's disk on another machine. The original runs on, and is cut off
   /// from the name service, so that nothing tells it to stop.
-  /// Unless it `is_wary`, it does not say that the original may run, so the fewest nodes admit it.
-  void start_twin(bool is_wary = false);
+  void start_twin();
   /// The same, after an operator has bound the name to the copy, or to an empty folder.
   void start_rebound_twin(bool is_empty);
   /// An operator retires the ledger, after interrupting any earlier try.
@@ -86,7 +81,7 @@ class Site {
   void create_shards();
   void cut_ledger_from_names();
 
-  bool asks_shards_;
+  bool logs_positions_;
   testing::ControlData control_;
   std::deque<std::vector<names::Entry>> caches_;
   testing::ScratchFolder folder_;

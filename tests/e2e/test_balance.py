@@ -4,7 +4,7 @@ import collections
 import socket
 
 from conftest import eventually
-from test_repair import assert_nothing_lost, is_in_order, shards, start_bank
+from test_repair import assert_nothing_lost, is_in_order, start_bank
 
 # Leaves the cores out of it, since the payers use whatever they can get.
 MANY_CORES = "cores = 10000\n"
@@ -12,7 +12,8 @@ HOLDER = "import time; held = b'x' * (96 << 20); print('full', flush=True); time
 
 
 def owned(site):
-    return collections.Counter(shard["owner"] for shard in shards(site))
+    listing = site.json("shard", "list", "--all")
+    return collections.Counter(shard["owner"] for shard in listing["shards"])
 
 
 def test_a_large_machine_that_is_added_takes_a_large_share(empty_site):
@@ -25,7 +26,7 @@ def test_a_large_machine_that_is_added_takes_a_large_share(empty_site):
 
     site.up()
 
-    shares = {"node-0": 1, "node-1": 1, "node-2": 1, "node-3": 1, "node-4": 4}
+    shares = {"node-0": 1, "node-1": 1, "node-2": 1, "node-3": 1, "node-4": 5}
     eventually(lambda: owned(site) == shares and is_in_order(site))
     assert "node-4" in {one["node"] for one in site.processes().values()}
     assert_nothing_lost(site)

@@ -254,7 +254,7 @@ def test_a_server_in_a_database_need_not_be_in_the_site_file(empty_site, redis):
     for count in ("1", "2"):
         with site.start("serve", "queue", "--redis", redis.url) as server:
             try:
-                assert "registered" in server.stderr.readline()
+                assert any("registered" in line for line in server.stderr)
                 sent = site.run("queue", "enqueue", "jobs", "x", "--server", "queue-0")
             finally:
                 server.kill()

@@ -84,7 +84,7 @@ def test_a_site_whose_file_is_read_only_runs_and_says_what_to_write(empty_site):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_an_old_site_that_runs_on_half_its_nodes_is_upgraded_without_etcd(tmp_path):
+def test_an_old_site_that_runs_on_half_its_nodes_needs_etcd_only_for_its_servers(tmp_path):
     with SiteApart(tmp_path) as site:
         subprocess.run(["tar", "-xf", ROOT / "tests/stored_sites/fleet/0.2.0.tar.xz", "stopped"],
                        cwd=tmp_path, check=True)
@@ -95,8 +95,12 @@ def test_an_old_site_that_runs_on_half_its_nodes_is_upgraded_without_etcd(tmp_pa
             file.write('[[machine]]\nname = "gone"\nrack = "gone"\nhost = "127.0.0.2"\n'
                        'port = 11000\nparts = ["node-4", "node-5", "node-6", "node-7"]\n')
 
-        site.run("up", "--except", "etcd-*", "--except", "node-[4-7]")
+        site.run("up", "--except", "etcd-*", "--except", "node-[4-7]", "--no-wait")
 
+        # Only a names replica that knows its site lets a server get that far.
+        eventually(lambda: "keeps the volume's position" in (site.dir / "ledger-0/log").read_text())
+        assert site.run("logs", "shell").stdout.count("\n") == STORED_JOBS
+        site.run("up", "--except", "node-[4-7]")
         assert site.run("storage", "cat", "/shell/done").stdout.count("\n") == STORED_JOBS
 
 

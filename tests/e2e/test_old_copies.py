@@ -3,11 +3,14 @@
 import contextlib
 import shutil
 import subprocess
+import time
 
 import pytest
 from caller import Caller
 from conftest import eventually
 from test_databases import copy, make_database  # noqa: F401
+
+LEASE_S = 0.25
 
 
 class Books:
@@ -25,7 +28,7 @@ class Books:
         site.run("up")
 
     def swap(self):
-        """The site must be stopped. Nobody but the shards remembers anything later."""
+        """The site must be stopped. Nobody but its shard remembers anything later."""
         self.folder.rename(self.original)
         self.copy.rename(self.folder)
         for cache, content in self.caches.items():
@@ -97,14 +100,13 @@ def test_three_replicas_refuse_a_copy_and_with_fewer_a_server_waits_and_says_why
         for name in sorted(cache.parent.name for cache in books.caches):
             start("names", "--name", name)
         start("node", "--name", "node-3")
-        eventually(lambda: "ledger-0 waits: every shard must say" in books.log())
-        assert "1 of the 3 replicas needed" in books.log()
+        eventually(lambda: "keeps the volume's position, and it has no owner" in books.log())
         start("node", "--name", "node-2")
         start("node", "--name", "node-1")
         eventually(lambda: "is an old copy" in books.log())
 
 
-def test_with_two_nodes_down_a_server_restarts_in_place_but_its_copy_waits(site):
+def test_with_two_of_its_four_nodes_down_a_whole_copy_waits_for_a_third(site):
     folder = site.dir / "ledger-0"
 
     def log():
@@ -120,39 +122,26 @@ def test_with_two_nodes_down_a_server_restarts_in_place_but_its_copy_waits(site)
     await_admissions(1)
     eventually(are_proven, "every replica's proof")
     site.kill("node-0", "node-1", "ledger-0")
-    site.run("up", "--only", "ledger-0", "--no-wait")
-    await_admissions(2)
-
-    site.kill("ledger-0")
     shutil.copytree(folder.rename(site.work / "original"), folder)
     site.run("up", "--only", "ledger-0", "--no-wait")
-    eventually(lambda: "last run has ended" in log() or log().count("registered") > 2)
-    assert log().count("registered") == 2
+    eventually(lambda: "it has no owner" in log().partition("registered")[2]
+               or log().count("registered") > 1)
+    assert log().count("registered") == 1
 
     site.run("up", "--only", "node-0", "--no-wait")
-    await_admissions(3)
+    await_admissions(2)
 
 
-def test_a_command_changes_nothing_while_no_shard_could_record_it(lone):
+def test_a_command_changes_nothing_while_no_shard_could_record_it_and_says_why(lone):
     lone.run("ledger", "open", "customer", 100)
     lone.run("ledger", "open", "carrier")
     lone.kill("node-0")
+    # The server's last lease must have run out.
+    time.sleep(LEASE_S)
 
-    assert "nothing was changed" in lone.refusal("ledger", "transfer", "customer", "carrier", 100)
-    assert lone.run("ledger", "balance", "customer").stdout.split()[0] == "100"
-
-
-def test_files_and_queues_can_be_read_while_no_node_runs(empty_site):
-    site = empty_site
-    site.up(nodes=1)
-    (site.work / "plan").write_text("route")
-    site.run("storage", "put", "plan", "/")
-    site.run("queue", "enqueue", "jobs", "first")
-    site.kill("node-0")
-
-    assert "plan" in site.run("storage", "ls").stdout
-    assert site.run("storage", "cat", "/plan").stdout == "route"
-    assert '"waiting":1' in site.run("queue", "length", "jobs", "--json").stdout.replace(" ", "")
+    assert "keeps the volume's position" in lone.refusal("ledger", "transfer", "customer",
+                                                         "carrier", 100)
+    assert lone.up().run("ledger", "balance", "customer").stdout.split()[0] == "100"
 
 
 @pytest.mark.parametrize("kind, server, write", [

@@ -79,18 +79,18 @@ def test_nothing_is_changed_or_reported_until_the_nodes_can_be_fenced(lone, comm
 
 
 def test_a_repeated_retirement_fences_what_the_first_only_saved(lone):
-    def fences():
-        return b"".join(file.read_bytes() for file in lone.dir.glob("node-0/store/fences-*"))
-
     lone.run("down")
+    tables = [lone.dir / "names-0/cache", lone.dir / "control/bindings/ledger-0.item"]
+    saved = {table: table.read_bytes() for table in tables}
     lone.run("server", "retire", "ledger-0", "--yes")
     lone.run("up", "--only", "node-0", "--only", "names-0")
-    assert b"ledger-0" not in fences()
 
     lone.run("server", "retire", "ledger-0", "--yes")
 
-    lone.run("down")
-    assert b"ledger-0" in fences()
+    lone.kill()
+    for table, content in saved.items():
+        table.write_bytes(content)
+    assert "has been retired, or replaced by a rebind" in lone.refusal("up")
 
 
 def test_a_server_that_was_retired_in_a_stopped_site_is_not_admitted_by_a_saved_table(lone):

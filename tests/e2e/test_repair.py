@@ -161,7 +161,8 @@ def test_shards_without_a_quorum_wait_until_their_loss_is_accepted(bank):
 
     listed = bank.run("shard", "accept-loss", check=False)
     assert listed.returncode == 1 and "--yes" in listed.stderr
-    assert listed.stdout.count(", at entry") == 8
+    # One of them is the volume shard.
+    assert listed.stdout.count(", at entry") == 9
     assert not any(shard["owner"] for shard in shards(bank))
     bank.run("shard", "accept-loss", "--yes")
 

@@ -1,6 +1,7 @@
 """A server depends only on the replicas of its volume's shard."""
 
 import itertools
+import re
 import shutil
 
 from conftest import eventually
@@ -60,4 +61,29 @@ def test_a_copy_that_lacks_a_transfer_is_refused_until_it_is_rebound(empty_site)
     shutil.rmtree(folder)
     original.rename(folder)
     site.refusal("up")
-    assert "has been retired, or replaced by a rebind" in log_of(site, "ledger-0")
+    assert "is bound to volume" in log_of(site, "ledger-0")
+
+
+def test_a_server_finds_its_shard_though_site_toml_has_the_wrong_count(lone):
+    open_accounts(lone).run("down", "--only", "ledger-0")
+    file = lone.dir / "site.toml"
+    file.write_text(file.read_text().replace("shards = 8", "shards = 800"))
+
+    with lone.start("serve", "ledger", "--name", "ledger-0") as server:
+        try:
+            assert any("registered" in line for line in server.stderr)
+        finally:
+            server.kill()
+
+
+def test_a_rebind_draws_a_volume_whose_shard_is_at_home_on_its_machine(site):
+    shards = [one for one in site.json("shard", "list", "--all")["shards"]
+              if one["kind"] == "volumes"]
+    home = site.parts()["ledger-0"]["machine"].replace("machine", "node")
+    site.run("down", "--only", "ledger-0", "--only", "names-0", "--only", "names-1",
+             "--only", "names-2")
+
+    for _ in range(6):
+        volume = re.search(r"volume (\w+)", site.run("server", "rebind", "ledger-0").stdout)[1]
+        number = int.from_bytes(bytes.fromhex(volume)[8:], "little")
+        assert shards[number % len(shards)]["members"][0] == home

@@ -11,7 +11,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-/// A healthy site of three nodes with one shard, which node 0 owns.
+/// A healthy site of three nodes with one shard and one volume shard, which node 0 owns.
 struct HealthTest : testing::Test {
   HealthTest() {
     site.shard_count = 1;
@@ -25,6 +25,7 @@ struct HealthTest : testing::Test {
       status.set_owned(number == 0);
       status.mutable_config()->set_shard_count(1);
       for (int member = 0; member < 3; ++member) status.mutable_config()->add_members(member);
+      (*stores[NodeId{number}]->add_shards() = status).mutable_config()->set_shard(1);
     }
   }
 
@@ -59,6 +60,14 @@ TEST_F(HealthTest, AShardThatLacksAMemberIsAProblemUnlessANodeIsRetired) {
   stores[NodeId{0}]->add_retired(2);
   stores[NodeId{0}]->set_exclusions_version(1);
   EXPECT_THAT(headlines(), IsEmpty());
+}
+
+TEST_F(HealthTest, ASiteThatAwaitsItsImportSaysForWhichNode) {
+  for (auto& [node, reply] : stores) reply->mutable_shards()->RemoveLast();
+  stores[NodeId{2}] = fail(ETIMEDOUT, "no answer");
+
+  EXPECT_EQ(headlines().front(), "Recovering 1 volume shard");
+  EXPECT_THAT(problems().front().details(), ElementsAre(testing::HasSubstr("needs node-2")));
 }
 
 TEST_F(HealthTest, AQuarantineIsListedWithItsReasonAndItsEnd) {
@@ -102,6 +111,7 @@ TEST_F(HealthTest, EachGaugeBecomesItsProblemOnlyPastItsThreshold) {
   for (const Case& one : {Case{"perdure_disk_failing", 0, 1, "disk-failing", true},
                           Case{"perdure_blobs_lost", 0, 2, "data-lost", true},
                           Case{"perdure_server_ready", 1, 0, "server-waiting", true},
+                          Case{"perdure_server_unlogged", 0, 1, "server-held", true},
                           Case{"perdure_server_hung", 0, 1, "server-hung", true},
                           Case{"perdure_shards_unsteady", 0, 1, "failovers", true},
                           Case{"perdure_processes_stuck", 0, 1, "stuck", false},

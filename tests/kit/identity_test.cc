@@ -24,17 +24,6 @@ TEST_F(Identity, HandleOutlivesRestartsWithNoReopening) {
   EXPECT_THAT(life.call(root, make_operation(PERDURE_OP_PROBE)), HasNumbers(3, 1));
 }
 
-TEST_F(Identity, AnOriginalGetsNoCallsWhileACopyIsCheckedAndAgainOnceThatIsRefused) {
-  const names::Entry original = world.names.entry(ledger.name);
-  const CallId call = life.start(root, transfer(30));
-
-  node.client->expect(ledger.name, original.volume(), original.position().incarnation() + 1);
-  world.run_for(1s);
-
-  EXPECT_EQ(balance_on_disk("b"), 0);
-  EXPECT_THAT(life.wait(call), Succeeds());
-}
-
 TEST_F(Identity, ClientsPositionStopsAnOldCopyForGood) {
   lose_a_transfer();
   ledger.restart();
@@ -48,19 +37,6 @@ TEST_F(Identity, ClientsPositionStopsAnOldCopyForGood) {
   EXPECT_THAT(ledger.fatal->message, HasSubstr("perdure server rebind ledger-0"));
   ledger.stop();
   EXPECT_THAT(ledger.try_start().error().message, HasSubstr("old copy"));
-}
-
-TEST_F(Identity, APositionThatNobodyWasToldOfIsRefusedButStopsNoCopy) {
-  lose_a_transfer();
-  node.client->channel_to(ledger.name).never_condemn();
-  ledger.restart();
-
-  Life bystander(node);
-  const CallId call = bystander.start_attach(ledger.name);
-  world.run_for(10s);
-
-  EXPECT_FALSE(bystander.answered(call));
-  EXPECT_FALSE(ledger.fatal);
 }
 
 TEST_F(Identity, GapInAHandleStopsAnOldCopyThatNobodyElseRemembers) {
@@ -127,39 +103,6 @@ TEST_F(Identity, AReplicaThatLagsDoesNotCondemnAServerThatWasAdmitted) {
   names::Position rival = world.names.entry(ledger.name).position();
   rival.set_nonce(rival.nonce() + 1);
   EXPECT_FALSE(world.names.last_registration.on_lineage(rival));
-}
-
-struct AdmittedCopy : Identity {
-  /// Leaves it waiting for the name service, at the start after the one that was admitted.
-  void restart_twice(std::uint64_t nonce_error) {
-    original = world.names.entry(ledger.name).position();
-    original.set_commit(ledger.audit().size() + 100);
-    ledger.restart();
-    ledger.last_admitted = world.names.entry(ledger.name).position();
-    ledger.last_admitted.clear_commit();
-    ledger.last_admitted.set_nonce(ledger.last_admitted.nonce() + nonce_error);
-    world.names.frozen = true;
-    ledger.restart();
-  }
-  bool vouches_for(const names::Position& position) {
-    return world.names.last_registration.on_lineage(position);
-  }
-
-  names::Position original;
-};
-
-TEST_F(AdmittedCopy, IsNotCondemnedByItsOriginalAtItsNextStartButByItsOwnLostCommits) {
-  restart_twice(0);
-  EXPECT_TRUE(vouches_for(original));
-
-  names::Position own = ledger.last_admitted;
-  own.set_commit(original.commit());
-  EXPECT_FALSE(vouches_for(own));
-}
-
-TEST_F(AdmittedCopy, GainsNothingFromTheAdmissionOfAnotherFolder) {
-  restart_twice(1);
-  EXPECT_FALSE(vouches_for(original));
 }
 
 TEST_F(Identity, RefusalByTheNameServiceStopsTheServer) {

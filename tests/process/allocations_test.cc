@@ -50,7 +50,7 @@ TEST(Allocations, AWarmCallMakesNone) {
   net::Loop loop;
   io::Deferred stop(loop, [&] { loop.stop(); });
   Wire wire;
-  calls::Channel channel(loop, wire, "ledger-0", [] { return true; });
+  calls::Channel channel(loop, wire, "ledger-0");
   names::Entry entry;
   entry.set_volume(VolumeId::random().bytes());
   entry.set_address("host:1");

@@ -20,6 +20,7 @@ CoordinatedSite::CoordinatedSite(std::uint64_t seed, const Shape& shape, std::si
     : SimulatedSite(seed, shape),
       options_{.roll = {.addresses = options_of(0).nodes},
                .shard_count = shape.shards,
+               .founds_volume_shards = false,
                .patience = patience,
                .survey_every = survey_every} {
   hosts_.emplace_back(world, "coordinator-0");

@@ -14,7 +14,7 @@ class WholeLogOwner : public Owner {
  public:
   virtual void on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) = 0;
 
-  std::unique_ptr<Adoption> on_elected(ShardId shard, Ballot ballot) final {
+  std::unique_ptr<Adoption> on_elected(ShardId shard, Ballot ballot) override {
     return std::make_unique<Gathering>(*this, shard, ballot);
   }
 

@@ -72,7 +72,9 @@ class ServerProgram {
                   },
               .on_waiting = [this](const std::string& reason) { host_.waits_for = reason; },
               .on_progress = [this] { send(); },
-              .on_refused = [this](const Error& error) { host_.refusal = error.message; }}) {}
+              .on_refused = [this](const Error& error) { host_.refusal = error.message; }}) {
+    log_.begin();
+  }
 
  private:
   struct Held {

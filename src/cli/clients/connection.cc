@@ -111,15 +111,7 @@ Connection::Connection(const site::Context& context, std::vector<std::string> pe
       client_(calls::make_client(*context.loop, *context.network,
                                  context.site.addresses_of(site::Kind::names))),
       calls_(*context.loop, *client_, caller_name),
-      peers_(std::move(peers)) {
-  std::vector<calls::PositionSaver::Node> nodes;
-  for (const site::Part& node : context.site.parts_of(site::Kind::node)) {
-    nodes.push_back({node.address, node.machine->rack,
-                     [host = node.machine->host] { return site::is_local(host); }});
-  }
-  calls_.save_positions_on(*context.network, std::move(nodes),
-                           context.site.addresses_of(site::Kind::names).size() > 1);
-}
+      peers_(std::move(peers)) {}
 
 Result<> Connection::attach(const std::string& server, site::Kind kind) {
   server_ = server;

@@ -4,6 +4,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +42,10 @@ class Front {
   void gather(Replies& replies);
   /// One message to each connection for which anything has been gathered.
   void send(Haste haste = Haste::usual);
+  /// Tells those clients, and any with unfinished messages, that replies wait for the volume's
+  /// shard. False if there is none. Every message says so until `end_hold`, which needs a `send`.
+  bool announce_hold(std::string cause, const std::set<ConnectionId>& awaiting);
+  void end_hold();
   /// Makes every client send its unanswered calls again, after a pause.
   void refuse_all(const std::string& reason);
   [[nodiscard]] std::size_t connections() const { return connections_.size(); }
@@ -59,6 +65,7 @@ class Front {
     std::uint64_t number = 0;
     /// It has been told to go, and whatever it still sends is ignored.
     bool refused = false;
+    bool knows_of_hold = false;
     /// Not yet taken. While there are any, it is in `with_work_`.
     Arrivals arrivals;
     /// In order, from the one at `first_message`.
@@ -98,6 +105,7 @@ class Front {
   std::uint64_t answers_ = 0;
   /// ToClient.worked.
   std::uint64_t worked_ = 0;
+  std::optional<std::string> held_because_;
   Hold serving_;
 };
 

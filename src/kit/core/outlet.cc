@@ -6,6 +6,9 @@ namespace perdure::kit {
 namespace {
 
 constexpr std::size_t held_bytes_max = 16 << 20;
+/// Far longer than a usual commit, and shorter than a usual timeout.
+constexpr Duration look_period = 50ms;
+constexpr int looks_before_stall = 4;
 
 }  // namespace
 
@@ -14,6 +17,7 @@ void Outlet::add(Replies& replies) {
   if (replies.items().empty()) return;
   const Basis basis = prepare();
   if (held_.empty() && allows(basis)) return pass(replies, synced_);
+  if (held_.empty()) look_.set_after(look_period);
   held_bytes_ += replies.size_bytes();
   held_.push_back({std::exchange(replies, {}), basis});
 }
@@ -30,13 +34,36 @@ bool Outlet::allows(const Basis& basis) const {
 }
 
 void Outlet::send(Front::Haste haste) {
+  const std::size_t before = held_.size();
   for (; !held_.empty(); held_.pop_front()) {
     auto& [replies, basis] = held_.front();
     if (!allows(basis)) break;
     held_bytes_ -= replies.size_bytes();
     pass(replies, basis.position);
   }
+  if (held_.size() < before) {
+    front_.end_hold();
+    looks_in_vain_ = 0;
+    held_.empty() ? look_.cancel() : look_.set_after(look_period);
+  }
   front_.send(haste);
+}
+
+void Outlet::look_at_held() {
+  look_.set_after(look_period);
+  std::set<ConnectionId> awaiting;
+  for (const Held& held : held_) {
+    for (const Replies::Item& item : held.replies.items()) awaiting.insert(item.connection);
+  }
+  // A slow shard that moves must not keep a dead holder's lease alive for ever.
+  if (front_.announce_hold(trouble(), awaiting) && ++looks_in_vain_ > looks_before_stall) {
+    time_stalled_ += look_period;
+  }
+}
+
+std::string Outlet::trouble() const {
+  if (records_ != nullptr) return records_->log().trouble();
+  return log_ != nullptr ? log_->trouble() : "";
 }
 
 void Outlet::pass(Replies& replies, std::uint64_t position) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "io/timer.h"
 #include "kit/core/front.h"
 #include "kit/core/record_sender.h"
 #include "volumes/position_log.h"
@@ -15,8 +16,10 @@ class Outlet {
  public:
   /// With neither a `log` nor `records`, nothing waits. It alone advances `lineage`, which every
   /// message shows.
-  Outlet(Front& front, Lineage& lineage, volumes::PositionLog* log, RecordSender* records)
-      : front_(front),
+  Outlet(io::Loop& loop, Front& front, Lineage& lineage, volumes::PositionLog* log,
+         RecordSender* records)
+      : loop_(loop),
+        front_(front),
         lineage_(lineage),
         log_(log),
         records_(records),
@@ -29,6 +32,10 @@ class Outlet {
   void send(Front::Haste haste = Front::Haste::usual);
   /// No batch should begin. Credit bounds the count of calls, but not the size of their replies.
   [[nodiscard]] bool is_full() const;
+  /// How long clients have waited in vain for the shard, in all. No lease's term counts that.
+  [[nodiscard]] Duration time_stalled() const { return time_stalled_; }
+  /// Why replies have waited for over a few seconds. Empty if none has.
+  [[nodiscard]] std::string trouble() const;
 
  private:
   /// What some replies depend on.
@@ -46,7 +53,9 @@ class Outlet {
   Basis prepare();
   [[nodiscard]] bool allows(const Basis& basis) const;
   void pass(Replies& replies, std::uint64_t position);
+  void look_at_held();
 
+  io::Loop& loop_;
   Front& front_;
   Lineage& lineage_;
   volumes::PositionLog* log_;
@@ -54,6 +63,10 @@ class Outlet {
   std::uint64_t synced_;
   std::deque<Held> held_;
   std::size_t held_bytes_ = 0;
+  Duration time_stalled_{};
+  int looks_in_vain_ = 0;
+  /// Runs from the last reply that left, while any is held.
+  io::Timer look_{loop_, [this] { look_at_held(); }};
 };
 
 }  // namespace perdure::kit

@@ -11,7 +11,6 @@
 #include "control/store.h"
 #include "io/loop.h"
 #include "io/network.h"
-#include "names/replica/witnesses.h"
 #include "names/table.h"
 
 namespace perdure::names {
@@ -28,11 +27,9 @@ class Registry {
   static constexpr Table::Source source = 0;
 
   /// `on_change` is told the name of each entry that it touches. A server waits while
-  /// `may_judge` says no for what it has announced. Only a site with volume shards has
-  /// `retire_volumes`, and it asks no witnesses.
+  /// `may_judge` says no for what it has announced.
   Registry(io::Loop& loop, io::Port& port, control::Store& control, SiteId site, Table& table,
-           Witnesses& witnesses, RetireVolumes retire_volumes,
-           std::function<bool(const Entry&)> may_judge,
+           RetireVolumes retire_volumes, std::function<bool(const Entry&)> may_judge,
            std::function<void(const std::string&)> on_change);
 
   /// The name's entry has changed: dismisses its server if that has been replaced.
@@ -44,19 +41,11 @@ class Registry {
     Entry announced;
     /// The positions that it has confirmed to be on its lineage.
     std::vector<Position> vouched;
-    /// The highest that any shard has seen, once that is known.
-    std::optional<Position> witnessed;
-    /// After this the nodes may have gone back to an earlier incarnation.
-    Instant witnessed_until;
-    /// It has vouched for that in time. It is admitted once the nodes have been told so.
-    bool has_passed = false;
-    /// A node knows of another start that has passed with its incarnation, or a later one.
-    bool has_rival = false;
-    Hold inquiry;
+    Hold retirement;
+    bool are_former_volumes_retired = false;
     /// The control store has been read since it announced itself.
     bool binding_is_fresh = false;
     bool has_served = false;
-    bool original_may_run = false;
     bool is_logged = false;
     /// Why it was last told that it waits.
     std::string waits_for;
@@ -73,8 +62,7 @@ class Registry {
   void judge(Place server);
   /// False, after challenging it, unless the server has confirmed that position or a later one.
   [[nodiscard]] static bool has_vouched(Server& server, const Position& position);
-  void judge_logged_start(Place server, const Entry& known);
-  void ask_witnesses(Place server);
+  void retire_former_volumes(Place server, const Entry& known);
   void judge_later(Place server, std::string_view reason);
   static void tell_to_wait(Server& server, std::string_view reason);
   void fetch_binding(Place server);
@@ -90,7 +78,6 @@ class Registry {
   control::Store& control_;
   SiteId site_;
   Table& table_;
-  Witnesses& witnesses_;
   RetireVolumes retire_volumes_;
   std::function<bool(const Entry&)> may_judge_;
   std::function<void(const std::string&)> on_change_;

@@ -25,10 +25,7 @@ class Replica {
     /// Asked what they remember, if nothing is cached.
     std::vector<io::Address> nodes;
     Cached cached;
-    /// Asked about each server that starts.
-    Witnesses::Options witnesses;
-    /// Set in a site with volume shards, whose servers have passed their check before they
-    /// register.
+    /// Optional.
     RetireVolumes retire_volumes;
   };
 
@@ -37,7 +34,6 @@ class Replica {
 
   /// Replicas have been added, moved or removed.
   void set_peers(const std::vector<io::Address>& peers);
-  void set_nodes(const std::map<NodeId, io::Address>& nodes) { witnesses_.set_nodes(nodes); }
 
   [[nodiscard]] std::vector<Entry> entries() const { return table_.entries(); }
   void report(metrics::Page& page) const;
@@ -68,7 +64,6 @@ class Replica {
   control::Store& control_;
   SiteId site_;
   Table table_;
-  Witnesses witnesses_;
   Registry registry_;
   Feed subscribers_;
   Feed peers_;

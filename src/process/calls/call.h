@@ -56,8 +56,6 @@ struct CallProgress {
   Instant started_at;
   /// How many calls it stands for in the node's Meters. 0 if they do not time it.
   std::uint32_t weight = 0;
-  /// The shard's Positions count it as a write with no reply.
-  bool is_writing = false;
   /// An attach that was withdrawn, because no server has that name.
   bool is_misaddressed = false;
   std::optional<Count> count;

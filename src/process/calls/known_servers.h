@@ -5,7 +5,6 @@
 #include <string>
 
 #include "calls/rpc.h"
-#include "process/history/positions.h"
 #include "process/life/image.pb.h"
 
 namespace perdure::process {
@@ -25,9 +24,8 @@ struct KnownServer {
   /// It may hold something for the process, and must be told of its end.
   bool is_written_to = false;
 
-  /// These two are the Dispatcher's, and unset until this life first calls it.
+  /// It is the Dispatcher's, and unset until this life first calls it.
   std::optional<calls::Route> route;
-  Positions::Server* positions = nullptr;
 };
 
 class KnownServers {

@@ -231,7 +231,6 @@ LogIndex History::take_back(const History& successor, std::string failure) {
 }
 
 bool History::fits_in_a_record(const EncodedBatch& batch) {
-  // The rest is left for the positions that ride on it.
   return batch.bytes().size() <= store::record_bytes_max / 2;
 }
 

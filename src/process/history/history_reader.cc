@@ -25,7 +25,6 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
     return fail(ENOTSUP, "its log is in an unknown format; run the release that wrote that");
   }
   TRY(check_format("its log", record.version(), record_version));
-  positions_.read(payload);
   clock_s_ = std::max(clock_s_, record.clock_s());
   gone_through_ = std::max(gone_through_, LogIndex{record.gone_through()});
   for (const auto& sleeper : record.tick().sleepers()) {
@@ -99,7 +98,6 @@ std::optional<Duration> HistoryReader::clock() const {
 Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& log) {
   TRY(outcome_);
   INVARIANT(gathered_.empty());
-  log.positions() = std::move(positions_);
   log.note_gone(gone_through_);
   std::vector<std::unique_ptr<History>> histories;
   histories.reserve(digested_.size());

@@ -20,7 +20,7 @@ class HistoryReader {
   [[nodiscard]] LogIndex last_index() const { return last_index_; }
   /// The latest reading of the shard's RetentionClock that it has met, if any.
   [[nodiscard]] std::optional<Duration> clock() const;
-  /// And then this, once. It also gives `log` its positions.
+  /// And then this, once. It also gives `log` its clock.
   [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
 
  private:
@@ -42,7 +42,6 @@ class HistoryReader {
   LogIndex last_index_;
   std::int64_t clock_s_ = 0;
   LogIndex gone_through_;
-  Positions positions_;
   /// Processes move from one to the other. The last to arrive may still lack batches.
   std::map<ProcessId, Gathered> gathered_;
   std::vector<History::Saved> digested_;

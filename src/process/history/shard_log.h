@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "process/history/farewells.h"
-#include "process/history/positions.h"
 #include "process/history/record.pb.h"
 #include "process/history/retention_clock.h"
 #include "process/history/shard_room.h"
@@ -43,7 +42,6 @@ class ShardLog {
   /// Called a few times a second. Now and then it appends a record only to save the clock.
   void keep_clock(Instant now);
 
-  [[nodiscard]] Positions& positions() { return positions_; }
   [[nodiscard]] Farewells& farewells() { return farewells_; }
 
   /// The latest History::asked_at of any process that has gone. It outlasts trims and owners.
@@ -51,13 +49,10 @@ class ShardLog {
   /// Call it before the trim that drops the process.
   void note_gone(LogIndex asked_at);
 
-  /// The record takes along what has changed in `positions`.
   LogIndex append(Record& record, const std::vector<BlobId>& blobs);
   /// The same for one that is encoded already, with its version.
   LogIndex append(std::string&& record, const std::vector<BlobId>& blobs);
-  /// The same with no record to ride on.
-  LogIndex append_positions();
-  /// As the store's, but what those records say of positions is kept.
+  /// As the store's, but `gone_through` is kept.
   void forget(const std::vector<LogIndex>& records);
   void trim(LogIndex keep_from);
 
@@ -67,12 +62,6 @@ class ShardLog {
   /// Runs `done` once everything appended is committed and a quorum still follows this owner, so
   /// that what was known at this call may be shown outside.
   void when_confirmed(Task done);
-
-  /// Whether a quorum has answered this owner within names::read_lease. If not, a server may have
-  /// been replaced with no word of it here, as while the machine was frozen.
-  [[nodiscard]] bool is_in_touch(Instant now) const { return now < in_touch_until_; }
-  /// Runs `done` once one has answered, and so has passed on its fences.
-  void get_in_touch(Instant now, Task done);
 
   void on_committed(LogIndex through);
 
@@ -93,8 +82,6 @@ class ShardLog {
   LogIndex gone_through_;
   /// The latest summary has that.
   bool is_gone_summarised_ = true;
-  Instant in_touch_until_;
-  Positions positions_;
   Farewells farewells_;
   RetentionClock clock_;
   ShardRoom room_{store_, shard_};

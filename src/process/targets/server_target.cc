@@ -4,11 +4,6 @@
 #include "calls/operation_names.h"
 
 namespace perdure::process {
-namespace {
-
-using Awaited = calls::Gate::Awaited;
-
-}  // namespace
 
 ServerTarget::ServerTarget(const TargetContext& context, const KnownServers& servers,
                            std::function<void()> on_fenced)
@@ -18,23 +13,12 @@ ServerTarget::ServerTarget(const TargetContext& context, const KnownServers& ser
       on_fenced_(std::move(on_fenced)) {
   // Ahead of its first call, so that none runs on a copy that lacks what it has seen.
   for (const auto& [name, server] : servers.all()) {
-    if (server.seen.incarnation() == 0) continue;
-    context.facilities.client.recall(name, server.seen);
-    positions().note(server.seen);
-  }
-}
-
-ServerTarget::~ServerTarget() {
-  for (const Call& call : context_.table.calls()) {
-    if (call.is_writing) positions().end_write(*call.server->positions);
+    if (server.seen.incarnation() > 0) context.facilities.client.recall(name, server.seen);
   }
 }
 
 calls::Route& ServerTarget::route_to(KnownServer& server) {
-  if (!server.route) {
-    server.route.emplace(gate_.make_route(server.name));
-    server.positions = &positions().server(server.name);
-  }
+  if (!server.route) server.route.emplace(gate_.make_route(server.name));
   return *server.route;
 }
 
@@ -42,16 +26,11 @@ void ServerTarget::start(Call& call) {
   context_.facilities.meters.on_call(call, context_.facilities.loop);
   calls::Route& route = route_to(*call.server);
   if (call.is_write()) {
-    call.is_writing = true;
-    positions().begin_write(*call.server->positions);
     context_.output_commit.hurry();
   } else if (call.code == PERDURE_OP_ATTACH && !attach_check_.is_set()) {
     attach_check_.set_after(wait_check_every, wait_check_slack);
   }
-  if (call.code != PERDURE_OP_ATTACH) {
-    await_farewells(*call.server);
-    if (call.is_read()) await_quorum(route);
-  }
+  if (call.code != PERDURE_OP_ATTACH) await_farewells(*call.server);
   gate_.admit(call, route, context_.recorder.mark());
   if (call.gives_back) gate_.bar_now(call);
 }
@@ -60,16 +39,8 @@ void ServerTarget::await_farewells(const KnownServer& server) {
   Farewells& farewells = context_.history.log().farewells();
   const std::string& name = context_.history.spec().name();
   const calls::Route& route = *server.route;
-  if (!farewells.is_pending(name, server.name) || !gate_.hold(route, Awaited::farewell)) return;
-  farewells.after(name, server.name,
-                  lifetime_.guard([this, &route] { gate_.release(route, Awaited::farewell); }));
-}
-
-void ServerTarget::await_quorum(const calls::Route& route) {
-  ShardLog& log = context_.history.log();
-  const Instant now = context_.facilities.loop.now();
-  if (log.is_in_touch(now) || !gate_.hold(route, Awaited::quorum)) return;
-  log.get_in_touch(now, lifetime_.guard([this, &route] { gate_.release(route, Awaited::quorum); }));
+  if (!farewells.is_pending(name, server.name) || !gate_.hold(route)) return;
+  farewells.after(name, server.name, lifetime_.guard([this, &route] { gate_.release(route); }));
 }
 
 void ServerTarget::cancel(Call& call) {
@@ -135,8 +106,6 @@ void ServerTarget::on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) {
     return context_.inbox.deliver();
   }
   context_.facilities.meters.on_answer(call, context_.facilities.loop);
-  positions().note(*call.server->positions, call.route->channel.last_seen());
-  if (std::exchange(call.is_writing, false)) positions().end_write(*call.server->positions);
   if (call.is_misaddressed && call.is_cancelled) {
     call.reply = calls::encode(
         calls::refusal(ENOENT, fmt::format("no server is named {}", call.server->name)));

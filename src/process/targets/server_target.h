@@ -13,7 +13,6 @@ class ServerTarget final : public CallTarget, private calls::Sender {
  public:
   ServerTarget(const TargetContext& context, const KnownServers& servers,
                std::function<void()> on_fenced);
-  ~ServerTarget();
 
   void start(Call& call) override;
   /// It keeps its ID, so its server runs it at most once.
@@ -38,11 +37,8 @@ class ServerTarget final : public CallTarget, private calls::Sender {
   [[nodiscard]] std::string waiting_for() const;
 
  private:
-  [[nodiscard]] Positions& positions() const { return context_.history.log().positions(); }
   calls::Route& route_to(KnownServer& server);
   void await_farewells(const KnownServer& server);
-  /// A write waits for a commit, which does the same.
-  void await_quorum(const calls::Route& route);
   /// Withdraws those that name no server of the site.
   void check_attaches();
   void on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) override;

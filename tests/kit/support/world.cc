@@ -68,7 +68,6 @@ Result<> TestServer::try_start() {
   server_ = TRY(kit::serve(world_.loop(), *port_, TRY(open(folder)),
                            {.name = name,
                             .audit = audits,
-                            .last_admitted = last_admitted,
                             .register_server = world_.names.registrar(),
                             .on_fatal = [this](const Error& error) { fatal = error; }}));
   return {};

@@ -80,7 +80,6 @@ class TestServer {
   Open open;
   /// For the next start.
   bool audits = true;
-  names::Position last_admitted;
   std::optional<Error> fatal;
 
  private:

@@ -51,7 +51,8 @@ struct CoordinatorProgram {
       : control(part.loop, data),
         coordinator(part.loop, part.network, control,
                     {.roll = {site.node_places(), site.node_addresses()},
-                     .shard_count = site.shard_count}) {}
+                     .shard_count = site.shard_count,
+                     .founds_volume_shards = false}) {}
 
   testing::MemoryStore control;
   coordinator::Coordinator coordinator;
