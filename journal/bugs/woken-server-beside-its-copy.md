@@ -10,7 +10,7 @@ so were new connections to nodes. The copy was admitted, the original woke, a pr
 
 **Cause.** An admission needs answers from only two of a shard's four members, and they kept it to themselves, in memory. An owner that had not been asked went by its old table.
 
-**Fix.** A node that is asked keeps a [fence](../../docs/design/old-copies.md#fences) on its disk before it answers, and sends it to its peers ahead of any later vote or
+**Fix.** A node that is asked keeps a fence on its disk before it answers, and sends it to its peers ahead of any later vote or
 acknowledgement. A write leaves only after a commit, and every quorum has a member that answered. So an owner has the fence before it can send a write.
 
 The plan had been for members to refuse a record that holds a reply of an earlier incarnation. That comes after the original has done the write. And the members that were not asked
@@ -41,3 +41,5 @@ Nor in 46 restarts, moves and stale copies of a ledger under load, amid kills, f
 - A frozen machine woke, and its node showed the copy a position that only the original had. The copy was refused for good.
 - A woken owner read a stale balance from the original, and its processes printed it.
 - While an owner's disk stalled, each restart of a server took 8 s, and 0.2 s before.
+
+**Since.** The lease of a [volume shard](../volume-shards.md) has replaced the fences.
