@@ -64,7 +64,9 @@ enum {
   PERDURE_OP_STAT = 0x101 | PERDURE_OP_READ_BIT,
   /* (offset, size) -> (size of the file; bytes) */
   PERDURE_OP_READ = 0x102 | PERDURE_OP_READ_BIT,
-  /* (offset; bytes) -> (size of the file) */
+  /* (offset; bytes) -> (size of the file). The runtime may add a PERDURE_WRITE_ number. A second
+   * number in the outcome then promises that so many of the bytes after these will not be refused.
+   */
   PERDURE_OP_WRITE = 0x103,
   /* (; bytes) -> (offset at which they landed) */
   PERDURE_OP_APPEND = 0x104,
@@ -119,6 +121,12 @@ enum {
   /* Sent by the runtime. (two times in ns since 1970) -> (). ENOLCK if between those another
    * program may have changed what the caller has seen here under its locks on other servers. */
   PERDURE_OP_CHECK_GAP = 0x114 | PERDURE_OP_READ_BIT
+};
+
+enum {
+  PERDURE_WRITE_WANTS_PROMISE = 1,
+  /* The same, for bytes that were promised. If the disk is full, this write waits. */
+  PERDURE_WRITE_IS_PROMISED = 2
 };
 
 /* Queues. Message IDs rise across the whole server. */

@@ -27,6 +27,8 @@ constexpr std::array made_up_folders{"/proc", "/sys", "/dev", "/perdure"};
 
 Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGauge memory_bytes)
     : services{outside, spec}, private_files(services, std::move(memory_bytes)) {
+  services.early_writes = &early_writes;
+  services.read_ahead = &read_ahead;
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
     auto& shared = locks.try_emplace(spec.mounts(index).server(), services, changes, locks, device)
@@ -128,12 +130,13 @@ void Vfs::tidy() {
   Services& services = parts_->services;
   if (WriteBehind* old = write_behind()) old->reap();
   parts_->changes.reap();
+  early_writes().tidy();
   for (auto& [server, locks] : parts_->locks) locks.tidy();
   parts_->host.locks().tidy();
   for (const CallId call : std::exchange(services.released_calls, {})) outside().calls.forget(call);
   for (const HandleId handle : std::exchange(services.released_handles, {})) {
     const auto unlocks_by_it = [&](const auto& entry) { return entry.second.uses(handle); };
-    if (std::ranges::any_of(parts_->locks, unlocks_by_it)) {
+    if (std::ranges::any_of(parts_->locks, unlocks_by_it) || early_writes().has_unsent(handle)) {
       release(handle);
       continue;
     }
@@ -217,6 +220,8 @@ Result<> Vfs::wait_for_writes(Memo& memo, int process) {
   return {};
 }
 
+EarlyWrites& Vfs::early_writes() const { return parts_->early_writes; }
+ReadAhead& Vfs::read_ahead() const { return parts_->read_ahead; }
 WriteBehind* Vfs::write_behind() const { return parts_->services.write_behind; }
 
 bool Vfs::is_releasing_locks() const {
@@ -241,9 +246,10 @@ Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
 Result<> Vfs::drain(Memo& memo) {
   set_author({});
   if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
-  if (parts_->changes.has_writes()) return blocked();
+  if (parts_->changes.has_writes() || !early_writes().are_answered()) return blocked();
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
+  if (const int error = early_writes().error()) return fail(error);
   for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
   return write_behind() != nullptr ? write_behind()->check_none_lost() : Result<>{};
 }
@@ -269,6 +275,8 @@ SavedFiles Vfs::save(Saver& saver) {
   for (const auto& folder : parts_->shared_tmps) *state.add_misses() = folder->save();
   if (const WriteBehind* old = write_behind()) *state.mutable_writes() = old->save();
   parts_->changes.save(state, saver);
+  *state.mutable_early_writes() = early_writes().save();
+  if (read_ahead().has_reader()) *state.mutable_read_ahead() = read_ahead().save();
   *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -301,6 +309,8 @@ Result<> Vfs::restore(Restorer& restorer) {
     parts_->keep_write_behind();
     write_behind()->restore(state.writes());
   }
+  early_writes().restore(state.early_writes());
+  read_ahead().restore(state.read_ahead());
   parts_->host.locks().restore(state.host_locks());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});

@@ -20,6 +20,8 @@
 
 namespace perdure::files {
 
+class EarlyWrites;
+class ReadAhead;
 class WriteBehind;
 
 class KernelTree;
@@ -92,6 +94,8 @@ class Vfs {
   [[nodiscard]] bool has_writes_in_flight(int process) const;
   /// Before an exit: blocks until the process's writes on mounts are answered.
   Result<> wait_for_writes(Memo& memo, int process);
+  [[nodiscard]] EarlyWrites& early_writes() const;
+  [[nodiscard]] ReadAhead& read_ahead() const;
   /// Null unless the image began under quirk::writes_behind.
   [[nodiscard]] WriteBehind* write_behind() const;
   /// A `tidy` after an answer may bring a lock nearer to being free.
@@ -100,7 +104,8 @@ class Vfs {
   /// For close(2). `is_last` if nothing else holds that open file.
   Result<> before_close(Memo& memo, File& file, bool is_last);
   /// Call before an image ends. It blocks until the writes on mounts are answered. Temporary files
-  /// that belong on a mount go there. It fails if one cannot, or as WriteBehind::check_none_lost.
+  /// that belong on a mount go there. It fails if one cannot, or if a write that had returned has
+  /// failed.
   Result<> drain(Memo& memo);
   /// After `drain`, for the private files that are left (private/leftovers.h).
   Result<> keep_leftovers(Memo& memo);

@@ -4,7 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include "files/mounts/early_writes.h"
 #include "files/mounts/mount.h"
+#include "files/mounts/read_ahead.h"
 #include "files/private/private_system.h"
 #include "files/systems/bundle_system.h"
 #include "files/systems/host_system.h"
@@ -24,6 +26,8 @@ struct Vfs::Parts {
   void keep_write_behind();
 
   Services services;
+  EarlyWrites early_writes{services};
+  ReadAhead read_ahead{services};
   /// What Services::write_behind points at.
   std::optional<WriteBehind> write_behind;
   /// By server.

@@ -1,6 +1,8 @@
 #include "kernel/dispatch.h"
 
 #include "base/hash.h"
+#include "files/mounts/read_ahead.h"
+#include "kernel/bursts.h"
 #include "kernel/exec.h"
 #include "kernel/file_mappings.h"
 #include "kernel/old_calls.h"
@@ -21,6 +23,7 @@ const Table& table_of(const System& system) {
 
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
+  TRY(hold_for_early_writes(call));
   const std::uint64_t number = call.thread().registers.rax;
   if (const Table::Entry* entry = table_of(call.system()).find(number)) return entry->handler(call);
   return call.unsupported(fmt::format("system call {}", system_call_name(number)));
@@ -59,7 +62,10 @@ bool attempt_system_call(System& system, Thread& thread) {
   const outside::Emulation emulation = system.emulation();
   system.vfs().set_emulation(thread.progress->emulation.value_or(emulation));
   system.vfs().set_author({thread.process.id, thread.id});
+  const bool may_hear = may_outdate_read_ahead(call);
   const Reply reply = run_handler(call);
+  if (may_hear && (reply || reply.error().code != files::waiting_code))
+    system.vfs().read_ahead().drop();
   if (system.vfs().shared_pages().take_resize()) follow_file_ends(call);
   system.vfs().set_emulation(emulation);
   system.calling_thread = nullptr;

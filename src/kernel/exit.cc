@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <sysexits.h>
 
+#include "files/mounts/read_ahead.h"
 #include "files/write_behind/write_behind.h"
 #include "kernel/cpu_time.h"
 #include "kernel/futexes.h"
@@ -110,12 +111,6 @@ void drop_call(System& system, Thread& thread) {
   system.vfs().on_thread_ended({thread.process.id, thread.id}, thread.memo);
 }
 
-void signal_all(System& system, int signal) {
-  for (auto& [id, process] : system.processes()) {
-    std::ignore = send_signal(system, process, signal_from_kernel(signal));
-  }
-}
-
 /// A terminal sends these to the whole foreground group, and a shell has its background jobs ignore
 /// them.
 bool is_from_terminal(int signal) { return signal == SIGINT || signal == SIGQUIT; }
@@ -168,7 +163,14 @@ void begin_aftermath(System& system, int wait_status) {
 
 }  // namespace
 
+void signal_all(System& system, int signal) {
+  for (auto& [id, process] : system.processes()) {
+    std::ignore = send_signal(system, process, signal_from_kernel(signal));
+  }
+}
+
 void signal_from_operator(System& system, int signal) {
+  system.vfs().read_ahead().drop();
   const int first = system.identity().first_process;
   const bool to_all = signal == SIGKILL && !system.has(quirk::ends_with_first_process);
   system.operators_signal = signal;

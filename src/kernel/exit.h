@@ -34,6 +34,8 @@ void announce_exits(System& system);
 
 /// It reaches the first process, and the others if that has ended or dies of it.
 void signal_from_operator(System& system, int signal);
+/// From the kernel, to every process.
+void signal_all(System& system, int signal);
 /// The processes that the first one has left can never wake. Asks them to end, and then makes them.
 void end_deadlock(System& system);
 

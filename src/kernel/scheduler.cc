@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/mounts/early_writes.h"
 #include "kernel/cpu_time.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
@@ -149,11 +150,12 @@ bool may_have_news(System& system, const Thread& thread) {
                              [](const auto& entry) { return entry.second.file->has_arrival(); });
 }
 
-/// True if an answer may have come that no thread waits for, but that frees a lock or ends an exit.
+/// True if an answer may have come that no thread waits for, but that frees a lock, ends an exit or
+/// lets gathered writes leave.
 bool may_have_chores(System& system) {
   const auto awaits_writes = [](const auto& entry) { return entry.second.awaits_writes; };
   return !system.has(quirk::missed_wake_ups) && system.requests().outside_has_news() &&
-         (system.vfs().is_releasing_locks() ||
+         (system.vfs().is_releasing_locks() || system.vfs().early_writes().has_unsent() ||
           std::ranges::any_of(system.processes(), awaits_writes));
 }
 
@@ -163,6 +165,8 @@ void settle(System& system) {
   system.requests().refresh();
   // What this frees may be what a blocked call waits for.
   tidy(system);
+  // It has been told that a write succeeded, and must not act on that.
+  if (system.vfs().early_writes().error() != 0) signal_all(system, SIGKILL);
   system.conversations().advance();
   announce_exits(system);
   fire_timers(system);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "files/mounts/early_writes.h"
 #include "kernel/dispatch.h"
 #include "kernel/hosted_kernel.h"
 #include "kernel/kept_starts.h"
@@ -128,7 +129,7 @@ class SerialKernel final : public HostedKernel {
     const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
     const bool is_alone = (may_doze || lender.offers_output()) && !wants_preemption();
     // With fewer traps, another thread's turn would have to come by pre-emption.
-    if (!is_alone) lender.withdraw_output();
+    if (!is_alone || !system().vfs().early_writes().are_stored()) lender.withdraw_output();
     lender.lend(guest, thread, terms,
                 may_doze && is_alone ? doze_terms(*terms.doze_until) : stub::DozeTerms{},
                 terms.next_call ? kept_starts_.terms(system(), thread.process, *terms.next_call)

@@ -180,6 +180,7 @@ outside::Answer FakeStorage::attach(std::string_view folder) {
 }
 
 outside::Answer FakeStorage::run(HandleId handle, const Operation& operation) {
+  ++counts[operation.code()];
   outside::Answer answer;
   const Fd& fd = handles_.at(handle);
   for (int which = 0; knows_only_names && which < count_paths(operation.code()); ++which) {
@@ -219,6 +220,7 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
       INVARIANT(operation.strings(0).size() <= PERDURE_BYTES_MAX);
       if (write_error_ != 0) return fail(write_error_);
       outcome.add_numbers(size);
+      if (operation.numbers_size() > 1 && promised_bytes > 0) outcome.add_numbers(promised_bytes);
       return write_at(fd, operation.numbers().empty() ? size : operation.numbers(0),
                       operation.strings(0));
     case PERDURE_OP_LIST:

@@ -26,6 +26,11 @@ class FakeStorage {
   /// At each PERDURE_OP_SYNC, the size of its handle's file, or -1 if it was for all files.
   std::vector<std::int64_t> synced_sizes;
 
+  /// What it promises a write that asks, if anything.
+  std::int64_t promised_bytes = 0;
+  /// By code, how many calls it has run.
+  std::map<std::uint32_t, int> counts;
+
   /// As release 0.1.0, which cannot start a path at an open object, nor say where one is.
   bool knows_only_names = false;
 

@@ -9,7 +9,7 @@
 namespace perdure::files {
 
 /// A file or folder of a storage server. The server knows the handle; the cursor is kept here.
-/// Each `write` is one call, and returns that call's outcome.
+/// Each `write` is one call, and returns that call's outcome, unless EarlyWrites takes it.
 class MountedFile : public NamedFile, public std::enable_shared_from_this<MountedFile> {
  public:
   /// Takes over the handle. `object` is the server's number for the file.
@@ -32,6 +32,8 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   [[nodiscard]] std::size_t unfinished_write(const Memo& memo) const override;
   Result<std::size_t> finish_write(Memo& memo) override;
+  /// A write has succeeded. `end` is the offset after it, unless it was an append.
+  void note_written(Offset end, const calls::Outcome& outcome);
   /// The unfinished write, or null.
   [[nodiscard]] std::shared_ptr<PendingWrite> pending_write(const Memo& memo) const;
   Result<Status> stat(Memo& memo) override;
@@ -68,6 +70,9 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   [[nodiscard]] ServerLocks& locks() const { return mount_.locks(); }
 
  private:
+  /// Whether its reads and writes may part from their system calls. Under a lock the server must
+  /// see each, and may refuse it.
+  [[nodiscard]] bool may_gather() const;
   Result<CallId> start_write(calls::Operation write, const ServerLocks::Confirmation& others);
   /// For one that its server has refused after a gap.
   Result<> write_again(Memo& memo, const std::shared_ptr<PendingWrite>& write);

@@ -52,6 +52,7 @@ void PendingWrite::finish(const calls::Outcome& outcome) {
   const std::shared_ptr<MountedFile> file = std::exchange(file_, nullptr);
   error_ = error_in(outcome);
   if (error_ != 0) return;
+  file->note_written(offset_ ? Offset(*offset_ + size_) : std::nullopt, outcome);
   if (source_) std::exchange(source_, nullptr)->consume(size_);
   if (!moves_cursor_) return;
   if (!offset_ && !outcome.numbers().empty()) offset_ = outcome.numbers(0);

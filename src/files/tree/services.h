@@ -12,8 +12,10 @@
 
 namespace perdure::files {
 
+class EarlyWrites;
 class KernelTree;
 class NamedFile;
+class ReadAhead;
 class WriteBehind;
 
 /// What all of one image's file systems and files share.
@@ -29,6 +31,8 @@ struct Services {
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
+  EarlyWrites* early_writes = nullptr;
+  ReadAhead* read_ahead = nullptr;
   /// Null unless the image began under quirk::writes_behind.
   WriteBehind* write_behind = nullptr;
   /// The kernel sets these three, through the Vfs.

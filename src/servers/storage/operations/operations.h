@@ -6,6 +6,7 @@
 #include <map>
 
 #include "servers/storage/operations/name_rules.h"
+#include "servers/storage/operations/promises.h"
 #include "servers/storage/operations/request.h"
 
 namespace perdure::servers::storage {
@@ -143,7 +144,12 @@ class Operations {
     const std::int64_t end = start + std::ssize(bytes);
     TRY(may_have_size(request_.own, end));
     TRY(request_.write(start, bytes));
-    return kit::success({appends ? start : std::max(size, end)});
+    Outcome outcome = kit::success({appends ? start : std::max(size, end)});
+    if (!appends && call_.number(1) != 0 && end < INT64_MAX - promised_bytes &&
+        may_have_size(request_.own, end + promised_bytes) && may_promise(request_.disk())) {
+      outcome.add_numbers(promised_bytes);
+    }
+    return outcome;
   }
 
   Result<Outcome> truncate() {

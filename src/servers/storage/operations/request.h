@@ -50,6 +50,8 @@ class Request {
   /// Of the handle's file, with every earlier write.
   virtual Result<std::int64_t> size_before_write() = 0;
   virtual Result<> write(std::int64_t offset, std::string_view bytes) = 0;
+  /// Any descriptor on the disk that has those bytes.
+  [[nodiscard]] virtual int disk() const = 0;
   virtual Result<> truncate(const Node& file, std::int64_t size) = 0;
   virtual Result<> allocate(std::int64_t offset, std::int64_t size) = 0;
   virtual Result<> sync() = 0;

@@ -9,11 +9,12 @@ namespace perdure::servers::storage::owned {
 class OwnedRequest final : public Request<Node> {
  public:
   OwnedRequest(const kit::Call& call, const Node& own, kit::sqlite::Database& database,
-               OwnedLocks& locks)
+               OwnedLocks& locks, int disk)
       : Request(call, own),
         database_(database),
         volume_(*own.volume),
         locks_(locks),
+        disk_(disk),
         now_ns_(call.context.wall_time().count()) {}
 
   Result<Place> walk(std::string_view& path) override;
@@ -29,6 +30,7 @@ class OwnedRequest final : public Request<Node> {
 
   Result<std::int64_t> size_before_write() override { return own.size; }
   Result<> write(std::int64_t offset, std::string_view bytes) override;
+  [[nodiscard]] int disk() const override { return disk_; }
   Result<> truncate(const Node& file, std::int64_t size) override;
   Result<> allocate(std::int64_t offset, std::int64_t size) override;
   /// Nobody else writes, and every change is durable before it is answered.
@@ -54,6 +56,7 @@ class OwnedRequest final : public Request<Node> {
   kit::sqlite::Database& database_;
   Volume& volume_;
   OwnedLocks& locks_;
+  int disk_;
   std::int64_t now_ns_;
 };
 

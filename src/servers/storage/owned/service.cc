@@ -20,6 +20,7 @@ class OwnedStorage final : public kit::Service {
       return fail(EINVAL, "{} serves plain files; convert it with `perdure server replicate`",
                   database_.file().parent_path().string());
     }
+    folder_ = TRY(open_file(database_.file().parent_path(), O_PATH));
     TRY(volume_.declare_tables());
     TRY(locks_.declare_table());
     if (!volume_.has_root()) {
@@ -49,7 +50,7 @@ class OwnedStorage final : public kit::Service {
       return fail(ESTALE, "this handle's file was missing for a time; open it again");
     const Node own = TRY(volume_.find(ObjectId{call.object.id}));
     if (!Operations<Node>::offers(call)) return locks_.perform(call);
-    OwnedRequest request(call, own, database_, locks_);
+    OwnedRequest request(call, own, database_, locks_, folder_.get());
     return Operations<Node>::perform(request);
   }
 
@@ -58,8 +59,15 @@ class OwnedStorage final : public kit::Service {
            !volume_.nodes().has_uncommitted(ObjectId{call.object.id});
   }
 
+  bool must_wait(const kit::Call& call) override {
+    const bool waits = is_promised(call) && !can_keep_promises(folder_.get());
+    awaits_room_ |= waits;
+    return waits;
+  }
+
   // New files would use up the reserve, since their rows are in the database.
   [[nodiscard]] kit::WhenFull when_full(const kit::Call& call) const override {
+    if (is_promised(call)) return kit::WhenFull::wait;
     const bool adds_data = call.code() == PERDURE_OP_ALLOCATE || would_create(call).value_or(false);
     return adds_data ? kit::WhenFull::fail : Service::when_full(call);
   }
@@ -109,9 +117,12 @@ class OwnedStorage final : public kit::Service {
     stale_.load();
   }
 
-  [[nodiscard]] bool has_chores() const override { return volume_.nodes().has_unsaved_reads(); }
+  [[nodiscard]] bool has_chores() const override {
+    return awaits_room_ || volume_.nodes().has_unsaved_reads();
+  }
 
   Result<> do_chores(kit::Context& /*context*/) override {
+    awaits_room_ = false;
     volume_.nodes().save_reads();
     return {};
   }
@@ -120,12 +131,16 @@ class OwnedStorage final : public kit::Service {
   [[nodiscard]] Result<bool> would_create(const kit::Call& call) const {
     if (call.code() != PERDURE_OP_OPEN || (call.number(0) & (O_CREAT | O_PATH)) != O_CREAT)
       return false;
-    OwnedRequest request(call, TRY(volume_.find(ObjectId{call.object.id})), database_, locks_);
+    OwnedRequest request(call, TRY(volume_.find(ObjectId{call.object.id})), database_, locks_,
+                         folder_.get());
     std::string_view path = call.string(0);
     return !TRY(request.walk(path)).entry;
   }
 
   kit::sqlite::Database& database_;
+  Fd folder_;
+  /// A promised write has waited for room since the last chores.
+  bool awaits_room_ = false;
   // Even a look at a path fills a cache, and is a sight.
   mutable Volume volume_;
   mutable OwnedLocks locks_;

@@ -55,6 +55,7 @@ class SharedRequest final : public Request<Inode> {
   Result<Outcome> space() override;
   Result<std::int64_t> size_before_write() override;
   Result<> write(std::int64_t offset, std::string_view bytes) override;
+  [[nodiscard]] int disk() const override { return own.anchor(); }
   Result<> truncate(const Inode& file, std::int64_t size) override;
   Result<> allocate(std::int64_t offset, std::int64_t size) override;
   Result<> sync() override;

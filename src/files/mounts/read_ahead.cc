@@ -1,0 +1,54 @@
+#include "files/mounts/read_ahead.h"
+
+#include <algorithm>
+
+namespace perdure::files {
+namespace {
+
+/// After so many reads in a row, it fetches twice as much as those have taken.
+constexpr std::uint32_t sequential_reads = 3;
+/// They are part of each checkpoint.
+constexpr std::uint64_t fetch_bytes_max = 512 << 10;
+constexpr Duration age_max = 100ms;
+
+}  // namespace
+
+std::optional<std::string> ReadAhead::take(HandleId handle, std::uint64_t offset,
+                                           std::size_t size) {
+  if (!goes_on(handle, offset) || size == 0 || state_.bytes().size() - state_.given() < size)
+    return std::nullopt;
+  if (std::chrono::abs(services_.now() - Duration(state_.fetched_ns())) > age_max) {
+    drop();
+    return std::nullopt;
+  }
+  std::string bytes = state_.bytes().substr(state_.given(), size);
+  state_.set_given(state_.given() + size);
+  state_.set_offset(offset + size);
+  return bytes;
+}
+
+std::size_t ReadAhead::size_to_fetch(HandleId handle, std::uint64_t offset,
+                                     std::size_t size) const {
+  if (!goes_on(handle, offset) || size == 0 || state_.count() < sequential_reads) return size;
+  return std::max(std::min(2 * (offset - state_.start()), fetch_bytes_max) / size * size, size);
+}
+
+void ReadAhead::keep_rest(HandleId handle, std::uint64_t file, std::uint64_t offset,
+                          std::size_t size, std::string& fetched) {
+  state_.clear_bytes();
+  state_.clear_given();
+  if (!goes_on(handle, offset)) {
+    drop();
+    state_.set_handle(handle.value());
+    state_.set_file(file);
+    state_.set_start(offset);
+  } else if (fetched.size() > size) {
+    state_.mutable_bytes()->assign(fetched, size);
+    state_.set_fetched_ns(services_.now().count());
+  }
+  fetched.resize(std::min(fetched.size(), size));
+  state_.set_offset(offset + fetched.size());
+  state_.set_count(std::min(state_.count() + 1, sequential_reads));
+}
+
+}  // namespace perdure::files

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "files/state.pb.h"
+#include "files/tree/services.h"
+
+namespace perdure::files {
+
+/// Fetches more than a sequential reader of a mount has asked for, and gives it that at its next
+/// reads. It is then as if the program had made all those reads at once.
+///
+/// The program must not be able to tell otherwise. So the bytes are dropped once the image has
+/// heard anything from outside (kernel/bursts.h), has written to that file, or has let 100 ms pass.
+/// No byte is given twice, and the end of a file is always the server's word.
+class ReadAhead {
+ public:
+  explicit ReadAhead(Services& services) : services_(services) {}
+
+  /// Empty unless it has them all.
+  [[nodiscard]] std::optional<std::string> take(HandleId handle, std::uint64_t offset,
+                                                std::size_t size);
+  [[nodiscard]] std::size_t size_to_fetch(HandleId handle, std::uint64_t offset,
+                                          std::size_t size) const;
+  /// Cuts `fetched` down to `size`. `file` is the same for all handles to it.
+  void keep_rest(HandleId handle, std::uint64_t file, std::uint64_t offset, std::size_t size,
+                 std::string& fetched);
+
+  /// Whether `drop` would do anything.
+  [[nodiscard]] bool has_reader() const { return state_.handle() != 0; }
+  void drop() { state_ = {}; }
+  void note_write(std::uint64_t file) {
+    if (file == state_.file()) drop();
+  }
+
+  [[nodiscard]] const SavedReadAhead& save() const { return state_; }
+  void restore(const SavedReadAhead& saved) { state_ = saved; }
+
+ private:
+  [[nodiscard]] bool goes_on(HandleId handle, std::uint64_t offset) const {
+    return handle.value() == state_.handle() && offset == state_.offset();
+  }
+
+  Services& services_;
+  SavedReadAhead state_;
+};
+
+}  // namespace perdure::files

@@ -1,0 +1,178 @@
+// Writes on a mount that return before their answers, and reads that are fetched ahead.
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/file.h"
+#include "perdure/ops.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+using State = kernel::Kernel::State;
+
+/// `fd` has the file "f" open. `burst` writes it 1,000 numbered lines of 8 bytes.
+struct Process : Run {
+  explicit Process(const std::string& rest)
+      : Run({"/usr/bin/python3", "-Suc", R"(
+import os, time, _thread, _signal as signal
+def in_thread(action): _thread.start_new_thread(action, ())
+def burst(count=1000):
+    for number in range(count): assert os.write(fd, b"%7d\n" % number) == 8
+fd = os.open("f", os.O_RDWR | os.O_CREAT)
+)" + rest}) {
+    outside.storage.promised_bytes = 4 << 20;
+  }
+
+  [[nodiscard]] std::string content() const { return read_file(folder.path() / "f").value(); }
+  [[nodiscard]] std::string output() { return stream(outside::standard_output); }
+  [[nodiscard]] int calls(std::uint32_t code) { return outside.storage.counts[code]; }
+  void put(char byte) const { std::ofstream(folder.path() / "f") << std::string(1 << 20, byte); }
+
+  /// Runs it until the server has answered so many calls of that kind.
+  void run_through(std::uint32_t code, int count) {
+    is_done = [&] { return calls(code) >= count; };
+    ASSERT_EQ(advance(), State::ready) << stream(outside::standard_error);
+    is_done = nullptr;
+  }
+  /// Lets it get its promise, and then as far as it can with no further write answered.
+  void stall_after_promise() {
+    run_through(PERDURE_OP_WRITE, 8);
+    outside.stalls_writes = true;
+    ASSERT_EQ(advance(), State::blocked);
+    crash();
+    outside.stalls_writes = false;
+  }
+};
+
+std::string lines(int count) {
+  std::string all;
+  for (int number = 0; number < count; ++number) all += fmt::format("{:7}\n", number);
+  return all;
+}
+
+TEST(EarlyWrites, ABurstTakesFewCallsAndLandsOnceThroughCrashes) {
+  Process run("burst(); print(os.lseek(fd, 0, os.SEEK_CUR), os.fstat(fd).st_size)");
+  run.crash_every = 331;
+  EXPECT_EQ(run.finish(), (Outcome{0, "8000 8000\n"}));
+  EXPECT_EQ(run.content(), lines(1000));
+  EXPECT_LT(run.calls(PERDURE_OP_WRITE), 300);
+}
+
+TEST(EarlyWrites, NoneGoesPastWhatItsServerHasPromised) {
+  Process run("burst()");
+  run.outside.storage.promised_bytes = 800;
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_EQ(run.content(), lines(1000));
+  EXPECT_GE(run.calls(PERDURE_OP_WRITE), 8 + 10);
+}
+
+class NoEarlyWrites : public ::testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(
+    EarlyWrites, NoEarlyWrites,
+    ::testing::Values("import fcntl; fcntl.flock(fd, fcntl.LOCK_EX); burst(50)",
+                      "fd = os.open('f', os.O_WRONLY | os.O_APPEND); burst(50)",
+                      "fd = os.open('f', os.O_WRONLY | os.O_DSYNC); burst(50)",
+                      "for _ in range(50): burst(1); time.sleep(0.01)",
+                      "for _ in range(10): burst(5); print()"));
+
+TEST_P(NoEarlyWrites, EachWriteIsACall) {
+  Process run(GetParam());
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_EQ(run.calls(PERDURE_OP_WRITE) + run.calls(PERDURE_OP_APPEND), 50);
+}
+
+/// Each tells the outside that a burst has ended: by output, or by making "told".
+class EachWayToTell : public ::testing::TestWithParam<const char*> {
+ protected:
+  [[nodiscard]] bool has_told() {
+    return run_.output() == "told\n" || read_file(run_.folder.path() / "told") == "x" ||
+           is_directory(run_.folder.path() / "told");
+  }
+  Process run_{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(
+    EarlyWrites, EachWayToTell,
+    ::testing::Values(
+        "burst(); print('told')", "burst(); os.mkdir('told')",
+        "told = os.open('told', os.O_WRONLY | os.O_CREAT); burst(); os.write(told, b'x')",
+        "done = _thread.allocate_lock(); done.acquire()\n"
+        "in_thread(lambda: (burst(), done.release(), time.sleep(1)))\n"
+        "done.acquire(); print('told')",
+        "pipe, inlet = os.pipe()\n"
+        "if os.fork() == 0: os.splice(pipe, 1, 5); os._exit(0)\n"
+        "time.sleep(1); burst(); os.write(inlet, b'told\\n'); os.wait()"));
+
+TEST_P(EachWayToTell, WaitsUntilTheWritesAreStored) {
+  run_.stall_after_promise();
+  EXPECT_FALSE(has_told());
+
+  EXPECT_EQ(run_.finish().status, 0);
+  EXPECT_TRUE(has_told());
+  EXPECT_EQ(run_.content(), lines(1000));
+}
+
+TEST(EarlyWrites, ABrokenPromiseEndsTheProgramBeforeItCanActOnIt) {
+  Process run("try: burst()\nfinally: print('told'); os.rename('f', 'whole')");
+  run.stall_after_promise();
+  run.outside.storage.fail_writes_with(ESTALE);
+
+  EXPECT_EQ(run.finish(), (Outcome{128 + SIGKILL, ""}));
+  EXPECT_THAT(run.kernel().ending().reason,
+              ::testing::HasSubstr("a write to a mount failed: Stale"));
+  EXPECT_EQ(run.content(), lines(8));
+}
+
+TEST(EarlyWrites, TheyAreStoredThoughTheProgramDiesAtOnce) {
+  Process run("import ctypes; burst(); ctypes.string_at(1)");
+  EXPECT_EQ(run.finish().status, 128 + SIGSEGV);
+  EXPECT_EQ(run.content(), lines(1000));
+}
+
+TEST(EarlyWrites, AReadThroughAnotherHandleSeesThem) {
+  Process run("other = os.open('f', os.O_RDONLY); burst(); print(os.pread(other, 9, 7992))");
+  run.stall_after_promise();
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'    999\\n'\n"}));
+}
+
+TEST(ReadAhead, ASequentialReaderTakesFewCallsThroughCrashes) {
+  Process run("burst(); os.lseek(fd, 0, 0)\nwhile line := os.read(fd, 7): os.write(1, line)");
+  run.crash_every = 331;
+  EXPECT_EQ(run.finish(), (Outcome{0, lines(1000)}));
+  EXPECT_LT(run.calls(PERDURE_OP_READ), 20);
+}
+
+/// After each, the program may know that the file has changed.
+class EachWayToHear : public ::testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(ReadAhead, EachWayToHear,
+                         ::testing::Values("os.path.exists('flag')", "os.read(0, 1)",
+                                           "time.sleep(1)", "os.pread(other, 1, 0)",
+                                           "os.pwrite(other, b'n', 0)"));
+
+TEST_P(EachWayToHear, DropsWhatWasFetchedAhead) {
+  Process run(
+      fmt::format("other = os.open('f', os.O_RDWR)\nfor _ in range(5): os.read(fd, 1)\n{}\n"
+                  "print(os.read(fd, 1))",
+                  GetParam()));
+  run.put('o');
+  run.run_through(PERDURE_OP_READ, 4);
+  run.put('n');
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
+}
+
+TEST(ReadAhead, SoDoesAnOperatorsSignal) {
+  Process run(
+      "signal.signal(signal.SIGUSR1, lambda *_: print(os.read(fd, 1)))\n"
+      "for _ in range(5): os.read(fd, 1)");
+  run.put('o');
+  run.run_through(PERDURE_OP_READ, 4);
+  run.put('n');
+  run.kernel().signal(SIGUSR1);
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
+}
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,39 @@
+// The promise not to refuse the next bytes of a burst of writes.
+
+#include <sys/mount.h>
+
+#include "tests/storage/fixture.h"
+
+namespace perdure::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+TEST_P(AnyVolume, PromisesOnlyWhileRoomIsAmpleAndThenWaitsRatherThanRefuses) {
+  const Path disk = scratch_.path() / "disk";
+  std::filesystem::create_directory(disk);
+  if (!enter_new_mount_namespace() || ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=2g") != 0) {
+    GTEST_SKIP() << "a disk of its own needs the right to mount";
+  }
+  const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
+  const auto resize = [&](const char* size) {
+    return ::mount("", disk.c_str(), "", MS_REMOUNT, size);
+  };
+  serve({}, {}, disk);
+  const Handle file = open("file");
+  const auto write = [&](std::int64_t offset, int promise) {
+    return call(file, PERDURE_OP_WRITE, {offset, promise}, {"x"});
+  };
+  EXPECT_THAT(write(0, 0).numbers(), ElementsAre(1));
+  EXPECT_THAT(write(1, PERDURE_WRITE_WANTS_PROMISE).numbers(), ElementsAre(2, 4 << 20));
+
+  ASSERT_EQ(resize("size=64m"), 0);
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_WRITE, {2, PERDURE_WRITE_IS_PROMISED}, {"x"}));
+  EXPECT_FALSE(would_wait(file, PERDURE_OP_WRITE, {2, PERDURE_WRITE_WANTS_PROMISE}, {"x"}));
+
+  ASSERT_EQ(resize("size=512m"), 0);
+  EXPECT_THAT(write(2, PERDURE_WRITE_IS_PROMISED).numbers(), ElementsAre(3));
+}
+
+}  // namespace
+}  // namespace perdure::testing
