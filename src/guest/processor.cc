@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 
 #include "guest/host_process.h"
 
@@ -127,25 +128,34 @@ void Processor::lend_heap(Range heap) {
 
 Address Processor::heap_end() const { return thread_.shared().mailbox.heap_end; }
 
-void Processor::lend(stub::Loan loan, std::span<const std::int64_t> replay) {
-  if (!replay.empty()) {
-    loan = {.replaying = 1,
-            .room = std::min<std::uint32_t>(replay.size(), stub::readings_max),
-            .system_ns = loan.system_ns};
-    std::ranges::copy(replay.first(loan.room), thread_.shared().readings);
+void Processor::lend(stub::Loan loan, std::span<const stub::Note> replay) {
+  char* const records = thread_.shared().records;
+  if (!replay.empty()) loan = {.mode = stub::Loan::Mode::replay, .system_ns = loan.system_ns};
+  for (const stub::Note& note : replay) {
+    const stub::Record record{.repeats = note.repeats, .value = note.value};
+    if (loan.room + sizeof record > sizeof(stub::Shared::records)) break;
+    std::memcpy(records + loan.room, &record, sizeof record);
+    loan.room += sizeof record;
   }
   loan.xsave_features = vectors_.xsave_features();
   thread_.shared().mailbox.loan = loan;
   thread_.allow_dozing(loan.doze.until != 0);
 }
 
-LoanUse Processor::end_loan() {
+std::string Processor::end_loan() {
   stub::Shared& shared = thread_.shared();
   const stub::Loan loan = std::exchange(shared.mailbox.loan, {});
   thread_.allow_dozing(false);
-  return {{shared.readings, shared.readings + std::min(loan.used, stub::readings_max)},
-          {shared.output, std::min<std::size_t>(loan.output_bytes, sizeof shared.output)},
-          {shared.starts, std::min<std::size_t>(loan.start_bytes, sizeof shared.starts)}};
+  std::string records(shared.records, std::min<std::size_t>(loan.used, sizeof shared.records));
+  if (loan.taken > 0) {
+    const stub::Record part{.repeats = loan.taken - 1};
+    records.append(reinterpret_cast<const char*>(&part), sizeof part);
+  }
+  return records;
+}
+
+void Processor::stop_at_next_reading() {
+  __atomic_store_n(&thread_.shared().mailbox.loan.streak_ns_max, 0, __ATOMIC_RELAXED);
 }
 
 bool Processor::holds_output() const {

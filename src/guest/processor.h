@@ -5,13 +5,13 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 #include "guest/cpu_model.h"
 #include "guest/memory.h"
 #include "guest/vector_area.h"
 #include "stub/abi.h"
+#include "stub/note.h"
 
 namespace perdure::guest {
 
@@ -41,13 +41,6 @@ struct Stop {
   std::int64_t began_at_ns = 0;
 };
 
-/// The used parts of stub::Shared's `readings`, `output` and `starts`. They may hold anything.
-struct LoanUse {
-  std::vector<std::int64_t> readings;
-  std::string output;
-  std::string starts;
-};
-
 /// Runs a program in an AddressSpace: one of the host process's threads.
 ///
 /// It starts stopped, and runs only from `resume` to the next Stop. The program's threads take
@@ -68,6 +61,8 @@ class Processor {
   [[nodiscard]] Stop halt();
   /// Keeps it from dozing in this run. If it dozes already, it has now rung.
   void rouse();
+  /// Has it stop at its next fresh reading of a clock.
+  void stop_at_next_reading();
   /// The number of the system call in which it dozes.
   [[nodiscard]] std::optional<std::uint64_t> dozes_in() const;
   /// The address space has heard something for `take_stop`. Any use of its memory may bring that.
@@ -96,9 +91,9 @@ class Processor {
   void lend_heap(Range heap);
   [[nodiscard]] Address heap_end() const;
   /// Lets the stub answer some calls in the next run: from `replay` if that has any, else afresh.
-  void lend(stub::Loan loan, std::span<const std::int64_t> replay);
-  /// What it answered in the last run. It ends the loan.
-  [[nodiscard]] LoanUse end_loan();
+  void lend(stub::Loan loan, std::span<const stub::Note> replay);
+  /// Gives the records of the last run, which may hold anything.
+  [[nodiscard]] std::string end_loan();
 
  protected:
   [[nodiscard]] const VectorArea& vectors() const { return vectors_; }

@@ -56,6 +56,7 @@ Reach reach_of(const Syscall& call) {
       return call.argument(2) == SEEK_SET || call.argument(2) == SEEK_CUR ? inside : Reach{};
     case SYS_mmap:
       return (call.argument(3) & MAP_ANONYMOUS) != 0 ? inside : Reach{};
+    case stub::read_counter_call:
     case SYS_brk:
     case SYS_clock_gettime:
     case SYS_clock_nanosleep:

@@ -3,6 +3,7 @@
 #include <sysexits.h>
 
 #include "base/hash.h"
+#include "kernel/counter_sites.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
 #include "kernel/scheduler.h"
@@ -119,10 +120,14 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
     grow_stack_to(thread, thread.registers.rsp);
   } else if (stop.kind == guest::Stop::Kind::timestamp) {
     // The counter ticks once for each nanosecond of running time.
-    processor.answer_timestamp(system_.outside().time.read_clocks().running.count());
-    thread.registers = processor.registers();
+    processor.answer_timestamp(read_clocks_for_program(system_).running.count());
+    const Address site = std::exchange(thread.registers, processor.registers()).rip;
+    if (!system_.has(quirk::plain_clock_reads)) on_counter_read(system_, thread, site);
   } else if (stop.kind == guest::Stop::Kind::fault) {
     if (stop.signal == SIGSEGV && grow_stack_to(thread, stop.address)) return;
+    if (stop.signal == SIGSEGV && stop.code == SI_KERNEL &&
+        follow_moved_instruction(system_, thread))
+      return;
     siginfo_t info = signal_from_kernel(stop.signal);
     info.si_code = stop.code;
     info.si_addr = reinterpret_cast<void*>(stop.address);

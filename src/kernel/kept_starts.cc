@@ -11,7 +11,7 @@
 
 namespace perdure::kernel {
 
-static_assert(sizeof(stub::Shared::starts) <= outside::small_calls.bytes);
+static_assert(stub::start_bytes_max <= outside::small_calls.bytes);
 
 stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallId next_call) {
   const std::size_t most = system.requests().size() + outside::small_calls.count;
@@ -33,16 +33,9 @@ stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallI
   return terms_;
 }
 
-void KeptStarts::take(std::string bytes) {
-  INVARIANT(!next_);
-  bytes_ = std::move(bytes);
-  rest_ = bytes_;
-  read_next();
-}
-
-void KeptStarts::read_next() {
-  next_ = leading<stub::KeptStart>(rest_);
-  if (next_) rest_.remove_prefix(sizeof *next_);
+void KeptStarts::set_next(std::string_view bytes) {
+  next_ = leading<stub::KeptStart>(bytes);
+  if (next_) copies_ = bytes.substr(sizeof *next_);
 }
 
 guest::Registers KeptStarts::registers() const {
@@ -54,8 +47,7 @@ guest::Registers KeptStarts::registers() const {
 }
 
 void KeptStarts::serve_next(System& system, Thread& thread) {
-  const std::string_view copies = rest_.substr(0, next_->size);
-  const Syscall call(system, thread, copies);
+  const Syscall call(system, thread, copies_);
   ++thread.calls_uncharged;
   for (std::uint64_t index = 0; index < next_->count; ++index) {
     const auto request = call.read<perdure_request>(index * sizeof(perdure_request));
@@ -64,8 +56,6 @@ void KeptStarts::serve_next(System& system, Thread& thread) {
       return system.lose({EPROTO, "the program has tampered with its stub"});
     }
   }
-  rest_.remove_prefix(copies.size());
-  read_next();
 }
 
 }  // namespace perdure::kernel

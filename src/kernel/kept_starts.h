@@ -20,8 +20,8 @@ class KeptStarts {
   /// `next_call` is as outside::LoanTerms has it.
   [[nodiscard]] stub::StartTerms terms(System& system, const Process& process, CallId next_call);
 
-  /// After a run. The bytes are from stub::Shared, and may be anything.
-  void take(std::string bytes);
+  /// As Lender::report gives them. They may be anything.
+  void set_next(std::string_view bytes);
   /// The oldest that has yet to be served.
   [[nodiscard]] const std::optional<stub::KeptStart>& next() const { return next_; }
   /// The thread's registers, as far as they mattered when it made that call.
@@ -30,18 +30,15 @@ class KeptStarts {
   void serve_next(System& system, Thread& thread);
 
  private:
-  void read_next();
-
   bool is_wanted_ = false;
   /// Which descriptors were handles, in which process, as of DescriptorTable::changes.
   stub::StartTerms terms_{};
   int process_ = 0;
   std::uint64_t descriptor_changes_ = 0;
 
-  std::string bytes_;
-  /// The part of them that follows `next_`.
-  std::string_view rest_;
   std::optional<stub::KeptStart> next_;
+  /// Its requests and their bytes.
+  std::string_view copies_;
 };
 
 }  // namespace perdure::kernel

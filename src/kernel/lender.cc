@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "files/systems/streams.h"
-#include "kernel/records.h"
+#include "kernel/bytes.h"
+#include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
 
 constexpr Duration usage_loop_time_max = 1ms;
+/// For a thread that keeps reading the clock while others wait.
+constexpr Duration turn_time_max = 10ms;
 
 void lend_clock(stub::Loan& loan, stub::Clock clock, Duration offset) {
   loan.lent |= 1U << static_cast<unsigned>(clock);
@@ -19,7 +23,12 @@ void lend_time(stub::Loan& loan, const outside::Clocks& offsets) {
   lend_clock(loan, stub::Clock::running, offsets.running);
   lend_clock(loan, stub::Clock::boot, offsets.boot);
   lend_clock(loan, stub::Clock::wall, offsets.wall);
-  loan.room = stub::readings_max;
+  loan.room = sizeof(stub::Shared::records);
+}
+
+void lend_ids(stub::Loan& loan, const Thread& thread) {
+  loan.process_id = thread.process.id;
+  loan.thread_id = thread.id;
 }
 
 }  // namespace
@@ -43,7 +52,8 @@ void Lender::offer_output(int descriptor) {
 }
 
 void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
-                  const stub::DozeTerms& doze, const stub::StartTerms& start) {
+                  const stub::DozeTerms& doze, const stub::StartTerms& start,
+                  bool keeps_others_waiting) {
   if (std::exchange(thread_, thread.id) != thread.id || resumes_ != outside_.time.resumes().count) {
     anchored_ = {};
   }
@@ -55,18 +65,24 @@ void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outsid
     lend_output(loan, thread);
     loan.doze = doze;
     loan.start = start;
+    loan.streak_ns_max = (keeps_others_waiting ? turn_time_max : Duration::max()).count();
+  }
+  if (!keeps_others_waiting) {
+    lend_ids(loan, thread);
+    loan.parent_id = thread.process.parent;
   }
   guest.lend(loan, terms.replay);
 }
 
-void Lender::lend_clocks(guest::Processor& processor) {
-  stub::Loan loan{};
+void Lender::lend_clocks(guest::Processor& processor, const Thread& thread) {
+  stub::Loan loan{.mode = stub::Loan::Mode::unlogged};
+  lend_ids(loan, thread);
   if (const auto offsets = outside_.loans.lend().offsets) lend_time(loan, *offsets);
   processor.lend(loan, {});
 }
 
 void Lender::lend_output(stub::Loan& loan, const Thread& thread) const {
-  if (outputs_.empty() || !outside_.loans.has_room_for_output(sizeof(stub::Shared::output))) return;
+  if (outputs_.empty() || !outside_.loans.has_room_for_output(stub::output_bytes_max)) return;
   for (const int descriptor : outputs_) {
     const Result<files::FileRef> file = thread.process.descriptors.get(descriptor);
     const std::string_view stream = file ? files::output_stream_of(**file) : "";
@@ -75,23 +91,34 @@ void Lender::lend_output(stub::Loan& loan, const Thread& thread) const {
   }
 }
 
-std::string Lender::take_back(guest::AddressSpace& guest) {
-  use_ = guest.end_loan();
-  readings_reported_ = output_reported_ = 0;
-  return std::move(use_.starts);
+void Lender::take_back(guest::AddressSpace& guest) { unreported_ = records_ = guest.end_loan(); }
+
+std::string_view Lender::report() {
+  using Kind = stub::Record::Kind;
+  std::vector<stub::Note> notes;
+  std::string output;
+  std::string_view start;
+  notes.reserve(unreported_.size() / sizeof(stub::Record));
+  while (const auto record = leading<stub::Record>(unreported_)) {
+    const std::string_view payload = unreported_.substr(sizeof *record, record->size);
+    unreported_.remove_prefix(
+        std::min(unreported_.size(), sizeof *record + stub::padded(record->size)));
+    if (record->kind == Kind::start) {
+      start = payload;
+      break;
+    }
+    notes.push_back({record->value, record->repeats});
+    if (record->kind == Kind::note) continue;
+    output += to_bytes<std::uint32_t>(2 * payload.size() + (record->kind == Kind::error ? 1 : 0));
+    output += payload;
+  }
+  if (!notes.empty()) outside_.loans.take_readings(notes, anchored_.lent != 0, output);
+  return start;
 }
 
-void Lender::report(const std::optional<stub::KeptStart>& before) {
-  const std::size_t readings_end = std::clamp<std::size_t>(
-      before ? before->readings_before : SIZE_MAX, readings_reported_, use_.readings.size());
-  if (readings_end == readings_reported_) return;
-  const std::size_t output_end = std::clamp<std::size_t>(
-      before ? before->output_bytes_before : SIZE_MAX, output_reported_, use_.output.size());
-  outside_.loans.take_readings(
-      std::span(use_.readings).first(readings_end).subspan(readings_reported_), anchored_.lent != 0,
-      std::string_view(use_.output).substr(0, output_end).substr(output_reported_));
-  readings_reported_ = readings_end;
-  output_reported_ = output_end;
+outside::Clocks read_clocks_for_program(System& system) {
+  if (!system.has(quirk::plain_clock_reads)) system.schedule.turn_left = 0;
+  return system.outside().time.read_clocks();
 }
 
 }  // namespace perdure::kernel

@@ -8,6 +8,7 @@
 
 namespace perdure::kernel {
 
+class System;
 struct Process;
 struct Thread;
 
@@ -30,13 +31,13 @@ class Lender {
 
   /// Around each run of a thread.
   void lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
-            const stub::DozeTerms& doze, const stub::StartTerms& start);
-  /// Returns the starts that the stub has kept.
-  [[nodiscard]] std::string take_back(guest::AddressSpace& guest);
-  /// Then hands Outside what the stub did before that one of them, or else all the rest.
-  void report(const std::optional<stub::KeptStart>& before);
+            const stub::DozeTerms& doze, const stub::StartTerms& start, bool keeps_others_waiting);
+  void take_back(guest::AddressSpace& guest);
+  /// Then hands Outside what the stub did, up to the next start that it has kept. It gives the
+  /// bytes of that, which last until `take_back`, or none.
+  [[nodiscard]] std::string_view report();
   /// Before a run that is not logged.
-  void lend_clocks(guest::Processor& processor);
+  void lend_clocks(guest::Processor& processor, const Thread& thread);
 
  private:
   void lend_output(stub::Loan& loan, const Thread& thread) const;
@@ -47,10 +48,13 @@ class Lender {
   int thread_ = 0;
   std::uint64_t resumes_ = 0;
   std::set<int> outputs_;
-  /// Of the last run, and how much of that has been reported.
-  guest::LoanUse use_;
-  std::size_t readings_reported_ = 0;
-  std::size_t output_reported_ = 0;
+  /// Of the last run, and those that have yet to be reported.
+  std::string records_;
+  std::string_view unreported_;
 };
+
+/// For a reading that the stub has left to the kernel. It does so when the thread has had its share
+/// of time, so this ends the turn.
+[[nodiscard]] outside::Clocks read_clocks_for_program(System& system);
 
 }  // namespace perdure::kernel

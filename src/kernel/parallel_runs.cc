@@ -22,7 +22,7 @@ Result<> begin_run(System& system, Thread& thread) {
   TRY(processor.set_vector_state(space.vector_state_of(thread)));
   space.forget(thread);
   processor.registers() = thread.registers;
-  system.lender.lend_clocks(processor);
+  system.lender.lend_clocks(processor, thread);
   thread.run = {.processor = &processor, .noted_at = std::chrono::steady_clock::now()};
   processor.resume();
   return {};

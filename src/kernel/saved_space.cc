@@ -33,6 +33,15 @@ Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) 
       save_range(range, *entry.mutable_range());
     }
   }
+  for (const auto& [address, site] : space.notes.counter_sites) {
+    SavedSpace::CounterSite& entry = *saved.add_counter_sites();
+    entry.set_address(address);
+    entry.set_stops(site.stops);
+    entry.set_trampoline(site.trampoline);
+    entry.set_original(site.original);
+    entry.set_jump(site.jump);
+    entry.set_faults(site.faults);
+  }
   return {};
 }
 
@@ -49,6 +58,10 @@ Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& rest
     if (entry.mark() >= notes.marks.size())
       return fail(EBADMSG, "the checkpoint's memory is damaged");
     notes.marks[entry.mark()].add(range_of(entry.range()));
+  }
+  for (const SavedSpace::CounterSite& site : saved.counter_sites()) {
+    notes.counter_sites[site.address()] = {site.stops(), site.trampoline(), site.original(),
+                                           site.jump(), site.faults()};
   }
   return notes;
 }

@@ -41,7 +41,10 @@ class SerialKernel final : public HostedKernel {
   bool rouse() override {
     if (!executing_ || running_guest().has_rung()) return false;
     running_guest().rouse();
-    return running_guest().has_rung() && take_stop(running_guest().take_stop());
+    if (running_guest().has_rung()) return take_stop(running_guest().take_stop());
+    // Unlike a pre-emption, that can be replayed.
+    if (wants_preemption()) running_guest().stop_at_next_reading();
+    return false;
   }
 
   [[nodiscard]] bool is_dozing() const override {
@@ -61,7 +64,7 @@ class SerialKernel final : public HostedKernel {
     Thread& thread = running_thread();
     if (kept_starts_.next()) {
       kept_starts_.serve_next(system(), thread);
-      if (!system().lost()) system().lender.report(kept_starts_.next());
+      if (!system().lost()) kept_starts_.set_next(system().lender.report());
       has_just_returned_ = false;
       return announce_any_loss();
     }
@@ -127,13 +130,14 @@ class SerialKernel final : public HostedKernel {
     Lender& lender = system().lender;
     const outside::LoanTerms terms = system().outside().loans.lend();
     const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
-    const bool is_alone = (may_doze || lender.offers_output()) && !wants_preemption();
+    const bool is_alone = terms.offsets && !wants_preemption();
     // With fewer traps, another thread's turn would have to come by pre-emption.
     if (!is_alone || !system().vfs().early_writes().are_stored()) lender.withdraw_output();
     lender.lend(guest, thread, terms,
                 may_doze && is_alone ? doze_terms(*terms.doze_until) : stub::DozeTerms{},
                 terms.next_call ? kept_starts_.terms(system(), thread.process, *terms.next_call)
-                                : stub::StartTerms{});
+                                : stub::StartTerms{},
+                !is_alone);
     has_just_returned_ = false;
     if (lender.offers_output()) watch_output();
   }
@@ -171,8 +175,8 @@ class SerialKernel final : public HostedKernel {
     if (!stop || system().lost()) return false;
     Space& space = *running_thread().process.space;
     executing_ = false;
-    kept_starts_.take(system().lender.take_back(space.guest()));
-    system().lender.report(kept_starts_.next());
+    system().lender.take_back(space.guest());
+    kept_starts_.set_next(system().lender.report());
     space.follow_heap_end();
     running_thread().registers = space.guest().registers();
     if (stop->kind != guest::Stop::Kind::interrupted) trap_ = stop;

@@ -35,6 +35,16 @@ enum class Mark : std::uint8_t {
 /// Of the unnamed file behind memory that was mapped with PERDURE_MAP_LEASES.
 inline constexpr std::string_view lease_memory_name = "perdure-leases";
 
+/// See counter_sites.h.
+struct CounterSite {
+  std::uint32_t stops = 0;
+  /// The rest is set once it has been patched.
+  Address trampoline = 0;
+  std::string original;
+  std::string jump;
+  std::uint32_t faults = 0;
+};
+
 /// What a program takes some of its pages for, which the host does not know.
 struct MemoryNotes {
   /// brk(2).
@@ -49,6 +59,7 @@ struct MemoryNotes {
   Origins origins;
   /// By Mark.
   std::array<RangeSet, std::to_underlying(Mark::count)> marks;
+  std::map<Address, CounterSite> counter_sites;
 
   [[nodiscard]] bool shares_more_than_leases() const;
   [[nodiscard]] RangeSet& marked(Mark mark) { return marks[std::to_underlying(mark)]; }

@@ -7,6 +7,7 @@
 
 #include "base/id.h"
 #include "outside/time.h"
+#include "stub/note.h"
 
 namespace perdure::outside {
 
@@ -20,7 +21,7 @@ inline constexpr struct {
 /// neither of these, it may not.
 struct LoanTerms {
   /// The readings that it got before, to be given again in order.
-  std::span<const std::int64_t> replay;
+  std::span<const stub::Note> replay;
   /// What to add to the host's monotonic clock, or for `wall` to its real-time one.
   std::optional<Clocks> offsets;
   /// With `offsets`: until what running time it may sit out waits, unless Outside has a change.
@@ -35,9 +36,10 @@ class Loans {
  public:
   /// Before and after each run of a program. The readings of a whole run cost one log entry.
   /// `has_cpu_time` says that some may be of a CPU clock, which must then never go back behind
-  /// them. `output` is as stub::Shared has it, and may be malformed.
+  /// them. Each write in `output` is twice its size, plus 1 for standard error, in four bytes, and
+  /// then its bytes.
   virtual LoanTerms lend() = 0;
-  virtual void take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+  virtual void take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                              std::string_view output) = 0;
   /// True if that much more output, in any pieces, would not be refused.
   [[nodiscard]] virtual bool has_room_for_output(std::size_t bytes) const = 0;

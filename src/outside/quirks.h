@@ -123,5 +123,7 @@ inline constexpr Quirk no_memory_locks{.until = 3};
 inline constexpr Quirk no_priority_futexes{.until = 3};
 /// Network interfaces could not be listed.
 inline constexpr Quirk no_interfaces{.until = 3};
+/// A trapped reading of a clock did not end its thread's turn, and no rdtsc was patched.
+inline constexpr Quirk plain_clock_reads{.until = 3};
 
 }  // namespace perdure::quirk

@@ -108,7 +108,31 @@ enum class Step : std::uint8_t {
 /// host process. `usage` is getrusage(2).
 enum class Clock : std::uint8_t { running, boot, wall, process_cpu, thread_cpu, usage, count };
 
-inline constexpr std::uint32_t readings_max = 512;
+/// The system call that stands for rdtsc in a guest::CounterPatch. It returns running time. It is
+/// below the library's calls, and so takes the vDSO's way for clock reads.
+inline constexpr std::uint32_t read_counter_call = 0x5043ff;
+
+/// What the stub has done without the node. `size` bytes follow, and are `padded`.
+struct Record {
+  enum class Kind : std::uint16_t {
+    note,    ///< A Note: a clock's reading, an ID, or the start or end of a wait.
+    output,  ///< A write to standard output. Its bytes follow, and its Note is their checksum.
+    error,   ///< The same for standard error.
+    start,   ///< A KeptStart follows. It has no Note.
+  };
+
+  Kind kind;
+  std::uint16_t size;
+  std::uint32_t repeats;
+  std::int64_t value;
+};
+
+constexpr std::uint64_t padded(std::uint64_t size) { return (size + 7) & -8ULL; }
+
+/// In one run. Each write counts with the header that outside::Loans takes.
+inline constexpr std::uint32_t output_bytes_max = 20 << 10;
+inline constexpr std::uint32_t output_header_bytes = 4;
+inline constexpr std::uint32_t start_bytes_max = 12 << 10;
 
 inline constexpr std::uint32_t lent_descriptors_max = 64;
 
@@ -129,7 +153,7 @@ struct DozeTerms {
   std::int64_t away_ns;
 };
 
-/// Lets the stub answer perdure_start, and keep the requests in `Shared::starts` until it stops.
+/// Lets the stub answer perdure_start, and keep the requests until it stops.
 struct StartTerms {
   std::int64_t next_call;
   /// How many calls are sure to be accepted.
@@ -141,26 +165,31 @@ struct StartTerms {
 /// One such perdure_start. Its requests follow, and then their bytes. Each pointer in a request is
 /// an offset from the first request.
 struct KeptStart {
-  /// Of what follows, which is padded to eight bytes.
-  std::uint64_t size;
-  /// How much of the Loan had been used before it.
-  std::uint32_t readings_before;
-  std::uint32_t output_bytes_before;
   std::int64_t first_call;
   /// The registers that the system call was made with.
   std::uint64_t rip, requests, count, calls;
 };
 
-/// Lets the stub serve some system calls without the node, for one turn. It notes each reading of a
-/// clock, the start and end of each wait, and a checksum of each write, in `Shared::readings`, for
-/// the log. In a replay the node fills those in, and the stub hands them out.
+/// Lets the stub serve some system calls without the node, for one turn.
 struct Loan {
-  std::uint32_t replaying;
+  enum class Mode : std::uint8_t {
+    record,    ///< The stub fills `Shared::records`, for the log.
+    replay,    ///< The node has filled it with notes, and the stub hands them out.
+    unlogged,  ///< For a parallel process.
+  };
+
+  Mode mode;
   /// A bit for each Clock that may be read afresh.
   std::uint32_t lent;
-  /// Places in `Shared::readings`.
+  /// Bytes of `Shared::records`.
   std::uint32_t room;
   std::uint32_t used;
+  /// In a replay, how many of the next note's values have been given.
+  std::uint32_t taken;
+  /// For getpid(2), gettid(2) and getppid(2). 0 leaves that to the node.
+  std::int32_t process_id, thread_id, parent_id;
+  /// A Streak that has lasted this long ends in a stop. The node may lower it during the run.
+  std::int64_t streak_ns_max;
   /// To add to the host's clock.
   std::int64_t offsets[static_cast<std::size_t>(Clock::count)];
   std::int64_t resident_kib;
@@ -169,7 +198,7 @@ struct Loan {
   /// A bit for each descriptor whose writes may go to `Shared::output` afresh.
   std::uint64_t output_descriptors;
   std::uint64_t error_descriptors;
-  /// The used parts of `Shared::output` and `Shared::starts`.
+  /// Of `output_bytes_max` and `start_bytes_max`.
   std::uint32_t output_bytes;
   std::uint32_t start_bytes;
   /// XSAVE's mask. While it is 0, the library's calls are made as system calls.
@@ -232,8 +261,21 @@ struct Mailbox {
   Command commands[commands_per_turn_max];
 };
 
+/// Readings of one clock with no other record between them.
+struct Streak {
+  Clock clock;
+  std::uint32_t length;
+  /// `Loan::used` after its last note, or 0.
+  std::uint32_t end;
+  std::int64_t began_at;
+};
+
 /// What the stub, which has no data of its own, remembers from one system call to the next.
-struct Notes {
+struct State {
+  /// While it is in the shortcut.
+  std::uint64_t programs_rsp;
+  Streak streak;
+  std::uint32_t counter_traps;
   /// The timer that bounds the delay of kept starts is set.
   std::uint32_t is_timer_set;
   /// So many more go to the node at once, since the program has computed after one.
@@ -249,12 +291,8 @@ struct Notes {
 /// The stub's signal stack is shared too, so vector registers are copied only when needed.
 struct Shared {
   alignas(4096) Mailbox mailbox;
-  alignas(4096) std::int64_t readings[readings_max];
-  alignas(4096) Notes notes;
-  /// Each is a KeptStart.
-  alignas(8) char starts[(12 << 10) - sizeof(Notes)];
-  /// Each write is twice its size, plus 1 for standard error, in four bytes, and then its bytes.
-  alignas(4096) char output[20 << 10];
+  alignas(4096) State state;
+  alignas(8) char records[(36 << 10) - sizeof(State)];
   alignas(4096) char stack[16 << 10];
 };
 static_assert(sizeof(Mailbox) <= 4096 && sizeof(Shared) <= shared_spacing);

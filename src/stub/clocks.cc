@@ -5,19 +5,28 @@
 #include <ctime>
 
 #include "stub/copy.h"
-#include "stub/linux.h"
+#include "stub/records.h"
 
 namespace perdure::stub {
 namespace {
 
 using Word [[gnu::aligned(1)]] = std::int64_t;
 
+// A log cannot take millions of readings a second. So a long Streak reads the clock in steps, and
+// between those gains a nanosecond each time.
+constexpr std::uint32_t exact_readings = 64;
+constexpr std::int64_t steps_in_streak = 64;
+constexpr std::int64_t step_ns_max = 100'000;
+/// One in so many trapped reads goes to the node, which patches the places that it hears of often.
+/// It is prime, so that each place in a loop gets its turn.
+constexpr std::uint32_t counter_traps_per_stop = 127;
+
 struct Request {
   Clock clock = Clock::count;
   /// Where the answer goes, and its size. None means a register.
   std::uint64_t address = 0;
   std::uint64_t size = 0;
-  /// The nanoseconds in one unit of its second word.
+  /// The nanoseconds in one unit of its second word, or of the register.
   std::int64_t unit = 1;
 };
 
@@ -31,13 +40,14 @@ Clock clock_named(clockid_t clock) {
   return clock == CLOCK_BOOTTIME ? Clock::boot : Clock::count;
 }
 
-/// A replay serves the first so many calls that qualify, so this depends on nothing but the call.
 Request decode(int number, std::uint64_t first, std::uint64_t second) {
+  if (number == read_counter_call) return {Clock::running};
   if (number == SYS_clock_gettime) {
     return {clock_named(static_cast<clockid_t>(first)), second, sizeof(timespec)};
   }
   if (number == SYS_gettimeofday && second == 0) return {Clock::wall, first, sizeof(timeval), 1000};
-  if (number == SYS_time && first == 0) return {Clock::wall};
+  if (number == SYS_time && first == 0)
+    return {.clock = Clock::wall, .unit = nanoseconds_in_second};
   if (number == SYS_getrusage && static_cast<int>(first) == RUSAGE_SELF) {
     return {Clock::usage, second, sizeof(rusage), 1000};
   }
@@ -51,39 +61,79 @@ std::int64_t read_host(Clock clock) {
   return read_host_clock(host);
 }
 
+std::optional<std::int64_t> note_reading(Clock clock, std::int64_t now) {
+  const Loan& loan = shared().mailbox.loan;
+  Streak& streak = shared().state.streak;
+  if (streak.end == 0 || streak.end != loan.used || streak.clock != clock || now < streak.began_at)
+    streak = {.clock = clock, .began_at = now};
+  const std::int64_t age = now - streak.began_at;
+  if (age >= __atomic_load_n(&loan.streak_ns_max, __ATOMIC_RELAXED)) return std::nullopt;
+  if (streak.length >= exact_readings) {
+    Record& last = *(&next_record() - 1);
+    const std::int64_t gain = now - last.value;
+    if (gain > last.repeats && gain < step_ns_max && gain < age / steps_in_streak)
+      return last.value + ++last.repeats;
+  }
+  add_note(now);
+  ++streak.length;
+  streak.end = loan.used;
+  return now;
+}
+
+/// There must be room for a record.
+std::optional<std::int64_t> read(Clock clock) {
+  if (is_replaying()) return take_note();
+  const Loan& loan = shared().mailbox.loan;
+  const auto index = static_cast<unsigned>(clock);
+  if ((loan.lent >> index & 1) == 0) return std::nullopt;
+  const std::int64_t now = read_host(clock) + loan.offsets[index];
+  return loan.mode == Loan::Mode::unlogged ? now : note_reading(clock, now);
+}
+
 }  // namespace
 
 std::optional<std::int64_t> serve_clock_read(int number, std::uint64_t first,
                                              std::uint64_t second) {
   const Request request = decode(number, first, second);
-  Loan& loan = shared().mailbox.loan;
-  const auto index = static_cast<unsigned>(request.clock);
-  const std::uint32_t needed = request.clock == Clock::usage ? 2 : 1;
-  if (request.clock == Clock::count || loan.used + needed > loan.room) return std::nullopt;
-  if (loan.replaying == 0 && (loan.lent >> index & 1) == 0) return std::nullopt;
-
-  // Zeros go first, so that a fault halfway leaves nothing that the log would have to repeat.
-  static constexpr rusage zeros{};
-  if (!copy_carefully(request.address, address_of(&zeros), request.size)) return std::nullopt;
-
-  std::int64_t* readings = shared().readings + loan.used;
-  if (loan.replaying == 0) {
-    readings[0] = read_host(request.clock) + loan.offsets[index];
-    if (request.clock == Clock::usage) readings[1] = loan.resident_kib;
-  }
-  loan.used += needed;
+  if (request.clock == Clock::count || !has_records(request.clock == Clock::usage ? 2 : 1))
+    return std::nullopt;
+  // This changes nothing, so neither does a call that is left to the node after all.
+  if (request.size > 0 && !is_writable(request.address, request.size)) return std::nullopt;
+  const std::optional<std::int64_t> reading = read(request.clock);
+  if (!reading) return std::nullopt;
+  if (request.size == 0) return *reading / request.unit;
 
   auto* const words = reinterpret_cast<volatile Word*>(request.address);
-  if (request.size > 0) {
-    words[0] = readings[0] / nanoseconds_in_second;
-    words[1] = readings[0] % nanoseconds_in_second / request.unit;
-  }
+  words[0] = *reading / nanoseconds_in_second;
+  words[1] = *reading % nanoseconds_in_second / request.unit;
   if (request.clock == Clock::usage) {
+    const Loan& loan = shared().mailbox.loan;
+    for (std::size_t i = 4; i < sizeof(rusage) / sizeof(Word); ++i) words[i] = 0;
     words[2] = loan.system_ns / nanoseconds_in_second;
     words[3] = loan.system_ns % nanoseconds_in_second / request.unit;
-    words[offsetof(rusage, ru_maxrss) / sizeof(Word)] = readings[1];
+    words[offsetof(rusage, ru_maxrss) / sizeof(Word)] =
+        is_replaying() ? take_note() : add_note(loan.resident_kib);
   }
-  return request.size == 0 ? readings[0] / nanoseconds_in_second : 0;
+  return 0;
+}
+
+bool serve_counter_read(mcontext_t& frame) {
+  constexpr std::uint32_t rdtsc = 0x310f;
+  constexpr std::uint32_t rdtscp = 0xf9010f;
+  std::uint32_t code = 0;
+  // It stops short if the next page is missing.
+  copy_carefully(address_of(&code), frame.gregs[REG_RIP], 3);
+  if (((code & 0xffff) != rdtsc && code != rdtscp) || !has_records(1) ||
+      (!is_replaying() && ++shared().state.counter_traps % counter_traps_per_stop == 0)) {
+    return false;
+  }
+  const std::optional<std::int64_t> ticks = read(Clock::running);
+  if (!ticks) return false;
+  frame.gregs[REG_RAX] = *ticks & UINT32_MAX;
+  frame.gregs[REG_RDX] = *ticks >> 32;
+  if (code == rdtscp) frame.gregs[REG_RCX] = 0;
+  frame.gregs[REG_RIP] += code == rdtscp ? 3 : 2;
+  return true;
 }
 
 }  // namespace perdure::stub

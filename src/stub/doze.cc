@@ -9,7 +9,7 @@
 #include "perdure/abi.h"
 #include "perdure/perdure.h"
 #include "stub/copy.h"
-#include "stub/linux.h"
+#include "stub/records.h"
 
 namespace perdure::stub {
 namespace {
@@ -46,7 +46,6 @@ std::optional<Wait> wait_of_ms(greg_t argument) {
   return Wait{milliseconds * (nanoseconds_in_second / 1000), true};
 }
 
-/// A replay serves the first so many calls that qualify, so this depends on nothing but the call.
 std::optional<Wait> decode(int number, const greg_t* registers) {
   const auto first = static_cast<std::int32_t>(registers[REG_RDI]);
   const auto second = static_cast<std::int32_t>(registers[REG_RSI]);
@@ -75,20 +74,20 @@ std::optional<Wait> decode(int number, const greg_t* registers) {
   }
 }
 
-/// Fills in the part of Notes that tells one poll from another. False if it is none, or too large.
-bool describe_poll(int number, const greg_t* registers, Notes& notes) {
+/// Fills in the part of State that tells one poll from another. False if it is none, or too large.
+bool describe_poll(int number, const greg_t* registers, State& state) {
   if (number != SYS_poll && number != SYS_epoll_wait && number != SYS_epoll_pwait) return false;
   const std::uint64_t size =
       number == SYS_poll ? static_cast<std::uint32_t>(registers[REG_RSI]) * sizeof(pollfd) : 0;
-  for (std::uint64_t& word : notes.idle_descriptors) word = 0;
-  if (size > sizeof notes.idle_descriptors ||
-      !copy_carefully(address_of(notes.idle_descriptors), registers[REG_RDI], size)) {
+  for (std::uint64_t& word : state.idle_descriptors) word = 0;
+  if (size > sizeof state.idle_descriptors ||
+      !copy_carefully(address_of(state.idle_descriptors), registers[REG_RDI], size)) {
     return false;
   }
-  notes.idle_poll[0] = number;
-  notes.idle_poll[1] = registers[REG_RDI];
-  notes.idle_poll[2] = registers[REG_RSI];
-  notes.idle_poll[3] = number == SYS_poll ? 0 : registers[REG_RDX];
+  state.idle_poll[0] = number;
+  state.idle_poll[1] = registers[REG_RDI];
+  state.idle_poll[2] = registers[REG_RSI];
+  state.idle_poll[3] = number == SYS_poll ? 0 : registers[REG_RDX];
   return true;
 }
 
@@ -101,8 +100,8 @@ bool are_equal(const std::uint64_t (&one)[Size], const std::uint64_t (&other)[Si
 }
 
 bool repeats_idle_poll(int number, const greg_t* registers) {
-  const Notes& before = shared().notes;
-  Notes now;
+  const State& before = shared().state;
+  State now;
   return describe_poll(number, registers, now) && are_equal(now.idle_poll, before.idle_poll) &&
          are_equal(now.idle_descriptors, before.idle_descriptors);
 }
@@ -166,7 +165,7 @@ Doze sit_out(int number, const greg_t* registers, const Wait& wait) {
   Mailbox& mailbox = shared().mailbox;
   Loan& loan = mailbox.loan;
   // What the stub holds would wait with it.
-  if (loan.start_bytes != 0 || loan.output_bytes != 0 || loan.used + 2 > loan.room ||
+  if (loan.start_bytes != 0 || loan.output_bytes != 0 || !has_records(2) ||
       __atomic_load_n(&mailbox.turn, __ATOMIC_RELAXED) != may_doze ||
       !must_wait(number, registers, loan.doze)) {
     return Doze::refused;
@@ -178,37 +177,35 @@ Doze sit_out(int number, const greg_t* registers, const Wait& wait) {
   const bool is_too_long = deadline >= loan.doze.until;
   // A result usually ends that one long before its deadline.
   if (is_too_long && number != PERDURE_SYS_COLLECT) return Doze::refused;
-  if (wait.is_length) shared().readings[loan.used++] = mailbox.wait_began_at = began_at;
+  if (wait.is_length) mailbox.wait_began_at = add_note(began_at);
 
   const std::int64_t end = is_too_long ? loan.doze.until : deadline;
   const Doze doze = sleep_until(wait.time == 0 ? 0 : end - offset);
   if (doze != Doze::over) return doze;
   if (is_too_long) return Doze::refused;
-  shared().readings[loan.used++] = number == PERDURE_SYS_COLLECT ? now() : deadline;
+  add_note(number == PERDURE_SYS_COLLECT ? now() : deadline);
   return Doze::over;
 }
 
 Doze replay(const Wait& wait) {
-  Loan& loan = shared().mailbox.loan;
-  if (wait.is_length) shared().mailbox.wait_began_at = shared().readings[loan.used++];
-  if (loan.used == loan.room) return Doze::refused;
-  ++loan.used;
+  if (wait.is_length) shared().mailbox.wait_began_at = take_note();
+  if (!has_records(1)) return Doze::refused;
+  take_note();
   return Doze::over;
 }
 
 }  // namespace
 
 Doze try_to_doze(int number, mcontext_t& frame) {
-  const Loan& loan = shared().mailbox.loan;
-  if (loan.used >= loan.room) return Doze::refused;
+  if (!has_records(1)) return Doze::refused;
   const std::optional<Wait> wait = decode(number, frame.gregs);
   if (!wait) return Doze::refused;
-  const Doze doze = loan.replaying != 0 ? replay(*wait) : sit_out(number, frame.gregs, *wait);
+  const Doze doze = is_replaying() ? replay(*wait) : sit_out(number, frame.gregs, *wait);
   if (doze != Doze::over) return doze;
 
   if (number == PERDURE_SYS_COLLECT && frame.gregs[REG_R9] != 0) {
     copy_carefully(frame.gregs[REG_R9] + offsetof(perdure_status, running_ns),
-                   address_of(shared().readings + loan.used - 1), sizeof(std::int64_t));
+                   address_of(&(&next_record() - 1)->value), sizeof(std::int64_t));
   }
   frame.gregs[REG_RAX] = wait->result;
   return Doze::over;
@@ -218,7 +215,7 @@ void note_idle_poll(int number, const mcontext_t& frame, const Registers& resume
   const bool has_found_nothing = resumed.rax == 0 &&
                                  resumed.rip == static_cast<std::uint64_t>(frame.gregs[REG_RIP]) &&
                                  resumed.rsp == static_cast<std::uint64_t>(frame.gregs[REG_RSP]);
-  if (has_found_nothing) describe_poll(number, frame.gregs, shared().notes);
+  if (has_found_nothing) describe_poll(number, frame.gregs, shared().state);
 }
 
 }  // namespace perdure::stub

@@ -1,14 +1,13 @@
 #include "stub/output.h"
 
 #include "stub/copy.h"
-#include "stub/linux.h"
+#include "stub/records.h"
 
 namespace perdure::stub {
 namespace {
 
-std::int64_t checksum(std::uint32_t seed, const char* bytes, std::uint64_t size) {
+std::int64_t checksum(std::uint64_t sum, const char* bytes, std::uint64_t size) {
   using Word [[gnu::aligned(1), gnu::may_alias]] = std::uint64_t;
-  std::uint64_t sum = seed;
   for (; size >= sizeof(Word); size -= sizeof(Word), bytes += sizeof(Word)) {
     asm("crc32q %1, %0" : "+r"(sum) : "r"(*reinterpret_cast<const Word*>(bytes)));
   }
@@ -16,37 +15,41 @@ std::int64_t checksum(std::uint32_t seed, const char* bytes, std::uint64_t size)
   return static_cast<std::int64_t>(sum);
 }
 
+bool keep(std::uint32_t descriptor, std::uint64_t address, std::uint64_t size) {
+  Loan& loan = shared().mailbox.loan;
+  const bool is_error = (loan.error_descriptors >> descriptor & 1) != 0;
+  const std::uint64_t total = loan.output_bytes + output_header_bytes + size;
+  if ((!is_error && (loan.output_descriptors >> descriptor & 1) == 0) || total > output_bytes_max ||
+      !has_records(1, size) || !copy_carefully(address_of(next_payload()), address, size)) {
+    return false;
+  }
+  add_record(is_error ? Record::Kind::error : Record::Kind::output,
+             checksum(descriptor, next_payload(), size), size);
+  loan.output_bytes = total;
+  return true;
+}
+
+/// The log already holds the bytes. They are known by their checksum, so other bytes make a trap
+/// that the log does not have.
+bool drop(std::uint32_t descriptor, std::uint64_t address, std::uint64_t size) {
+  if (!is_readable(address, size) ||
+      checksum(descriptor, reinterpret_cast<const char*>(address), size) != next_record().value) {
+    return false;
+  }
+  take_note();
+  return true;
+}
+
 }  // namespace
 
-// A replay drops the bytes, which the log already holds. It knows them by their checksum, so other
-// bytes make a trap that the log does not have.
 bool serve_output(mcontext_t& frame) {
-  Loan& loan = shared().mailbox.loan;
   const auto descriptor = static_cast<std::uint32_t>(frame.gregs[REG_RDI]);
   const auto size = static_cast<std::uint64_t>(frame.gregs[REG_RDX]);
-  std::uint32_t header = 0;
-  const std::uint64_t room = sizeof(Shared::output) - loan.output_bytes;
-  if (loan.used >= loan.room || descriptor >= lent_descriptors_max || size == 0 || size > room ||
-      sizeof header + size > room) {
+  if (!has_records(1) || descriptor >= lent_descriptors_max || size == 0 ||
+      size > output_bytes_max ||
+      !(is_replaying() ? drop : keep)(descriptor, frame.gregs[REG_RSI], size)) {
     return false;
   }
-  const bool is_error = (loan.error_descriptors >> descriptor & 1) != 0;
-  if (loan.replaying == 0 && !is_error && (loan.output_descriptors >> descriptor & 1) == 0) {
-    return false;
-  }
-
-  char* const place = shared().output + loan.output_bytes;
-  if (!copy_carefully(address_of(place + sizeof header), frame.gregs[REG_RSI], size)) return false;
-  const std::int64_t sum = checksum(descriptor, place + sizeof header, size);
-  std::int64_t& note = shared().readings[loan.used];
-  if (loan.replaying == 0) {
-    note = sum;
-    header = 2 * size + (is_error ? 1 : 0);
-    __builtin_memcpy(place, &header, sizeof header);
-    loan.output_bytes += sizeof header + size;
-  }
-  if (note != sum) return false;
-  ++loan.used;
   frame.gregs[REG_RAX] = frame.gregs[REG_RDX];
   return true;
 }

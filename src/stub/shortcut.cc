@@ -41,7 +41,8 @@ constexpr std::uint64_t call_frame_address = shared_address + offsetof(Shared, s
 /// It is entered as for a system call, with the address of those instructions in rcx. Whenever it
 /// is on the program's stack, the program may go on at rcx.
 ///
-/// It knows only the first thread's Shared, which has no loan while there are other threads.
+/// The first thread has no loan while there are others. Those find their own Shared by the gs base,
+/// and come this way only for clock reads.
 [[gnu::used]] void define_shortcut() {
   asm(".pushsection .rodata; .balign 4096\n"
       "perdure_stub_vdso: .incbin \"" PERDURE_VDSO_PATH
@@ -51,15 +52,16 @@ constexpr std::uint64_t call_frame_address = shared_address + offsetof(Shared, s
       "perdure_stub_shortcut: cmp %3, %%eax; jb 2f\n"
       "movabs %4, %%r11; cmpq $0, (%%r11); je 1f\n"
       "mov %%rsp, %%r11; movabs %5, %%rsp; jmp 3f\n"
-      "2: movabs %0, %%r11; cmpl $0, (%%r11); je 1f\n"
-      "mov %%rsp, %%r11; movabs %1, %%rsp; push %%r11\n"
+      "2: movabs %7, %%r11; cmpl $0, %c0(%%r11); jne 4f\n"
+      "rdgsbase %%r11; shr $32, %%r11; cmp %8, %%r11; jne 1f; rdgsbase %%r11\n"
+      "4: mov %%rsp, %c9(%%r11); lea %c1(%%r11), %%rsp; push %%r11\n"
       "push %%r11; push %%r10; push %%r9; push %%r8; push %%rdx\n"
       "push %%rcx; push %%rsi; push %%rdi; push %%rax\n"
       "mov %%rsp, %%rdi; call perdure_stub_take_shortcut\n"
       "pop %%rax; pop %%rdi; pop %%rsi; pop %%rcx\n"
       "pop %%rdx; pop %%r8; pop %%r9; pop %%r10; pop %%r11\n"
-      "pop %%rsp\n"
-      "movabs %2, %%r11; cmpl $0, (%%r11); jne perdure_stub_shortcut_trap\n"
+      "mov %c9(%%r11), %%rsp\n"
+      "cmpl $0, %c10(%%r11); jne perdure_stub_shortcut_trap\n"
       "1: jmp *%%rcx\n"
       "perdure_stub_shortcut_trap: ud2\n"
       // The flags are those with which the vDSO would make the system call.
@@ -75,12 +77,13 @@ constexpr std::uint64_t call_frame_address = shared_address + offsetof(Shared, s
       "perdure_stub_call_trap: ud2\n"
       ".popsection"
       :
-      : "n"(shared_address + offsetof(Shared, mailbox.loan.room)),
-        "n"(shared_address + offsetof(Shared, stack) + sizeof(Shared::stack)),
+      : "n"(offsetof(Shared, mailbox.loan.room)),
+        "n"(offsetof(Shared, stack) + sizeof(Shared::stack)),
         "n"(shared_address + offsetof(Shared, mailbox.interrupt_wanted)), "n"(PERDURE_SYS_TRACE),
         "n"(shared_address + offsetof(Shared, mailbox.loan.xsave_features)),
         "n"(call_frame_address + offsetof(CallFrame, context.gregs[REG_EFL + 1])),
-        "n"(offsetof(CallFrame, context.gregs)));
+        "n"(offsetof(CallFrame, context.gregs)), "n"(shared_address), "n"(shared_address >> 32),
+        "n"(offsetof(Shared, state.programs_rsp)), "n"(offsetof(Shared, mailbox.interrupt_wanted)));
 }
 
 }  // namespace

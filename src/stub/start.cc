@@ -98,8 +98,10 @@ constexpr std::uint64_t caught = faults | bit_of(SIGSYS) | bit_of(SIGFPE) | bit_
 void set_handlers() {
   for (int number = 1; number <= SIGSYS; ++number) {
     if ((caught & bit_of(number)) == 0) continue;
-    const SignalAction action{on_signal, SA_SIGINFO | SA_ONSTACK | SA_RESTART | sa_restorer,
-                              perdure_stub_return, number == SIGSYS ? ~faults : ~0ULL};
+    const bool copies = number == SIGSYS || number == SIGSEGV;
+    const SignalAction action{on_signal,
+                              SA_SIGINFO | SA_ONSTACK | SA_RESTART | SA_NODEFER | sa_restorer,
+                              perdure_stub_return, copies ? ~faults : ~0ULL};
     require(Step::catch_signals,
             system_call(SYS_rt_sigaction, number, address_of(&action), 0, sizeof caught));
   }

@@ -4,7 +4,7 @@
 
 #include "perdure/perdure.h"
 #include "stub/copy.h"
-#include "stub/linux.h"
+#include "stub/records.h"
 
 namespace perdure::stub {
 namespace {
@@ -56,7 +56,7 @@ class Copies {
     return true;
   }
 
-  [[nodiscard]] std::uint64_t padded_size() const { return (size_ + 7) & -8ULL; }
+  [[nodiscard]] std::uint64_t size() const { return size_; }
 
  private:
   char* start_;
@@ -65,11 +65,11 @@ class Copies {
 };
 
 bool set_timer() {
-  Notes& notes = shared().notes;
-  if (__atomic_exchange_n(&notes.is_timer_set, 1, __ATOMIC_SEQ_CST) != 0) return true;
+  State& state = shared().state;
+  if (__atomic_exchange_n(&state.is_timer_set, 1, __ATOMIC_SEQ_CST) != 0) return true;
   const itimerspec once{.it_value = {0, timer_ns}};
   if (system_call(SYS_timer_settime, timer_id, 0, address_of(&once)) == 0) return true;
-  notes.is_timer_set = 0;
+  state.is_timer_set = 0;
   return false;
 }
 
@@ -83,26 +83,23 @@ void make_start_timer() {
 
 bool keep_start(mcontext_t& frame) {
   Loan& loan = shared().mailbox.loan;
-  Notes& notes = shared().notes;
+  State& state = shared().state;
   const greg_t* const registers = frame.gregs;
   const auto count = static_cast<std::uint64_t>(registers[REG_RSI]);
   const std::uint32_t used = loan.start_bytes;
-  if (count == 0 || count > loan.start.calls_left ||
-      used + sizeof(KeptStart) > sizeof(Shared::starts)) {
+  if (count == 0 || count > loan.start.calls_left || used + sizeof(KeptStart) > start_bytes_max ||
+      !has_records(1, start_bytes_max - used)) {
     return false;
   }
-  if (notes.prompt_starts_left > 0) {
-    --notes.prompt_starts_left;
+  if (state.prompt_starts_left > 0) {
+    --state.prompt_starts_left;
     return false;
   }
 
-  auto* const kept = reinterpret_cast<KeptStart*>(shared().starts + used);
-  Copies copies(reinterpret_cast<char*>(kept + 1), sizeof(Shared::starts) - used - sizeof *kept);
+  auto* const kept = reinterpret_cast<KeptStart*>(next_payload());
+  Copies copies(reinterpret_cast<char*>(kept + 1), start_bytes_max - used - sizeof *kept);
   if (!copies.add_requests(registers[REG_RDI], count, loan.start)) return false;
-  *kept = {.size = copies.padded_size(),
-           .readings_before = loan.used,
-           .output_bytes_before = loan.output_bytes,
-           .first_call = loan.start.next_call,
+  *kept = {.first_call = loan.start.next_call,
            .rip = static_cast<std::uint64_t>(registers[REG_RIP]),
            .requests = static_cast<std::uint64_t>(registers[REG_RDI]),
            .count = count,
@@ -115,7 +112,7 @@ bool keep_start(mcontext_t& frame) {
     if (!copy_carefully(place, place, sizeof number)) return false;
   }
   // Before the timer is looked at, since it may go off in between.
-  __atomic_store_n(&loan.start_bytes, used + sizeof *kept + kept->size, __ATOMIC_SEQ_CST);
+  __atomic_store_n(&loan.start_bytes, used + sizeof *kept + copies.size(), __ATOMIC_SEQ_CST);
   if (!set_timer()) {
     loan.start_bytes = used;
     return false;
@@ -125,20 +122,21 @@ bool keep_start(mcontext_t& frame) {
     copy_carefully(kept->calls + i * sizeof number, address_of(&number), sizeof number);
   }
   loan.start.calls_left -= count;
-  if (used == 0) notes.first_start_kept_at = read_host_clock(CLOCK_THREAD_CPUTIME_ID);
+  add_record(Record::Kind::start, 0, sizeof *kept + copies.size());
+  if (used == 0) state.first_start_kept_at = read_host_clock(CLOCK_THREAD_CPUTIME_ID);
   frame.gregs[REG_RAX] = 0;
   return true;
 }
 
 void on_starts_handed_over() {
-  Notes& notes = shared().notes;
-  if (read_host_clock(CLOCK_THREAD_CPUTIME_ID) - notes.first_start_kept_at > harmless_delay_ns) {
-    notes.prompt_starts_left = prompt_starts_after_delay;
+  State& state = shared().state;
+  if (read_host_clock(CLOCK_THREAD_CPUTIME_ID) - state.first_start_kept_at > harmless_delay_ns) {
+    state.prompt_starts_left = prompt_starts_after_delay;
   }
 }
 
 void on_start_timer() {
-  shared().notes.is_timer_set = 0;
+  shared().state.is_timer_set = 0;
   if (shared().mailbox.loan.start_bytes != 0) shared().mailbox.interrupt_wanted = 1;
 }
 

@@ -13,6 +13,7 @@
 #include "stub/excerpts.h"
 #include "stub/linux.h"
 #include "stub/output.h"
+#include "stub/records.h"
 #include "stub/starts.h"
 
 namespace perdure::stub {
@@ -35,6 +36,11 @@ void load_vectors(std::uint64_t features) {
                : "memory");
 }
 
+/// While the program has no use for it, it leads the shortcut to this thread's Shared.
+std::uint64_t spare_gs_base() {
+  return address_of(&shared()) == shared_address ? 0 : address_of(&shared());
+}
+
 void describe(const Cause& cause, const mcontext_t& frame) {
   Mailbox& mailbox = shared().mailbox;
   Registers& registers = mailbox.registers;
@@ -48,6 +54,7 @@ void describe(const Cause& cause, const mcontext_t& frame) {
                              : own_xsave_offset;
   __builtin_memcpy(&registers, frame.gregs, frame_registers_bytes);
   asm volatile("rdfsbase %0; rdgsbase %1" : "=r"(registers.fs_base), "=r"(registers.gs_base));
+  if (registers.gs_base == spare_gs_base()) registers.gs_base = 0;
 }
 
 /// Hands the node its turn, and waits to have it back.
@@ -63,20 +70,14 @@ void ring(Mailbox& mailbox) {
 void obey(Mailbox& mailbox) {
   for (run_commands(mailbox); mailbox.resume == 0; run_commands(mailbox)) ring(mailbox);
   mailbox.has_dozed = 0;
-  shared().notes.idle_poll[0] = 0;
+  shared().state.idle_poll[0] = 0;
+  shared().state.streak.end = 0;
 }
 
 void load(const Registers& registers, mcontext_t& frame) {
   __builtin_memcpy(frame.gregs, &registers, frame_registers_bytes);
-  asm volatile("wrfsbase %0; wrgsbase %1" : : "r"(registers.fs_base), "r"(registers.gs_base));
-}
-
-/// After a restore a page may be absent, and a system call would fail on it rather than wait.
-void touch(std::uint64_t address, std::uint64_t size) {
-  char byte = 0;
-  for (std::uint64_t next = address; next < address + size; next = (next | (page_bytes - 1)) + 1) {
-    if (!copy_carefully(address_of(&byte), next, 1)) return;
-  }
+  const std::uint64_t gs_base = registers.gs_base != 0 ? registers.gs_base : spare_gs_base();
+  asm volatile("wrfsbase %0; wrgsbase %1" : : "r"(registers.fs_base), "r"(gs_base));
 }
 
 /// Waits while the socket is full, so that the record has no gaps. The outcome stays hidden, since
@@ -85,7 +86,7 @@ void serve_trace(mcontext_t& frame) {
   const auto size = static_cast<std::uint64_t>(frame.gregs[REG_RSI]);
   if (size > 0 && size <= trace_bytes_max) {
     const auto address = static_cast<std::uint64_t>(frame.gregs[REG_RDI]);
-    touch(address, size);
+    is_readable(address, size);
     system_call(SYS_sendto, trace_fd, address, size, MSG_NOSIGNAL);
   }
   frame.gregs[REG_RAX] = 0;
@@ -100,8 +101,19 @@ bool serve_heap_shrink(mcontext_t& frame) {
   return true;
 }
 
+bool serve_id(std::int32_t lent, mcontext_t& frame) {
+  if (!has_records(1) || (lent == 0 && !is_replaying())) return false;
+  if (shared().mailbox.loan.mode == Loan::Mode::record) add_note(lent);
+  frame.gregs[REG_RAX] = is_replaying() ? take_note() : lent;
+  return true;
+}
+
 /// False leaves the system call to the node.
 bool serve(int number, mcontext_t& frame) {
+  const Loan& loan = shared().mailbox.loan;
+  if (number == SYS_getpid) return serve_id(loan.process_id, frame);
+  if (number == SYS_gettid) return serve_id(loan.thread_id, frame);
+  if (number == SYS_getppid) return serve_id(loan.parent_id, frame);
   if (number == SYS_brk) return serve_heap_shrink(frame);
   if (number == SYS_write) return serve_output(frame);
   if (number == PERDURE_SYS_START) return keep_start(frame);

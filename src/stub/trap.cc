@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "stub/clocks.h"
 #include "stub/copy.h"
 #include "stub/linux.h"
 #include "stub/shortcut.h"
@@ -35,6 +36,8 @@ void on_signal(int number, siginfo_t* info, void* context) {
     if (info->si_arch == AUDIT_ARCH_X86_64) return on_system_call(info->si_syscall, frame);
   } else if (is_on_stubs_stack(frame)) {
     return require(Step::change_memory, end_faulty_copy(frame) ? 0 : -EFAULT);
+  } else if (number == SIGSEGV && info->si_code == SI_KERNEL && serve_counter_read(frame)) {
+    return;
   }
   leave_shortcut(frame);
   stop_for_node(

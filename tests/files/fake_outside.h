@@ -60,7 +60,7 @@ class FakeOutside : public outside::Time,
   [[nodiscard]] outside::Resumes resumes() const override { return resumes_so_far; }
 
   outside::LoanTerms lend() override { return {}; }
-  void take_readings(std::span<std::int64_t>, bool, std::string_view) override {}
+  void take_readings(std::span<const stub::Note>, bool, std::string_view) override {}
   [[nodiscard]] bool has_room_for_output(std::size_t) const override { return false; }
 
   std::uint64_t read_resident_bytes() override { return 0; }

@@ -213,7 +213,7 @@ TEST_F(AddressSpaceTest, AnInterruptNeverStopsAClockReadInsideTheStubNorIsLost) 
                         .rip = registers().rip};
   for (int round = 0; round < 300; ++round) {
     registers() = start;
-    space->lend({.lent = 1, .room = stub::readings_max}, {});
+    space->lend({.lent = 1, .room = sizeof(stub::Shared::records), .streak_ns_max = INT64_MAX}, {});
     space->resume();
     std::this_thread::sleep_for(1us * round);
     space->interrupt();
@@ -224,7 +224,11 @@ TEST_F(AddressSpaceTest, AnInterruptNeverStopsAClockReadInsideTheStubNorIsLost) 
     ASSERT_LE(start.rsp - now.rsp, 8);
     ASSERT_EQ(std::tie(now.r8, now.r9, now.r10, now.rdi, now.rsi, now.rdx),
               std::tie(start.r8, start.r9, start.r10, start.rdi, start.rsi, start.rdx));
-    ASSERT_LE(space->end_loan().readings.size() - now.rbx, 1);
+    const std::string records = space->end_loan();
+    std::uint64_t readings = 0;
+    for (std::size_t next = 0; next < records.size(); next += sizeof(stub::Record))
+      readings += 1 + reinterpret_cast<const stub::Record*>(&records[next])->repeats;
+    ASSERT_LE(readings - now.rbx, 1);
   }
 }
 

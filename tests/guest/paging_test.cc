@@ -153,7 +153,7 @@ TEST_F(PagingTest, TheStubsOwnSystemCallsReachAbsentPages) {
   restart(1h, {.trace = trace.get()});
 
   ASSERT_EQ(call(PERDURE_SYS_TRACE, page(512) - 8, 16).signal, SIGTRAP);
-  const std::int64_t reading = 7'000'000'000;
+  const stub::Note reading{7'000'000'000};
   space->lend({}, {&reading, 1});
   ASSERT_EQ(call(SYS_clock_gettime, CLOCK_MONOTONIC, page(900) + 8).signal, SIGTRAP);
 

@@ -26,7 +26,7 @@ outside::LoanTerms TimedOutside::lend() {
           .next_call = CallId{calls_started() + 1}};
 }
 
-void TimedOutside::take_readings(std::span<std::int64_t> readings, bool, std::string_view) {
+void TimedOutside::take_readings(std::span<const stub::Note> readings, bool, std::string_view) {
   lent_at_step_ = step;
   if (lending == Lending::afresh) {
     const Duration now = std::chrono::steady_clock::now().time_since_epoch() + offset_;

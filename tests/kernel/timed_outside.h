@@ -33,7 +33,7 @@ class TimedOutside final : public FakeOutside {
 
   /// What a stub noted in a run, and the running time after it.
   struct Readings {
-    std::vector<std::int64_t> values;
+    std::vector<stub::Note> values;
     Duration running{};
   };
   enum class Lending : std::uint8_t { never, afresh, from_log };
@@ -44,7 +44,7 @@ class TimedOutside final : public FakeOutside {
   std::size_t step = 0;
 
   outside::LoanTerms lend() override;
-  void take_readings(std::span<std::int64_t> readings, bool, std::string_view) override;
+  void take_readings(std::span<const stub::Note> readings, bool, std::string_view) override;
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override { return cpu_time_ += 1us; }
   std::uint64_t read_resident_bytes() override { return weigh(); }

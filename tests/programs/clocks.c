@@ -41,6 +41,8 @@ int main(int argc, char** argv) {
   CHECK(argc == 2);
   for (int line = 0; line < atoi(argv[1]); ++line) {
     for (int i = 0; i < 500; ++i) read_every_clock();
+    static int64_t ticks;
+    for (int i = 0; i < 10000; ++i) note(&ticks, (int64_t)__builtin_ia32_rdtsc());
     CHECK(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, (void*)8) == -1 && errno == EFAULT);
     dprintf(STDOUT_FILENO, "%lx\n", hash);
   }

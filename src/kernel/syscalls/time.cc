@@ -19,7 +19,7 @@ bool is_clock(const Syscall& call, clockid_t clock) {
 }
 
 Duration read_clock(const Syscall& call, clockid_t clock) {
-  if (!is_cpu_clock(clock)) return *reading_of(clock, call.outside().time.read_clocks());
+  if (!is_cpu_clock(clock)) return *reading_of(clock, read_clocks_for_program(call.system()));
   charge_cpu_time(call.system());
   return *cpu_time_on(call.system(), pin_cpu_clock(clock, call.thread()));
 }
@@ -44,16 +44,18 @@ Reply sys_clock_getres(Syscall& call, clockid_t clock, Address resolution) {
 }
 
 Reply sys_gettimeofday(Syscall& call, Address time, Address zone) {
-  if (time != 0) TRY(call.write(time, to_timeval(call.outside().time.read_clocks().wall)));
+  if (time != 0) TRY(call.write(time, to_timeval(read_clock(call, CLOCK_REALTIME))));
   TRY(call.write_if_asked(zone, (struct timezone){}));
   return 0;
 }
 
 Reply sys_time(Syscall& call, Address time) {
-  const std::int64_t seconds = call.outside().time.read_clocks().wall / 1s;
+  const std::int64_t seconds = read_clock(call, CLOCK_REALTIME) / 1s;
   TRY(call.write_if_asked(time, seconds));
   return seconds;
 }
+
+Reply sys_read_counter(Syscall& call) { return read_clock(call, CLOCK_MONOTONIC).count(); }
 
 Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
   if (who != RUSAGE_SELF && who != RUSAGE_THREAD && who != RUSAGE_CHILDREN) return fail(EINVAL);
@@ -115,6 +117,7 @@ void add_time_calls(Table& table) {
   table.add(SYS_clock_getres, "clock_getres", sys_clock_getres);
   table.add(SYS_gettimeofday, "gettimeofday", sys_gettimeofday);
   table.add(SYS_time, "time", sys_time);
+  table.add(stub::read_counter_call, "perdure_read_counter", sys_read_counter);
   table.add(SYS_getrusage, "getrusage", sys_getrusage);
   table.add(SYS_times, "times", sys_times);
   table.add(SYS_clock_nanosleep, "clock_nanosleep", sys_clock_nanosleep);

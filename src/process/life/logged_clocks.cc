@@ -1,7 +1,5 @@
 #include "process/life/logged_clocks.h"
 
-#include <numeric>
-
 #include "io/loop_lock.h"
 
 namespace perdure::process {
@@ -13,11 +11,37 @@ std::int64_t wrapping(std::uint64_t one, std::uint64_t other) {
   return static_cast<std::int64_t>(Operation{}(one, other));
 }
 
+using Repeats = google::protobuf::RepeatedField<std::uint32_t>;
+
+void save_repeats(std::span<const stub::Note> notes, Repeats& repeats) {
+  repeats.Clear();
+  while (!notes.empty() && notes.back().repeats == 0) notes = notes.first(notes.size() - 1);
+  for (const stub::Note& note : notes) repeats.Add(note.repeats);
+}
+
+std::uint32_t repeats_at(const Repeats& repeats, int index) {
+  return index < repeats.size() ? repeats[index] : 0;
+}
+
+/// A run may have stopped in the middle of a note.
+void drop_given(std::vector<stub::Note>& owed, std::span<const stub::Note> given) {
+  std::uint64_t count = 0;
+  for (const stub::Note& note : given) count += 1ULL + note.repeats;
+  auto next = owed.begin();
+  for (; next != owed.end() && count > next->repeats; ++next) count -= 1ULL + next->repeats;
+  if (next != owed.end()) {
+    next->value = wrapping<std::plus<>>(next->value, count);
+    next->repeats -= count;
+  }
+  owed.erase(owed.begin(), next);
+}
+
 }  // namespace
 
 void LoggedClocks::restore(const Image& image) {
   if (image.has_wake_at_ns()) alarm_ = Duration(image.wake_at_ns());
-  owed_.assign(image.readings().begin(), image.readings().end());
+  for (int i = 0; i < image.readings_size(); ++i)
+    owed_.push_back({image.readings(i), repeats_at(image.repeats(), i)});
   lent_at_step_ = image.position().step();
   cpu_offset_ = Duration(image.position().cpu_ns());
 }
@@ -25,7 +49,8 @@ void LoggedClocks::restore(const Image& image) {
 void LoggedClocks::save(Image& image) const {
   image.mutable_position()->set_cpu_ns(cpu_time_now().count());
   if (alarm_) image.set_wake_at_ns(alarm_->count());
-  image.mutable_readings()->Assign(owed_.begin(), owed_.end());
+  for (const stub::Note& note : owed_) image.add_readings(note.value);
+  save_repeats(owed_, *image.mutable_repeats());
 }
 
 void LoggedClocks::on_live() { cpu_offset_ = cpu_time_now() - host_cpu_time_(); }
@@ -82,27 +107,31 @@ outside::LoanTerms LoggedClocks::lend() {
           .doze_until = tape_.running_now() + unlogged_sleep_max};
 }
 
-const Entry* LoggedClocks::take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+const Entry* LoggedClocks::take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                                          std::string_view output) {
   if (!owed_.empty() || !tape_.is_live()) {
-    owed_.erase(owed_.begin(), owed_.begin() + std::min(readings.size(), owed_.size()));
+    drop_given(owed_, readings);
     return nullptr;
   }
   // The run may have taken steps since its loan.
   lent_at_step_ = tape_.position().step();
-  std::adjacent_difference(readings.begin(), readings.end(), readings.begin(),
-                           wrapping<std::minus<>>);
   Entry& entry = reused_entry(Entry::kReadings);
   Entry::Readings& fresh = *entry.mutable_readings();
-  fresh.mutable_steps()->Assign(readings.begin(), readings.end());
+  fresh.clear_steps();
+  for (std::int64_t last = 0; const stub::Note& note : readings)
+    fresh.add_steps(wrapping<std::minus<>>(note.value, std::exchange(last, note.value)));
+  save_repeats(readings, *fresh.mutable_repeats());
   fresh.set_cpu_ns(has_cpu_time ? cpu_time_now().count() : 0);
   fresh.mutable_output()->assign(output);
   return &tape_.record(entry);
 }
 
 void LoggedClocks::on_readings(const Entry::Readings& logged) {
-  std::partial_sum(logged.steps().begin(), logged.steps().end(), std::back_inserter(owed_),
-                   wrapping<std::plus<>>);
+  std::int64_t value = 0;
+  for (int i = 0; i < logged.steps_size(); ++i) {
+    value = wrapping<std::plus<>>(value, logged.steps(i));
+    owed_.push_back({value, repeats_at(logged.repeats(), i)});
+  }
 }
 
 }  // namespace perdure::process

@@ -38,7 +38,7 @@ class LoggedClocks final : public outside::Time {
 
   outside::LoanTerms lend();
   /// Gives the entry that records them with `output`, or null if they were a replay's.
-  const Entry* take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+  const Entry* take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                              std::string_view output);
   /// The tape has readings for the program's next run.
   void on_readings(const Entry::Readings& logged);
@@ -51,7 +51,7 @@ class LoggedClocks final : public outside::Time {
   Tape& tape_;
   std::optional<Duration> alarm_;
   /// Logged readings that the program has yet to be given again.
-  std::vector<std::int64_t> owed_;
+  std::vector<stub::Note> owed_;
   /// The step after which the program last had its clocks on loan.
   std::uint64_t lent_at_step_ = 0;
   /// The CPU clock, less the host's count for this life.

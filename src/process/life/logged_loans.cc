@@ -13,7 +13,7 @@ outside::LoanTerms LoggedLoans::lend() {
   return terms;
 }
 
-void LoggedLoans::take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+void LoggedLoans::take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                                 std::string_view output) {
   const io::OnLoop lock;
   const Entry* entry =

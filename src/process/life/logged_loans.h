@@ -18,7 +18,7 @@ class LoggedLoans final : public outside::Loans {
       : clocks_(clocks), streams_(streams), calls_(calls), has_change_(std::move(has_change)) {}
 
   outside::LoanTerms lend() override;
-  void take_readings(std::span<std::int64_t> readings, bool has_cpu_time,
+  void take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                      std::string_view output) override;
   [[nodiscard]] bool has_room_for_output(std::size_t bytes) const override;
 
