@@ -1,9 +1,12 @@
 """Times Debian's programs natively and under `perdure run`, in turn, and prints tables.
 
 Usage: /usr/bin/python3 tools/benchmark/programs.py [RUNS [PART...]], where a part is programs,
-threads, operations or wrappers. The site is made in TMPDIR.
+threads, operations, wrappers or solvers. The site is made in TMPDIR. The last part needs SOLVERS to
+name a folder from `micromamba create -p FOLDER -c conda-forge ortools-python highs`. SEED chooses
+its models.
 """
 
+import os
 import random
 import shutil
 import statistics
@@ -40,6 +43,8 @@ THREADED = {
 }
 OPERATIONS = {
     "read a clock": ["clock", "500000"],
+    "rdtsc": ["rdtsc", "500000"],
+    "getpid": ["getpid", "100000"],
     "getrusage": ["usage", "500000"],
     "write 32 bytes to the output": ["output", "100000"],
     "write 32 bytes to /tmp": ["scratch", "30000"],
@@ -121,6 +126,51 @@ def wrappers() -> None:
             print(f"| {name} | {' | '.join(f'{median:.0f}' for median in medians)} |", flush=True)
 
 
-PARTS = {part.__name__: part for part in (programs, threads, operations, wrappers)}
-for wanted in sys.argv[2:] or PARTS:
+def write_depots(site: Site, seed: int, depots: int = 30, towns: int = 60) -> None:
+    """Which depots to open, and which towns each serves."""
+    chance = random.Random(seed)
+    needs = [chance.randrange(5, 35) for _ in range(towns)]
+    pairs = [[f"x{d}_{t}" for t in range(towns)] for d in range(depots)]
+    costs = [f"{chance.randrange(10, 200)} {x}" for row in pairs for x in row]
+    costs += [f"{chance.randrange(300, 700)} y{d}" for d in range(depots)]
+    rows = [" + ".join(column) + " = 1" for column in zip(*pairs)]
+    for d, row in enumerate(pairs):
+        rows += [" + ".join(f"{need} {x}" for need, x in zip(needs, row)) + f" - 200 y{d} <= 0",
+                 *(f"{x} - y{d} <= 0" for x in row)]
+    (site.work / "depots.lp").write_text("\n".join(
+        ["minimize", "\n+ ".join(costs), "subject to", *rows, "binary",
+         *(f"y{d}" for d in range(depots)), "end\n"]))
+
+
+def solvers() -> None:
+    """Each times itself, which leaves out the upload of SOLVERS."""
+    heading("Search", "Native, s", "Perdure, s", "Its worst", "Ratio")
+    home, seed = os.environ["SOLVERS"], os.environ.get("SEED", "1")
+
+    def search(model: str, workers: int = 1) -> list[str]:
+        return [f"{home}/bin/python3", "searches.py", model, seed, str(workers)]
+
+    def timed(command: str) -> list[str]:
+        return ["bash", "-c", f"TIMEFORMAT=%R; exec 2>&1; time {command}"]
+
+    with scratch_site() as site:
+        def measure(command: list[str]) -> float:
+            return float(site.native(*command).split()[-1])
+
+        shutil.copy(ROOT / "tools/benchmark/searches.py", site.work)
+        write_depots(site, int(seed))
+        compare({"Routing with loads": search("loads"),
+                 "Routing with time windows": search("windows"),
+                 "CP-SAT, a job shop": search("job-shop"),
+                 "CP-SAT, a tour": search("tour"),
+                 "HiGHS, depots": timed(f"{home}/bin/highs depots.lp")},
+                measure, ["--bundle", home])
+        compare({f"CP-SAT, a {model}, four workers, `--parallel`": search(model, 4)
+                 for model in ("job-shop", "tour")}, measure, ["--bundle", home, "--parallel=4"])
+        compare({"glpsol, depots": timed("glpsol --lp depots.lp"),
+                 "cbc, depots": timed("cbc depots.lp solve")}, measure, [])
+
+
+PARTS = {part.__name__: part for part in (programs, threads, operations, wrappers, solvers)}
+for wanted in sys.argv[2:] or list(PARTS)[:-1]:
     PARTS[wanted]()
