@@ -1,5 +1,8 @@
 #include "hosting/applier.h"
 
+#include <unistd.h>
+
+#include "kit/sqlite/open.h"
 #include "volumes/volume_log.h"
 
 namespace perdure::hosting {
@@ -20,6 +23,7 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
 }
 
 Result<> Applier::carry_out(const Errand& errand) {
+  if (errand.flushes || errand.closes) TRY(check_folder());
   if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
   if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
   TRY(copy_->require(errand.trimmed));
@@ -30,6 +34,14 @@ Result<> Applier::carry_out(const Errand& errand) {
   if (errand.is_fetched) TRY(copy_->on_fetched());
   if (errand.mark) copy_->set_mark(*errand.mark);
   return errand.flushes || errand.closes ? copy_->flush() : Result<>();
+}
+
+// What it flushed into files with no name would count towards a trim of the log.
+Result<> Applier::check_folder() const {
+  const Path database = kit::sqlite::database_file(folder_);
+  const bool should_exist = copy_ && copy_->state().phase != Copy::Phase::needs_fetch;
+  if (!should_exist || ::access(database.c_str(), F_OK) == 0) return {};
+  return fail_errno("{} has been removed", database.string());
 }
 
 Result<> Applier::apply(const LoggedVolume::Record& logged) {

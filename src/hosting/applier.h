@@ -43,6 +43,7 @@ class Applier {
 
  private:
   Result<> carry_out(const Errand& errand);
+  [[nodiscard]] Result<> check_folder() const;
   Result<> apply(const LoggedVolume::Record& logged);
 
   store::Store& store_;

@@ -1,0 +1,136 @@
+"""A replicated server fails over with its shard. tests/hosting has most of the faults."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import PROGRAMS, eventually, kill_and_wait
+from payments import open_accounts
+
+SERVERS = ("storage-0", "queue-0", "ledger-0")
+
+
+def serving(site, name="ledger-0"):
+    return eventually(lambda: (part := site.parts()[name])["state"] == "running" and part)
+
+
+def are_copies_whole(site):
+    parts = site.parts()
+    return all([copy["state"] for copy in parts[name]["replicated"]["copies"]] == ["whole"] * 4
+               for name in SERVERS)
+
+
+def start_site(site, nodes):
+    site.run("up", "--nodes", nodes, "--racks", nodes, "--replicated")
+    eventually(lambda: are_copies_whole(site))
+    return open_accounts(site)
+
+
+@pytest.fixture
+def site(empty_site):
+    return start_site(empty_site, 4)
+
+
+@contextlib.contextmanager
+def in_use(site):
+    """A payer runs through the block, and what each server had before it is there afterwards."""
+    text = random.Random(1).randbytes(1 << 20).hex()
+    site.run("storage", "put", "-", "large", input=text)
+    site.run("queue", "enqueue", "jobs", "köln")
+    site.run("run", "--detach", "--name", "pay", "--grant", "ledger-0", "--", PROGRAMS / "payer", 200)
+    site.wait_for_lines("pay", 1)
+    yield
+    site.run("wait", "pay")
+    paid = [line.split() for line in site.run("logs", "pay").stdout.splitlines()]
+    assert [int(number) for number, _ in paid] == list(range(200))
+    balance = site.run("ledger", "balance", "carrier").stdout.split()[0]
+    assert int(balance) == sum(int(cents) for _, cents in paid)
+    assert site.run("queue", "dequeue", "jobs").stdout.strip() == "köln"
+    assert site.run("storage", "cat", "large").stdout == text
+
+
+def test_servers_outlive_a_silent_node_and_its_disk_without_etcd(site):
+    site.kill("etcd-0", "etcd-1", "etcd-2")
+
+    with in_use(site):
+        ledger = serving(site)
+        node = site.parts()[ledger["replicated"]["node"]]
+        for part in (node, ledger):
+            os.kill(part["pid"], signal.SIGSTOP)
+
+    kill_and_wait([node["pid"], ledger["pid"]])
+    shutil.rmtree(node["dir"])
+    site.run("up", "--only", node["name"])
+    eventually(lambda: are_copies_whole(site))
+
+
+def test_a_server_that_dies_is_started_again_whatever_site_toml_now_says(site):
+    file = site.dir / "site.toml"
+    text = file.read_text()
+
+    def registrations():
+        return sum(log.read_text().count("registered at")
+                   for log in site.dir.glob("node-*/servers/ledger-0.log"))
+
+    with in_use(site):
+        ledger, before = serving(site), eventually(registrations)
+        file.write_text("half an edit")
+        try:
+            eventually(lambda: all("keeping to the earlier" in log.read_text()
+                                   for log in site.dir.glob("node-*/log")))
+            kill_and_wait([ledger["pid"]])
+            eventually(lambda: registrations() > before)
+        finally:
+            file.write_text(text)
+
+
+def test_a_server_fails_over_after_a_rotation_of_the_key(site):
+    with in_use(site):
+        for step in ("add", "use", "retire"):
+            site.run("key", step)
+        site.kill(serving(site)["replicated"]["node"])
+
+
+def test_a_retired_node_passes_on_its_servers_and_its_copies(empty_site):
+    site = start_site(empty_site, 5)
+    leaver = serving(site)["replicated"]["node"]
+
+    with in_use(site):
+        site.run("node", "retire", leaver)
+
+    eventually(lambda: not any((site.dir / leaver / "copies").iterdir()))
+    eventually(lambda: are_copies_whole(site))
+
+
+def test_a_drain_counts_only_whole_copies(site):
+    copies = site.dir / "node-3/copies"
+    site.run("down", "--only", "node-3")
+    shutil.rmtree(copies)
+    copies.write_text("in the way")
+    site.up()
+    eventually(lambda: "waits for node-3 to have a whole copy" in site.run("shard", "list").stdout)
+
+    assert "node-3 lacks a whole copy" in site.refusal("drain", "node-0", "--timeout", 1)
+
+    copies.unlink()
+    eventually(lambda: are_copies_whole(site))
+    with in_use(site):
+        site.run("drain", "node-0")
+    assert all(serving(site, name)["replicated"]["node"] != "node-0" for name in SERVERS)
+
+
+def test_a_copy_that_is_removed_under_its_node_is_made_again(site):
+    ledger = serving(site)["replicated"]
+    # The primary, and one standby.
+    removed = sorted(ledger["copies"], key=lambda copy: copy["node"] != ledger["node"])[:2]
+
+    with in_use(site):
+        for number, copy in enumerate(removed):
+            Path(copy["dir"]).rename(site.work / str(number))
+
+    eventually(lambda: all(Path(copy["dir"], "server.db").exists() for copy in removed))
+    eventually(lambda: are_copies_whole(site))
