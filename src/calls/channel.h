@@ -42,6 +42,10 @@ class Channel {
   [[nodiscard]] const Sighting& last_seen() const { return seen_; }
   void recall(const Sighting& sighting);
 
+  /// Whether a replicated server has not been heard from since then, and its successor may yet be
+  /// announced. It asks the server, so one that is up is not doubted for long.
+  [[nodiscard]] bool suspects_failover(Instant since);
+
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
@@ -144,6 +148,8 @@ class Channel {
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;
+  /// When it began to suspect a failover. A later reply has ended that.
+  Instant suspected_at_;
 };
 
 }  // namespace perdure::calls

@@ -13,6 +13,7 @@
 #include "site/monitoring/exporter.h"
 #include "site/node_size.h"
 #include "site/precedence.h"
+#include "site/site_file.h"
 #include "site/site_watch.h"
 
 namespace perdure::cli {
@@ -97,7 +98,9 @@ Result<int> run_node(const site::PartContext& context) {
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
       set_relays(paths, *site, context.part);
-      site_text = read_file(context.site.file).value_or(site_text);
+      // The file may have been edited again since that look.
+      Result<std::string> text = read_file(site->file);
+      if (text && text != site_text && site::parse_site(*text, site->file)) site_text = *text;
     }
   });
   next_look.set_after(1s);

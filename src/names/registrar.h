@@ -26,6 +26,8 @@ struct Registration {
   bool has_served = false;
   /// Its volume's shard has yet to log this start, so no replica accepts it before `on_logged`.
   bool awaits_shard = false;
+  /// As in Entry.
+  bool is_replicated = false;
   std::optional<OpenDatabase> open_database;
   /// Who is told that it is starting: beacon.h.
   std::vector<io::Address> nodes;

@@ -10,6 +10,19 @@
 #include "site/mount_watch.h"
 
 namespace perdure::serving {
+namespace {
+
+kit::Register register_as_replicated(const site::Context& context) {
+  return [enrol = kit::register_with(*context.loop, *context.network,
+                                     context.site.addresses_of(site::Kind::names),
+                                     context.site.addresses_of(site::Kind::node))](
+             names::Registration registration, names::Registrar::Events events) {
+    registration.is_replicated = true;
+    return enrol(std::move(registration), std::move(events));
+  };
+}
+
+}  // namespace
 
 Result<> serve_copy(const site::Context& context, const std::string& name, site::Kind kind,
                     const Path& folder, const volumes::Appointment& appointment, const Open& open) {
@@ -21,31 +34,28 @@ Result<> serve_copy(const site::Context& context, const std::string& name, site:
   Result<> ending;
   std::string complaint = "it waits for its shard, or for the name service";
   kit::FreezeWatch freezes;
-  kit::ServerOptions options{
-      .name = name,
-      .audit = context.site.audit,
-      .time_frozen = [&] { return freezes.total(); },
-      .register_server =
-          kit::register_with(loop, *context.network, context.site.addresses_of(site::Kind::names),
-                             context.site.addresses_of(site::Kind::node)),
-      .open_record_log =
-          volumes::link_to_owner(loop, *context.network, appointment, port->address()),
-      .on_ready =
-          [&] {
-            complaint.clear();
-            spdlog::info("registered at {}", port->address().text());
-          },
-      .on_waiting =
-          [&](const std::string& reason) {
-            if (std::exchange(complaint, reason) != reason) {
-              spdlog::warn("{} waits: {}", name, reason);
-            }
-          },
-      .on_fatal =
-          [&](const Error& error) {
-            ending = std::unexpected(error);
-            loop.stop();
-          }};
+  kit::ServerOptions options{.name = name,
+                             .audit = context.site.audit,
+                             .time_frozen = [&] { return freezes.total(); },
+                             .register_server = register_as_replicated(context),
+                             .open_record_log = volumes::link_to_owner(
+                                 loop, *context.network, appointment, port->address()),
+                             .on_ready =
+                                 [&] {
+                                   complaint.clear();
+                                   spdlog::info("registered at {}", port->address().text());
+                                 },
+                             .on_waiting =
+                                 [&](const std::string& reason) {
+                                   if (std::exchange(complaint, reason) != reason) {
+                                     spdlog::warn("{} waits: {}", name, reason);
+                                   }
+                                 },
+                             .on_fatal =
+                                 [&](const Error& error) {
+                                   ending = std::unexpected(error);
+                                   loop.stop();
+                                 }};
   const auto server = TRY(kit::serve(loop, *port, TRY(open()), std::move(options)));
 
   const auto report = [&](metrics::Page& page) {

@@ -112,6 +112,28 @@ class Site {
   Instant changed_at_;
 };
 
+TEST(LateStart, NoCallTimesOutWhileItsServerFailsOverButTheyDoIfItNeverDoes) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed, 4, 4);
+    site.crash_server(false);
+    site.server.habits.is_replicated = true;
+    site.start_server();
+    site.run_for(8s);
+
+    site.crash_server(seed % 2 == 0);
+    site.run_for(allowance + 2s);
+    site.start_server();
+    site.expect_all_answered();
+    EXPECT_EQ(site.true_timeouts, 0);
+
+    site.crash_server(seed % 2 == 0);
+    site.run_for(20s);
+    EXPECT_GT(site.true_timeouts, 0);
+    site.expect_right_timeouts();
+  }
+}
+
 TEST(LateStart, NoCallTimesOutWhileItsServerWaitsForShards) {
   for (int seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);

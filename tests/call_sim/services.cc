@@ -69,6 +69,7 @@ struct ServerProgram {
         tell();
       };
       registration.awaits_shard = habits.lacks_shard;
+      registration.is_replicated = habits.is_replicated;
       if (habits.lacks_shard) shard.set_after(50ms);
       auto made = kit::register_with(machine.loop(), machine.network(), replica_addresses(),
                                      habits.nodes)(registration, std::move(events));

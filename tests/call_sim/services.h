@@ -48,6 +48,8 @@ struct Habits {
   std::uint16_t port = 1;
   /// A start waits for as long as this is set.
   bool lacks_shard = false;
+  /// It only says so.
+  bool is_replicated = false;
 };
 
 /// A machine for one server.

@@ -1,3 +1,4 @@
+#include "calls/channel.h"
 #include "servers/ledger/ledger.h"
 #include "tests/kit/support/world.h"
 
@@ -37,6 +38,23 @@ TEST_F(Client, AbsentServerGetsNoTrafficUntilItIsPushed) {
 
   EXPECT_THAT(life.wait(call), HasString("ledger"));
   EXPECT_GE(node.client->state_of("ledger-1").rebuilt_at, launched);
+}
+
+TEST_F(Client, AnIdleReplicatedServerIsSuspectedOnlyUntilItAnswersOnePing) {
+  calls::Channel& channel = node.client->channel_to(ledger.name);
+  world.run_for(100ms);
+  const Instant due = world.loop().now();
+  EXPECT_FALSE(channel.suspects_failover(due));
+  names::Entry entry = world.names.entry(ledger.name);
+  entry.set_is_replicated(true);
+  world.names.publish(entry);
+  node.tap.sent.clear();
+
+  EXPECT_TRUE(channel.suspects_failover(due) && channel.suspects_failover(due));
+  world.run_for(5ms);
+
+  EXPECT_FALSE(channel.suspects_failover(due));
+  EXPECT_EQ(node.tap.sent.size(), 1);
 }
 
 TEST_F(Client, ASlowFirstDialCountsAsRebuildingButOnlyForAWhile) {

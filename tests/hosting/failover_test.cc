@@ -47,6 +47,16 @@ TEST_F(ReplicatedVolumes, AfterTheOwnersSilenceItsLeasesHaveEndedAlready) {
   EXPECT_THAT(site.owner(), Optional(2));
 }
 
+TEST_F(ReplicatedVolumes, ASuccessorWaitsOneLeaseIfItsVotersHaveJustStarted) {
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  site.mend();
+
+  const Duration pause = longest_pause();
+
+  EXPECT_GE(pause, volumes::lease);
+  EXPECT_LT(pause, volumes::lease * 3 / 2);
+}
+
 TEST_F(ReplicatedVolumes, AnHeirWaitsForNoLease) {
   site.hand_over(3);
 

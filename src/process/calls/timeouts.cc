@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/back_off.h"
+#include "calls/channel.h"
+
 namespace perdure::process {
 namespace {
 
@@ -56,7 +59,11 @@ std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
   stalled += new_stalls;
   started += new_stalls;
   since = std::min(now, since + new_stalls);
-  if (since + call.allowance > now) return since + call.allowance;
+  const Instant due = since + call.allowance;
+  if (due > now) return due;
+  if (is_on_server && call.route != nullptr && call.route->channel.suspects_failover(due)) {
+    return now + back_off(now - due, 1ms, news_check_every);
+  }
   const bool awaits_news = is_on_server && now - started - news_wait_max < call.allowance &&
                            state_of(call, survey).may_have_restarted;
   return awaits_news ? std::optional(now + news_check_every) : std::nullopt;

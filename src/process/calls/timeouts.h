@@ -14,7 +14,7 @@ namespace perdure::process {
 /// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
 /// calls, a stalled node. Only the last holds it while the server is down. It starts afresh in each
 /// life. While the name service is away, a server that does not answer gets a few seconds more to
-/// show that it has started again.
+/// show that it has started again. So does a replicated one at any time, to fail over.
 class Timeouts {
  public:
   /// `on_timeout` must not call back, nor change the table.
