@@ -10,7 +10,8 @@ import time
 
 import pytest
 from conftest import eventually
-from crashes import MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, survive_ten_crashes
+from crashes import (MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
+                     survive_ten_crashes)
 
 ON_MOUNT = ("--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT)
 each_seed = pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
@@ -50,6 +51,13 @@ class Puppet:
         return self.answer()
 
 
+@pytest.fixture(params=["pinned", "replicated"])
+def site(empty_site, request):
+    """storage-0 serves a shared folder, or an owned volume."""
+    empty_site.run("up", "--nodes=4", f"--{request.param}")
+    return empty_site
+
+
 @pytest.fixture
 def puppet(site):
     made = []
@@ -62,10 +70,6 @@ def puppet(site):
     for one in made:
         one.front.kill()
         one.front.communicate()
-
-
-def on_server(site, name):
-    return site.dir / "storage-0" / "files" / name
 
 
 # Three threads and a child write records through one descriptor, until the file may grow no more.
@@ -92,7 +96,7 @@ def test_a_write_succeeds_if_and_only_if_its_bytes_are_there(lone, options):
 
     done = lone.run("run", *ON_MOUNT, *options, "--", "python3", "-Sc", RECORDERS)
 
-    with on_server(lone, "f").open() as file:
+    with (lone.dir / "storage-0/files/f").open() as file:
         file.seek(2**30 - 1000)
         stored = file.read().splitlines()
     assert len(set(stored)) == 100
@@ -120,13 +124,44 @@ def test_bursts_of_small_writes_land_once_through_crashes(site, seed):
              "python3", "-Sc", BURSTS)
     chance = random.Random(seed)
     assert crash_until_done(site, "job", TEN_CRASHES[::2], lambda: chance.uniform(0, 0.2))[0] == 5
-    on_server(site, "stop").touch()
+    give(site, "stop", b"")
     site.run("wait", "job")
 
     numbers = range(1, int(site.run("logs", "job").stdout) + 1)
-    assert on_server(site, "appended").read_text() == "".join(f"{n:08d}\n" for n in numbers)
-    assert on_server(site, "plain").read_text() == "".join(
+    assert stored(site, "appended").decode() == "".join(f"{n:08d}\n" for n in numbers)
+    assert stored(site, "plain").decode() == "".join(
         f"{n:08d}" + ("\n" if n % 70 else "x") for n in numbers)
+
+
+# A copy is made in reads and writes that are all gathered. Each line says how much of it is stored.
+COPIER = """
+import os
+source, copy = os.open("source", os.O_RDONLY), os.open("copy", os.O_WRONLY | os.O_CREAT)
+while not os.path.exists("stop"):
+    os.lseek(source, 0, os.SEEK_SET)
+    while piece := os.read(source, 100): os.write(copy, piece)
+    print(os.lseek(copy, 0, os.SEEK_CUR), flush=True)
+"""
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel",)], ids=str)
+def test_gathered_writes_land_once_and_before_they_are_announced(site, options):
+    chance = random.Random(1)
+    source = chance.randbytes(50_000)
+    give(site, "source", source)
+    site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--checkpoint-every", 0.2, *options,
+             "--", "python3", "-Sc", COPIER)
+    site.wait_for_lines("job", 1)
+
+    def announced():
+        return int(site.run("logs", "job").stdout.split()[-1])
+    for kind in ("process", "node", "site"):
+        assert crash_until_done(site, "job", [kind], lambda: chance.uniform(0, 0.1))[0] == 1
+        assert announced() <= len(stored(site, "copy"))
+    give(site, "stop", b"")
+    site.run("wait", "job")
+
+    assert stored(site, "copy") == source * (announced() // len(source))
 
 
 def test_locks_hold_between_durable_processes(puppet):
@@ -233,7 +268,7 @@ def test_once_a_lock_is_taken_the_old_holder_can_change_nothing_until_it_lets_go
         assert old(attempt) == "EIO"
     assert old("lockf(fd, LOCK_UN), os.pread(fd, 3, 0)") == "(None, b'new')"
     assert old("lockf(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
-    assert on_server(site, "guarded").is_dir()
+    assert new("os.path.isdir('guarded')") == "True"
 
 
 def test_sqlite_does_not_blame_the_file_for_a_lost_lock(site, puppet):
@@ -254,7 +289,7 @@ def test_sqlite_does_not_blame_the_file_for_a_lost_lock(site, puppet):
 
 def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     content = random.Random(1).randbytes(3 << 20)
-    on_server(site, "file").write_bytes(content)
+    give(site, "file", content)
     program = ("import mmap, os, sys, zlib; fd = os.open('file', os.O_RDONLY)\n"
                "view = mmap.mmap(fd, 0, access=mmap.ACCESS_COPY); print('mapped', flush=True)\n"
                "while not os.path.exists('go'): __import__('time').sleep(0.05)\n"
@@ -264,7 +299,7 @@ def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     site.wait_for_lines("job", 1)
     assert crash_until_done(site, "job", ("process", "node", "site"), lambda: 0)[0] == 3
 
-    on_server(site, "go").touch()
+    give(site, "go", b"")
     site.run("wait", "job")
 
     assert site.run("logs", "job", text=False).stdout == b"mapped\n" + content
@@ -282,7 +317,8 @@ SCHEMA = "CREATE TABLE rows (writer, number, seen, filler); CREATE INDEX late ON
 
 def read_database(site):
     """The writer and number of each row, once the database has proved whole."""
-    with contextlib.closing(sqlite3.connect(on_server(site, "db"))) as database:
+    (site.work / "db").write_bytes(stored(site, "db"))
+    with contextlib.closing(sqlite3.connect(site.work / "db")) as database:
         assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
         rows = database.execute("SELECT writer, number, seen FROM rows ORDER BY rowid").fetchall()
     assert [seen for _, _, seen in rows] == list(range(len(rows)))
@@ -296,8 +332,8 @@ def check_database(site, writers, count):
 @each_seed
 def test_the_sqlite_shell_goes_through_ten_crashes(site, seed):
     count = 150
-    on_server(site, "script").write_text(
-        f"DROP TABLE IF EXISTS rows; {SCHEMA}\n{inserts('only', count)}PRAGMA integrity_check;")
+    script = f"DROP TABLE IF EXISTS rows; {SCHEMA}\n{inserts('only', count)}PRAGMA integrity_check;"
+    give(site, "script", script.encode())
 
     def check(survivor):
         assert (survivor.status, survivor.stdout, survivor.stderr) == (0, b"ok\n", "")
@@ -312,7 +348,7 @@ def test_two_sqlite_writers_share_a_database_through_crashes(site, seed):
     count, writers = 100, ["left", "right"]
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db", SCHEMA)
     for writer in writers:
-        on_server(site, writer).write_text(".timeout 600000\n" + inserts(writer, count))
+        give(site, writer, f".timeout 600000\n{inserts(writer, count)}".encode())
         site.run("run", "--detach", "--name", writer, *ON_MOUNT, "--checkpoint-every", 0.2, "--",
                  "sqlite3", "-bail", "db", f".read {writer}")
     chance = random.Random(seed)
@@ -367,7 +403,7 @@ def test_sqlite_writers_that_lose_their_locks_lose_no_commit(site, seed):
         return site.run("logs", victim).stderr
 
     eventually(rob_one, "a lost lock")
-    on_server(site, "stop").touch()
+    give(site, "stop", b"")
     site.run("wait", *writers)
 
     rows = read_database(site)

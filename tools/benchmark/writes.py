@@ -1,6 +1,7 @@
 """Times writes on a mount, by size and by how their threads share files, and prints a table.
 
-Usage: /usr/bin/python3 tools/benchmark/writes.py [RUNS]. The one-node site is made in TMPDIR.
+Usage: /usr/bin/python3 tools/benchmark/writes.py [RUNS [OPTIONS OF UP]]. The site, by default of
+one node, is made in TMPDIR.
 """
 
 import statistics
@@ -40,7 +41,7 @@ CASES = {
 
 def main() -> None:
     print("| Write | A second | At worst | MiB/s |\n|---|--:|--:|--:|")
-    with scratch_site("--nodes", 1) as site:
+    with scratch_site(*sys.argv[2:] or ("--nodes", 1)) as site:
         run = ["run", "--mount", "/data=storage-0", "--workdir", "/data", "--", "python3", "-Sc"]
         for name, (sharing, threads, size, count) in CASES.items():
             rates = [count / float(site.perdure(*run, WRITER, sharing, threads, size, count))

@@ -72,6 +72,11 @@ void EarlyWrites::send() {
 
 Result<> EarlyWrites::finish() {
   state_.clear_count();
+  return interrupt();
+}
+
+Result<> EarlyWrites::interrupt() {
+  state_.set_count(std::min(state_.count(), burst_writes - 1));
   state_.clear_promised_end();
   send();
   return are_stored() ? Result<>() : blocked();

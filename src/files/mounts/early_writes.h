@@ -27,6 +27,8 @@ class EarlyWrites {
 
   /// Ends the burst, and blocks until its writes have succeeded.
   Result<> finish();
+  /// The same for a read of a mount, as a copy makes. One write on its own then renews the burst.
+  Result<> interrupt();
   /// Acts on the answers that have come, and sends what has been gathered meanwhile.
   void tidy();
 
