@@ -1,6 +1,9 @@
 #include "serving/volume_shards.h"
 
+#include <fcntl.h>
+
 #include <set>
+#include <sstream>
 
 namespace perdure::serving {
 namespace {
@@ -22,6 +25,22 @@ std::function<bool(VolumeId)> volumes_at_home(const std::shared_ptr<const volume
   };
 }
 
+/// The file lists the members' numbers. It only saves a search, so it is not synced.
+void remember_members_in(const Path& file, volumes::Layout& layout) {
+  std::istringstream text(read_file(file).value_or(""));
+  for (std::uint64_t number = 0; text >> number;) {
+    const auto home =
+        std::ranges::find(layout.homes, NodeId{number}, [](const auto& one) { return one.first; });
+    if (home != layout.homes.end()) layout.last_members.insert(*home);
+  }
+  layout.on_members = [file](const std::map<NodeId, io::Address>& members) {
+    std::string numbers;
+    for (const auto& [node, address] : members) numbers += fmt::format("{}\n", node.value());
+    const Result<Fd> opened = open_file(file, O_WRONLY | O_CREAT | O_TRUNC);
+    if (opened) std::ignore = write_all(opened->get(), numbers);
+  };
+}
+
 }  // namespace
 
 std::shared_ptr<const volumes::Layout> volume_layout(const site::Site& site) {
@@ -40,7 +59,8 @@ std::function<bool(VolumeId)> volumes_at_home(const site::Site& site,
 
 void use_volume_shards(const site::Context& context, const site::Part& part,
                        kit::ServerOptions& options) {
-  const auto layout = volume_layout(context.site);
+  const auto layout = std::make_shared<volumes::Layout>(*volume_layout(context.site));
+  remember_members_in(part.dir() / "shard-members", *layout);
   options.open_position_log = [&context, layout](volumes::Start start,
                                                  volumes::PositionLog::Events events) {
     return std::make_unique<volumes::PositionLog>(*context.loop, *context.network, layout,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,10 @@ struct Layout {
   std::uint64_t count = 0;
   /// The nodes, in the order in which a new site's shards take them as homes.
   std::vector<std::pair<NodeId, io::Address>> homes;
+  /// Optional, for one volume: its shard's members at the last start, and who is told when they
+  /// differ. Without them, a server of a site that has grown tries a quarter of its nodes.
+  std::map<NodeId, io::Address> last_members;
+  std::function<void(const std::map<NodeId, io::Address>&)> on_members;
 
   /// Of a site with so many shards of processes. It has no homes.
   [[nodiscard]] static Layout after(std::uint64_t shard_count);

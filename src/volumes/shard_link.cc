@@ -25,6 +25,7 @@ ShardLink::ShardLink(io::Loop& loop, io::Network& network, std::shared_ptr<const
       volume_(volume),
       shard_(layout_->shard_of(volume)),
       events_(std::move(events)),
+      members_(layout_->last_members),
       ownerless_since_(loop.now()) {
   search();
   tick_.set_after(tick_period);
@@ -40,9 +41,9 @@ void ShardLink::send_to(Node& node, Request request) const {
 }
 
 std::string ShardLink::trouble() const {
-  std::string cause = owner_and_ballot_  ? "its owner has not answered"
-                      : members_.empty() ? "no node that holds it has answered"
-                                         : "it has no owner";
+  std::string cause = owner_and_ballot_   ? "its owner has not answered"
+                      : !has_met_member() ? "no node that holds it has answered"
+                                          : "it has no owner";
   for (const auto& [id, node] : nodes_) {
     if (node.standing.trouble().empty()) continue;
     cause += fmt::format(" (node-{}: {})", id.value(), node.standing.trouble());
@@ -56,8 +57,13 @@ void ShardLink::search() {
   for (const auto& [id, address] : members_) dial(id, address);
   if (owner_and_ballot_) return;
   const Duration waited = loop_.now() - ownerless_since_;
-  if (members_.empty() || waited >= members_patience) try_next_node();
+  if (!has_met_member() || waited >= members_patience) try_next_node();
   search_.set_after(back_off(waited, search_pause_min, search_pause_max));
+}
+
+bool ShardLink::has_met_member() const {
+  return std::ranges::any_of(
+      nodes_, [](const auto& node) { return !node.second.standing.members().empty(); });
 }
 
 // A new site's shard has its partners next to its home.
@@ -108,13 +114,20 @@ void ShardLink::on_standing(NodeId id, const Standing& standing) {
       dial(NodeId{member}, *address);
     }
   }
+  if (is_owner && members_ != told_members_) {
+    told_members_ = members_;
+    if (layout_->on_members) layout_->on_members(members_);
+  }
+  if (is_owner || !standing.members().empty()) return;
   // One that says what is wrong is kept, for `trouble`.
-  if (is_owner || !standing.members().empty() || members_.contains(id) ||
-      (!standing.trouble().empty() && nodes_.size() == 1))
-    return;
+  if (!standing.trouble().empty() && nodes_.size() == 1) return;
+  if (!has_met_member()) members_.erase(id);
+  if (members_.contains(id)) return;
   hang_up(id);
-  // Its first round goes as fast as the nodes answer.
-  if (members_.empty() && nodes_tried_ < layout_->homes.size()) try_next_node();
+  // Its first round goes as fast as the nodes answer, unless they have yet to be given any shard.
+  if (!has_met_member() && standing.shard() != 0 && nodes_tried_ < layout_->homes.size()) {
+    try_next_node();
+  }
 }
 
 void ShardLink::hang_up(NodeId id) {

@@ -43,6 +43,7 @@ class ShardLink {
   };
 
   void search();
+  [[nodiscard]] bool has_met_member() const;
   void try_next_node();
   void dial(NodeId id, const io::Address& address);
   void send_to(Node& node, Request request) const;
@@ -61,6 +62,7 @@ class ShardLink {
   std::map<NodeId, Node> nodes_;
   /// According to the owner or, while there is none, to any member.
   std::map<NodeId, io::Address> members_;
+  std::map<NodeId, io::Address> told_members_ = members_;
   std::optional<std::pair<NodeId, std::uint64_t>> owner_and_ballot_;
   Instant ownerless_since_;
   /// How many it has tried since then.

@@ -208,7 +208,10 @@ void Site::start_server(Host& host) {
   host.machine.kill();
   host.has_started = false;
   host.refusal.reset();
-  host.machine.start<ServerProgram>(layout_, host, clients, defect_);
+  const auto layout = std::make_shared<Layout>(*layout_);
+  layout->last_members = host.last_members;
+  layout->on_members = [&host](const auto& members) { host.last_members = members; };
+  host.machine.start<ServerProgram>(layout, host, clients, defect_);
 }
 
 void Site::start_retirement() {

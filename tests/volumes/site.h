@@ -34,6 +34,8 @@ struct Host {
   std::string waits_for;
   std::optional<std::string> refusal;
   std::uint64_t replies = 0;
+  /// As in Layout.
+  std::map<NodeId, io::Address> last_members;
 };
 
 /// What clients have been told, by any server.

@@ -92,6 +92,19 @@ TEST(VolumeShards, AServerFollowsItsShardToOtherNodesAndFindsItThereAtItsNextSta
   EXPECT_TRUE(site.await_replies(site.original, 10, 1s));
 }
 
+TEST(VolumeShards, AServerFindsItsShardThoughNoMemberThatItRemembersIsOne) {
+  for (const bool is_dead : {false, true}) {
+    Site site(1);
+    site.original.last_members = {{NodeId{0}, {"node-0", 1}}, {NodeId{5}, {"node-5", 1}}};
+    if (is_dead) site.nodes[0].cut_power();
+
+    site.start_server(site.original);
+
+    EXPECT_TRUE(site.await_replies(site.original, 10, 1s));
+    EXPECT_EQ(site.original.last_members.size(), 4);
+  }
+}
+
 TEST(VolumeShards, TheLogStaysShortAndATrimForgetsNoPosition) {
   Site site(1);
   site.twin.folder = site.original.folder;
