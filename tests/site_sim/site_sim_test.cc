@@ -40,9 +40,10 @@ TEST(SiteRestart, SendsNoMoreForEightTimesTheHandles) {
   for (const Json& run : {few, many}) {
     EXPECT_EQ(run["server"]["connections"], 10);
     EXPECT_LE(run["server"]["without_calls"], 10);
-    // Each server announces itself and vouches for its past. A node sends nothing.
+    // Each server announces itself, vouches for its past, and says that its start is logged. A node
+    // sends nothing.
     EXPECT_LE(run["names"]["connections"], 10 + 30 + 2);
-    EXPECT_LE(run["names"]["messages"], 2 * 30);
+    EXPECT_LE(run["names"]["messages"], 3 * 30);
   }
 }
 
@@ -51,7 +52,7 @@ TEST(SiteRestart, SendsMoreForMoreNodesAndServers) {
 
   EXPECT_EQ(larger["server"]["connections"], 20);
   EXPECT_GT(larger["names"]["connections"], 10 + 30 + 2);
-  EXPECT_GT(larger["names"]["messages"], 2 * 30);
+  EXPECT_GT(larger["names"]["messages"], 3 * 30);
 }
 
 TEST(SiteRestart, MovesNoProcessAndALostRackMovesOnlyItsOwn) {

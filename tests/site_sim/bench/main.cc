@@ -19,6 +19,7 @@ struct Request {
   std::optional<std::uint64_t> seed;
   bool restart_only = false;
   int packet_us = static_cast<int>(Hardware().packet / 1us);
+  int names_late_ms = 0;
   Hardware hardware;
 };
 
@@ -29,6 +30,7 @@ Result<> run(Request request) {
   const auto [storage, queue, ledger] = scale.servers;
   Hardware& hardware = request.hardware;
   hardware.packet = request.packet_us * 1us;
+  hardware.names_delay = request.names_late_ms * 1ms;
   if (scale.racks < 3 || std::min({storage, queue, ledger}) < 1) {
     return fail(EINVAL, "the scale needs three racks, and a server of each kind");
   }
@@ -67,6 +69,8 @@ int run(int argc, char** argv) {
       ->check(CLI::Range(0, 1000));
   app.add_option("--spread", hardware.spread, "The slowest host's CPU time over the fastest's")
       ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--names-late-ms", request.names_late_ms, "Launch the names replicas this late")
+      ->check(CLI::Range(0, 6000));
   CLI11_PARSE(app, argc, argv);
 
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);

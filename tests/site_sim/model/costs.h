@@ -18,6 +18,8 @@ struct Hardware {
   Duration packet = 0us;
   /// The slowest host takes this many times as long as the fastest. The costs are of the mean.
   double spread = 1;
+  /// The names replicas are launched this much later than the other parts.
+  Duration names_delay = 0s;
   /// Production code is charged the CPU time that it takes here. Without that, a run repeats.
   bool times_code = true;
 };

@@ -5,6 +5,7 @@
 
 #include "names/bindings.h"
 #include "names/replica/replica.h"
+#include "serving/volume_shards.h"
 #include "sim/loop.h"
 #include "site/site_file.h"
 
@@ -51,8 +52,7 @@ struct CoordinatorProgram {
       : control(part.loop, data),
         coordinator(part.loop, part.network, control,
                     {.roll = {site.node_places(), site.node_addresses()},
-                     .shard_count = site.shard_count,
-                     .founds_volume_shards = false}) {}
+                     .shard_count = site.shard_count}) {}
 
   testing::MemoryStore control;
   coordinator::Coordinator coordinator;
@@ -61,7 +61,13 @@ struct CoordinatorProgram {
 }  // namespace
 
 Remains::Remains(const lab::Plan& plan, const Fleet& fleet)
-    : chance(plan.seed), layout(lab::spread_parts(plan.scale)), site(describe(layout)) {
+    : chance(plan.seed),
+      layout(lab::spread_parts(plan.scale)),
+      site(describe(layout)),
+      volume_layout(serving::volume_layout(site)) {
+  std::map<std::string, std::function<bool(VolumeId)>> at_home;
+  for (const site::Machine& one : site.machines)
+    at_home[one.name] = serving::volumes_at_home(site, one);
   sim::Clock clock;
   const sim::Latency none;
   sim::Loop loop(clock, chance, none);
@@ -70,7 +76,10 @@ Remains::Remains(const lab::Plan& plan, const Fleet& fleet)
     names::Entry& entry = table[server.name];
     entry.set_name(server.name);
     entry.set_kind(server.name.substr(0, server.name.find('-')));
-    entry.set_volume(VolumeId{chance.next(), chance.next()}.bytes());
+    const auto& suits = at_home.at(site.find(server.name)->machine->name);
+    VolumeId volume{chance.next(), chance.next()};
+    while (!suits(volume)) ++volume.low;
+    entry.set_volume(volume.bytes());
     entry.set_binding(1);
     entry.mutable_position()->set_incarnation(1);
     entry.mutable_position()->set_nonce(chance.next());
@@ -98,8 +107,7 @@ Floor::Floor(Remains& remains, const Hardware& hardware, Fleet* fleet)
   std::map<Host*, std::vector<Part*>> by_host;
   std::map<std::string, Host*> host_of_part;
   for (const site::Part& part : remains.site.parts) {
-    const bool is_of_store = part.kind == Kind::node || part.kind == Kind::coordinator;
-    if (part.kind == Kind::etcd || (fleet == nullptr && !is_of_store)) continue;
+    if (part.kind == Kind::etcd || (fleet == nullptr && part.kind == Kind::names)) continue;
     Host* host = host_of_part[part.name] = directory_.hosts.at(part.machine->host);
     by_host[host].push_back(&parts.emplace_back(*this, part, *host));
   }
@@ -112,7 +120,11 @@ Floor::Floor(Remains& remains, const Hardware& hardware, Fleet* fleet)
     // `perdure up` comes first, and brings the program into the cache.
     host.use_disk(cost::program_bytes, [this, &host, reading, own = by_host[&host]] {
       host.compute(cost::start_part + reading, [this, reading, own] {
-        for (Part* part : own) launch(*part, reading);
+        for (Part* part : own) {
+          const bool is_names = part->described.kind == Kind::names;
+          clock.after(is_names ? part->loop.host.hardware.names_delay : 0s,
+                      [=, this] { launch(*part, reading); });
+        }
       });
     });
   }
@@ -168,10 +180,22 @@ void Floor::start(Part& part) {
     part.program = std::make_shared<NamesProgram>(
         part, remains_.control,
         names::Replica::Options{.peers = std::move(names), .cached = cached()});
+  } else if (fleet_ == nullptr) {
+    const names::Entry& entry = remains_.table.at(self.name);
+    auto log = std::make_shared<volumes::PositionLog>(
+        part.loop, part.network, remains_.volume_layout,
+        volumes::Start{self.name, VolumeId::parse(entry.volume()).value(), entry.position()},
+        volumes::PositionLog::Events{.on_started = [this] { ++first_starts; },
+                                     .on_progress = [] {}});
+    log->begin();
+    part.program = std::move(log);
   } else {
     const auto port = static_cast<std::uint16_t>(20000 + directory_.ports.size());
-    auto server = std::make_shared<Server>(part.loop, part.network, remains_.table.at(self.name),
-                                           io::Address{self.machine->host, port}, std::move(names));
+    auto server = std::make_shared<Server>(
+        part.loop, part.network, remains_.table.at(self.name),
+        io::Address{self.machine->host, port},
+        Server::Surroundings{std::move(names), site.addresses_of(Kind::node),
+                             remains_.volume_layout});
     part.server = server.get();
     part.program = std::move(server);
   }

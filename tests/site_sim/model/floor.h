@@ -22,6 +22,7 @@ struct Remains {
   sim::Chance chance;
   lab::Layout layout;
   site::Site site;
+  std::shared_ptr<const volumes::Layout> volume_layout;
   std::map<std::uint64_t, sim::Disk> disks;
   std::map<std::string, names::Entry> table;
   testing::ControlData control;
@@ -45,7 +46,8 @@ class Floor {
     Server* server = nullptr;
   };
 
-  /// Launches every part, with cold caches. With no fleet, only nodes and coordinators start.
+  /// Launches every part, with cold caches. With no fleet, no names start, and servers only log
+  /// their first start.
   Floor(Remains& remains, const Hardware& hardware, Fleet* fleet);
   ~Floor();
 
@@ -54,6 +56,7 @@ class Floor {
 
   sim::Clock clock;
   std::deque<Host> hosts;
+  std::size_t first_starts = 0;
 
  private:
   void launch(Part& part, Duration reading_site_file);

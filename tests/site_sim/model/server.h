@@ -1,21 +1,28 @@
 #pragma once
 
-#include "kit/core/front.h"
+#include "kit/core/outlet.h"
 #include "names/registrar.h"
 #include "tests/site_sim/model/network.h"
 
 namespace perdure::site_sim {
 
-/// The production front and registrar. A batch runs nothing, but costs its calls, and a sync if any
-/// is a write.
+/// The production front, outlet, position log and registrar. A batch runs nothing, but costs its
+/// calls, and a sync if any is a write.
 class Server {
  public:
+  struct Surroundings {
+    std::vector<io::Address> names;
+    std::vector<io::Address> nodes;
+    std::shared_ptr<const volumes::Layout> layout;
+  };
+
   /// `earlier` is its entry from before the restart.
   Server(Loop& loop, Network& network, const names::Entry& earlier, const io::Address& address,
-         std::vector<io::Address> names);
+         Surroundings site);
 
   std::uint64_t messages_with_calls = 0;
   std::uint64_t probes = 0;
+  Instant admitted_at;
 
  private:
   void run_batch_soon();
@@ -25,7 +32,10 @@ class Server {
   std::unique_ptr<io::Port> port_;
   kit::Lineage lineage_;
   kit::Front front_;
+  volumes::PositionLog log_;
+  kit::Outlet outlet_{loop_, front_, lineage_, &log_, nullptr};
   std::unique_ptr<names::Registrar> registrar_;
+  std::uint64_t synced_ = lineage_.current().commit();
   bool is_busy_ = false;
 };
 

@@ -36,7 +36,7 @@ void found(Remains& remains, const Hardware& hardware) {
                              return sum + (part.node != nullptr ? part.node->shards_owned() : 0);
                            });
   };
-  while (owned() < remains.site.shard_count) {
+  while (owned() < remains.site.shard_count || floor.first_starts < remains.table.size()) {
     INVARIANT(floor.clock.now() < Instant(patience));
     floor.clock.run_for(100ms);
   }
@@ -151,6 +151,22 @@ std::uint64_t most_dials_of_a_node(const Floor& floor) {
   return most;
 }
 
+Instant last_admission(const Floor& floor) {
+  Instant last;
+  for (const Floor::Part& part : floor.parts) {
+    if (part.server != nullptr) last = std::max(last, part.server->admitted_at);
+  }
+  return last;
+}
+
+double most_mib_sent_by_a_node(const Floor& floor) {
+  std::uint64_t most = 0;
+  for (const Floor::Part& part : floor.parts) {
+    if (part.node != nullptr) most = std::max(most, part.network.bytes_sent);
+  }
+  return rounded(static_cast<double>(most) / (1 << 20));
+}
+
 }  // namespace
 
 void restart_and_lose_a_rack(const lab::Plan& plan, const Hardware& hardware,
@@ -168,9 +184,12 @@ void restart_and_lose_a_rack(const lab::Plan& plan, const Hardware& hardware,
   const bool came_back = restart.await_processes();
   const Json arrivals = arrivals_of(floor);
   const Json loops = take_loop_times(floor, 1s);
+  const double sent = most_mib_sent_by_a_node(floor);
   Json figures = {{"scenario", "site-restart"}, {"resume", restart.settle()}};
   figures["failovers"] = std::exchange(fleet.deposed, 0);
   figures["node_dials_max"] = most_dials_of_a_node(floor);
+  figures["node_mib_sent_max"] = sent;
+  figures["admitted_s"] = seconds_of(last_admission(floor) - Instant{});
   figures["names_known_s"] = seconds_of(fleet.informed_at - Instant{});
   figures["loop_cpu_s_max"] = loops;
   figures["arrivals"] = arrivals;
