@@ -8,6 +8,8 @@
 
 #include <utility>
 
+#include "io/expected_waker.h"
+
 namespace perdure::guest {
 namespace {
 
@@ -47,6 +49,7 @@ void Doorbell::answer(std::uint64_t ring, Cpu cpu) {
   }
   // It fails only if the stub is dead or frozen, and the next `listen` tells which.
   send(fd(), {.id = ring});
+  io::expected_waker = cpu == Cpu::same ? fd() : -1;
 }
 
 bool Doorbell::grant(std::uint64_t wish) {

@@ -1,8 +1,11 @@
 #include "net/poller.h"
 
+#include <poll.h>
+
 #include <span>
 
 #include "base/invariant.h"
+#include "io/expected_waker.h"
 
 namespace perdure::net {
 
@@ -11,7 +14,15 @@ Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC)) { INVARIANT(epoll_); }
 bool Poller::wait(std::optional<Duration> limit) {
   INVARIANT(!has_events());
   const Duration time = limit.value_or(Duration{});
-  const timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+  timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+  if (io::expected_waker >= 0 && limit != Duration{}) {
+    std::array<pollfd, 2> both{
+        {{std::exchange(io::expected_waker, -1), POLLIN}, {epoll_.get(), POLLIN}}};
+    const int ready = ::ppoll(both.data(), both.size(), limit ? &timeout : nullptr, nullptr);
+    if (ready <= 0) return ready == 0;
+    limit = Duration{};
+    timeout = {};
+  }
   const int count =
       ::epoll_pwait2(epoll_.get(), events_.data(), events_max, limit ? &timeout : nullptr, nullptr);
   INVARIANT(count >= 0 || errno == EINTR);
