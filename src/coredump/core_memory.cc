@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "image/page_index.h"
+#include "image/patches.h"
 #include "process/history/file_chunks.h"
 #include "stub/executable.h"
 
@@ -34,35 +35,64 @@ std::vector<Range> shown_of(const SavedProcess& process, Range range) {
   return rest.within(range);
 }
 
+/// Where the process has these bytes of its own memory, or of its shared memory. Offsets are from
+/// their start.
+std::vector<Placement> place(const SavedProcess& process, Range bytes, bool is_shared) {
+  std::vector<Placement> placements;
+  const auto add = [&](Range range, std::uint64_t offset) {
+    for (const Range part : shown_of(process, range))
+      placements.emplace_back(part, offset + (part.start - range.start));
+  };
+  if (!is_shared) {
+    add(bytes, 0);
+    return placements;
+  }
+  for (const Region& region : process.regions) {
+    if (!region.is_shared()) continue;
+    const std::uint64_t first = std::max(bytes.start, region.file->offset);
+    const std::uint64_t end = std::min(bytes.end, region.file->offset + region.range.size());
+    if (first >= end) continue;
+    const Address start = region.range.start + (first - region.file->offset);
+    add({start, start + (end - first)}, first - bytes.start);
+  }
+  return placements;
+}
+
 /// By the blob's ID.
 Placements place_pages(const SavedProcess& process) {
   Placements placements;
-  const auto place = [&](const std::string& blob, Range range, std::uint64_t offset) {
-    for (const Range part : shown_of(process, range)) {
-      placements[blob].emplace_back(part, offset + (part.start - range.start));
-    }
-  };
-  for (const image::SavedBlob& blob : process.pages.blobs()) {
-    for (const image::Run& run : image::live_runs(blob.pages(), blob.dead())) {
-      place(blob.id(), run.range, run.index * page_bytes);
-    }
-  }
-  std::vector<Region> shared;
-  std::ranges::copy_if(process.regions, std::back_inserter(shared), &Region::is_shared);
-  for (const image::SavedBlob& blob : process.shared_pages.blobs()) {
-    for (const image::Run& run : image::live_runs(blob.pages(), blob.dead())) {
-      for (const Region& region : shared) {
-        const std::uint64_t first = std::max(run.range.start, region.file->offset);
-        const std::uint64_t end =
-            std::min(run.range.end, region.file->offset + region.range.size());
-        if (first >= end) continue;
-        const Address start = region.range.start + (first - region.file->offset);
-        place(blob.id(), Range{start, start + (end - first)},
-              run.index * page_bytes + (first - run.range.start));
+  for (const bool is_shared : {false, true}) {
+    for (const image::SavedBlob& blob :
+         (is_shared ? process.shared_pages : process.pages).blobs()) {
+      for (const image::Run& run : image::live_runs(blob.pages(), blob.dead())) {
+        for (const auto& [range, offset] : place(process, run.range, is_shared))
+          placements[blob.id()].emplace_back(range, run.index * page_bytes + offset);
       }
     }
   }
   return placements;
+}
+
+/// Calls `store(address, bytes)`.
+template <typename Store>
+Result<> store_patches(const SavedProcess& process, bool is_shared, const Fetch& fetch,
+                       Store store) {
+  for (const auto& saved : (is_shared ? process.shared_pages : process.pages).patches()) {
+    const std::vector ids{BlobId::parse(saved.id()).value_or(BlobId{})};
+    const std::string blob = TRY(process::unpack_blob(ids[0], TRY(fetch(ids))[0]));
+    const std::vector<image::Patch> patches = TRY(image::decode_patches(blob, saved.dead()));
+    for (const image::Patch& patch : patches) {
+      Result<> stored;
+      patch.for_each_line([&](std::size_t start, std::string_view line) {
+        const Range bytes{patch.page + start, patch.page + start + line.size()};
+        for (const auto& [range, offset] : place(process, bytes, is_shared)) {
+          if (stored) stored = store(range.start, line.substr(offset, range.size()));
+        }
+      });
+      TRY(stored);
+    }
+  }
+  return {};
 }
 
 /// The part of a region that shows a pinned file. One that nothing can touch is left out, as the
@@ -140,6 +170,8 @@ Result<CoreMemory> CoreMemory::write(int fd, const SavedProcess& process, const 
       }
     }
   }
+  for (const bool is_shared : {false, true})
+    TRY(store_patches(process, is_shared, fetch, std::bind_front(&CoreMemory::store, &memory)));
   return memory;
 }
 

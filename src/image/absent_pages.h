@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "image/page_index.h"
+#include "image/patches.h"
 #include "image/snapshot.h"
 
 namespace perdure::image {
@@ -48,6 +49,8 @@ class AbsentPages {
   Result<> guard(Range anonymous);
   /// Puts pages that are not absent into tracked anonymous memory.
   Result<> install(Range range, const char* bytes) const;
+  /// It keeps those to the absent pages. They are in the order of their pages.
+  void set_patches(std::vector<Patch> patches);
 
   /// Before the host's map changes: these pages are no longer wanted.
   void forget(Range range);
@@ -97,7 +100,7 @@ class AbsentPages {
   // These need the lock.
   [[nodiscard]] std::vector<Run> absent_in(Piece piece);
   [[nodiscard]] Slot* find_absent(Address page);
-  Result<> bring_in(Range run, const char* bytes);
+  Result<> bring_in(Range run, char* bytes);
   void supply_zeros(Address page);
 
   Fd tracker_;
@@ -114,6 +117,7 @@ class AbsentPages {
   pid_t pid_;
   /// A slot's mark says whether the page is absent or known to be present.
   PageIndex index_;
+  std::vector<Patch> patches_;
   Ranges guarded_;
   /// On cold blobs.
   std::uint32_t fault_count_ = 0;

@@ -8,7 +8,7 @@ std::vector<Run> live_runs(std::string_view pages, std::string_view dead) {
   for (const Range& range : decode(pages)) {
     Address page = range.start;
     for (; page < range.end && index / 8 < dead.size(); page += page_bytes, ++index) {
-      if ((dead[index / 8] >> (index % 8) & 1) != 0) continue;
+      if (is_dead(dead, index)) continue;
       if (runs.empty() || runs.back().range.end != page) runs.push_back({{page, page}, index});
       runs.back().range.end += page_bytes;
     }

@@ -28,6 +28,15 @@ struct Run {
   std::uint32_t index = 0;
 };
 
+/// These two are for SavedBlob.dead.
+[[nodiscard]] inline bool is_dead(std::string_view dead, std::size_t index) {
+  return index / 8 < dead.size() && (dead[index / 8] >> (index % 8) & 1) != 0;
+}
+inline void mark_dead(std::string& dead, std::size_t index) {
+  if (index / 8 >= dead.size()) dead.resize(index / 8 + 1);
+  dead[index / 8] = static_cast<char>(dead[index / 8] | 1 << (index % 8));
+}
+
 /// Of a blob with these two fields of a SavedBlob.
 [[nodiscard]] std::vector<Run> live_runs(std::string_view pages, std::string_view dead);
 

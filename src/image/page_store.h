@@ -8,6 +8,7 @@
 #include "base/id.h"
 #include "base/result.h"
 #include "image/page_index.h"
+#include "image/patch_store.h"
 #include "image/snapshot.h"
 #include "image/tidying.h"
 
@@ -31,6 +32,7 @@ class PageAccess {
 /// Knows which blob holds the last saved copy of each page of one address space. It keeps the pages
 /// that the program uses in blobs of their own, and among those the ones that it writes for every
 /// save, which would leave waste beside the rest. It stores pages again as tidying.h says.
+/// A page that has changed only a little keeps its copy, and gets a patch.
 ///
 /// After a failure it no longer matches the image, and must be dropped.
 class PageStore {
@@ -47,12 +49,19 @@ class PageStore {
   /// Enough to keep up with so many dirty pages at each save.
   [[nodiscard]] static std::size_t moves_for(std::size_t dirty_count);
 
-  /// Into an empty store. The pages of blobs that are `left_out` are the caller's to bring in.
+  /// Into an empty store.
+  Result<> restore(const SavedPages& saved, Source& source, PageAccess& memory);
+  /// The same in two steps. The pages of blobs that are `left_out` are the caller's to bring in,
+  /// and to patch.
+  Result<std::vector<Patch>> restore_patches(const SavedPages& saved, Source& source) {
+    return patches_.restore(saved, source);
+  }
   Result<> restore(const SavedPages& saved, Source& source, PageAccess& memory,
-                   const std::function<bool(const SavedBlob&)>& left_out = nullptr);
+                   const std::vector<Patch>& patches,
+                   const std::function<bool(const SavedBlob&)>& left_out);
 
-  /// The pages whose saved copies are in those blobs.
-  [[nodiscard]] Ranges pages_in(const std::set<BlobId>& ids) const;
+  /// The pages that need those blobs. Each will be stored whole when it is next dirty.
+  [[nodiscard]] Ranges give_up(const std::set<BlobId>& ids);
 
   /// These pages are gone, or are back to what their mapping starts with.
   void forget(Range range);
@@ -75,6 +84,7 @@ class PageStore {
     bool covers_files = false;
     /// Until it is handed over.
     std::string bytes;
+    bool is_named_by_content = false;
   };
 
   struct Page {
@@ -82,15 +92,19 @@ class PageStore {
     std::uint32_t heat = 0;
     /// It will most likely be written again before the next save.
     bool is_fleeting = false;
+    PatchStore::Reason reason_to_follow = PatchStore::Reason::none;
   };
 
+  /// Gives those that must be stored whole.
+  Result<Ranges> patch(std::span<const Range> dirty, PageAccess& memory);
+  Result<> store_alike(std::span<const Page> pages, PageAccess& memory);
   Result<> store_by_kind(std::span<Page> pages, PageAccess& memory);
   Result<> copy_again(std::span<const Run> runs, Blob& blob, PageAccess& memory);
   void take_pages(std::uint32_t number, std::uint32_t heat_min, std::vector<Page>& pages);
   Result<> store(std::span<const Page> pages, PageAccess& memory);
   std::uint32_t add_blob(Blob blob, bool is_hot, std::size_t page_count);
   void record(Run run, std::uint32_t blob, std::uint32_t heat);
-  void vacate(Slot& slot);
+  void vacate(Address page, Slot& slot);
   void set_heat(Slot& slot, std::uint32_t heat);
   [[nodiscard]] std::vector<bool> choose_first() const;
 
@@ -99,6 +113,7 @@ class PageStore {
   std::vector<Tally> tallies_;
   /// A slot's mark is its page's heat.
   PageIndex index_;
+  PatchStore patches_;
   /// The pages that were written for this save, in any order, for the last, and for the last two.
   Ranges written_now_;
   Ranges written_last_;

@@ -24,4 +24,6 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
+[[nodiscard]] constexpr Range page_at(Address address) { return {address, address + page_bytes}; }
+
 }  // namespace perdure::image

@@ -25,6 +25,8 @@ struct Snapshot {
   /// Blobs of the previous snapshot that have rotted. What they held is to be stored again.
   std::set<BlobId> lost;
   std::vector<std::pair<BlobId, std::string>> added;
+  /// Those of `added` that are named by their content, so that the store may have them already.
+  std::set<BlobId> shared;
   std::set<BlobId> kept;
   /// Those of either kind that a restore reads at once.
   std::set<BlobId> first;
@@ -37,6 +39,9 @@ struct Snapshot {
   BlobId add_blob(std::string bytes) {
     INVARIANT(bytes.size() <= blob_bytes_max);
     return added.emplace_back(BlobId::random(), std::move(bytes)).first;
+  }
+  void share_blob(BlobId id, std::string bytes) {
+    if (shared.insert(id).second) added.emplace_back(id, std::move(bytes));
   }
   void keep_blob(BlobId id) { kept.insert(id); }
   /// The image still maps or has open this pinned file.

@@ -21,6 +21,8 @@ struct Tally {
   std::uint32_t wanted = 0;
   /// How many saves there have been since it last lost a page.
   std::uint32_t quiet_saves = 0;
+  /// The size of the patches to its live pages, which moving those would end.
+  std::uint32_t patch_bytes = 0;
 };
 
 /// By place among the tallies.
@@ -42,8 +44,9 @@ enum class Effort : std::uint8_t {
   thorough,
 };
 
-/// `incoming` wanted pages are about to be stored. Tallies with no live pages are ignored.
+/// `incoming` wanted pages are about to be stored, and `patched` more were written. Tallies with no
+/// live pages are ignored.
 [[nodiscard]] Tidying plan_tidying(std::span<const Tally> tallies, std::size_t incoming,
-                                   std::size_t moves_max, Effort effort);
+                                   std::size_t moves_max, Effort effort, std::size_t patched = 0);
 
 }  // namespace perdure::image

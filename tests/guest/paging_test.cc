@@ -85,6 +85,25 @@ TEST_F(PagingTest, AColdPageIsReadOnlyWhenItIsTouchedAndIsThenNotDirty) {
   EXPECT_EQ(checkpoint(), 0);
 }
 
+TEST_F(PagingTest, AnAbsentPageComesWithItsPatch) {
+  // More are hot than a restore reads at once.
+  constexpr std::uint64_t pages = 6000;
+  const Address start = map_pages(pages);
+  must(memory().write(start, std::string(pages * page_bytes, 'x')));
+  std::size_t stored = 0;
+  for (std::uint64_t round = 1; round <= 5; ++round) {
+    for (std::uint64_t number = 0; number < pages; ++number)
+      must(memory().write_value(start + number * page_bytes + 1000, round * pages + number));
+    stored = prepared_checkpoint();
+  }
+  ASSERT_LT(stored, pages / 10);
+  restart();
+  ASSERT_GT(memory().pages().absent_bytes(), 0);
+
+  for (std::uint64_t number = 0; number < pages; number += 7)
+    ASSERT_EQ(load(start + number * page_bytes + 1000), 5 * pages + number);
+}
+
 TEST_F(PagingTest, PagesThatWereNeverWrittenAmongAbsentOnesHoldZeros) {
   must(memory().discard(page(100), 2 * page_bytes));
   restart();
@@ -189,12 +208,16 @@ TEST_F(PagingTest, TheProgramWaitsWhileARottenBlobIsRepaired) {
 
 TEST_F(PagingTest, ABlobThatStaysRottenLosesTheProcessAndIsNotLeftOutAgain) {
   restart();
+  ASSERT_EQ(load(page(2000)), 2001) << "which also brings in the code";
   blob_store.failures_left = 1'000'000;
 
   EXPECT_EQ(load(page(9)), std::nullopt);
   EXPECT_TRUE(space->lost());
 
   crash_and_restore();
+  blob_store.failures_left = 0;
+  ASSERT_EQ(load(page(2000)), 2001);
+  blob_store.failures_left = 1'000'000;
   EXPECT_EQ(load(page(9)), 10);
 }
 

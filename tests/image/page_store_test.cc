@@ -20,7 +20,6 @@ class FakeMemory : public PageAccess {
         const std::uint64_t value = values.contains(page) ? values.at(page) : 0;
         std::memset(into, 0, page_bytes);
         std::memcpy(into, &value, sizeof value);
-        ++pages_read;
       }
     }
     return {};
@@ -39,7 +38,6 @@ class FakeMemory : public PageAccess {
   [[nodiscard]] bool starts_as_zeros(Address) const override { return anonymous; }
 
   std::map<Address, std::uint64_t> values;
-  std::size_t pages_read = 0;
   bool anonymous = true;
 };
 
@@ -63,16 +61,17 @@ class PageStoreTest : public ::testing::Test {
     store.forget(range);
   }
 
-  /// Returns how many pages it copied.
+  /// Returns how many pages it stored.
   std::size_t save() {
     std::vector<Range> ranges;
     for (const Address page : std::exchange(dirty, {})) ranges.push_back({page, page + page_bytes});
     Snapshot snapshot{.lost = std::exchange(lost, {})};
     saved.Clear();
-    memory.pages_read = 0;
     EXPECT_TRUE(store.save(ranges, memory, saved, snapshot));
+    std::size_t bytes = 0;
+    for (const auto& [id, blob] : snapshot.added) bytes += blob.size();
     blob_store.commit(std::move(snapshot));
-    return memory.pages_read;
+    return bytes / page_bytes;
   }
 
   void crash_and_restore() {

@@ -46,6 +46,18 @@ TEST_F(Packing, ABlobOfAnySizeReadsBackWholeAndInParts) {
   }
 }
 
+TEST_F(Packing, ALargeBlobOfFewSymbolsShrinksByMoreThanItsRepeats) {
+  std::string digits(1 << 20, '\0');
+  for (char& digit : digits) digit = static_cast<char>('0' + random() % 10);
+  const BlobId id = put(digits);
+
+  EXPECT_LT(store.blobs[id].size(), digits.size() * 6 / 10);
+  EXPECT_TRUE(read_packed_blob(store, id).value() == digits);
+  EXPECT_TRUE(parts.read(id, 70'000, 200'000, true).value() == digits.substr(70'000, 200'000));
+  store.blobs[id].pop_back();
+  EXPECT_FALSE(read_packed_blob(store, id));
+}
+
 TEST_F(Packing, ABlobThatIsCutShortIsAnErrorAndIsRemembered) {
   const BlobId id = put(make_bytes(100'000));
   store.blobs[id].pop_back();
@@ -57,7 +69,7 @@ TEST_F(Packing, ABlobThatIsCutShortIsAnErrorAndIsRemembered) {
 
 TEST_F(Packing, ANewerFormatIsRefusedAndNotTakenForDamage) {
   const BlobId id = put(make_bytes(1000));
-  ++store.blobs[id][0];
+  store.blobs[id][0] = 4;
 
   EXPECT_EQ(read_packed_blob(store, id).error().code, ENOTSUP);
   EXPECT_EQ(parts.read(id, 0, 10, true).error().code, ENOTSUP);

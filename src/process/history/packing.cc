@@ -1,6 +1,7 @@
 #include "process/history/packing.h"
 
 #include <lz4.h>
+#include <zstd.h>
 
 #include <cstring>
 
@@ -12,9 +13,44 @@ namespace {
 using Word = std::uint32_t;
 
 /// Greater than any size, with which the first format began.
-constexpr Word format = 0x7000'0002;
+constexpr Word lz4_format = 0x7000'0002;
+constexpr Word zstd_format = 0x7000'0003;
 constexpr std::size_t block_bytes = 64 << 10;
 constexpr std::size_t headers_max = 1024;
+constexpr std::size_t block_bound =
+    std::max<std::size_t>(LZ4_COMPRESSBOUND(block_bytes), ZSTD_COMPRESSBOUND(block_bytes));
+
+constexpr std::size_t sampled_bytes_min = 512 << 10;
+constexpr std::size_t samples = 8;
+constexpr std::size_t sample_bytes = 4 << 10;
+
+/// `out` has room for `block_bound`.
+std::size_t compress(Word format, std::string_view block, char* out) {
+  if (format == lz4_format) {
+    const int length =
+        LZ4_compress_default(block.data(), out, static_cast<int>(block.size()), block_bound);
+    INVARIANT(length > 0);
+    return length;
+  }
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  &ZSTD_freeCCtx);
+  const std::size_t length =
+      ZSTD_compressCCtx(context.get(), out, block_bound, block.data(), block.size(), 1);
+  INVARIANT(ZSTD_isError(length) == 0);
+  return length;
+}
+
+/// False unless that fills `out` exactly.
+bool decompress(Word format, std::string_view block, std::span<char> out) {
+  if (format == lz4_format) {
+    return LZ4_decompress_safe(block.data(), out.data(), static_cast<int>(block.size()),
+                               static_cast<int>(out.size())) == std::ssize(out);
+  }
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  &ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), out.data(), out.size(), block.data(), block.size()) ==
+         out.size();
+}
 
 constexpr std::size_t blocks_in(std::size_t size) { return (size + block_bytes - 1) / block_bytes; }
 constexpr std::size_t header_bytes(std::size_t size) {
@@ -31,7 +67,7 @@ class Header {
   static Result<Header> parse(BlobId id, std::string_view bytes) {
     const Header header(bytes);
     if (bytes.size() < header_bytes(0)) return damaged(id);
-    if (header.word(0) != format) {
+    if (header.format() != lz4_format && header.format() != zstd_format) {
       return fail(ENOTSUP, "blob {} is in another format; run the Perdure that wrote it", id.hex());
     }
     if (header.size() > store::blob_bytes_max || bytes.size() < header_bytes(header.size())) {
@@ -40,6 +76,7 @@ class Header {
     return header;
   }
 
+  [[nodiscard]] Word format() const { return word(0); }
   [[nodiscard]] std::size_t size() const { return word(1); }
   /// Within the packed blob. The last block ends where one more would start.
   [[nodiscard]] std::size_t start_of(std::size_t block) const {
@@ -67,9 +104,8 @@ Result<std::string> unpack(BlobId id, Header header, std::size_t first, std::siz
   for (std::size_t block = first; block < last; ++block) {
     const std::size_t done = (block - first) * block_bytes;
     const std::size_t length = header.start_of(block + 1) - header.start_of(block);
-    const auto wanted = static_cast<int>(std::min(block_bytes, size - done));
-    if (length > packed.size() || LZ4_decompress_safe(packed.data(), &bytes[done],
-                                                      static_cast<int>(length), wanted) != wanted) {
+    const std::span<char> wanted(&bytes[done], std::min(block_bytes, size - done));
+    if (length > packed.size() || !decompress(header.format(), packed.substr(0, length), wanted)) {
       return damaged(id);
     }
     packed.remove_prefix(length);
@@ -77,28 +113,36 @@ Result<std::string> unpack(BlobId id, Header header, std::size_t first, std::siz
   return bytes;
 }
 
+std::string pack(std::string_view bytes, Word format) {
+  std::vector<Word> header{format, static_cast<Word>(bytes.size())};
+  const std::size_t start = header_bytes(bytes.size());
+  std::string packed;
+  // The spare room is never touched, and goes as soon as the store has the blob.
+  packed.resize_and_overwrite(
+      start + blocks_in(bytes.size()) * block_bound, [&](char* out, std::size_t) {
+        std::size_t end = start;
+        for (std::size_t done = 0; done < bytes.size(); done += block_bytes)
+          header.push_back(end += compress(format, bytes.substr(done, block_bytes), out + end));
+        std::memcpy(out, header.data(), start);
+        return end;
+      });
+  return packed;
+}
+
+/// Zstandard takes about twice the time, so it must save a fifth on some samples.
+Word choose_format(std::string_view bytes) {
+  if (bytes.size() < sampled_bytes_min) return lz4_format;
+  std::string sample;
+  for (std::size_t part = 0; part < samples; ++part)
+    sample += bytes.substr((2 * part + 1) * bytes.size() / (2 * samples), sample_bytes);
+  return 5 * pack(sample, zstd_format).size() <= 4 * pack(sample, lz4_format).size() ? zstd_format
+                                                                                     : lz4_format;
+}
+
 }  // namespace
 
 PackedBlob pack_blob(BlobId id, std::string_view bytes) {
-  constexpr int bound = LZ4_COMPRESSBOUND(block_bytes);
-  std::vector<Word> header{format, static_cast<Word>(bytes.size())};
-  const std::size_t start = header_bytes(bytes.size());
-  const std::size_t size_max = start + blocks_in(bytes.size()) * bound;
-  std::string packed;
-  // The spare room is never touched, and goes as soon as the store has the blob.
-  packed.resize_and_overwrite(size_max, [&](char* out, std::size_t) {
-    std::size_t end = start;
-    for (std::size_t done = 0; done < bytes.size(); done += block_bytes) {
-      const std::string_view block = bytes.substr(done, block_bytes);
-      const int length =
-          LZ4_compress_default(block.data(), out + end, static_cast<int>(block.size()), bound);
-      INVARIANT(length > 0);
-      header.push_back(end += length);
-    }
-    std::memcpy(out, header.data(), start);
-    return end;
-  });
-  return {id, std::make_shared<const std::string>(std::move(packed))};
+  return {id, std::make_shared<const std::string>(pack(bytes, choose_format(bytes)))};
 }
 
 Result<std::string> unpack_blob(BlobId id, std::string_view packed) {

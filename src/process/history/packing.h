@@ -12,8 +12,9 @@
 
 namespace perdure::process {
 
-/// A blob as the store gets it. Each 64 KiB is an LZ4 block of its own, so that a part can be read.
-/// Before the blocks come little-endian 32-bit numbers: a format, the size, and where each ends.
+/// A blob as the store gets it. Each 64 KiB is compressed apart, by LZ4 or Zstandard, so that a
+/// part can be read. Before the blocks come little-endian 32-bit numbers: a format, the size, and
+/// where each ends.
 struct PackedBlob {
   BlobId id;
   std::shared_ptr<const std::string> bytes;
