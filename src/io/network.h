@@ -60,6 +60,8 @@ class Link {
   }
   /// What has been queued and the network has not yet taken. Senders bound it.
   [[nodiscard]] virtual std::size_t backlog_bytes() const = 0;
+  /// What this end sends then gives way to other links' packets, in queues that have classes.
+  virtual void mark_as_bulk() {}
 
  private:
   virtual std::string& begin_message();

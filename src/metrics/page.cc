@@ -46,6 +46,12 @@ void Page::counter(std::string name, std::string help, double value) {
   add_sample(add(Family::counter, std::move(name), std::move(help)), {}, value);
 }
 
+void Page::counters(std::string name, std::string help, std::string label,
+                    std::span<const std::pair<std::string, double>> values) {
+  gauges(std::move(name), std::move(help), std::move(label), values);
+  families_.mutable_families()->rbegin()->set_type(Family::counter);
+}
+
 void Page::histogram(std::string name, std::string help, const Histogram& histogram) {
   Family& family = add(Family::histogram, std::move(name), std::move(help));
   family.set_label("le");

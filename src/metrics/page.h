@@ -33,6 +33,8 @@ class Page {
   void gauges(std::string name, std::string help, std::string label,
               std::span<const std::pair<std::string, double>> values);
   void counter(std::string name, std::string help, double value);
+  void counters(std::string name, std::string help, std::string label,
+                std::span<const std::pair<std::string, double>> values);
   void histogram(std::string name, std::string help, const Histogram& histogram);
 
   [[nodiscard]] bool has(std::string_view name) const { return !find(name).name().empty(); }

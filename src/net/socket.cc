@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 
 #include <array>
@@ -94,6 +95,11 @@ void let_last_bytes_leave(int socket) {
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   if (info.tcpi_retransmits == 0 && info.tcpi_backoff == 0) set_drops_at_close(socket, false);
+}
+
+void mark_as_bulk(const Fd& socket) {
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
 }
 
 Result<> connect_result(int socket) {

@@ -30,6 +30,9 @@ Result<Fd> start_connecting(Endpoint host, std::uint16_t port);
 /// already had to send some again, or to hold them back.
 void let_last_bytes_leave(int socket);
 
+/// Its packets get the class AF11, for high-throughput data, which Linux puts in its lowest band.
+void mark_as_bulk(const Fd& socket);
+
 /// Once a connecting socket is writable: whether it has connected.
 Result<> connect_result(int socket);
 

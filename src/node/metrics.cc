@@ -23,6 +23,19 @@ void report_states(metrics::Page& page, const std::vector<remote::Tally>& tallie
              sum(&remote::Tally::stuck));
 }
 
+void report_stages(metrics::Page& page, const process::CheckpointStages& stages) {
+  std::vector<std::pair<std::string, double>> waiting;
+  std::vector<std::pair<std::string, double>> waited;
+  for (const auto& tally : stages.tallies()) {
+    const std::string_view name = process::CheckpointStages::names[waiting.size()];
+    waiting.emplace_back(name, tally.waiting);
+    waited.emplace_back(name, in_seconds(tally.waited));
+  }
+  page.gauges("perdure_checkpoints_waiting", "Checkpoints, by what they wait for.", "for", waiting);
+  page.counters("perdure_checkpoint_wait_seconds_total", "How long they have waited for each.",
+                "for", waited);
+}
+
 void report_meters(metrics::Page& page, const process::Meters& meters) {
   page.counter("perdure_calls_total", "Calls to servers that programs have made.",
                meters.calls.events());
@@ -36,6 +49,7 @@ void report_meters(metrics::Page& page, const process::Meters& meters) {
                meters.checkpoint_bytes);
   page.histogram("perdure_checkpoint_pause_seconds", "How long each checkpoint held its program.",
                  meters.checkpoint_pauses);
+  report_stages(page, meters.checkpoint_stages);
   page.counter("perdure_resumes_total", "Restores from a checkpoint.", meters.resumes);
   page.histogram("perdure_loop_delay_seconds",
                  "How late the node's timer ran, four times a second.", meters.loop_delays);

@@ -49,5 +49,24 @@ TEST(CheckpointSchedule, WriteFaultsPutACheckpointOffOnlySoFar) {
   EXPECT_TRUE(schedule.has_too_much_to_redo(1500ms));
 }
 
+TEST(CheckpointSchedule, EarlyCheckpointsStayWithinTheShareOfBytes) {
+  Schedule schedule(5s, start, three_seconds);
+  const auto store = [&](std::size_t bytes) {
+    schedule.on_checkpoint(start, {}, {});
+    schedule.on_stored(bytes);
+  };
+  store(100 << 10);
+  EXPECT_TRUE(schedule.has_too_much_to_redo(500ms));
+  store(3 * Schedule::share_bytes_per_s);
+  EXPECT_FALSE(schedule.has_too_much_to_redo(3s));
+  EXPECT_TRUE(schedule.has_too_much_to_redo(3100ms));
+
+  store(6 * Schedule::share_bytes_per_s);
+  EXPECT_FALSE(schedule.exceeds_share()) << "it may only have loaded its data";
+  store(6 * Schedule::share_bytes_per_s);
+  EXPECT_TRUE(schedule.exceeds_share());
+  EXPECT_EQ(schedule.due(), start + 3s);
+}
+
 }  // namespace
 }  // namespace perdure::process

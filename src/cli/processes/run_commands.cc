@@ -309,9 +309,10 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
       ->check(at_least(1, "1 byte"))
       ->default_str("8GiB");
   add_retention_options(command, spec.retention);
-  command.add_option("--checkpoint-every", spec.checkpoint_every_s, "Seconds between checkpoints")
-      ->check(CLI::Range(0.01, 86400.0))
-      ->capture_default_str();
+  command
+      .add_option("--checkpoint-every", spec.checkpoint_every_s,
+                  "Seconds between checkpoints. Without it 5, or fewer while the program computes")
+      ->check(CLI::Range(0.01, 86400.0));
   command
       .add_option("--lock-term", spec.lock_term_s,
                   "Seconds for which its file locks hold against others while it is down")

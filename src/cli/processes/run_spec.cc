@@ -241,7 +241,9 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   spec.set_memory_bytes_max(options.memory_bytes);
   spec.set_disk_bytes_max(options.disk_bytes);
   if (options.retention.ByteSizeLong() > 0) *spec.mutable_retention() = options.retention;
-  spec.set_checkpoint_interval_ns(to_ns(options.checkpoint_every_s));
+  spec.set_checkpoint_interval_ns(
+      to_ns(options.checkpoint_every_s.value_or(RunSpecOptions::default_checkpoint_every_s)));
+  spec.set_keeps_checkpoint_interval(options.checkpoint_every_s.has_value());
   if (options.cores > 0) spec.set_parallel_cores(options.cores);
   if (options.clock == "paused") spec.set_clock(outside::Spec::PAUSED);
   if (options.clock == "wall") spec.set_clock(outside::Spec::WALL);

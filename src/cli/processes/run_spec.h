@@ -25,7 +25,8 @@ struct RunSpecOptions {
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;
   double lock_term_s = outside::default_lock_term / 1s;
   std::uint64_t disk_bytes = std::uint64_t{8} << 30;
-  double checkpoint_every_s = 5;
+  static constexpr double default_checkpoint_every_s = 5;
+  std::optional<double> checkpoint_every_s;
   outside::Retention retention;
   /// Zero unless it is parallel.
   std::uint32_t cores = 0;

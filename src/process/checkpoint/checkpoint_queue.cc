@@ -45,6 +45,8 @@ CheckpointQueue::Turn::~Turn() {
   if (!line.waiting.empty()) queue_.review_after({});
 }
 
+bool CheckpointQueue::Turn::is_large() const { return request_.bytes >= large_bytes; }
+
 void CheckpointQueue::Turn::on_copied(std::size_t bytes) {
   queue_.line_of(*this).window.release(ticket_);
   request_.bytes = bytes;

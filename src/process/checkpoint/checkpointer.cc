@@ -16,6 +16,8 @@ constexpr Duration unhurried_interval_min = 1s;
 /// Between requested checkpoints, while bulk crowds the disk.
 constexpr int rest_per_flight = 3;
 constexpr Duration rest_max = 1s;
+/// So many take a few milliseconds to copy and compress.
+constexpr std::size_t express_bytes_max = 2 << 20;
 
 }  // namespace
 
@@ -32,6 +34,26 @@ void Checkpointer::abandon() {
   timer_ = {};
   rest_ = {};
   lifetime_.renew();
+  place_.move_to(std::nullopt);
+}
+
+std::optional<CheckpointStages::Stage> Checkpointer::stage() const {
+  using enum CheckpointStages::Stage;
+  if (is_abandoned_) return std::nullopt;
+  if (writer_) return writer_->is_packing() ? compression : replicas;
+  if (is_copying_) return copy;
+  if (is_due()) return program;
+  return turn_ || is_requested_ ? std::optional(turn) : std::nullopt;
+}
+
+void Checkpointer::on_change() {
+  place_.move_to(stage());
+  events_.on_change();
+}
+
+io::Worker& Checkpointer::worker_for(std::size_t bytes, io::Worker& usual) const {
+  const bool is_small = bytes <= express_bytes_max && history_.checkpoint().count() > 0;
+  return is_small ? *facilities_.express : usual;
 }
 
 void Checkpointer::want(store::Urgency urgency) {
@@ -47,12 +69,13 @@ void Checkpointer::queue_if_wanted() {
                     .deadline = changed_at_.value_or(facilities_.loop.now()) + interval(),
                     .is_first = history_.checkpoint().count() == 0,
                     .bytes = last_bytes_,
-                    .on_turn = lifetime_.guard([this] { events_.on_change(); })});
+                    .on_turn = lifetime_.guard([this] { on_change(); })});
+  place_.move_to(stage());
 }
 
 void Checkpointer::request() {
   is_requested_ = true;
-  events_.on_change();
+  on_change();
 }
 
 void Checkpointer::request(Task done) {
@@ -63,7 +86,8 @@ void Checkpointer::request(Task done) {
 void Checkpointer::tick(const kernel::Kernel& kernel) {
   const bool is_busy =
       std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);
-  if (is_busy && schedule_->has_too_much_to_redo(kernel.host_cpu_time())) {
+  if (is_busy && !history_.spec().keeps_checkpoint_interval() &&
+      schedule_->has_too_much_to_redo(kernel.host_cpu_time())) {
     want(store::Urgency::urgent);
   }
 }
@@ -139,15 +163,17 @@ bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
 
   ++copy_rounds_;
   is_copying_ = true;
-  facilities_.restorer.run(
-      [chores = std::move(chores)]() mutable {
-        for (Task& chore : chores) chore();
-        chores.clear();
-      },
-      lifetime_.guard([this] {
-        is_copying_ = false;
-        events_.on_change();
-      }));
+  place_.move_to(stage());
+  worker_for(last_bytes_, facilities_.restorer)
+      .run(
+          [chores = std::move(chores)]() mutable {
+            for (Task& chore : chores) chore();
+            chores.clear();
+          },
+          lifetime_.guard([this] {
+            is_copying_ = false;
+            on_change();
+          }));
   return true;
 }
 
@@ -239,7 +265,7 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
 
   auto waiters = std::make_shared<std::vector<Task>>(std::exchange(awaiting_, {}));
   writer_ = std::make_unique<CheckpointWriter>(
-      facilities_.packer, history_, std::move(draft),
+      worker_for(bytes, facilities_.packer), history_, std::move(draft),
       [this, cut, is_last, was_requested, bytes, taken_at, waiters](LogIndex index) {
         on_appended(index, bytes, taken_at);
         for (Task& done : *waiters) facilities_.loop.post(std::move(done));
@@ -248,18 +274,22 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
         outside_.on_checkpoint_appended();
         recorder_.on_checkpoint_appended(cut, index);
         queue_if_wanted();
-        events_.on_change();
+        on_change();
       },
       [this] {
         if (turn_) turn_->on_progress();
+        place_.move_to(stage());
       });
+  place_.move_to(stage());
 }
 
 store::Urgency Checkpointer::choose_urgency(const Standing& standing) const {
   const bool is_awaited =
       is_requested_ || recorder_.is_holding() || standing.state() == Standing::ENDED;
   if (is_awaited || !turn_) return store::Urgency::urgent;
-  if (wanted_ == store::Urgency::urgent && !facilities_.checkpoints.is_congested()) return *wanted_;
+  // A large one would hold up the small ones that programs wait for.
+  const bool may_hurry = !facilities_.checkpoints.is_congested() && !turn_->is_large();
+  if (wanted_ == store::Urgency::urgent && may_hurry) return *wanted_;
   return turn_->is_bulk() ? store::Urgency::bulk : store::Urgency::background;
 }
 
@@ -269,17 +299,31 @@ void Checkpointer::give_way_to_bulk(Duration took) {
   if (!facilities_.store.is_crowded_by_bulk()) return;
   rest_ = facilities_.loop.after(std::min(rest_per_flight * took, rest_max), [this] {
     rest_ = {};
-    events_.on_change();
+    on_change();
   });
 }
 
 void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_at) {
-  writer_.reset();
+  const std::size_t packed_bytes = std::exchange(writer_, nullptr)->packed_bytes();
+  place_.move_to(std::nullopt);
   if (turn_) turn_->on_stored();
   turn_.reset();
   // A first checkpoint holds the whole heap, so it says little of the next.
-  if (history_.checkpoint().count() > 1) last_bytes_ = bytes;
+  if (history_.checkpoint().count() > 1 && schedule_) {
+    last_bytes_ = bytes;
+    schedule_->on_stored(packed_bytes);
+    if (schedule_->exceeds_share()) tell_of_excess(packed_bytes);
+  }
   events_.on_appended(index, bytes, taken_at);
+}
+
+void Checkpointer::tell_of_excess(std::size_t packed_bytes) {
+  if (std::exchange(has_told_of_excess_, true)) return;
+  facilities_.note_event(
+      "heavy-checkpoints", history_.spec().name(),
+      fmt::format("each stores {:.1f} MiB, which is over its share of {} MiB a second. A longer "
+                  "--checkpoint-every would write less",
+                  packed_bytes / double{1 << 20}, Schedule::share_bytes_per_s >> 20));
 }
 
 }  // namespace perdure::process

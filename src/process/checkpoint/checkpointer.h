@@ -80,6 +80,11 @@ class Checkpointer {
     return Duration(history_.spec().checkpoint_interval_ns());
   }
   void queue_if_wanted();
+  /// Unless the checkpoint is small, it is `usual`.
+  [[nodiscard]] io::Worker& worker_for(std::size_t bytes, io::Worker& usual) const;
+  [[nodiscard]] std::optional<CheckpointStages::Stage> stage() const;
+  void on_change();
+  void tell_of_excess(std::size_t packed_bytes);
   [[nodiscard]] store::Urgency choose_urgency(const Standing& standing) const;
   void on_appended(LogIndex index, std::size_t bytes, Instant taken_at);
   void give_way_to_bulk(Duration took);
@@ -99,6 +104,7 @@ class Checkpointer {
   LoggedOutside& outside_;
   Events events_;
 
+  CheckpointStages::Place place_{facilities_.meters.checkpoint_stages, facilities_.loop};
   std::optional<Schedule> schedule_;
   std::unique_ptr<CheckpointWriter> writer_;
   std::vector<Task> awaiting_;
@@ -110,6 +116,7 @@ class Checkpointer {
   /// Since when there has been something for the next one to save.
   std::optional<Instant> changed_at_;
   std::size_t last_bytes_ = 256 << 10;
+  bool has_told_of_excess_ = false;
   bool is_abandoned_ = false;
   bool is_copying_ = false;
   int copy_rounds_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstddef>
 
 #include "base/time.h"
@@ -39,14 +40,35 @@ class Schedule {
     // A big dirty heap makes each checkpoint dear, and would leave no time to compute. But a longer
     // wait saves no faults if the program keeps moving on to other pages.
     redo_allowed_ = std::max({redo_max, pause * costs_in_redo,
-                              std::min((pause + faults) * costs_in_redo, redo_for_faults_max)});
+                              std::min((pause + faults) * costs_in_redo, redo_for_costs_max)});
     cpu_at_last_ = host_cpu;
   }
+  /// The last checkpoint came to so many compressed bytes. It was not the first, which says little
+  /// of the next.
+  void on_stored(std::size_t bytes) {
+    // The period that makes the sum of the bytes and the redo least goes with the root of the size.
+    const Duration best =
+        std::chrono::duration_cast<Duration>(redo_max * std::sqrt(1.0 * bytes / cheap_bytes));
+    redo_allowed_ =
+        std::max({redo_allowed_, std::min(best, redo_for_costs_max), time_to_earn(bytes)});
+    excesses_ = time_to_earn(bytes) > interval_ ? excesses_ + 1 : 0;
+  }
+  /// Whether it keeps storing more than its share, even if it is saved only at its interval.
+  [[nodiscard]] bool exceeds_share() const { return excesses_ >= excesses_min; }
+
+  /// No checkpoint is taken early if that would take a process past this.
+  static constexpr std::size_t share_bytes_per_s = 8 << 20;
 
  private:
+  [[nodiscard]] static Duration time_to_earn(std::size_t bytes) {
+    return std::chrono::milliseconds(1000 * bytes / share_bytes_per_s);
+  }
+
+  static constexpr std::size_t cheap_bytes = 192 << 10;
+  static constexpr int excesses_min = 2;
   /// Just under two of the node's ticks, at which it is checked.
   static constexpr Duration redo_max = 450ms;
-  static constexpr Duration redo_for_faults_max = 1250ms;
+  static constexpr Duration redo_for_costs_max = 1250ms;
   static constexpr int costs_in_redo = 60;
   static constexpr std::size_t log_bytes_max = 4 << 20;
 
@@ -54,6 +76,7 @@ class Schedule {
   Instant due_;
   Duration redo_allowed_ = redo_max;
   Duration cpu_at_last_{};
+  int excesses_ = 0;
 };
 
 }  // namespace perdure::process

@@ -33,6 +33,9 @@ class CheckpointWriter {
       io::Worker& packer, History& history, Draft draft, std::function<void(LogIndex)> on_appended,
       Task on_progress = [] {});
 
+  [[nodiscard]] bool is_packing() const { return is_packing_; }
+  [[nodiscard]] std::size_t packed_bytes() const { return packed_bytes_; }
+
  private:
   void pack_more();
   static std::vector<PackedBlob> pack(Draft& draft, store::Store& store);
@@ -48,6 +51,8 @@ class CheckpointWriter {
   std::vector<Hold> holds_;
   /// Jobs and puts.
   std::size_t steps_left_ = 0;
+  bool is_packing_ = true;
+  std::size_t packed_bytes_ = 0;
   Lifetime lifetime_;
 };
 

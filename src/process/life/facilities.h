@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "calls/client.h"
 #include "host/private_links.h"
+#include "io/priority.h"
 #include "io/strand.h"
 #include "process/calls/stall_watch.h"
 #include "process/checkpoint/checkpoint_queue.h"
@@ -51,6 +52,13 @@ struct Facilities {
   /// Adds to the node's events, whose kinds docs/watching.md lists.
   std::function<void(std::string_view kind, std::string_view subject, std::string_view text)>
       note_event = [](auto...) {};
+  /// Copies and compresses small checkpoints, at the loop's priority. So neither a crowd of busy
+  /// programs nor a large checkpoint starves them.
+  std::unique_ptr<io::Worker> express = [this] {
+    auto worker = loop.make_worker("checkpoint", 1);
+    io::share_priority(*worker);
+    return worker;
+  }();
 
   [[nodiscard]] bool may_exist(const std::string& server) const {
     return planned_servers.contains(server) || client.state_of(server).known;

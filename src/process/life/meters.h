@@ -4,6 +4,7 @@
 #include "metrics/histogram.h"
 #include "metrics/sampler.h"
 #include "process/calls/call.h"
+#include "process/checkpoint/stages.h"
 
 namespace perdure::process {
 
@@ -31,6 +32,7 @@ struct Meters {
   metrics::Histogram latency;
   metrics::Histogram checkpoint_pauses;
   metrics::Histogram loop_delays;
+  CheckpointStages checkpoint_stages;
 };
 
 }  // namespace perdure::process

@@ -18,6 +18,7 @@ FetchServer::FetchServer(io::Port& port, BlobStore& blob_store)
 
 void FetchServer::accept(std::unique_ptr<io::Link> link) {
   const std::uint64_t number = ++accepted_;
+  link->mark_as_bulk();
   link->start({
       .on_message = [this, number](std::string_view message) { on_request(number, message); },
       .on_close = [this, number](const Error&) { customers_.erase(number); },

@@ -19,6 +19,7 @@ bool Pusher::push(NodeId peer, Transfer transfer) {
   if (now_ < outlet.paused_until || outlet.sender.unsent_bytes() >= pushed_bytes_max) return false;
   if (!outlet.link) {
     outlet.link = network_.dial(options_.nodes.at(peer), push_service_name);
+    outlet.link->mark_as_bulk();
     outlet.link->start({
         .on_message = [this, route](std::string_view message) { on_receipt(route, message); },
         .on_close = [this, route](const Error&) { on_close(route); },
