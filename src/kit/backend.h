@@ -95,6 +95,10 @@ class Backend {
   /// is asked for only once it has ended. If it fails, the server must stop.
   using Job = std::function<Result<>()>;
   [[nodiscard]] virtual Job background_upkeep() { return nullptr; }
+  /// In place of `flush`, unless it is null. Operations may wait for it while `is_flushing`, and do
+  /// its work themselves if it has not begun.
+  [[nodiscard]] virtual Job flush_in_background() { return nullptr; }
+  [[nodiscard]] virtual bool is_flushing() const { return false; }
 
   /// Whether the data may grow, after a commit has found no room. Between transactions.
   [[nodiscard]] virtual bool has_room() { return true; }

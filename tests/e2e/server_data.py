@@ -8,19 +8,28 @@ import struct
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 XXH3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
 XXH3.restype = ctypes.c_uint64
-HEADER = struct.Struct("<qQQ")
+HEADER = struct.Struct("<QQQ")
+BLOCK_BYTES = 4096
+WRAP_BYTES = 2 << 20
 SQL, RUN, NUMBER, TEXT, BLOB = range(1, 6)
 
 
-def records_in(log, salt):
-    at = 0
-    while at + HEADER.size <= len(log):
-        found, checksum, size = HEADER.unpack_from(log, at)
-        record = log[at + HEADER.size:at + HEADER.size + size]
-        if found != salt or XXH3(record, len(record), (salt + at) % 2**64) != checksum:
+def segments_in(log, salt, start):
+    """The records of each, joined."""
+    while True:
+        at, records = start, []
+        while at + HEADER.size <= len(log):
+            found, checksum, size = HEADER.unpack_from(log, at)
+            record = log[at + HEADER.size:at + HEADER.size + size]
+            if found != salt or XXH3(record, len(record), (salt + at) % 2**64) != checksum:
+                break
+            records.append(record)
+            at += HEADER.size + size
+        if not records:
             return
-        yield record
-        at += HEADER.size + size
+        yield b"".join(records)
+        salt = XXH3(struct.pack("<Q", at), 8, salt)
+        start = 0 if start >= WRAP_BYTES else at + -at % BLOCK_BYTES
 
 
 def fields_in(message):
@@ -64,6 +73,8 @@ def query(folder, sql):
           as stored, contextlib.closing(sqlite3.connect(":memory:")) as database):
         stored.backup(database)
         if log:
-            (salt,), = database.execute("SELECT salt FROM kit_redo")
-            redo(database, b"".join(records_in(log, salt)))
+            # Release 0.2.0 has no column for the start.
+            for _, salt, *start in database.execute("SELECT * FROM kit_redo").fetchall():
+                for records in segments_in(log, salt % 2**64, sum(start)):
+                    redo(database, records)
         return database.execute(sql).fetchall()

@@ -44,13 +44,8 @@ std::uint64_t Primary::committed_edits() {
   return committed_edits_;
 }
 
-void Primary::save_progress(sqlite::Database& database) const {
-  Progress{.stamp = last_}.save(database);
-}
-
 // Only damage stops the server. A digest that is missing is asked for again in time.
-Result<> Primary::on_flushed(sqlite::Database& database) {
-  flushed_ = last_;
+Result<> Primary::inspect(sqlite::Database& database) {
   const auto warn = [](const Error& error) {
     spdlog::warn("cannot take the copy's digest: {}", error.message);
   };

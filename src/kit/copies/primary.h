@@ -39,9 +39,11 @@ class Primary final : public Replication {
   [[nodiscard]] bool needs_flush() const { return digest_index_ == last_.index; }
   /// A digest is under way, and a flush will end it.
   [[nodiscard]] bool is_inspecting() const { return inspector_.is_busy(); }
-  /// In a flush's transaction, and after it.
-  void save_progress(sqlite::Database& database) const;
-  Result<> on_flushed(sqlite::Database& database);
+  /// The flush is to save this. It ends only if it commits.
+  [[nodiscard]] Progress begin_flush() { return {.stamp = flushing_ = last_}; }
+  void end_flush() { flushed_ = flushing_; }
+  /// When all is flushed: begins or ends a digest.
+  Result<> inspect(sqlite::Database& database);
   [[nodiscard]] Copy::Job take_job() { return inspector_.take_job(); }
 
  private:
@@ -49,6 +51,7 @@ class Primary final : public Replication {
   VolumeId volume_;
   Hold lock_;
   Stamp flushed_;
+  Stamp flushing_;
   Stamp last_;
   std::vector<Record> records_;
   std::atomic<std::uint64_t> committed_ = 0;

@@ -335,7 +335,7 @@ Result<Engine::Report> Engine::recover_from(Error error) {
   if (executor_.is_full()) volume_.backend.draw_on_reserve();
   // Upkeep may make room, as when it lets a log be reused.
   executor_.set_full(true);
-  TRY(upkeep());
+  TRY(do_all_upkeep());
   volume_.leases.load();
   TRY(volume_.backend.status());
   service_.after_rollback();
@@ -347,7 +347,7 @@ Result<Engine::Report> Engine::recover_from(Error error) {
                 .is_full = true};
 }
 
-Result<> Engine::upkeep() {
+Result<> Engine::do_all_upkeep() {
   behind_since_.reset();
   Result<> done = volume_.backend.flush();
   if (done && (executor_.is_full() || volume_.backend.wants_upkeep())) {
@@ -358,7 +358,14 @@ Result<> Engine::upkeep() {
   return volume_.backend.status();
 }
 
+Result<> Engine::upkeep() {
+  background_flush_ = executor_.is_full() ? nullptr : volume_.backend.flush_in_background();
+  behind_since_.reset();
+  return background_flush_ ? Result<>() : do_all_upkeep();
+}
+
 Backend::Job Engine::background_upkeep() {
+  if (background_flush_) return std::exchange(background_flush_, nullptr);
   if (clocks_.now < background_at_) return nullptr;
   Backend::Job job = volume_.backend.background_upkeep();
   if (job) background_at_ = clocks_.now + background_period;
@@ -375,7 +382,7 @@ Result<> Engine::finish(Clocks clocks) {
     sync();
     TRY(conclude());
   }
-  return upkeep();
+  return do_all_upkeep();
 }
 
 std::optional<Instant> Engine::next_due() {

@@ -83,9 +83,11 @@ class Engine {
   [[nodiscard]] Replies& replies() { return replies_; }
   [[nodiscard]] Arrivals& spent() { return spent_; }
 
-  /// These two are as in Backend, and are called between batches.
+  /// These are as in Backend, and are called between batches. The first may leave its flush to the
+  /// second.
   Result<> upkeep();
   [[nodiscard]] Backend::Job background_upkeep();
+  [[nodiscard]] bool is_flushing() const { return volume_.backend.is_flushing(); }
   /// Ends the batch under way and, unless that fails, gives the service a last one with no calls.
   Result<> finish(Clocks clocks);
 
@@ -111,6 +113,7 @@ class Engine {
   void note_commit();
   void forget_arrivals();
   void look_for_room();
+  Result<> do_all_upkeep();
   Result<Report> recover_from(Error error);
   [[nodiscard]] Report report();
   [[nodiscard]] std::optional<Instant> next_due();
@@ -123,7 +126,8 @@ class Engine {
   Replies replies_;
   Arrivals spent_;
   std::optional<Instant> chores_due_;
-  /// No background upkeep begins before this.
+  Backend::Job background_flush_;
+  /// No other background upkeep begins before this.
   Instant background_at_;
   /// When the first commit that awaits a flush was made.
   std::optional<Instant> behind_since_;

@@ -14,7 +14,7 @@ constexpr Duration comparison_tick = 1h;
 RecordSender::RecordSender(io::Loop& loop, Replication& replication,
                            const volumes::OpenRecordLog& open, volumes::RecordLog::Start start,
                            volumes::RecordLog::Events events)
-    : loop_(loop), replication_(replication) {
+    : loop_(loop), replication_(replication), flushed_(replication.flushed().index) {
   events.on_compare = on_compare_ = [this, then = std::move(events.on_compare)] {
     replication_.compare_copies();
     then();
@@ -31,6 +31,7 @@ RecordSender::RecordSender(io::Loop& loop, Replication& replication,
 }
 
 void RecordSender::send() {
+  if (replication_.flushed().index > flushed_) note_flushed();
   std::vector<Replication::Record>& records = replication_.records();
   if (records.empty()) return;
   in_flight_.push_back(last_sent_ = records.back().stamp.index);

@@ -21,7 +21,7 @@ class RecordSender {
 
   /// After each batch, and after each flush.
   void send();
-  void note_flushed() { log_->note_flushed(replication_.flushed().index); }
+  void note_flushed() { log_->note_flushed(flushed_ = replication_.flushed().index); }
 
   [[nodiscard]] volumes::RecordLog& log() const { return *log_; }
   [[nodiscard]] std::uint64_t last_sent() const { return last_sent_; }
@@ -37,6 +37,7 @@ class RecordSender {
   std::function<void()> on_compare_;
   std::unique_ptr<volumes::RecordLog> log_;
   std::uint64_t last_sent_ = 0;
+  std::uint64_t flushed_;
   /// The last record of each batch that is not known to be committed.
   std::deque<std::uint64_t> in_flight_;
   io::Timer comparison_{loop_, [this] { compare_if_due(); }};

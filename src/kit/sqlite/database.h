@@ -44,13 +44,16 @@ class Database {
   enum class Log { reused, emptied };
 
   /// What a statement needs of the deferred ones. Each is first compiled, which needs the schema.
-  enum class Access { schema, stale_read, read, change };
+  /// No other statement runs in the midst of a `stale_row`.
+  enum class Access { schema, stale_row, stale_read, read, change };
   /// Returns whether changes are to be added to the deferred statements, as well as run.
   using Prologue = std::function<bool(Access, std::string_view sql)>;
 
   /// It has all that its redo log has. If that is anything, a reader gets a copy in memory, and a
   /// writer, which must be the only one, commits it.
   static Result<std::unique_ptr<Database>> open(const Path& file, Mode mode);
+  /// A further connection of that writer.
+  static Result<std::unique_ptr<Database>> join(const Path& file);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -118,6 +121,7 @@ class Database {
   template <typename... Columns, typename... Args>
   std::optional<std::tuple<Columns...>> row(std::string_view sql, const Args&... args) {
     std::optional<std::tuple<Columns...>> found;
+    wants_one_row_ = true;
     each<Columns...>(sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
     return found;
   }
@@ -260,6 +264,8 @@ class Database {
   int log_pages_ = 0;
   StatementQueue deferred_;
   bool ignores_deferred_ = false;
+  /// Of the statement that is about to be prepared.
+  bool wants_one_row_ = false;
   Prologue prologue_;
   std::vector<std::function<void()>> forgetters_;
   std::function<bool()> gives_up_;

@@ -11,6 +11,7 @@ constexpr std::uint64_t start_bytes = 512 << 10;
 constexpr std::uint64_t draw_bytes = 192 << 10;
 /// A byte goes into SQLite's log and into the main file, and takes parts of pages with it.
 constexpr std::uint64_t reserve_per_deferred_byte = 8;
+constexpr std::uint64_t roomy_bytes_min = 256 << 20;
 /// Calls wait while so much is copied.
 constexpr std::uint64_t vacuum_bytes_max = 64 << 20;
 
@@ -57,6 +58,8 @@ std::size_t DatabaseRoom::deferred_bytes_max() const {
 }
 
 bool DatabaseRoom::is_tight() const { return level_.disk.free_bytes < 2 * level_.wanted_bytes; }
+
+bool DatabaseRoom::is_roomy() const { return level_.disk.free_bytes >= roomy_bytes_min; }
 
 Result<> DatabaseRoom::tidy(Database& database) {
   look();

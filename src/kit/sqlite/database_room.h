@@ -23,6 +23,8 @@ class DatabaseRoom {
   [[nodiscard]] std::size_t deferred_bytes_max() const;
   /// So little is free that the log should start over after each commit, and not grow.
   [[nodiscard]] bool is_tight() const;
+  /// So much is free that more may be confirmed than the reserve covers.
+  [[nodiscard]] bool is_roomy() const;
   /// As of the last `look`.
   [[nodiscard]] std::uint64_t free_bytes() const { return level_.disk.free_bytes; }
   /// Refills the reserve, and notes what is free.

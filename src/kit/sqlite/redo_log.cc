@@ -17,6 +17,9 @@ namespace {
 constexpr std::size_t block_bytes = io::block_bytes_max;
 /// Also the most that one write takes, since SQLite's own VFS takes less than 128 KiB.
 constexpr std::size_t growth_bytes = 64 << 10;
+/// A segment that starts this far in is followed by one at the file's start. It is part of the
+/// format.
+constexpr std::uint64_t wrap_bytes = 2 << 20;
 
 struct Header {
   std::uint64_t salt = 0;
@@ -51,47 +54,81 @@ RedoLog::File RedoLog::open(const Path& path, int flags) {
   return file;
 }
 
-Result<RedoLog::Contents> RedoLog::read(const Path& database) {
-  const Path path = file_of(database);
+RedoLog::Segment RedoLog::Segment::successor(std::uint64_t end) const {
+  return {hash64(end, salt), start >= wrap_bytes ? 0 : io::round_up(end, block_bytes)};
+}
+
+Result<> RedoLog::Reader::open() {
+  if (size_) return {};
   sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
   int exists = 0;
-  TRY(checked(vfs->xAccess(vfs, path.c_str(), SQLITE_ACCESS_EXISTS, &exists), "find", path));
-  if (exists == 0) return Contents{};
-  const File file = open(path, SQLITE_OPEN_READONLY);
-  if (!file) return fail(EIO, "cannot open {}", path.string());
+  TRY(checked(vfs->xAccess(vfs, path_.c_str(), SQLITE_ACCESS_EXISTS, &exists), "find", path_));
   sqlite3_int64 size = 0;
-  TRY(checked(file->pMethods->xFileSize(file.get(), &size), "read", path));
-
-  // Only as far as the records go, since a restart waits for this.
-  std::string bytes;
-  const auto reaches = [&](std::uint64_t offset, std::uint64_t count) -> Result<bool> {
-    if (count > size - offset) return false;
-    while (bytes.size() < offset + count) {
-      const auto start = std::ssize(bytes);
-      const int step = static_cast<int>(std::min<std::int64_t>(growth_bytes, size - start));
-      bytes.resize(start + step);
-      TRY(checked(file->pMethods->xRead(file.get(), &bytes[start], step, start), "read", path));
-    }
-    return true;
-  };
-  Contents contents;
-  Header header;
-  for (std::uint64_t at = 0; TRY(reaches(at, sizeof header)); at += sizeof header + header.size) {
-    std::memcpy(&header, &bytes[at], sizeof header);
-    if (at == 0) contents.salt = header.salt;
-    if (header.salt != contents.salt || !TRY(reaches(at + sizeof header, header.size))) break;
-    const auto record = std::string_view(bytes).substr(at + sizeof header, header.size);
-    if (checksum_of(record, header.salt, at) != header.checksum) break;
-    contents.records += record;
+  if (exists != 0) {
+    file_ = RedoLog::open(path_, SQLITE_OPEN_READONLY);
+    if (!file_) return fail(EIO, "cannot open {}", path_.string());
+    TRY(checked(file_->pMethods->xFileSize(file_.get(), &size), "read", path_));
   }
-  return contents;
+  size_ = size;
+  return {};
+}
+
+Result<bool> RedoLog::Reader::reaches(std::uint64_t offset, std::uint64_t count) {
+  if (offset > *size_ || count > *size_ - offset) return false;
+  while (bytes_.size() < offset + count) {
+    const auto start = std::ssize(bytes_);
+    const int step = static_cast<int>(std::min(growth_bytes, *size_ - start));
+    bytes_.resize(start + step);
+    TRY(checked(file_->pMethods->xRead(file_.get(), &bytes_[start], step, start), "read", path_));
+  }
+  return true;
+}
+
+Result<> RedoLog::Reader::load() {
+  TRY(open());
+  TRY(reaches(0, *size_));
+  return {};
+}
+
+Result<std::vector<std::string>> RedoLog::Reader::read_from(Segment segment) {
+  TRY(open());
+  for (std::vector<std::string> segments;;) {
+    std::string records;
+    Header header;
+    std::uint64_t at = segment.start;
+    for (; TRY(reaches(at, sizeof header)); at += sizeof header + header.size) {
+      std::memcpy(&header, &bytes_[at], sizeof header);
+      if (header.salt != segment.salt || !TRY(reaches(at + sizeof header, header.size))) break;
+      const auto record = std::string_view(bytes_).substr(at + sizeof header, header.size);
+      if (checksum_of(record, header.salt, at) != header.checksum) break;
+      records += record;
+    }
+    if (records.empty()) return segments;
+    segments.push_back(std::move(records));
+    segment = segment.successor(at);
+  }
 }
 
 void RedoLog::start_over(std::uint64_t salt) {
   salt_ = salt;
+  previous_start_ = start_ = 0;
   end_ = 0;
   tail_.clear();
   is_used_ = false;
+}
+
+RedoLog::Segment RedoLog::begin_segment() {
+  INVARIANT(std::cmp_greater(end_, start_));
+  const Segment next = Segment{salt_.value(), start_}.successor(end_);
+  salt_ = next.salt;
+  previous_start_ = std::exchange(start_, next.start);
+  end_ = static_cast<std::int64_t>(start_);
+  tail_.clear();
+  return next;
+}
+
+bool RedoLog::would_reach_previous(std::size_t size) const {
+  return start_ < previous_start_ && end_ + sizeof(Header) + size > previous_start_;
 }
 
 void RedoLog::stage(std::string_view first, std::string_view second) {

@@ -91,6 +91,14 @@ std::string StatementQueue::encode_texts_used(std::size_t first) const {
   return fields;
 }
 
+std::string StatementQueue::encode_live() const {
+  std::string fields = encode_texts(0);
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (!is_moot(index, size())) fields += bytes(index, index + 1);
+  }
+  return fields;
+}
+
 std::vector<std::uint64_t> StatementQueue::superseded_since(std::size_t first) const {
   std::vector<std::uint64_t> distances;
   for (auto index = moot_.rbegin(); index != moot_.rend() && !is_moot(*index, first); ++index) {
@@ -109,10 +117,22 @@ void StatementQueue::truncate(std::size_t size) {
   deferred_from_ = std::min(deferred_from_, size);
 }
 
-void StatementQueue::clear() {
-  first_ticket_ += size();
-  truncate(0);
-  if (bytes_.capacity() > idle_bytes_max) bytes_.shrink_to_fit();
+void StatementQueue::drop(std::size_t count) {
+  std::erase_if(moot_, [&](std::size_t index) {
+    if (index < count) moot_weight_ -= weight_of(index, index + 1);
+    return index < count;
+  });
+  for (std::uint32_t& index : moot_) index -= count;
+  const std::size_t dropped_bytes = bytes(0, count).size();
+  bytes_.erase(0, dropped_bytes);
+  statements_.erase(statements_.begin(), statements_.begin() + static_cast<std::ptrdiff_t>(count));
+  for (Statement& statement : statements_) {
+    statement.end -= dropped_bytes;
+    if (statement.moot_from != never) statement.moot_from -= count;
+  }
+  first_ticket_ += count;
+  deferred_from_ -= std::min(deferred_from_, count);
+  if (bytes_.empty() && bytes_.capacity() > idle_bytes_max) bytes_.shrink_to_fit();
 }
 
 }  // namespace perdure::kit::sqlite

@@ -62,18 +62,21 @@ class StatementQueue {
   [[nodiscard]] std::string encode_texts(std::size_t first) const;
   /// Those that the statements from `first` on need. The others are empty.
   [[nodiscard]] std::string encode_texts_used(std::size_t first) const;
-  /// What those statements have superseded, counted back from the last.
+  /// All the texts, and the statements that are not moot.
+  [[nodiscard]] std::string encode_live() const;
+  /// What the statements from `first` on have superseded, counted back from the last.
   [[nodiscard]] std::vector<std::uint64_t> superseded_since(std::size_t first) const;
 
   /// Roughly the bytes that all of them would change in the database, and the same without the
   /// moot ones.
   [[nodiscard]] std::size_t weight() const { return weight_of(0, size()); }
   [[nodiscard]] std::size_t live_weight() const { return weight() - moot_weight_; }
+  [[nodiscard]] std::size_t weight_of(std::size_t first, std::size_t end) const;
 
   /// Takes back those from `size` on, and what they superseded.
   void truncate(std::size_t size);
-  /// They have been committed.
-  void clear();
+  /// So many of the first have been committed. The rest are numbered from 0 again.
+  void drop(std::size_t count);
 
  private:
   static constexpr std::uint32_t never = UINT32_MAX;
@@ -85,8 +88,6 @@ class StatementQueue {
     std::uint32_t moot_from = never;
     std::uint32_t text = never;
   };
-
-  [[nodiscard]] std::size_t weight_of(std::size_t first, std::size_t end) const;
 
   std::string bytes_;
   std::vector<Statement> statements_;

@@ -1,13 +1,12 @@
 #include "kit/sqlite/write_behind.h"
 
-#include <sqlite3.h>
-
 #include <utility>
 
 #include "base/hash.h"
 #include "base/invariant.h"
 #include "kit/copies/primary.h"
 #include "kit/sqlite/object_store.h"
+#include "kit/sqlite/redo.h"
 #include "kit/sqlite/repeatable.h"
 
 namespace perdure::kit::sqlite {
@@ -17,13 +16,8 @@ namespace {
 constexpr std::size_t weight_per_live_weight = 4;
 /// Edits take none there either, and are redone at the speed of the disk.
 constexpr std::size_t edit_bytes_per_live_weight = 32;
-
-std::uint64_t save_new_salt(Database& database) {
-  std::uint64_t salt = 0;
-  sqlite3_randomness(sizeof salt, &salt);
-  database.run("REPLACE INTO kit_redo VALUES (1, ?)", salt);
-  return salt;
-}
+/// A background flush, what gathers meanwhile, and one more batch.
+constexpr std::size_t weights_on_a_roomy_disk = 3;
 
 }  // namespace
 
@@ -39,43 +33,10 @@ WriteBehind::WriteBehind(Database& database, copies::Primary* primary)
 
 WriteBehind::~WriteBehind() { db_.before_statements(nullptr); }
 
-std::string WriteBehind::unfinished(Database& database, const RedoLog::Contents& log) {
-  const auto version_of = [&](std::string_view owner) {
-    return database.value<std::int64_t>("SELECT version FROM versions WHERE owner = ?", owner);
-  };
-  const bool has_objects = database.has_table("kit_edits");
-  if ((log.records.empty() && !has_objects) || !database.has_table("kit_redo") ||
-      version_of("kit") != format || version_of("kit_objects") > ObjectStore::format) {
-    return "";
-  }
-  std::string fields;
-  if (has_objects) fields = database.value<std::string>("SELECT edits FROM kit_edits").value_or("");
-  if (database.value<std::uint64_t>("SELECT salt FROM kit_redo") == log.salt) fields += log.records;
-  return fields;
-}
-
-Result<> WriteBehind::redo(Database& database, std::string_view fields, Database::Mode mode) {
-  ObjectStore& objects = database.object_store();
-  TRY(objects.restore(fields));
-  if (mode == Database::Mode::read_write && objects.end() > 0) {
-    // A killed server may have written its last commit, and not synced it.
-    TRY(database.sync_logs());
-    TRY(objects.settle(objects.end()));
-    TRY(objects.sync());
-  }
-  database.run("BEGIN");
-  if (objects.end() > 0) database.run("DELETE FROM kit_edits");
-  std::vector<std::string_view> texts;
-  database.run_encoded(fields, texts);
-  save_new_salt(database);
-  database.count_commit();
-  database.run("COMMIT");
-  return database.status();
-}
-
 void WriteBehind::begin() {
   // A server that is stopping may begin again over a batch whose record has been written.
   if (written_) std::ignore = commit();
+  if (background_ && background_->flush->is_finished()) finish_background();
   is_in_batch_ = true;
   is_staged_ = false;
   if (const Result<> settled = settle_edits(); !settled && settled.error().code != ENOSPC) {
@@ -95,14 +56,15 @@ bool WriteBehind::has_changes() const {
 bool WriteBehind::before_statement(Database::Access access, std::string_view sql) {
   using enum Database::Access;
   if (is_own_) return false;
-  if (access == Database::Access::schema) {
+  if (visible_ > 0 || access > stale_row) finish_background();
+  if (access == schema) {
     catch_up(visible_);
     return logs_all();
   }
   const bool is_logged = access == change && logs_all();
   if (logs_all()) check_statement(sql, is_logged);
   if (is_in_batch_ || is_logged) open_transaction();
-  if (access == stale_read) return false;
+  if (access <= stale_read) return false;
   if (operation_ && (access == change || queue_.size() > operation_->start)) open_savepoint();
   catch_up(queue_.size());
   if (is_logged) {
@@ -134,6 +96,7 @@ void WriteBehind::check_deferred() {
   for (; checked_ < queue_.size(); ++checked_) {
     const auto text = queue_.text_of(checked_);
     if (!text || is_text_repeatable_[*text]) continue;
+    finish_background();
     catch_up(visible_);
     check_statement(queue_.texts()[*text], true);
     is_text_repeatable_[*text] = db_.status() && (!operation_ || operation_->repeatable);
@@ -197,22 +160,35 @@ void WriteBehind::end_operation(bool keep) {
   db_.note_undo();
 }
 
-bool WriteBehind::fits(std::size_t weight) const {
-  return queue_.live_weight() <= weight && queue_.weight() <= weight * weight_per_live_weight &&
-         edit_bytes_ <= weight * edit_bytes_per_live_weight;
+bool WriteBehind::fits(std::size_t weight, const Background& apart) const {
+  return queue_.live_weight() <= apart.live_weight + weight &&
+         queue_.weight() <= apart.weight + weight * weight_per_live_weight &&
+         edit_bytes_ <= std::min(weight, weight_max_) * edit_bytes_per_live_weight;
+}
+
+bool WriteBehind::is_nearly_full() const {
+  return !fits(weight_max_ - weight_max_ / 4, background_.value_or(Background{}));
+}
+
+bool WriteBehind::may_log_batch() const {
+  return fits(weight_max_, {}) ||
+         (is_roomy_ && queue_.weight_of(logged_, queue_.size()) <= weight_max_ &&
+          fits(weight_max_ * weights_on_a_roomy_disk, {}));
 }
 
 bool WriteBehind::stage() {
   if (is_staged_) return true;
-  if (has_direct_changes_ || !has_changes() || !log_.has_started() || !fits(weight_max_) ||
-      !db_.status()) {
+  if (has_direct_changes_ || !has_changes() || !log_.has_started() || !may_log_batch())
     return false;
-  }
   check_deferred();
-  if (!db_.status()) return false;
   std::string head = objects_.encode(logged_edits_);
-  edit_bytes_ += head.size();
+  const std::size_t edit_bytes = head.size();
   head += queue_.encode_texts(logged_texts_);
+  if (log_.would_reach_previous(head.size() + queue_.bytes(logged_, queue_.size()).size())) {
+    finish_background();
+  }
+  if (!db_.status() || has_background_failed_) return false;
+  edit_bytes_ += edit_bytes;
   log_.stage(head, queue_.bytes(logged_, queue_.size()));
   return is_staged_ = true;
 }
@@ -279,6 +255,8 @@ void WriteBehind::save_edits() {
 
 Result<> WriteBehind::flush() {
   INVARIANT(primary_ == nullptr || (primary_->is_all_committed() && queue_.size() == logged_));
+  finish_background();
+  second_connection_.reset();
   TRY(db_.status());
   // The commit lets go of the log that has these edits.
   Result<> synced = settle_edits();
@@ -290,7 +268,7 @@ Result<> WriteBehind::flush() {
   is_own_ = true;
   save_edits();
   if (primary_ != nullptr) {
-    primary_->save_progress(db_);
+    primary_->begin_flush().save(db_);
   } else if (log_.is_used() || (weight_max_ > 0 && !log_.has_started())) {
     // A killed server's last commit may not be on the disk, so each start draws a salt of its own.
     salt = save_new_salt(db_);
@@ -300,11 +278,55 @@ Result<> WriteBehind::flush() {
   TRY(db_.status());
 
   if (salt) log_.start_over(*salt);
-  queue_.clear();
+  if (primary_ != nullptr) primary_->end_flush();
+  queue_.drop(queue_.size());
   has_saved_edits_ = std::exchange(logged_edits_, objects_.end()) < objects_.end();
   logged_ = logged_texts_ = edit_bytes_ = applied_ = visible_ = checked_ = 0;
-  is_in_transaction_ = is_in_batch_ = has_direct_changes_ = false;
+  is_in_transaction_ = is_in_batch_ = has_direct_changes_ = has_background_failed_ = false;
   return {};
+}
+
+std::shared_ptr<BackgroundFlush> WriteBehind::flush_in_background() {
+  INVARIANT(primary_ == nullptr || primary_->is_all_committed());
+  finish_background();
+  // A small flush takes less than a second connection does. And calls that have had most of these
+  // statements run would wait for them to be run again.
+  if (!is_roomy_ || !is_nearly_full() || applied_ > logged_ / 2 || logged_ != queue_.size() ||
+      edit_bytes_ > 0 || has_saved_edits_ || has_background_failed_ || !db_.status()) {
+    return nullptr;
+  }
+  visible_ = std::max(visible_, applied_);
+  abandon_transaction();
+  std::function<void(Database&)> note;
+  if (primary_ != nullptr) {
+    note = std::bind_front(&copies::Progress::save, primary_->begin_flush());
+  } else {
+    note = [next = log_.begin_segment()](Database& database) { save_segment(database, next); };
+    logged_texts_ = 0;
+  }
+  if (!second_connection_)
+    second_connection_ = std::make_shared<BackgroundFlush::Connection>(db_.file());
+  background_ = {std::make_shared<BackgroundFlush>(second_connection_, queue_.encode_live(), note),
+                 queue_.size(), queue_.weight(), queue_.live_weight()};
+  return background_->flush;
+}
+
+void WriteBehind::finish_background() {
+  if (!background_) return;
+  const Background background = *std::exchange(background_, std::nullopt);
+  // It has only read, and may see the database as it was before.
+  abandon_transaction();
+  if (const Result<>& flushed = background.flush->finish(); !flushed) {
+    if (flushed.error().code != ENOSPC) db_.fail_with(flushed.error());
+    has_background_failed_ = true;
+    return;
+  }
+  queue_.drop(background.statements);
+  for (std::size_t* count : {&logged_, &visible_, &checked_}) {
+    *count -= std::min(*count, background.statements);
+  }
+  if (operation_) operation_->start -= background.statements;
+  if (primary_ != nullptr) primary_->end_flush();
 }
 
 void WriteBehind::abandon_transaction() {

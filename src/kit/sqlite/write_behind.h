@@ -3,7 +3,7 @@
 #include <optional>
 #include <unordered_map>
 
-#include "kit/sqlite/database.h"
+#include "kit/sqlite/background_flush.h"
 #include "kit/sqlite/redo_log.h"
 
 namespace perdure::kit::copies {
@@ -22,23 +22,18 @@ namespace perdure::kit::sqlite {
 /// A Primary's records take the place of the redo log.
 class WriteBehind {
  public:
-  /// The kit's version in the table `versions`, from which on a database may have a redo log.
-  static constexpr std::int64_t format = 2;
-  static constexpr const char* schema = "CREATE TABLE kit_redo (id INTEGER PRIMARY KEY, salt INT)";
-
   explicit WriteBehind(Database& database, copies::Primary* primary = nullptr);
   WriteBehind(const WriteBehind&) = delete;
   WriteBehind& operator=(const WriteBehind&) = delete;
   ~WriteBehind();
 
-  /// The StatementFields that are committed, and that the database or its objects may lack.
-  [[nodiscard]] static std::string unfinished(Database& database, const RedoLog::Contents& log);
-  /// Commits them. A reader's edits stay in memory.
-  static Result<> redo(Database& database, std::string_view fields, Database::Mode mode);
-
   /// How much may wait for a flush, which must then find room for it. With 0, as at first, nothing
-  /// is logged. Any other needs the table `kit_redo`.
-  void set_weight_max(std::size_t bytes) { weight_max_ = bytes; }
+  /// is logged. Any other needs the table `kit_redo`. With `is_roomy`, a few times as much may
+  /// gather, as background flushes need.
+  void set_weight_max(std::size_t bytes, bool is_roomy = false) {
+    weight_max_ = bytes;
+    is_roomy_ = is_roomy;
+  }
 
   // These are as in Backend.
 
@@ -55,9 +50,13 @@ class WriteBehind {
   [[nodiscard]] bool is_behind() const {
     return logged_ > 0 || edit_bytes_ > 0 || has_saved_edits_;
   }
-  [[nodiscard]] bool is_nearly_full() const { return !fits(weight_max_ - weight_max_ / 4); }
+  [[nodiscard]] bool is_nearly_full() const;
   /// Between batches. It fails as `commit` does.
   Result<> flush();
+  /// In its place, if that would pay. Batches then go on, and a statement that must see what it
+  /// commits waits for it. Null if none has begun.
+  std::shared_ptr<BackgroundFlush> flush_in_background();
+  [[nodiscard]] bool is_flushing() const { return background_.has_value(); }
   /// Just before a flush, which then runs every statement afresh.
   void abandon_transaction();
 
@@ -71,7 +70,19 @@ class WriteBehind {
     Result<> repeatable;
   };
 
-  [[nodiscard]] bool fits(std::size_t weight) const;
+  struct Background {
+    std::shared_ptr<BackgroundFlush> flush;
+    /// It has so many of the queue's first statements, which weighed so much when it began.
+    std::size_t statements = 0;
+    std::size_t weight = 0;
+    std::size_t live_weight = 0;
+  };
+
+  /// Whether the queue does, leaving out what `apart` has.
+  [[nodiscard]] bool fits(std::size_t weight, const Background& apart) const;
+  [[nodiscard]] bool may_log_batch() const;
+  /// If it has found the disk full, its statements are left for the next flush.
+  void finish_background();
   [[nodiscard]] bool logs_all() const { return primary_ != nullptr || db_.has_objects(); }
   bool before_statement(Database::Access access, std::string_view sql);
   /// These fail the operation, or else the batch.
@@ -97,6 +108,11 @@ class WriteBehind {
   copies::Primary* primary_;
   RedoLog log_;
   std::size_t weight_max_ = 0;
+  bool is_roomy_ = false;
+  std::optional<Background> background_;
+  std::shared_ptr<BackgroundFlush::Connection> second_connection_;
+  /// The redo log then keeps the segment before, until a flush has succeeded.
+  bool has_background_failed_ = false;
   /// How many of the queue's statements are durable in the log, and how many of its texts.
   std::size_t logged_ = 0;
   std::size_t logged_texts_ = 0;
