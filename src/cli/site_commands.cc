@@ -84,6 +84,7 @@ struct UpOptions {
   std::optional<int> ledger;
   std::string postgres;
   std::string redis;
+  std::string proxy;
   bool audit = false;
   bool pinned = false;
   bool replicated = false;
@@ -94,7 +95,8 @@ struct UpOptions {
 Result<site::Shape> shape_for(const UpOptions& options) {
   const bool is_sized = options.nodes || options.racks || options.storage || options.queue ||
                         options.ledger || options.audit || !options.postgres.empty() ||
-                        !options.redis.empty() || options.pinned || options.replicated;
+                        !options.redis.empty() || !options.proxy.empty() || options.pinned ||
+                        options.replicated;
   if (!is_sized && options.selection.location.is_personal()) return site::personal_shape;
   const int nodes = options.nodes.value_or(options.racks.value_or(1));
   if (options.racks > nodes) {
@@ -106,6 +108,7 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   }
   if (!options.postgres.empty()) TRY(check_url(Kind::ledger, options.postgres));
   if (!options.redis.empty()) TRY(check_url(Kind::queue, options.redis));
+  if (!options.proxy.empty()) TRY(check_url(Kind::proxy, options.proxy));
   const int racks = options.racks.value_or(std::min(nodes, usual_racks));
   if (options.replicated && std::cmp_less(racks, site::replication_racks_min)) {
     return fail(EINVAL, "--replicated needs --racks {} or more", site::replication_racks_min);
@@ -121,6 +124,7 @@ Result<site::Shape> shape_for(const UpOptions& options) {
                      .audit = options.audit,
                      .postgres = options.postgres,
                      .redis = options.redis,
+                     .proxy = options.proxy,
                      .pinned = pinned};
 }
 
@@ -154,6 +158,13 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
   if ((options.pinned || options.replicated) && std::ranges::any_of(site.parts, differs)) {
     return fail(EEXIST, "the site exists; set pinned = {} in {}, for the servers that it adds",
                 options.pinned, site.file.string());
+  }
+  if (!options.proxy.empty() &&
+      std::ranges::count(site.parts, options.proxy, &site::Part::upstream) == 0) {
+    return fail(EEXIST,
+                "no proxy has that URL; in {}, add \"proxy-0\" to a machine's parts, and its URL "
+                "to a [proxies] table",
+                site.file.string());
   }
   if (options.audit && !site.audit) {
     return fail(EEXIST, "the site exists; set audit = true in {}", site.file.string());
@@ -391,6 +402,7 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);
   add_database_option(command, Kind::ledger, options->postgres, typed).group("For a new site");
   add_database_option(command, Kind::queue, options->redis, typed).group("For a new site");
+  add_database_option(command, Kind::proxy, options->proxy, typed).group("For a new site");
   CLI::Option* pinned = command.add_flag(
       "--pinned", options->pinned, "Each server keeps its data on one machine, and stays there");
   pinned->group("For a new site");

@@ -41,6 +41,7 @@ Parameters::Values keywords_of(const Login& login) {
     }
   }
   keywords["options"] = options;
+  if (!login.password().empty()) keywords["password"] = login.password();
   return keywords;
 }
 

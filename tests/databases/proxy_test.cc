@@ -1,0 +1,222 @@
+// Where a proxy's session differs from a direct one.
+
+#include "servers/proxy/client.h"
+#include "tests/databases/proxy_program.h"
+
+namespace perdure::testing {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::EndsWith;
+using ::testing::Not;
+
+class Proxy : public ::testing::Test, public Proxied {
+ protected:
+  Proxy() { sql("CREATE TABLE t (n serial)"); }
+
+  std::string run(const Script& script) { return Program(*this, script).finish(); }
+  /// Its proxy is lost after that many steps.
+  std::string run_with_break(std::size_t steps, const Script& script) {
+    Program program(*this, script);
+    program.run_steps(steps);
+    program.lose_proxy();
+    return program.finish();
+  }
+  std::int64_t count(const std::string& what) {
+    return database.sql("SELECT count(*) FROM " + what).at(0).number(0);
+  }
+  void await_one(const std::string& what) {
+    while (count(what) == 0) std::this_thread::yield();
+  }
+};
+
+TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
+  sql(R"(CREATE FUNCTION run(code text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE code; END';
+         CREATE FUNCTION hear() RETURNS void LANGUAGE plpgsql AS 'BEGIN LISTEN news; END';
+         CREATE PROCEDURE save() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (1); COMMIT; END')");
+  const std::string add = "INSERT INTO t VALUES (1); ";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"VACUUM t", "VACUUM"},
+      {"CREATE INDEX CONCURRENTLY ON t (n)", "CREATE INDEX CONCURRENTLY"},
+      {"CALL save()", "COMMIT or ROLLBACK in a procedure"},
+      {"SELECT run('LISTEN news')", "LISTEN"},
+      {add + "listen news", "LISTEN"},
+      {add + "SELECT hear()", "LISTEN, in the function hear"},
+      {add + "DO 'BEGIN LISTEN news; END'", "LISTEN"},
+      {add + "CREATE TEMP TABLE u ()", "temporary table"},
+      {add + "SELECT run('CREATE TABLE pg_temp.u ()')", "temporary table"},
+      {add + "SELECT pg_try_advisory_lock(1)", "session lock"},
+      {add + "DO 'BEGIN PERFORM pg_advisory_lock(1); END'", "session lock"},
+      {add + "DECLARE c CURSOR WITH HOLD FOR SELECT 1", "WITH HOLD"},
+      {add + "SELECT run('DECLARE c CURSOR WITH HOLD FOR SELECT 1')", "WITH HOLD"},
+      {add + "SELECT run('PREPARE p AS SELECT 1')", "PREPARE"},
+      {add + "SELECT set_config('app.' || 'x', '1', false)", "computed name"},
+      {add + "SET TRANSACTION READ ONLY", "READ ONLY"},
+      {add + "PREPARE TRANSACTION 'x'", "two-phase"}};
+  for (const auto& [statement, name] : cases) {
+    const std::string transcript = run(queries(
+        {statement,
+         "SELECT FROM t UNION ALL SELECT FROM pg_listening_channels() UNION ALL SELECT FROM "
+         "pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"}));
+    EXPECT_THAT(transcript, ContainsRegex("E ERROR 0A000 [^\n]*" + name)) << statement;
+    EXPECT_THAT(transcript, EndsWith("Z I\nT\nC SELECT 0\nZ I\n")) << statement;
+  }
+}
+
+TEST_F(Proxy, ASessionLockIsFoundAfterARollbackButATransactionsLockIsAllowed) {
+  EXPECT_THAT(run(queries({"BEGIN; DO 'BEGIN PERFORM pg_advisory_lock(1); END'", "ROLLBACK"})),
+              HasSubstr("C ROLLBACK\nE ERROR 0A000 Perdure refuses a session lock"));
+  EXPECT_THAT(run(queries({"SELECT pg_advisory_xact_lock(2)"})), Not(HasSubstr("ERROR")));
+}
+
+TEST_F(Proxy, ASyntaxErrorAfterACommitInTheSameStringCommitsNothing) {
+  EXPECT_THAT(run(queries({"BEGIN; INSERT INTO t VALUES (1); COMMIT; SELCT 1"})),
+              HasSubstr("42601"));
+  EXPECT_EQ(count("t"), 0);
+}
+
+TEST_F(Proxy, ARedoWithOtherResultsFailsTheTransactionAndKeepsTheSession) {
+  for (const char* unrepeatable : {"INSERT INTO t DEFAULT VALUES RETURNING n", "SELECT now()"}) {
+    const auto with = [&](const char* next) {
+      return run_with_break(3,
+                            queries({"SET work_mem = '7MB'",
+                                     "BEGIN; INSERT INTO t VALUES (0); SAVEPOINT s; PREPARE p AS "
+                                     "SELECT current_setting('work_mem')",
+                                     unrepeatable, next, "ROLLBACK", "EXECUTE p"}));
+    };
+    EXPECT_THAT(with("SELECT 1"),
+                ContainsRegex("E ERROR 40001[^\n]*\nZ E\nC ROLLBACK\nZ I\nT\nD 7MB"));
+    EXPECT_THAT(with("ROLLBACK TO s"), ContainsRegex("E ERROR 40001[^\n]*\nZ E\n.*D 7MB"));
+    EXPECT_THAT(with("COMMIT"), ContainsRegex("E ERROR 40001[^\n]*\nZ I\n.*D 7MB"));
+    EXPECT_THAT(with("ROLLBACK"), Not(HasSubstr("ERROR")));
+  }
+  EXPECT_EQ(count("t"), 0);
+}
+
+TEST_F(Proxy, ARedoWithFewerRowsNeverReachesTheCommit) {
+  sql("INSERT INTO t VALUES (1), (2), (3)");
+  Program program(*this, queries({"DELETE FROM t RETURNING n"}));
+  program.run_to_commit();
+  program.stop(Mailbox::Stop::for_now);
+  sql("DELETE FROM t WHERE n = 3");
+  EXPECT_THAT(program.finish(), ContainsRegex("^T\nD 1\nD 2\nD 3\nE ERROR 40001[^\n]*\nZ I\n$"));
+  EXPECT_EQ(count("t"), 2);
+}
+
+TEST_F(Proxy, ValuesThatTheClientHasNotSeenMayDifferInARedo) {
+  EXPECT_THAT(run_with_break(1, queries({"BEGIN; INSERT INTO t DEFAULT VALUES", "COMMIT"})),
+              EndsWith("C COMMIT\nZ I\n"));
+  EXPECT_EQ(sql("SELECT n FROM t"), "T\nD 2\nC SELECT 1\nZ I\n");
+}
+
+TEST_F(Proxy, ACommitThatIsStillUnderWayIsEndedBeforeItsRecordIsRead) {
+  run(queries({"SELECT"}));
+  sql("ALTER ROLE perdure SET synchronous_commit = local");
+  database.kill();
+  database.start({"-c", "synchronous_standby_names=absent"});
+  Program program(*this, queries({"SET synchronous_commit = on", "INSERT INTO t VALUES (1)"}));
+  program.run_to_commit();
+  program.prompt();
+  await_one("pg_stat_activity WHERE wait_event = 'SyncRep'");
+  ASSERT_EQ(count("t"), 0);
+  program.lose_proxy();
+  EXPECT_THAT(program.finish(), EndsWith("C INSERT 0 1\nZ I\n"));
+  EXPECT_EQ(count("t"), 1);
+}
+
+TEST_F(Proxy, ACommitOutlastsACrashThoughSynchronousCommitIsOff) {
+  database.kill();
+  database.start({"-c", "wal_writer_delay=10s"});
+  Program program(*this, queries({"SET synchronous_commit = off", "INSERT INTO t VALUES (1)",
+                                  "SELECT n, current_setting('synchronous_commit') FROM t"}));
+  program.run_steps(2);
+  database.kill();
+  database.start();
+  EXPECT_THAT(program.finish(), EndsWith("D 1 off\nC SELECT 1\nZ I\n"));
+}
+
+TEST_F(Proxy, AnOlderDatabaseEndsTheSession) {
+  Program program(*this,
+                  queries({"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", "SELECT"}));
+  program.run_steps(2);
+  program.stop(Mailbox::Stop::for_now);
+  sql("DELETE FROM t WHERE n = 2; UPDATE perdure_perdure.commits SET count = 1");
+  EXPECT_THAT(program.finish(), ContainsRegex("E FATAL 08006 .*2 commits.*older backup"));
+}
+
+TEST_F(Proxy, ANotifyIsRecordedAsACommitAndAReadIsNot) {
+  Program program(*this, queries({"SELECT FROM t", "NOTIFY news", "SELECT pg_notify('news', '')"}));
+  program.finish();
+  EXPECT_EQ(count("perdure_perdure.commits WHERE count = 2"), 1);
+  program.stop(Mailbox::Stop::for_good);
+  EXPECT_EQ(count("perdure_perdure.commits"), 0);
+}
+
+TEST_F(Proxy, ASettingOfUnknownScopeEndsTheSessionOnlyAfterItsCommitIsTold) {
+  Program program(
+      *this, queries({"SET work_mem = '2MB'; SET LOCAL work_mem = '3MB'; INSERT INTO t VALUES (1)",
+                      "SHOW work_mem"}));
+  program.run_steps(1);
+  program.crash();
+  EXPECT_THAT(program.finish(), ContainsRegex("C INSERT 0 1\nZ I\nE FATAL 08006 .*work_mem"));
+  EXPECT_EQ(count("t"), 1);
+}
+
+TEST_F(Proxy, ACancelReachesTheRebuiltSessionAndIsNotRedone) {
+  Program program(*this, queries({"BEGIN", "SELECT pg_sleep(1000)", "ROLLBACK"}));
+  program.run_steps(1);
+  program.lose_proxy();
+  std::jthread canceller([&, key = program.cancel_key()] {
+    await_one("pg_stat_activity WHERE wait_event = 'PgSleep'");
+    upstream.cancel(key);
+  });
+  program.run_steps(2);
+  program.lose_proxy();
+  EXPECT_THAT(program.finish(), ContainsRegex("E ERROR 57014[^\n]*\nZ E\nC ROLLBACK\nZ I\n$"));
+}
+
+TEST_F(Proxy, AStatementThatAlwaysEndsItsBackendIsGivenUp) {
+  EXPECT_THAT(run(queries({"SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(1000)"})),
+              HasSubstr("E FATAL 08006 Perdure has given up a statement"));
+}
+
+TEST_F(Proxy, ATransactionPastTheLimitOfARedoCommitsUnlessItIsCutOff) {
+  sql("CREATE TABLE lines (line text)");
+  Script script{{query("COPY lines FROM STDIN WHERE false"), 1, reply::copy_in}};
+  const std::string megabyte = frame(request::copy_data, std::string(1 << 20, 'x') + "\n");
+  script.insert(script.end(), (redo_bytes_max >> 20) + 2, {megabyte, 0});
+  script.insert(script.end(), {{frame(request::copy_done)}, {query("SELECT")}});
+  EXPECT_THAT(run(script), HasSubstr("C COPY 0\nZ I\n"));
+  EXPECT_THAT(run_with_break(script.size() - 2, script),
+              ContainsRegex("40001[^\n]*\nZ I\nT\nD\nC SELECT 1"));
+}
+
+TEST_F(Proxy, PostgresJudgesThePasswordAndARoleIsToldWhatItLacks) {
+  sql(fmt::format("CREATE ROLE \"Clerk\" LOGIN PASSWORD '{}'; GRANT ALL ON t TO \"Clerk\"",
+                  login.password()));
+  const Login owner = login;
+  login.set_parameters(text("user") + text("Clerk") + text("database") + text("postgres") + '\0');
+  Program clerk(*this,
+                queries({"SELECT FROM t", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)"}));
+  login.set_password("wrong");
+  EXPECT_THAT(run({}), HasSubstr("E FATAL 28P01"));
+
+  login = owner;
+  clerk.run_steps(2);
+  sql(R"(CREATE SCHEMA "perdure_Clerk" AUTHORIZATION "Clerk")");
+  EXPECT_THAT(clerk.finish(),
+              ContainsRegex("SELECT 0\nZ I\nE ERROR 42501 .*perdure_Clerk.*C INSERT 0 1"));
+  EXPECT_EQ(count("t"), 1);
+}
+
+TEST_F(Proxy, SerializableSessionsDoNotConflictOnTheirRecords) {
+  const Script script =
+      queries({"INSERT INTO t VALUES (1)",
+               "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t VALUES (2)", "COMMIT"});
+  std::list<Program> programs;
+  for (int n = 0; n < 3; ++n) programs.emplace_back(*this, script).run_steps(2);
+  for (Program& program : programs) EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
+}
+
+}  // namespace
+}  // namespace perdure::testing

@@ -1,0 +1,128 @@
+"""Unchanged PostgreSQL clients behind a proxy. tests/databases tries each fault at each step."""
+
+import re
+import subprocess
+
+import pytest
+from conftest import PATIENCE_S, eventually, kill_and_wait
+from test_databases import make_database, postgres  # noqa: F401
+
+CLIENT = """
+import os, psycopg2, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+connection = psycopg2.connect(os.environ["URL"])
+cursor = connection.cursor()
+def pause():
+    print("paused", flush=True)
+    signal.sigwait([signal.SIGUSR1])
+"""
+
+
+class Proxied:
+    """A site whose proxy-0 follows this PostgreSQL from port to port."""
+
+    def __init__(self, site, database, **sizes):
+        self.site, self.database = site, database
+        self.follow()
+        site.up(proxy=f"file:{site.work / 'url'}", storage=0, queue=0, ledger=0, **sizes)
+        self.url = f"postgresql://perdure:{database.password}@localhost/postgres"
+        self.options = ["--connect", "5432=proxy-0", "--env", f"URL={self.url}"]
+
+    def follow(self):
+        (self.site.work / "new").write_text(re.sub(r"//.*@", "//", self.database.url))
+        (self.site.work / "new").rename(self.site.work / "url")
+
+    def start(self, code):
+        self.site.run("run", "--detach", "--name", "client", *self.options, "--", "python3", "-c",
+                      CLIENT + code)
+
+    def finish(self):
+        process = self.site.wait_for_state("client", "exited", "parked")
+        logs = self.site.run("logs", "client")
+        assert process["exit_status"] == 0, logs.stderr
+        return logs.stdout.replace("paused\n", "")
+
+
+def test_an_open_transaction_outlives_the_program_the_proxy_postgres_and_the_site(
+        empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres)
+    postgres.sql("CREATE TABLE legs (n int, tenant text)")
+    proxied.start("""
+cursor.execute("SET app.tenant = 'north'")
+cursor.execute("PREPARE add AS INSERT INTO legs VALUES ($1, current_setting('app.tenant'))")
+for n in range(5):
+    cursor.execute("EXECUTE add(%s)", [n])
+    pause()
+    connection.commit()
+""")
+
+    def restart_postgres():
+        postgres.order("kill")
+        postgres.start()
+        proxied.follow()
+
+    def rebind():
+        site.kill("proxy-0")
+        site.run("server", "rebind", "proxy-0", "--yes")
+
+    faults = [lambda: kill_and_wait([site.wait_for_state("client", "running")["pid"]]),
+              lambda: site.kill("proxy-0"), restart_postgres, site.kill, rebind]
+    for count, fault in enumerate(faults, 1):
+        site.wait_for_lines("client", count)
+        fault()
+        site.up().run("kill", "--signal", "USR1", "client")
+    proxied.finish()
+    assert postgres.sql("SELECT * FROM legs ORDER BY n") == [f"{n} north" for n in range(5)]
+    eventually(lambda: not postgres.sql("TABLE perdure_perdure.commits"), "its record to go")
+
+
+def test_a_drain_keeps_the_backend_so_even_a_sequences_value_stands(empty_site,
+                                                                    postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=4)
+    proxied.start("""
+cursor.execute("CREATE TABLE legs (n serial); INSERT INTO legs DEFAULT VALUES RETURNING n, now()")
+pause()
+connection.commit()
+""")
+    site.wait_for_lines("client", 1)
+    node = site.wait_for_state("client", "running")["node"]
+    site.run("drain", node)
+    assert site.wait_for_state("client", "running")["node"] != node
+    site.run("kill", "--signal", "USR1", "client")
+    proxied.finish()
+    assert postgres.sql("TABLE legs") == ["1"]
+
+
+def test_large_values_a_cancel_and_a_kill_that_frees_the_locks(empty_site, make_database):  # noqa
+    database = make_database("postgres")
+    # At this address it speaks TLS.
+    subprocess.run([empty_site.command[0].with_name("perdure-lab-database"), "postgres",
+                    database.folder, "127.0.0.2"], check=True, timeout=PATIENCE_S)
+    site, proxied = empty_site, Proxied(empty_site, database)
+    proxied.start("""
+import threading
+value = os.urandom(2 << 20).hex()
+cursor.execute("SELECT %s, ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()", [value])
+assert cursor.fetchall() == [(value, True)]
+threading.Thread(target=lambda: (pause(), connection.cancel())).start()
+try:
+    cursor.execute("SELECT pg_sleep(1000)")
+except psycopg2.errors.QueryCanceled:
+    connection.rollback()
+cursor.execute("SELECT pg_sleep(2000)")
+""")
+    sleepers = "SELECT query FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    eventually(lambda: database.sql(sleepers) == ["SELECT pg_sleep(1000)"], "the first sleep")
+    site.run("kill", "--signal", "USR1", "client")
+    eventually(lambda: database.sql(sleepers) == ["SELECT pg_sleep(2000)"], "the second sleep")
+    site.run("kill", "client")
+    eventually(lambda: not database.sql(sleepers), "its backend to stop")
+
+
+def test_a_wrong_set_up_is_named(lone):
+    assert "PORT=SERVER" in lone.refusal("run", "--connect", "70000=proxy-0", "--", "true")
+    assert "proxy-0" in lone.refusal("run", "--connect", "5432=proxy-0", "--", "true")
+    assert "it is not a proxy" in lone.refusal("run", "--connect", "5432=ledger-0", "--",
+                                               "psql", "-h", "localhost")
+    assert "takes no password" in lone.refusal("up", "--proxy", "postgresql://a:b@127.0.0.1:1")
+    assert "[proxies]" in lone.refusal("up", "--proxy", "postgresql://127.0.0.1:1")
