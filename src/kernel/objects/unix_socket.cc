@@ -282,7 +282,8 @@ Result<> UnixSocket::set_option(const Syscall& call, int level, int name, std::s
   if (level != SOL_SOCKET) return fail(EOPNOTSUPP);
   // A buffer's size is a hint, and the others mean nothing to this family.
   constexpr std::array harmless{SO_SNDBUF, SO_RCVBUF, SO_REUSEADDR, SO_KEEPALIVE, SO_LINGER};
-  if (std::ranges::count(harmless, name) == 0) return fail(ENOPROTOOPT);
+  if (std::ranges::count(harmless, name) == 0)
+    return call.unsupported(fmt::format("option {} of an AF_UNIX socket", name), ENOPROTOOPT);
   if (call.has(quirk::simple_sockets)) return {};
   const std::optional<int> number = leading<int>(value);
   if (!number) return fail(EINVAL);

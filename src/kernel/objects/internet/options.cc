@@ -85,7 +85,9 @@ Result<std::string> kept_option(const SavedInternetSocket& socket, int level, in
 
 Result<> check_option(const Syscall& call, const SavedInternetSocket& socket, int level, int name,
                       std::string_view value) {
-  const Known known = TRY(find_known(level, name));
+  if (!find_known(level, name))
+    return call.unsupported(fmt::format("socket option {} of level {}", name, level), ENOPROTOOPT);
+  const Known known = *find_known(level, name);
   if ((level == IPPROTO_TCP && socket.type() != SOCK_STREAM) ||
       (level == IPPROTO_IPV6 && socket.family() != AF_INET6)) {
     return fail(ENOPROTOOPT);
