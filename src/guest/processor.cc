@@ -121,7 +121,8 @@ void Processor::answer_timestamp(std::uint64_t ticks) {
   registers_.rip += (timestamp_has_core_ ? rdtscp_instruction : rdtsc_instruction).size();
 }
 
-void Processor::lend_heap(Range heap) {
+void Processor::lend_heap(Range heap, Address room_end) {
+  thread_.shared().mailbox.heap_room_end = room_end;
   thread_.shared().mailbox.heap_start = heap.start;
   thread_.shared().mailbox.heap_end = heap.end;
 }

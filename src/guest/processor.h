@@ -87,8 +87,8 @@ class Processor {
   void reset_vector_state() { vectors_.reset(); }
   /// Completes the instruction of a `timestamp` stop.
   void answer_timestamp(std::uint64_t ticks);
-  /// Lets the stub lower the end of this brk(2) heap in the next run, and says where it then is.
-  void lend_heap(Range heap);
+  /// Lets the stub move the end of this brk(2) heap in the next run, and says where it then is.
+  void lend_heap(Range heap, Address room_end = 0);
   [[nodiscard]] Address heap_end() const;
   /// Lets the stub answer some calls in the next run: from `replay` if that has any, else afresh.
   void lend(stub::Loan loan, std::span<const stub::Note> replay);

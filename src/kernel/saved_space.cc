@@ -15,6 +15,8 @@ guest::Range range_of(const SavedRange& saved) { return {saved.start(), saved.en
 Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) {
   saved.set_guest(TRY(space.guest().save(saver.snapshot())));
   save_range(space.notes.heap, *saved.mutable_heap());
+  saved.set_heap_growths(space.notes.heap_growths);
+  saved.set_heap_room_end(space.notes.heap_room_end);
   save_range(space.notes.stack, *saved.mutable_stack());
   for (const auto& [window, file] : space.notes.shared) {
     SavedSpace::SharedFile& entry = *saved.add_shared();
@@ -47,6 +49,8 @@ Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) 
 
 Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& restorer) {
   MemoryNotes notes{.heap = range_of(saved.heap()),
+                    .heap_growths = saved.heap_growths(),
+                    .heap_room_end = saved.heap_room_end(),
                     .stack = range_of(saved.stack()),
                     .arguments = range_of(saved.arguments()),
                     .environment = range_of(saved.environment())};

@@ -26,7 +26,7 @@ class SerialKernel final : public HostedKernel {
     if (!system().lost()) {
       space.guest().registers() = thread.registers;
       lend(space.guest(), thread);
-      space.guest().lend_heap(space.notes.heap);
+      space.lend_heap();
       executing_ = true;
       space.guest().resume();
     }

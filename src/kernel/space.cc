@@ -222,8 +222,24 @@ bool Space::grow_down_to(Address address, std::uint64_t size_max) {
   return true;
 }
 
+void Space::lend_heap() {
+  const auto is_intact = [&] {
+    const guest::Region* top = memory().layout().find(notes.heap_room_end - 1);
+    return top != nullptr && !top->file && top->protection == (PROT_READ | PROT_WRITE) &&
+           (top->range.start <= notes.heap.start ||
+            notes.heap_room_end - top->range.start >= stub::heap_slack_bytes);
+  };
+  if (notes.heap_room_end == 0 || is_intact())
+    return guest_->lend_heap(notes.heap, notes.heap_room_end);
+  guest_->lend_heap({notes.heap.end, notes.heap.end});
+}
+
 void Space::follow_heap_end() {
   guest::Range& heap = notes.heap;
+  if (notes.heap_room_end != 0) {
+    heap.end = std::clamp(guest_->heap_end(), heap.start, notes.heap_room_end);
+    return;
+  }
   const Address old_end = guest::page_ceil(heap.end);
   heap.end = std::clamp(guest_->heap_end(), heap.start, heap.end);
   const Address new_end = guest::page_ceil(heap.end);

@@ -49,6 +49,10 @@ struct CounterSite {
 struct MemoryNotes {
   /// brk(2).
   guest::Range heap;
+  /// How often the kernel has raised its end.
+  std::uint64_t heap_growths = 0;
+  /// As in stub::Mailbox.
+  Address heap_room_end = 0;
   /// The first thread's.
   guest::Range stack;
   /// The files behind its MAP_SHARED regions, by their windows. Anonymous memory has one too.
@@ -119,6 +123,7 @@ class Space {
   /// `size_max`, extends that, and returns true.
   bool grow_down_to(Address address, std::uint64_t size_max);
 
+  void lend_heap();
   /// After a run: takes away the pages of the heap that the program gave up meanwhile.
   void follow_heap_end();
 

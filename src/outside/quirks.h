@@ -125,5 +125,7 @@ inline constexpr Quirk no_priority_futexes{.until = 3};
 inline constexpr Quirk no_interfaces{.until = 3};
 /// A trapped reading of a clock did not end its thread's turn, and no rdtsc was patched.
 inline constexpr Quirk plain_clock_reads{.until = 3};
+/// No pages were mapped past the end of a brk(2) heap.
+inline constexpr Quirk no_heap_room{.until = 3};
 
 }  // namespace perdure::quirk

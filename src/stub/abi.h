@@ -213,6 +213,8 @@ struct Loan {
 /// the lowest bit takes the turn from one that dozes, and forbids any other to begin.
 enum Turn : std::uint32_t { nodes_turn = 0, stubs_turn = 1, dozing = 2, may_doze = 3 };
 
+inline constexpr std::uint64_t heap_slack_bytes = 4 << 20;
+
 struct Mailbox {
   // From the node, before the stub starts.
   std::uint32_t change_user;
@@ -255,6 +257,9 @@ struct Mailbox {
   /// small steps, and the node takes the pages away at the next stop.
   std::uint64_t heap_start;
   std::uint64_t heap_end;
+  /// If not 0, pages stay mapped up to here, and the stub moves the end either way within
+  /// `heap_slack_bytes` of it.
+  std::uint64_t heap_room_end;
 
   Loan loan;
   Registers registers;

@@ -92,10 +92,20 @@ void serve_trace(mcontext_t& frame) {
   frame.gregs[REG_RAX] = 0;
 }
 
-bool serve_heap_shrink(mcontext_t& frame) {
+bool serve_brk(mcontext_t& frame) {
   Mailbox& mailbox = shared().mailbox;
   const auto end = static_cast<std::uint64_t>(frame.gregs[REG_RDI]);
-  if (end <= mailbox.heap_start || end > mailbox.heap_end) return false;
+  const std::uint64_t room_end = mailbox.heap_room_end;
+  if (end <= mailbox.heap_start ||
+      (room_end == 0 ? end > mailbox.heap_end
+                     : end > room_end || room_end - end > heap_slack_bytes))
+    return false;
+  // The program may have had these pages before.
+  std::uint64_t from = (mailbox.heap_end + page_bytes - 1) & -page_bytes;
+  if (end > from) {
+    std::uint64_t size = (end - from + page_bytes - 1) & -page_bytes;
+    asm volatile("rep stosb" : "+D"(from), "+c"(size) : "a"(0) : "memory");
+  }
   mailbox.heap_end = end;
   frame.gregs[REG_RAX] = frame.gregs[REG_RDI];
   return true;
@@ -114,7 +124,7 @@ bool serve(int number, mcontext_t& frame) {
   if (number == SYS_getpid) return serve_id(loan.process_id, frame);
   if (number == SYS_gettid) return serve_id(loan.thread_id, frame);
   if (number == SYS_getppid) return serve_id(loan.parent_id, frame);
-  if (number == SYS_brk) return serve_heap_shrink(frame);
+  if (number == SYS_brk) return serve_brk(frame);
   if (number == SYS_write) return serve_output(frame);
   if (number == PERDURE_SYS_START) return keep_start(frame);
   if (number == PERDURE_SYS_TRACE) {

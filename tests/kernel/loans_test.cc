@@ -83,6 +83,18 @@ TEST(Dozing, AnInterruptStopsASleepSoThatItCanBeSaved) {
   EXPECT_EQ(run->finish(), (Outcome{0, "0 after 1000, with 0 left\n"}));
 }
 
+TEST(Heap, ThatKeepsGrowingAndShrinkingGetsZeroedPagesWithoutTraps) {
+  const auto calm = start("heap", Lending::never);
+  const auto crashing = start("heap", Lending::never);
+  crashing->crash_every = 1;
+
+  EXPECT_EQ(calm->finish(), Outcome{});
+  EXPECT_EQ(crashing->finish(), Outcome{});
+
+  EXPECT_LT(calm->traps.size(), 200);
+  EXPECT_EQ(crashing->traps, calm->traps);
+}
+
 TEST(KeptStarts, GoAlongWithTheNextStopAndAreReplayedAsTraps) {
   const auto run = start("starts", Lending::afresh);
   const Outcome done{0, "done\n"};

@@ -279,12 +279,37 @@ Result<> move_heap_end(const Syscall& call, Address from, Address to) {
   return {};
 }
 
+/// The program may have mapped something of its own there.
+void drop_heap_room(Space& space) {
+  const Range room{page_ceil(space.notes.heap.end), std::exchange(space.notes.heap_room_end, 0)};
+  if (room.end <= room.start) return;
+  for (const guest::Region& region : space.memory().layout().within(room)) {
+    if (!region.file && region.protection == (PROT_READ | PROT_WRITE))
+      std::ignore = space.unmap(region.range.start, region.range.size());
+  }
+}
+
+/// Solvers move the end up and down hundreds of times a second, which the stub can then do.
+void add_heap_room(const Syscall& call) {
+  constexpr std::uint64_t growths_min = 64;
+  MemoryNotes& notes = space_of(call).notes;
+  if (notes.heap_growths < growths_min || call.system().is_parallel() ||
+      call.has(quirk::no_heap_room))
+    return;
+  const Address from = page_ceil(notes.heap.end);
+  const Address to = from + stub::heap_slack_bytes / 2;
+  if (move_heap_end(call, from, to)) notes.heap_room_end = to;
+}
+
 /// It fails by returning the old end.
 Reply sys_brk(Syscall& call, Address end) {
-  Range& heap = space_of(call).notes.heap;
-  if (end >= heap.start && end <= guest::user_range.end &&
-      move_heap_end(call, page_ceil(heap.end), page_ceil(end))) {
-    heap.end = end;
+  MemoryNotes& notes = space_of(call).notes;
+  Range& heap = notes.heap;
+  if (end < heap.start || end > guest::user_range.end) return heap.end;
+  drop_heap_room(space_of(call));
+  if (move_heap_end(call, page_ceil(heap.end), page_ceil(end))) {
+    if (std::exchange(heap.end, end) < end) ++notes.heap_growths;
+    add_heap_room(call);
   }
   return heap.end;
 }

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <signal.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <time.h>
@@ -149,11 +150,30 @@ static void start_and_compute(void) {
   for (;;) __asm__ volatile("");
 }
 
+static void swing_heap(int count, intptr_t size) {
+  for (int i = 0; i < count; ++i) {
+    volatile char* pages = sbrk(size);
+    CHECK(pages != (void*)-1 && pages[4096] == 0 && pages[size - 1] == 0);
+    pages[4096] = pages[size - 1] = 1;
+    CHECK(sbrk(-size) == pages + size);
+  }
+}
+
+static void heap(void) {
+  swing_heap(1000, 100000);
+  swing_heap(2, 20 << 20);
+  char* page = (char*)(((uintptr_t)sbrk(8192) + 4095) & -4096UL);
+  CHECK(mprotect(page, 4096, PROT_NONE) == 0);
+  sbrk(-8192);
+  swing_heap(100, 100000);
+}
+
 int main(int argc, char** argv) {
   CHECK(argc == 2 && pipe(ends) == 0);
   epoll = epoll_create1(0);
   CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){.events = EPOLLIN}) == 0);
   CHECK(perdure_get_status(&status) == 0);
+  if (strcmp(argv[1], "heap") == 0) heap();
   if (strcmp(argv[1], "waits") == 0) waits();
   if (strcmp(argv[1], "busy-waits") == 0) busy_waits();
   if (strcmp(argv[1], "long-sleep") == 0) long_sleep();
