@@ -41,6 +41,12 @@ const LoggedVolume* CommittedLog::find(VolumeId volume) const {
   return found == volumes_.end() ? nullptr : &found->second;
 }
 
+std::uint64_t CommittedLog::summarized(VolumeId volume) const {
+  if (summaries_.empty()) return 0;
+  const auto found = summaries_.back().last.find(volume);
+  return found == summaries_.back().last.end() ? 0 : found->second;
+}
+
 void CommittedLog::note(const volumes::Volume& volume) {
   if (!volume.has_replication()) return;
   LoggedVolume& logged = volumes_[VolumeId::parse(volume.id()).value()];

@@ -51,6 +51,8 @@ class CommittedLog {
   /// Null if it has none. It lasts until the next `follow`.
   [[nodiscard]] const LoggedVolume* find(VolumeId volume) const;
   [[nodiscard]] const std::deque<Summary>& summaries() const { return summaries_; }
+  /// The volume's last record before the latest summary, through which its copies are to flush.
+  [[nodiscard]] std::uint64_t summarized(VolumeId volume) const;
   /// Of all the volumes' records.
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
 

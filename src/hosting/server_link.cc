@@ -57,26 +57,31 @@ void ServerLink::queue(volumes::ToOwner& message) {
   std::string& bytes = *message.mutable_record();
   if (bytes.size() <= inline_bytes_max) {
     waiting.record.set_bytes(std::move(bytes));
-    waiting.is_ready = true;
     return append_waiting();
   }
   const BlobId blob{facilities_.loop.random(), facilities_.loop.random()};
   waiting.record.set_blob(blob.bytes());
   waiting.record.set_blob_bytes(bytes.size());
-  waiting.blob = facilities_.store.put_blob(
-      shard_, blob, std::make_shared<const std::string>(std::move(bytes)), {}, [this, &waiting] {
-        waiting.is_ready = true;
-        facilities_.loop.post(lifetime_.guard([this] { append_waiting(); }));
-      });
+  waiting.unsaved = std::make_shared<const std::string>(std::move(bytes));
+  waiting.blob = facilities_.store.put_blob(shard_, blob, waiting.unsaved, {}, [this, &waiting] {
+    waiting.unsaved.reset();
+    facilities_.loop.post(lifetime_.guard([this] { append_waiting(); }));
+  });
 }
 
+// A start is never held back, since the volume may need removals.
 void ServerLink::append_waiting() {
-  for (; !waiting_.empty() && waiting_.front().is_ready && trimmer_.has_room_for(id_);
-       waiting_.pop_front()) {
-    volumes::ServerRecord& record = waiting_.front().record;
+  for (; !waiting_.empty() && (!has_served() || trimmer_.has_room_for(id_)); waiting_.pop_front()) {
+    auto& [record, question, unsaved, blob] = waiting_.front();
+    if (unsaved) {
+      if (!trimmer_.are_disks_full()) return;
+      // A blob would wait for room, and the removals behind it too. The log may use the reserves.
+      record.set_bytes(*unsaved);
+      record.clear_blob_bytes();
+    }
     const std::uint64_t number = record.stamp().index();
     const std::size_t size_bytes = record.bytes().size() + record.blob_bytes();
-    appended_.push_back({log_.append(std::move(record)), number, waiting_.front().question});
+    appended_.push_back({log_.append(std::move(record)), number, question});
     trimmer_.on_appended(size_bytes);
   }
 }
@@ -100,7 +105,12 @@ void ServerLink::ask_for_digests() {
 void ServerLink::tell() {
   const std::uint64_t confirmed = lease_wait_.is_set() ? 0 : confirmed_;
   const bool wants_flush = trimmer_.flush_through(id_) > flushing_;
-  if (told_.committed() == committed_ && told_.confirmed() == confirmed && !wants_flush) return;
+  const bool are_disks_full = trimmer_.are_disks_full();
+  if (told_.committed() == committed_ && told_.confirmed() == confirmed && !wants_flush &&
+      told_.are_disks_full() == are_disks_full) {
+    return;
+  }
+  told_.set_are_disks_full(are_disks_full);
   if (wants_flush) flushing_ = committed_;
   told_.set_committed(committed_);
   told_.set_confirmed(confirmed);

@@ -36,7 +36,8 @@ class ServerLink {
   struct Waiting {
     volumes::ServerRecord record;
     std::uint64_t question = 0;
-    bool is_ready = false;
+    /// Its blob's, until a quorum has them.
+    store::Bytes unsaved;
     Hold blob;
   };
   struct Appended {

@@ -56,17 +56,21 @@ bool Standby::is_ahead_of(Stamp last) const {
 void Standby::on_summary(const volumes::Record& summary) {
   const LoggedVolume* logged = log_.find(volume_);
   if (logged == nullptr) return;
-  is_flush_due_ |= !is_in(Copy::Phase::whole) || state_->flushed.index < logged->last().index;
+  is_flush_due_ |= state_ && !is_in(Copy::Phase::whole);
   if (awaited_mark_ == 0 || std::ranges::count(summary.marks(), awaited_mark_) == 0) return;
   awaited_mark_ = 0;
   mark_ = logged->last().index;
+}
+
+bool Standby::is_behind_summary() const {
+  return is_in(Copy::Phase::whole) && state_->flushed.index < log_.summarized(volume_);
 }
 
 bool Standby::has_work(const LoggedVolume& logged) const {
   return !state_ || state_->applied.index < logged.last().index ||
          (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
           state_->applied != logged.trimmed) ||
-         is_condemned() || is_fetched_ || is_flush_due_ || is_wanted_;
+         is_condemned() || is_fetched_ || is_flush_due_ || is_behind_summary() || is_wanted_;
 }
 
 void Standby::advance() {
@@ -96,7 +100,7 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
           .records = {first, logged.records.end()},
           .is_fetched = std::exchange(is_fetched_, false),
           .mark = std::exchange(mark_, std::nullopt),
-          .flushes = std::exchange(is_flush_due_, false),
+          .flushes = std::exchange(is_flush_due_, false) || is_behind_summary(),
           .closes = std::exchange(is_wanted_, false)};
 }
 
@@ -105,6 +109,7 @@ void Standby::on_outcome(Applier::Outcome outcome) {
   if (!is_in(phase)) {
     awaited_mark_ = phase == Copy::Phase::replaying ? facilities_.loop.random() | 1 : 0;
     mark_.reset();
+    is_flush_due_ |= phase != Copy::Phase::whole;
     if (phase == Copy::Phase::needs_fetch) {
       spdlog::info("seeding the copy of {}: {}", name_, outcome.state.trouble);
     } else if (phase == Copy::Phase::whole && (state_ || failure_)) {
@@ -132,7 +137,6 @@ void Standby::on_failure(const Error& error) {
   failure_ = error;
   state_.reset();
   fetch_ = {};
-  is_flush_due_ = true;
   retry_.set_after(back_off(now - failing_since_, 20ms, 2s));
 }
 
@@ -174,7 +178,6 @@ Hold Standby::lend(Stamp last) {
     is_lent_ = false;
     // The server may have gone further, or have found damage.
     state_->applied = {};
-    is_flush_due_ = true;
     events_.on_change();
   }));
 }

@@ -50,6 +50,8 @@ class Standby {
   void finish();
 
  private:
+  /// A trim may be waiting for its flush.
+  [[nodiscard]] bool is_behind_summary() const;
   [[nodiscard]] bool has_work(const LoggedVolume& logged) const;
   [[nodiscard]] Applier::Errand take_errand(const LoggedVolume& logged);
   void on_outcome(Applier::Outcome outcome);
@@ -77,7 +79,7 @@ class Standby {
   std::string condemnation_;
   bool is_fetched_ = false;
   std::optional<std::uint64_t> mark_;
-  bool is_flush_due_ = true;
+  bool is_flush_due_ = false;
   bool is_wanted_ = false;
 
   Hold fetch_;

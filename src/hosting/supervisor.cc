@@ -113,6 +113,8 @@ void Supervisor::on_ended(const std::string& how) {
 
 void Supervisor::watch() {
   tick_.set_after(tick_period, tick_period / 10);
+  // Nothing else says that the disks have room again.
+  on_committed();
   quiet_ticks_ = link_ && link_->take_sign_of_life() ? 0 : quiet_ticks_ + 1;
   if (quiet_ticks_ < patience_ * (ticket_ ? start_ticks_max : hung_after_ticks)) return;
   last_ending_ = fmt::format("was killed after {} s without a word", quiet_ticks_);

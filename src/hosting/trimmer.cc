@@ -11,29 +11,44 @@ using volumes::CopyState;
 
 /// The period of summaries while a seeding or a full disk waits for one.
 constexpr Duration urgent_summary_period = 200ms;
+/// No volume grows into this much of a node's room, or this part of a small disk.
+constexpr std::uint64_t kept_bytes_max = 256 << 20;
+constexpr std::uint64_t kept_divisor = 6;
 
 }  // namespace
 
-bool Trimmer::is_short_of_room() const {
-  return facilities_.store.room(copies_.shard().id()).bytes < facilities_.limits.summary_bytes;
+std::uint64_t Trimmer::room_bytes() const {
+  const std::uint64_t room = facilities_.store.room(copies_.shard().id()).bytes;
+  return room -
+         std::min({room, facilities_.store.disk().size_bytes() / kept_divisor, kept_bytes_max});
 }
+
+bool Trimmer::is_short_of_room() const { return copies_.log().size_bytes() > room_bytes() / 4; }
 
 bool Trimmer::has_room_for(VolumeId volume) const {
   if (facilities_.store.is_congested(copies_.shard().id())) return false;
   const Limits& limits = facilities_.limits;
   return copies_.log().find(volume)->size_bytes < limits.fair_share_bytes ||
-         (copies_.log().size_bytes() < limits.untrimmed_bytes_max && !is_short_of_room());
+         (copies_.log().size_bytes() < limits.untrimmed_bytes_max && !is_short_of_room()) ||
+         awaits_own_flush(volume);
+}
+
+// A server flushes only once all its records are committed, and begins no batch meanwhile.
+bool Trimmer::awaits_own_flush(VolumeId volume) const {
+  const std::uint64_t trimmed = copies_.log().find(volume)->trimmed.index;
+  for (const Summary& summary : copies_.log().summaries()) {
+    // The store has ignored a trim to an earlier ballot's.
+    if (summary.index <= trimmed_to_) continue;
+    const auto last = summary.last.find(volume);
+    if (last == summary.last.end() || last->second <= trimmed) continue;
+    return copies_.reports().of(facilities_.self, volume).flushed() < last->second;
+  }
+  return false;
 }
 
 void Trimmer::on_appended(std::size_t size_bytes) {
   appended_bytes_ += size_bytes;
   if (appended_bytes_ >= facilities_.limits.summary_bytes) summarize();
-}
-
-std::uint64_t Trimmer::flush_through(VolumeId volume) const {
-  const auto& summaries = copies_.log().summaries();
-  if (summaries.empty() || !summaries.back().last.contains(volume)) return 0;
-  return summaries.back().last.at(volume);
 }
 
 void Trimmer::summarize() {
@@ -50,8 +65,10 @@ bool Trimmer::tend() {
       std::views::values(log.volumes()),
       [&](const auto& one) { return !one.records.empty() && one.records.back().index > summary_; });
   const bool is_awaited = !copies_.reports().awaited_marks().empty();
+  const bool is_full =
+      is_short_of_room() || log.size_bytes() >= facilities_.limits.untrimmed_bytes_max;
   const Duration period =
-      is_awaited || is_short_of_room() ? urgent_summary_period : facilities_.limits.summary_period;
+      is_awaited || is_full ? urgent_summary_period : facilities_.limits.summary_period;
   if ((has_news || is_awaited) && summary_ <= log_.committed() &&
       facilities_.loop.now() >= summarized_at_ + period) {
     summarize();
@@ -62,7 +79,8 @@ bool Trimmer::tend() {
     trimmed_to_ = summary.index;
     facilities_.store.trim(copies_.shard().id(), trimmed_to_);
   }
-  return has_news || is_awaited || log.size_bytes() > facilities_.limits.patient_bytes;
+  return has_news || is_awaited || log.size_bytes() > facilities_.limits.patient_bytes ||
+         is_short_of_room();
 }
 
 bool Trimmer::may_trim_to(const Summary& summary) const {

@@ -15,11 +15,14 @@ class Trimmer {
         log_(log),
         summarized_at_(facilities.loop.now()) {}
 
+  /// No volume should grow. What is left is for processes, and for the records that free space.
+  [[nodiscard]] bool are_disks_full() const { return room_bytes() == 0; }
   /// The back-pressure on that volume's server.
   [[nodiscard]] bool has_room_for(VolumeId volume) const;
   void on_appended(std::size_t size_bytes);
-  /// The record through which that volume's copies are to be flushed.
-  [[nodiscard]] std::uint64_t flush_through(VolumeId volume) const;
+  [[nodiscard]] std::uint64_t flush_through(VolumeId volume) const {
+    return copies_.log().summarized(volume);
+  }
 
   /// Returns whether it needs another call soon, even if nothing happens.
   [[nodiscard]] bool tend();
@@ -27,7 +30,11 @@ class Trimmer {
  private:
   using Summary = CommittedLog::Summary;
 
+  /// How much the volumes may grow, on a quorum.
+  [[nodiscard]] std::uint64_t room_bytes() const;
+  /// The copies have yet to take the log, so that must stay a small part of the room.
   [[nodiscard]] bool is_short_of_room() const;
+  [[nodiscard]] bool awaits_own_flush(VolumeId volume) const;
   void summarize();
   [[nodiscard]] bool may_trim_to(const Summary& summary) const;
   /// Whether that set of members could lose any two, and still have the record.

@@ -60,6 +60,8 @@ class RecordLog {
   virtual void append(Stamp stamp, std::string record) = 0;
   /// The index of the last record that is known to be committed.
   [[nodiscard]] virtual std::uint64_t committed() const = 0;
+  /// False while the members' disks are too full for the volume to grow.
+  [[nodiscard]] virtual bool has_room() const { return true; }
   /// The server's copy has the records up to this one on its disk.
   virtual void note_flushed(std::uint64_t /*index*/) {}
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import PROGRAMS, eventually, kill_and_wait
 from payments import open_accounts
+from test_full_nodes import small_disks
 
 SERVERS = ("storage-0", "queue-0", "ledger-0")
 
@@ -134,3 +135,16 @@ def test_a_copy_that_is_removed_under_its_node_is_made_again(site):
 
     eventually(lambda: all(Path(copy["dir"], "server.db").exists() for copy in removed))
     eventually(lambda: are_copies_whole(site))
+
+
+def test_a_volume_that_fills_the_nodes_disks_is_refused_more_and_can_be_freed(empty_site):
+    with small_disks(empty_site, 4, replicated=True):
+        site = open_accounts(empty_site)
+        (site.work / "huge").write_bytes(b"x" * (128 << 20))
+
+        assert "storage-0 is full" in site.refusal("storage", "put", "huge")
+
+        assert site.json("storage", "ls")["entries"] == []
+        eventually(lambda: site.run("storage", "mkdir", "room", check=False).returncode == 0)
+        site.run("ledger", "transfer", "customer", "carrier", 5)
+        eventually(lambda: are_copies_whole(site))

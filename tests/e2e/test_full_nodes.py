@@ -25,7 +25,7 @@ HOGS = {
 
 
 @contextlib.contextmanager
-def small_disks(site, nodes):
+def small_disks(site, nodes, **options):
     """Starts the site with a disk of 128 MiB for each node, and gives their folders."""
     site.dir = site.work / "disks" / "site"
     site.env["PERDURE_DIR"] = str(site.dir)
@@ -38,7 +38,7 @@ def small_disks(site, nodes):
                 pytest.skip("cannot mount a file system")
             mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
         mounts.callback(kill_users, site.dir.parent)
-        site.up(nodes=nodes)
+        site.up(nodes=nodes, **options)
         yield folders
 
 

@@ -183,6 +183,31 @@ TEST_F(ReplicatedVolumes, WritesWaitWhileTooFewCopiesCanTakeThemButNotThoseOfAQu
   EXPECT_TRUE(site.await_replies(100));
 }
 
+TEST_F(ReplicatedVolumes, WritesThatWaitDoNotKeepTheirServerFromTheFlushThatATrimNeeds) {
+  site.nodes[4].cut_power();
+  site.set_writes(100, 600'000);
+
+  EXPECT_TRUE(site.await_replies(50));
+}
+
+TEST_F(ReplicatedVolumes, AServerHearsThatTheDisksAreFullAndItsLargeRecordsDoNotBlockIt) {
+  const auto writes = [&] { return site.clients[0].shown.rbegin()->first; };
+
+  for (sim::Machine& node : site.nodes) {
+    sim::Disk& disk = node.disk();
+    ASSERT_TRUE(
+        disk.create("filler").value()->write(0, std::string(disk.space()->free_bytes, 'x')));
+  }
+  site.set_writes(100, 400'000);
+  site.run_for(2s);
+
+  const std::int64_t before = writes();
+  EXPECT_TRUE(site.await_replies(50));
+  EXPECT_EQ(writes(), before);
+  for (sim::Machine& node : site.nodes) ASSERT_TRUE(node.disk().remove("filler"));
+  EXPECT_TRUE(site.await([&] { return writes() > before; }));
+}
+
 TEST_F(ReplicatedVolumes, AMemberLeavesOnlyOnceTheNewcomerIsWholeAndThenErasesItsCopies) {
   write_much();
   const Path obstacle = site.folder_of(5, 0).parent_path();

@@ -51,7 +51,7 @@ Result<> ModelServer::open(const io::Address& owner, const Launcher::Order& orde
 
 void ModelServer::take_call() {
   next_call_ = loop_.after(loop_.random() % 40'000 * 1us, [this] { take_call(); });
-  const bool writes = loop_.random() % 100 < clients_.write_percent;
+  const bool writes = loop_.random() % 100 < clients_.write_percent && sender_->log().has_room();
   if (writes && (wants_flush_ || sender_->is_full())) return;
   if (writes) {
     write();

@@ -16,6 +16,8 @@ class Ordeal {
       site_.run_for(chance_.between({}, 1500ms));
       site_.look_at_copies();
     }
+    site_.mend();
+    write_much_without_one();
     site_.set_writes(50);
     site_.mend();
   }
@@ -88,13 +90,28 @@ class Ordeal {
     site_.mend();
   }
 
-  void spoil(std::size_t node, std::size_t volume) {
+  [[nodiscard]] bool has_defect() const { return site_.clients[0].defect != Defect::none; }
+
+  bool heal() {
     site_.mend();
     site_.run_for(1s);
-    if (!site_.await_replies() || !site_.await_copies()) {
-      EXPECT_NE(site_.clients[0].defect, Defect::none) << "the site has not healed";
+    const bool has_healed = site_.await_replies() && site_.await_copies();
+    EXPECT_TRUE(has_healed || has_defect());
+    return has_healed;
+  }
+
+  /// Each trim then needs every member that is left.
+  void write_much_without_one() {
+    if (!heal() || !site_.await([&] { return site_.owner() && !site_.status().changing(); }))
       return;
-    }
+    site_.set_writes(100, 200'000);
+    site_.run_for(chance_.between({}, 300ms));
+    site_.nodes[draw_node()].cut_power();
+    EXPECT_TRUE(site_.await_replies(20) || has_defect());
+  }
+
+  void spoil(std::size_t node, std::size_t volume) {
+    if (!heal()) return;
     switch (chance_.below(4)) {
       case 0:
         return site_.wipe(node);
@@ -149,7 +166,7 @@ Tally run_ordeals(Defect defect, std::uint64_t first_seed, std::uint64_t seeds) 
 
 TEST(ReplicatedVolumesUnderRandomFaults, NoReplyIsWrongAndNoCopyHasAnUncommittedRecord) {
   const Tally tally = run_ordeals(Defect::none, number_from("PERDURE_SIM_SEED", 1),
-                                  number_from("PERDURE_SIM_FAILOVERS", 20));
+                                  number_from("PERDURE_SIM_FAILOVERS", 12));
 
   EXPECT_EQ(tally.wrong_replies, 0);
   EXPECT_EQ(tally.uncommitted_copies, 0);

@@ -152,7 +152,9 @@ class Site::NodeProgram final : public store::Owner {
 
 Site::Site(std::uint64_t seed, Defect defect) : world(seed) {
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
-  for (const auto& [node, address] : node_addresses()) nodes.emplace_back(world, address.host);
+  for (const auto& [node, address] : node_addresses()) {
+    nodes.emplace_back(world, address.host).disk().set_size(48 << 20);
+  }
   mend();
 
   const std::vector<std::uint64_t> members{1, 2, 3, 4};

@@ -24,6 +24,8 @@ class Primary final : public Replication {
   std::vector<Record>& records() override { return records_; }
   [[nodiscard]] bool is_all_committed() const override { return committed_ >= last_.index; }
   void set_committed(std::uint64_t index) override { committed_ = index; }
+  void set_shard_has_room(bool has_room) override { shard_has_room_ = has_room; }
+  [[nodiscard]] bool shard_has_room() const { return shard_has_room_; }
   void compare_copies() override { wants_digest_ = true; }
   [[nodiscard]] Duration compared_at() const override { return folder_.digest_time(); }
   void interrupt() override { inspector_.interrupt(); }
@@ -58,6 +60,7 @@ class Primary final : public Replication {
   /// For each batch that may be uncommitted: its last record, and the end of its edits.
   std::deque<std::pair<std::uint64_t, std::uint64_t>> edits_ends_;
   std::uint64_t committed_edits_ = 0;
+  std::atomic<bool> shard_has_room_ = true;
   std::atomic<bool> wants_digest_ = false;
   std::optional<std::uint64_t> digest_index_;
   Inspector inspector_;

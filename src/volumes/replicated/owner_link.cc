@@ -41,6 +41,7 @@ class OwnerLink final : public RecordLog {
   }
 
   [[nodiscard]] std::uint64_t committed() const override { return committed_; }
+  [[nodiscard]] bool has_room() const override { return has_room_; }
 
   void note_flushed(std::uint64_t index) override {
     ToOwner message;
@@ -90,6 +91,7 @@ class OwnerLink final : public RecordLog {
     ToServer message;
     INVARIANT(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     committed_ = message.committed();
+    has_room_ = !message.are_disks_full();
     for (; !open_.empty() && open_.front().number <= message.confirmed(); open_.pop_front()) {
       confirmed_ = open_.front();
     }
@@ -105,6 +107,7 @@ class OwnerLink final : public RecordLog {
   std::uint64_t base_;
   std::uint64_t committed_;
   bool has_started_ = false;
+  bool has_room_ = true;
   /// The latest that was asked, and that was confirmed. Those between are in `open_`.
   Question asked_;
   Question confirmed_;
