@@ -11,6 +11,8 @@ namespace perdure::kernel {
 namespace {
 
 constexpr Duration usage_loop_time_max = 1ms;
+constexpr std::uint64_t exact_usage_answers = 64;
+constexpr Duration usage_age_max = 50ms;
 /// For a thread that keeps reading the clock while others wait.
 constexpr Duration turn_time_max = 10ms;
 
@@ -38,9 +40,13 @@ void Lender::anchor(stub::Clock clock, Duration reading, const guest::AddressSpa
   lend_clock(anchored_, clock, reading - guest.host_cpu_time());
 }
 
-void Lender::anchor_usage(Process& process, std::uint64_t peak_bytes) {
+void Lender::anchor_usage(Process& process, std::uint64_t peak_bytes,
+                          outside::Emulation emulation) {
   const Duration before = std::exchange(process.usage_asked_at, process.cpu_time.total);
   process.usage_on_loan = before > 0ns && process.cpu_time.total - before <= usage_loop_time_max;
+  if (!emulation.has(quirk::plain_clock_reads) && ++process.usage_answers > exact_usage_answers)
+    process.usage_on_loan = true;
+  anchored_.usage_until = (process.cpu_time.user() + usage_age_max).count();
   anchor(stub::Clock::usage, process.cpu_time.user(), process.space->guest());
   anchored_.resident_kib = static_cast<std::int64_t>(peak_bytes >> 10);
 }

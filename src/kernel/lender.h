@@ -4,6 +4,7 @@
 #include <set>
 
 #include "guest/address_space.h"
+#include "outside/emulation.h"
 #include "outside/outside.h"
 
 namespace perdure::kernel {
@@ -21,8 +22,9 @@ class Lender {
   /// The running thread has just been told this of a CPU clock, and the stub may carry on from it.
   void anchor(stub::Clock clock, Duration reading, const guest::AddressSpace& guest);
   /// The same for getrusage(2), while Process::usage_on_loan lasts. The peak that the stub repeats
-  /// goes stale, so this is only for a process that asks in a loop, and only until it maps more.
-  void anchor_usage(Process& process, std::uint64_t peak_bytes);
+  /// goes stale, so this is only for a process that asks often, for a short time, and until it maps
+  /// more.
+  void anchor_usage(Process& process, std::uint64_t peak_bytes, outside::Emulation emulation);
   void withdraw_usage();
   /// A thread has just written to standard output or error through this descriptor.
   void offer_output(int descriptor);

@@ -88,6 +88,8 @@ struct Process final : files::ProcessView {
   CpuTime children_cpu_time;
   /// Its CPU time at its last getrusage(2).
   Duration usage_asked_at{};
+  /// How many of those the kernel has answered.
+  std::uint64_t usage_answers = 0;
   /// Its stub may have shown it all the time since the last charge as user time.
   bool usage_on_loan = false;
   /// The most that it has been seen to hold of the host's memory, and that any of those has.

@@ -185,6 +185,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   saved.set_peak_bytes(process.peak_bytes);
   saved.set_children_peak_bytes(process.children_peak_bytes);
   saved.set_usage_asked_at_ns(process.usage_asked_at.count());
+  saved.set_usage_answers(process.usage_answers);
   saved.set_usage_on_loan(process.usage_on_loan);
   saved.set_last_name(process.last_name);
   saved.set_executed(process.has_executed);
@@ -220,6 +221,7 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   process.peak_bytes = saved.peak_bytes();
   process.children_peak_bytes = saved.children_peak_bytes();
   process.usage_asked_at = Duration{saved.usage_asked_at_ns()};
+  process.usage_answers = saved.usage_answers();
   process.usage_on_loan = saved.usage_on_loan();
   process.last_name = saved.last_name();
   process.has_executed = saved.executed();

@@ -123,7 +123,8 @@ inline constexpr Quirk no_memory_locks{.until = 3};
 inline constexpr Quirk no_priority_futexes{.until = 3};
 /// Network interfaces could not be listed.
 inline constexpr Quirk no_interfaces{.until = 3};
-/// A trapped reading of a clock did not end its thread's turn, and no rdtsc was patched.
+/// A trapped reading of a clock did not end its thread's turn, no rdtsc was patched, and
+/// getrusage(2) was lent only to a tight loop.
 inline constexpr Quirk plain_clock_reads{.until = 3};
 /// No pages were mapped past the end of a brk(2) heap.
 inline constexpr Quirk no_heap_room{.until = 3};

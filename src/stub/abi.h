@@ -193,6 +193,8 @@ struct Loan {
   /// To add to the host's clock.
   std::int64_t offsets[static_cast<std::size_t>(Clock::count)];
   std::int64_t resident_kib;
+  /// The reading of `Clock::usage` from which that is too old.
+  std::int64_t usage_until;
   /// What getrusage(2) gives as system time. It is no reading, since the kernel knows it.
   std::int64_t system_ns;
   /// A bit for each descriptor whose writes may go to `Shared::output` afresh.

@@ -87,6 +87,7 @@ std::optional<std::int64_t> read(Clock clock) {
   const auto index = static_cast<unsigned>(clock);
   if ((loan.lent >> index & 1) == 0) return std::nullopt;
   const std::int64_t now = read_host(clock) + loan.offsets[index];
+  if (clock == Clock::usage && now >= loan.usage_until) return std::nullopt;
   return loan.mode == Loan::Mode::unlogged ? now : note_reading(clock, now);
 }
 

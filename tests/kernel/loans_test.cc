@@ -95,6 +95,13 @@ TEST(Heap, ThatKeepsGrowingAndShrinkingGetsZeroedPagesWithoutTraps) {
   EXPECT_EQ(crashing->traps, calm->traps);
 }
 
+TEST(Usage, ThatIsAskedForOftenStillFollowsThePeakOfMemory) {
+  const auto run = start("usage", Lending::afresh);
+
+  EXPECT_EQ(run->finish(), Outcome{});
+  expect_replay_of(*run, {});
+}
+
 TEST(KeptStarts, GoAlongWithTheNextStopAndAreReplayedAsTraps) {
   const auto run = start("starts", Lending::afresh);
   const Outcome done{0, "done\n"};

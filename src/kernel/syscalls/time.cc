@@ -67,7 +67,8 @@ Reply sys_getrusage(Syscall& call, int who, Address usage_at) {
     const std::uint64_t peak =
         call.has(quirk::rough_usage) ? process.memory_bytes() : process.peak_bytes;
     usage = to_rusage(who == RUSAGE_SELF ? process.cpu_time : call.thread().cpu_time, peak);
-    if (who == RUSAGE_SELF) call.system().lender.anchor_usage(process, peak);
+    if (who == RUSAGE_SELF)
+      call.system().lender.anchor_usage(process, peak, call.system().emulation());
   }
   TRY(call.write(usage_at, usage));
   return 0;

@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <time.h>
@@ -168,12 +169,27 @@ static void heap(void) {
   swing_heap(100, 100000);
 }
 
+static void usage(void) {
+  enum { size = 32 << 20 };
+  char* pages = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  struct rusage used;
+  for (int i = 0; i < 100; ++i) getrusage(RUSAGE_SELF, &used);
+  for (int i = 0; i < size; i += 4096) ((volatile char*)pages)[i] = 1;
+  /* Too few to fill the stub's records, which would also end its loan. */
+  for (int i = 0; i < 500 && used.ru_maxrss < size >> 10; ++i) {
+    for (volatile int work = 0; work < 2000000;) work = work + 1;
+    getrusage(RUSAGE_SELF, &used);
+  }
+  CHECK(used.ru_maxrss >= size >> 10);
+}
+
 int main(int argc, char** argv) {
   CHECK(argc == 2 && pipe(ends) == 0);
   epoll = epoll_create1(0);
   CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){.events = EPOLLIN}) == 0);
   CHECK(perdure_get_status(&status) == 0);
   if (strcmp(argv[1], "heap") == 0) heap();
+  if (strcmp(argv[1], "usage") == 0) usage();
   if (strcmp(argv[1], "waits") == 0) waits();
   if (strcmp(argv[1], "busy-waits") == 0) busy_waits();
   if (strcmp(argv[1], "long-sleep") == 0) long_sleep();
