@@ -126,7 +126,7 @@ def wrappers() -> None:
             print(f"| {name} | {' | '.join(f'{median:.0f}' for median in medians)} |", flush=True)
 
 
-def write_depots(site: Site, seed: int, depots: int = 30, towns: int = 60) -> None:
+def write_depots(site: Site, seed: int, depots: int = 45, towns: int = 80) -> None:
     """Which depots to open, and which towns each serves."""
     chance = random.Random(seed)
     needs = [chance.randrange(5, 35) for _ in range(towns)]
